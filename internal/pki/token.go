@@ -1,0 +1,70 @@
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"fmt"
+	"strings"
+
+	"furrow.example/furrow/errcode"
+)
+
+// A token is "furrow1.ROLE.ID.SIGNATURE". The signature covers the first three fields. The prefix is the format
+// version, and separates tokens from certificates, which the same key signs.
+const tokenPrefix = "furrow1"
+
+// Role is the set of API requests that a token allows.
+type Role string
+
+const (
+	// RoleAdmin allows every request, including those that run code on the nodes.
+	RoleAdmin Role = "admin"
+	// RolePublish allows publishing messages.
+	RolePublish Role = "publish"
+	// RoleRead allows reading status and results.
+	RoleRead Role = "read"
+)
+
+// ParseRole returns the role with the given name.
+func ParseRole(name string) (Role, error) {
+	switch role := Role(name); role {
+	case RoleAdmin, RolePublish, RoleRead:
+		return role, nil
+	default:
+		return "", errcode.New(errcode.InvalidArgument, "role %q must be admin, publish or read", name)
+	}
+}
+
+// Allows reports whether r may make a request that needs the role required.
+func (r Role) Allows(required Role) bool { return r == RoleAdmin || r == required }
+
+// IssueToken creates a bearer token that every node of the cluster accepts.
+func (a *Authority) IssueToken(role Role) (string, error) {
+	if _, err := ParseRole(string(role)); err != nil {
+		return "", err
+	}
+	claims := strings.Join([]string{tokenPrefix, string(role), rand.Text()[:12]}, ".")
+	digest := sha256.Sum256([]byte(claims))
+	signature, err := ecdsa.SignASN1(rand.Reader, a.key, digest[:])
+	if err != nil {
+		return "", fmt.Errorf("sign token: %w", err)
+	}
+	return claims + "." + base64.RawURLEncoding.EncodeToString(signature), nil
+}
+
+// VerifyToken returns the role of a token that the cluster's authority issued. Its errors do not quote the token.
+func (t *Trust) VerifyToken(token string) (Role, error) {
+	fields := strings.SplitN(token, ".", 4)
+	if len(fields) != 4 || fields[0] != tokenPrefix {
+		return "", errcode.New(errcode.Unauthenticated, "token does not have the format %s.ROLE.ID.SIGNATURE", tokenPrefix)
+	}
+	claims := strings.Join(fields[:3], ".")
+	signature, err := base64.RawURLEncoding.Strict().DecodeString(fields[3])
+	if err != nil || t.certificate.CheckSignature(x509.ECDSAWithSHA256, []byte(claims), signature) != nil {
+		return "", errcode.New(errcode.Unauthenticated, "token was not issued by the authority of cluster %s", t.ClusterID())
+	}
+	return ParseRole(fields[1])
+}
