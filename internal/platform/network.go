@@ -1,0 +1,108 @@
+package platform
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/ident"
+)
+
+const (
+	// MaxMessageBytes bounds the encoded size of a message: the largest user payload and its metadata.
+	MaxMessageBytes = 17 << 20
+	// MaxHeartbeatBytes bounds the encoded size of a ClassHeartbeat message.
+	MaxHeartbeatBytes = 1000
+)
+
+// Service selects the handler of a message. The values are part of the wire format.
+type Service uint8
+
+// The services of a node.
+const (
+	ServiceDetector Service = iota + 1
+	ServiceConsensus
+	ServiceControl
+	ServiceScheduler
+	ServiceLog
+	ServiceDelivery
+	ServiceGateway
+	ServiceQuery
+	ServiceArtifact
+)
+
+// Class is the priority of a message. Lower values are sent first.
+type Class uint8
+
+const (
+	// ClassHeartbeat is one datagram that is never retransmitted.
+	ClassHeartbeat Class = iota
+	// ClassUrgent is for consensus and failover. The transport spends extra bytes to shorten its worst latency.
+	ClassUrgent
+	// ClassData is for appends, deliveries and their acknowledgements.
+	ClassData
+	// ClassBulk is for repair, snapshots and artifacts.
+	ClassBulk
+)
+
+// Message is a generated protobuf message.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+}
+
+// Network carries messages between the nodes of one cluster.
+//
+// For safety, assume that it loses, duplicates and reorders messages. For speed, assume what holds while a peer is
+// reachable: lost packets are retransmitted, and ClassData or ClassBulk messages of up to 512 KiB to one peer
+// arrive in order.
+type Network interface {
+	// Send encodes message and queues it for the named node, which may be this node. It never blocks: it drops the
+	// message if the peer's bounded queue is full.
+	Send(to string, service Service, class Class, message Message)
+	// SendToAddress sends to whichever node of the cluster listens on address. A joining node knows no names yet.
+	SendToAddress(address string, service Service, message Message)
+	// Handle registers the handler of service. from is authenticated, and the handler may retain payload.
+	Handle(service Service, handler func(from ident.Member, payload []byte))
+	// OnReconnect adds a listener that runs when a peer is reachable again after messages to it were dropped.
+	OnReconnect(listener func(name string))
+
+	// SetAddress records where the named node listens. A node that has sent a message can be answered without it.
+	SetAddress(name, address string)
+	// Revoke closes and refuses all connections of the named node.
+	Revoke(name string)
+	// Authenticate completes a handshake with the named node, unless one is cached, so that small ClassUrgent
+	// messages between the two need no connection setup. It keeps no connection open.
+	Authenticate(name string)
+	// KeepConnected holds a connection to the named node open for the next minute.
+	KeepConnected(name string)
+	// IsConnected reports whether a connection to the named node is open.
+	IsConnected(name string) bool
+	// RoundTripTime returns the smoothed round-trip time to the named node. For "" or an unmeasured node it returns
+	// the typical value over all peers.
+	RoundTripTime(name string) time.Duration
+	// QueuedBytes returns the size of the messages to the named node that have not been transmitted yet.
+	QueuedBytes(name string) int
+}
+
+// HandleMessages registers a handler for the decoded messages of service. Malformed messages are logged and dropped.
+func HandleMessages[M any, P interface {
+	*M
+	UnmarshalVT(payload []byte) error
+}](env Env, service Service, handler func(from ident.Member, message P)) {
+	env.Network.Handle(service, func(from ident.Member, payload []byte) {
+		message := P(new(M))
+		if err := message.UnmarshalVT(payload); err != nil {
+			env.Logger.Warn("malformed message", "service", service, "from", from, "error", err)
+			return
+		}
+		handler(from, message)
+	})
+}
+
+// Encode returns the encoding of message.
+func Encode(message Message) []byte {
+	buffer := make([]byte, message.SizeVT())
+	if _, err := message.MarshalToSizedBufferVT(buffer); err != nil {
+		panic(err) // Generated proto3 encoders have no failure case.
+	}
+	return buffer
+}

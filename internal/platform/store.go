@@ -1,0 +1,74 @@
+package platform
+
+import (
+	"iter"
+	"slices"
+)
+
+// MaxValueBytes bounds one stored value. Larger values are stored as consecutive records.
+const MaxValueBytes = 320 << 10
+
+// Space is the part of the store that one state machine owns. The values are part of the disk format.
+type Space uint8
+
+// The spaces of a node's store.
+const (
+	SpaceConsensus Space = iota + 1
+	SpaceControl
+	SpaceWitness
+	SpaceReplica
+	// SpaceEntries holds immutable log entries. It is the only space whose intact records outlive a corrupt disk.
+	SpaceEntries
+	// SpaceCache holds copies that can be fetched again.
+	SpaceCache
+)
+
+// Stream names a sparse sequence of records. The owner of Space chooses the meaning of ID.
+type Stream struct {
+	Space Space
+	ID    [3]uint64
+}
+
+// SelectStreams returns the streams that belong to space, in the order of Store.ListStreams.
+func SelectStreams(streams iter.Seq[Stream], space Space) []Stream {
+	var selected []Stream
+	for stream := range streams {
+		if stream.Space == space {
+			selected = append(selected, stream)
+		}
+	}
+	slices.SortFunc(selected, func(a, b Stream) int { return slices.Compare(a.ID[:], b.ID[:]) })
+	return selected
+}
+
+// DiskUsage describes how full a store is.
+type DiskUsage struct {
+	// LiveBytes is the size of all records that have not been deleted or overwritten.
+	LiveBytes int64
+	// CapacityBytes is the LiveBytes at which writers must stop adding payload. The store keeps a reserve beyond it
+	// for votes, manifests and other small records. It shrinks when other programs fill the file system.
+	CapacityBytes int64
+}
+
+// Store is a node's durable storage.
+//
+// Writes are visible at once and become durable in call order: after a crash the store holds a prefix of them that
+// includes everything covered by a completed Sync. A restarted node cannot tell that from an older copy of its disk.
+// After corruption the node has a new ident.Member.Disk, and the store holds only a subset of SpaceEntries.
+// A write or read error ends the process.
+type Store interface {
+	// Put stores value, which the caller must not modify afterwards, replacing any record at that index.
+	Put(stream Stream, index uint64, value []byte)
+	// Get returns the record at index. The caller must not modify it.
+	Get(stream Stream, index uint64) (value []byte, found bool)
+	// Delete removes the records with from <= index < to.
+	Delete(stream Stream, from, to uint64)
+	// Sync runs done when all earlier writes are durable. Callbacks run in call order and share fsyncs.
+	Sync(done func())
+	// ListStreams returns the non-empty streams of space, sorted by ID.
+	ListStreams(space Space) []Stream
+	// ListIndexes returns the indexes of the records in stream, in increasing order.
+	ListIndexes(stream Stream) []uint64
+	// Usage returns how full the store is.
+	Usage() DiskUsage
+}

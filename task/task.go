@@ -1,0 +1,95 @@
+// Package task is the API for writing the tasks of a pipeline in Go.
+//
+// A task receives one message at a time. Its state must depend only on those messages and on what the Context logs
+// (Now, Rand and Record), because recovery restores the last snapshot and replays the messages that followed it.
+// Output payloads need not be deterministic: the logged outputs are authoritative.
+package task
+
+import (
+	"io"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// MaxMessageBytes is the largest payload of a message.
+	MaxMessageBytes = 16 << 20
+	// MaxKeyBytes is the largest key of a message.
+	MaxKeyBytes = 4 << 10
+	// MaxSnapshotBytes is the largest snapshot of a task.
+	MaxSnapshotBytes = 1 << 30
+)
+
+// StartTimer is the name of the timer that expires once, as the first step of a task that implements Starter.
+const StartTimer = "furrow.start"
+
+// Message is one input of a task.
+type Message struct {
+	// ID is unique in the cluster and the same in every retry and replay. Use it to make external effects idempotent.
+	ID string
+	// Key selects the partition of the receiving stage.
+	Key string
+	// Payload must not be modified.
+	Payload []byte
+	// Stage is the stage that emitted the message. It is empty for published messages and timers.
+	Stage string
+	// Timer is the name of the timer that expired. It is empty for all other messages.
+	Timer string
+}
+
+// Context is a task's access to the runtime. It is valid until Process returns. The effects of one call of Process
+// commit together, and not at all if it returns an error.
+type Context interface {
+	// Emit sends a copy of payload to every stage that reads this one. In a final stage it emits a result.
+	Emit(key string, payload []byte)
+	// EmitTo sends a copy of payload to one of the stages that read this one.
+	EmitTo(stage, key string, payload []byte)
+	// SetTimer sets or replaces a durable timer. After delay, Process receives a Message with that Timer.
+	SetTimer(name string, delay time.Duration)
+	// CancelTimer removes a timer, if it is set.
+	CancelTimer(name string)
+	// Now returns the time at which this step was first run.
+	Now() time.Time
+	// Rand returns a generator whose seed is logged.
+	Rand() *rand.Rand
+	// Record returns the result of compute and logs it. In replay it returns the logged result instead.
+	Record(compute func() ([]byte, error)) ([]byte, error)
+	// Epoch is a fencing token: it is greater in each later instance of the task. In replay it is the logged value.
+	Epoch() uint64
+	// IsReplay reports whether the step has been logged before, so that its outputs are discarded.
+	IsReplay() bool
+}
+
+// Task is the code of one partition of a stage. Its methods are never called concurrently. If it implements
+// io.Closer, Close is called when the instance ends.
+type Task interface {
+	// Process handles one message. After an error, the state is recovered and the message is retried.
+	Process(ctx Context, message Message) error
+	// Snapshot writes the task's state.
+	Snapshot(w io.Writer) error
+	// Restore replaces the task's state with one that Snapshot wrote.
+	Restore(r io.Reader) error
+}
+
+// Starter is implemented by tasks that act before their first message, such as sources that set a timer.
+type Starter interface {
+	// Start is the first logged step of the task. It is not run again after a failover, except in replay.
+	Start(ctx Context) error
+}
+
+// Config tells a new instance which task it is.
+type Config struct {
+	Pipeline    string
+	Stage       string
+	Partition   int
+	Parallelism int
+	// Settings is the config map of the stage.
+	Settings map[string]string
+}
+
+// Factory creates an instance in its initial state. Slow preparation, such as loading a model, belongs here: with
+// "standby: true" it runs on another node before a failover.
+type Factory func(config Config) (Task, error)
+
+// Registry maps the handler names of pipeline files to their factories.
+type Registry map[string]Factory
