@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"furrow.example/furrow/internal/platform"
+)
+
+// DiskImage is the content of a disk.
+type DiskImage struct {
+	id        uint64
+	streams   map[platform.Stream]map[uint64][]byte
+	liveBytes int64
+}
+
+func (d *DiskImage) clone() DiskImage {
+	cloned := *d
+	cloned.streams = maps.Clone(d.streams)
+	for stream, records := range d.streams {
+		cloned.streams[stream] = maps.Clone(records)
+	}
+	return cloned
+}
+
+// Get returns the record at index.
+func (d *DiskImage) Get(stream platform.Stream, index uint64) (value []byte, found bool) {
+	value, found = d.streams[stream][index]
+	return value, found
+}
+
+// ListStreams returns the non-empty streams of space, sorted by ID.
+func (d *DiskImage) ListStreams(space platform.Space) []platform.Stream {
+	return platform.SelectStreams(maps.Keys(d.streams), space)
+}
+
+// ListIndexes returns the indexes of the records in stream, in increasing order.
+func (d *DiskImage) ListIndexes(stream platform.Stream) []uint64 {
+	return slices.Sorted(maps.Keys(d.streams[stream]))
+}
+
+func (d *DiskImage) put(stream platform.Stream, index uint64, value []byte) {
+	records := d.streams[stream]
+	if records == nil {
+		records = map[uint64][]byte{}
+		d.streams[stream] = records
+	}
+	d.liveBytes += int64(len(value) - len(records[index]))
+	records[index] = value
+}
+
+func (d *DiskImage) deleteRange(stream platform.Stream, from, to uint64) {
+	records := d.streams[stream]
+	for index, value := range records {
+		if from <= index && index < to {
+			d.liveBytes -= int64(len(value))
+			delete(records, index)
+		}
+	}
+	if len(records) == 0 {
+		delete(d.streams, stream)
+	}
+}
+
+// SyncedDisk returns the durable content of the host's disk, for inspection.
+func (h *Host) SyncedDisk() *DiskImage { return &h.disk }
+
+// CopyDisk returns a copy of the durable content of the host's disk.
+func (h *Host) CopyDisk() DiskImage { return h.disk.clone() }
+
+// RestoreDisk crashes the host and replaces its disk with a copy of image.
+func (h *Host) RestoreDisk(image DiskImage) {
+	h.Crash()
+	h.disk = image.clone()
+}
+
+// WipeDisk crashes the host and gives it an empty disk.
+func (h *Host) WipeDisk() {
+	h.Crash()
+	h.disk = DiskImage{id: h.world.Random.Uint64(), streams: map[platform.Stream]map[uint64][]byte{}}
+}
+
+// CorruptDisk crashes the host and leaves what the WAL salvages from a corrupt disk: a new disk id and a subset of the
+// log entries.
+func (h *Host) CorruptDisk() {
+	h.Crash()
+	corrupted := h.disk
+	h.WipeDisk()
+	survivalChance := h.world.Random.Float64()
+	for _, stream := range corrupted.ListStreams(platform.SpaceEntries) {
+		for _, index := range corrupted.ListIndexes(stream) {
+			if h.world.DrawChance(survivalChance) {
+				h.disk.put(stream, index, corrupted.streams[stream][index])
+			}
+		}
+	}
+}
+
+// store implements platform.Store with group commit: one fsync at a time covers the writes that preceded its start.
+type store struct {
+	DiskImage // includes the unsynced writes
+
+	process   *process
+	unsynced  []func(*DiskImage)
+	waiting   []func()
+	isSyncing bool
+}
+
+func newStore(owner *process) *store {
+	return &store{DiskImage: owner.host.disk.clone(), process: owner}
+}
+
+func (s *store) Put(stream platform.Stream, index uint64, value []byte) {
+	if len(value) > platform.MaxValueBytes {
+		panic(fmt.Sprintf("put record: value of %d bytes exceeds MaxValueBytes", len(value)))
+	}
+	s.write(func(disk *DiskImage) { disk.put(stream, index, value) })
+}
+
+func (s *store) Delete(stream platform.Stream, from, to uint64) {
+	s.write(func(disk *DiskImage) { disk.deleteRange(stream, from, to) })
+}
+
+func (s *store) write(apply func(*DiskImage)) {
+	apply(&s.DiskImage)
+	s.unsynced = append(s.unsynced, apply)
+}
+
+func (s *store) Usage() platform.DiskUsage {
+	return platform.DiskUsage{LiveBytes: s.liveBytes, CapacityBytes: s.process.host.DiskCapacity}
+}
+
+func (s *store) Sync(done func()) {
+	s.waiting = append(s.waiting, done)
+	if !s.isSyncing {
+		s.isSyncing = true
+		s.process.AfterFunc(0, s.startSync)
+	}
+}
+
+func (s *store) startSync() {
+	callbacks, writeCount, delay := s.waiting, len(s.unsynced), s.process.host.SyncDelay
+	s.waiting = nil
+	if writeCount == 0 {
+		delay = 0
+	}
+	s.process.AfterFunc(delay, func() {
+		s.persist(writeCount)
+		for _, done := range callbacks {
+			done()
+		}
+		if s.isSyncing = len(s.waiting) > 0; s.isSyncing {
+			s.startSync()
+		}
+	})
+}
+
+// persist makes the oldest writeCount unsynced writes durable.
+func (s *store) persist(writeCount int) {
+	for _, apply := range s.unsynced[:writeCount] {
+		apply(&s.process.host.disk)
+	}
+	s.unsynced = s.unsynced[writeCount:]
+}

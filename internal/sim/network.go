@@ -1,0 +1,202 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+)
+
+// lateDelayFactor is the largest extra delay of a duplicated or reordered message, in multiples of Link.Delay.
+const lateDelayFactor = 30
+
+// Packet is a message on its way.
+type Packet struct {
+	From    ident.Member
+	To      string
+	Service platform.Service
+	Class   platform.Class
+	Payload []byte
+}
+
+// Traffic summarizes the messages that have been sent.
+type Traffic struct {
+	MessageCount int64
+	ByteCount    int64
+	// Digest covers the time, receiver and size of every message. Two runs of one seed have the same digest.
+	Digest uint64
+}
+
+// Traffic returns the totals since the start of the world.
+func (w *World) Traffic() Traffic { return w.traffic }
+
+// network implements platform.Network for one process.
+type network struct {
+	world              *World
+	process            *process
+	handlers           map[platform.Service]func(ident.Member, []byte)
+	reconnectListeners []func(string)
+	peers              map[string]*peer
+}
+
+// peer is what a sender tracks per receiver.
+type peer struct {
+	hasDropped bool
+	isRevoked  bool
+	// inFlight holds the ordered messages of each class. A message waits for those before it.
+	inFlight [platform.ClassBulk + 1][]*transmission
+}
+
+type transmission struct {
+	packet    Packet
+	deadline  time.Duration
+	isOrdered bool
+	isSettled bool
+	isLost    bool
+}
+
+func newNetwork(owner *process) *network {
+	return &network{
+		world:    owner.host.world,
+		process:  owner,
+		handlers: map[platform.Service]func(ident.Member, []byte){},
+		peers:    map[string]*peer{},
+	}
+}
+
+func (n *network) getPeer(name string) *peer {
+	found := n.peers[name]
+	if found == nil {
+		found = &peer{}
+		n.peers[name] = found
+	}
+	return found
+}
+
+func (n *network) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+	world := n.world
+	packet := Packet{From: n.process.env.Self, To: to, Service: service, Class: class, Payload: platform.Encode(message)}
+	size := len(packet.Payload)
+	if size > platform.MaxMessageBytes || class == platform.ClassHeartbeat && size > platform.MaxHeartbeatBytes {
+		panic(fmt.Sprintf("send: message of %d bytes exceeds the limit of class %d", size, class))
+	}
+	if n.process.hasEnded || n.getPeer(to).isRevoked || world.Intercept != nil && !world.Intercept(packet) {
+		return
+	}
+	if to == packet.From.Name {
+		n.process.AfterFunc(0, func() { n.receive(packet) })
+		return
+	}
+	world.traffic.MessageCount++
+	world.traffic.ByteCount += int64(size)
+	world.traffic.Digest = world.traffic.Digest*31 + xxhash.Sum64String(to) + uint64(world.now) + uint64(size)
+
+	n.startTransmission(packet, world.DrawChance(world.Link.Reordering))
+	if world.DrawChance(world.Link.Duplication) {
+		n.startTransmission(packet, true)
+	}
+}
+
+func (n *network) startTransmission(packet Packet, isLate bool) {
+	world := n.world
+	sent := &transmission{packet: packet}
+	if packet.Class != platform.ClassHeartbeat {
+		sent.deadline = world.now + world.Link.RetransmitFor
+		sent.isOrdered = !isLate
+	}
+	if sent.isOrdered {
+		queue := &n.getPeer(packet.To).inFlight[packet.Class]
+		*queue = append(*queue, sent)
+	}
+	var extraDelay time.Duration
+	if isLate {
+		extraDelay = world.DrawDuration(lateDelayFactor * world.Link.Delay)
+	}
+	n.transmit(sent, extraDelay)
+}
+
+// transmit makes one attempt. A link that is cut afterwards does not stop a message that is already on its way.
+func (n *network) transmit(sent *transmission, extraDelay time.Duration) {
+	world, link := n.world, n.world.Link
+	isReachable := world.CanReach(sent.packet.From.Name, sent.packet.To) && !n.process.hasEnded
+	sent.isLost = !isReachable || world.DrawChance(link.Loss)
+	if sent.isLost && world.now < sent.deadline && !n.process.hasEnded {
+		world.After(n.RoundTripTime(""), func() { n.transmit(sent, 0) })
+		return
+	}
+	if !isReachable && sent.packet.Class != platform.ClassHeartbeat {
+		n.getPeer(sent.packet.To).hasDropped = true
+	}
+	world.After(link.Delay+world.DrawDuration(link.Jitter)+extraDelay, func() { n.settle(sent) })
+}
+
+// settle ends a transmission, and delivers every message that no longer waits for an earlier one.
+func (n *network) settle(sent *transmission) {
+	sent.isSettled = true
+	if !sent.isOrdered {
+		n.deliver(sent)
+		return
+	}
+	queue := &n.getPeer(sent.packet.To).inFlight[sent.packet.Class]
+	for len(*queue) > 0 && (*queue)[0].isSettled {
+		next := (*queue)[0]
+		*queue = (*queue)[1:]
+		n.deliver(next)
+	}
+}
+
+func (n *network) deliver(sent *transmission) {
+	switch receiver := n.world.hosts[sent.packet.To]; {
+	case sent.isLost:
+	case receiver != nil && receiver.IsRunning():
+		process := receiver.process
+		process.dispatch(func() { process.network.receive(sent.packet) })
+	case sent.packet.Class != platform.ClassHeartbeat:
+		n.getPeer(sent.packet.To).hasDropped = true
+	}
+}
+
+func (n *network) receive(packet Packet) {
+	sender := n.getPeer(packet.From.Name)
+	if sender.isRevoked {
+		return
+	}
+	if sender.hasDropped && n.world.CanReach(packet.To, packet.From.Name) {
+		sender.hasDropped = false
+		for _, listener := range n.reconnectListeners {
+			listener(packet.From.Name)
+		}
+	}
+	if handler := n.handlers[packet.Service]; handler != nil {
+		handler(packet.From, packet.Payload)
+	}
+}
+
+func (n *network) SendToAddress(address string, service platform.Service, message platform.Message) {
+	n.Send(address, service, platform.ClassUrgent, message)
+}
+
+func (n *network) Handle(service platform.Service, handler func(ident.Member, []byte)) {
+	n.handlers[service] = handler
+}
+
+func (n *network) OnReconnect(listener func(string)) {
+	n.reconnectListeners = append(n.reconnectListeners, listener)
+}
+
+func (n *network) Revoke(name string) { n.getPeer(name).isRevoked = true }
+
+func (n *network) RoundTripTime(string) time.Duration {
+	return max(time.Millisecond, 2*n.world.Link.Delay+n.world.Link.Jitter)
+}
+
+// Simulated links have no addresses, handshakes or bandwidth limit.
+
+func (*network) SetAddress(_, _ string)  {}
+func (*network) Authenticate(string)     {}
+func (*network) KeepConnected(string)    {}
+func (*network) IsConnected(string) bool { return true }
+func (*network) QueuedBytes(string) int  { return 0 }

@@ -1,0 +1,16 @@
+package vfs
+
+import (
+	"errors"
+	"os"
+	"syscall"
+)
+
+// Sync uses fdatasync, which needs no file system journal commit when a write only overwrites allocated blocks.
+func (f osFile) Sync() error {
+	for {
+		if err := syscall.Fdatasync(int(f.Fd())); !errors.Is(err, syscall.EINTR) {
+			return os.NewSyscallError("fdatasync", err)
+		}
+	}
+}

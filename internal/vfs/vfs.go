@@ -1,0 +1,29 @@
+// Package vfs is the file system interface of the WAL, so that tests can delay fsyncs and discard unsynced writes.
+package vfs
+
+import "io"
+
+// FS is a file system. Its methods and those of its files may be called concurrently.
+type FS interface {
+	// Open opens a file for reading and writing, and creates it if it is missing.
+	Open(path string) (File, error)
+	// Remove deletes a file.
+	Remove(path string) error
+	// List returns the sorted names of the files in directory.
+	List(directory string) ([]string, error)
+	// SyncDirectory makes the creation and removal of the files in directory durable.
+	SyncDirectory(directory string) error
+	// FreeBytes returns the space that is available to new files in directory.
+	FreeBytes(directory string) (int64, error)
+}
+
+// File is an open file. A write that needs more space than is free fails with syscall.ENOSPC.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Size returns the length of the file.
+	Size() (int64, error)
+	// Sync makes the earlier writes and the length durable.
+	Sync() error
+}
