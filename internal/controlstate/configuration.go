@@ -1,0 +1,64 @@
+package controlstate
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/ident"
+)
+
+// generationShift positions the cluster generation in configuration epochs and task epochs.
+const generationShift = 32
+
+// ClusterID returns the random id that was drawn at bootstrap, or 0 if this state knows no cluster.
+func (s *State) ClusterID() uint64 { return s.clusterID }
+
+// ConfigEpoch returns the epoch of the consensus configuration, or 0 if this state knows no cluster.
+func (s *State) ConfigEpoch() uint64 { return s.configEpoch }
+
+// Generation returns the cluster generation, which only a forced recovery raises.
+func (s *State) Generation() uint64 { return GenerationOf(s.configEpoch) }
+
+// GenerationOf returns the cluster generation of a configuration epoch or task epoch.
+func GenerationOf(epoch uint64) uint64 { return epoch >> generationShift }
+
+// Voters returns the voters of the consensus configuration, in the configuration's order.
+func (s *State) Voters() []ident.Member { return s.voters }
+
+// FencedAddresses returns the addresses of the voters that the last forced recovery replaced.
+func (s *State) FencedAddresses() []string { return s.fencedAddresses }
+
+// Bootstrap turns an empty state into that of a new cluster whose only member and voter is founder.
+func (s *State) Bootstrap(clusterID uint64, founder Node) {
+	s.clusterID = clusterID
+	Join{Node: founder}.apply(s)
+	s.Reconfigure([]ident.Member{founder.Member})
+}
+
+// Reconfigure executes a barrier: it starts the next configuration epoch with the given voters.
+func (s *State) Reconfigure(voters []ident.Member) {
+	s.configEpoch++
+	s.voters = slices.Clip(slices.Clone(voters))
+	s.proposals.closeEpoch()
+	s.submissions.closeEpoch()
+	s.change.Voters = true
+}
+
+// StartGeneration abandons the current configuration, and makes survivor the only voter of a higher generation.
+// Every placed task is assigned again, which gives it an epoch above all those that the abandoned voters have issued
+// or may still issue.
+func (s *State) StartGeneration(generation uint64, survivor Node) {
+	s.fencedAddresses = nil
+	for _, voter := range s.voters {
+		if node, found := s.Node(voter.Name); found && voter.Name != survivor.Member.Name {
+			s.fencedAddresses = append(s.fencedAddresses, node.Address)
+		}
+	}
+	s.configEpoch = generation << generationShift
+	s.Reconfigure([]ident.Member{survivor.Member})
+	Join{Node: survivor}.apply(s)
+	for _, task := range s.listReplicatedTasks() {
+		if !task.Owner.IsZero() {
+			Assign{Task: task.ID, Epoch: task.Epoch, Owner: task.Owner, Standby: task.Standby}.apply(s)
+		}
+	}
+}
