@@ -1,0 +1,70 @@
+package executor
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+// stepContext implements task.Context for one step, and collects its result.
+type stepContext struct {
+	step   *Step
+	result Result
+	random *rand.Rand
+	err    error
+}
+
+func (c *stepContext) Emit(key string, payload []byte) { c.EmitTo("", key, payload) }
+
+func (c *stepContext) EmitTo(stage, key string, payload []byte) {
+	// The input payload is immutable, so passing it on needs no copy.
+	if input := c.step.Message.Payload; len(payload) == 0 || len(input) == 0 || &payload[0] != &input[0] {
+		payload = bytes.Clone(payload)
+	}
+	c.result.Outputs = append(c.result.Outputs, Output{Stage: stage, Key: key, Payload: payload})
+}
+
+func (c *stepContext) SetTimer(name string, delay time.Duration) {
+	c.result.Timers = append(c.result.Timers, TimerChange{Name: name, Delay: max(0, delay)})
+}
+
+func (c *stepContext) CancelTimer(name string) {
+	c.result.Timers = append(c.result.Timers, TimerChange{Name: name, IsCanceled: true})
+}
+
+func (c *stepContext) Now() time.Time { return c.step.Time }
+func (c *stepContext) Epoch() uint64  { return c.step.Epoch }
+func (c *stepContext) IsReplay() bool { return c.step.IsReplay }
+
+func (c *stepContext) Rand() *rand.Rand {
+	if c.random == nil {
+		c.random = rand.New(rand.NewPCG(c.step.Seed, 0))
+	}
+	return c.random
+}
+
+// Record returns only the text of an error, in the first run too, so that the task cannot tell that run from a replay.
+func (c *stepContext) Record(compute func() ([]byte, error)) ([]byte, error) {
+	var record Record
+	switch index := len(c.result.Records); {
+	case !c.step.IsReplay:
+		value, err := compute()
+		record.Value = bytes.Clone(value)
+		if err != nil {
+			record.Error = cmp.Or(err.Error(), "error without text")
+		}
+	case index < len(c.step.Records):
+		record = c.step.Records[index]
+	default:
+		c.err = fmt.Errorf("replay calls Record more than the %d times that are logged", len(c.step.Records))
+		return nil, c.err
+	}
+	c.result.Records = append(c.result.Records, record)
+	if record.Error != "" {
+		return bytes.Clone(record.Value), errors.New(record.Error)
+	}
+	return bytes.Clone(record.Value), nil
+}

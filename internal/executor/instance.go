@@ -1,0 +1,120 @@
+package executor
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+)
+
+var errAbandoned = errors.New("instance was closed or timed out")
+
+// dispatcher decides where the blocking calls of one instance run.
+type dispatcher interface {
+	// runInOrder runs call after the earlier ones, without blocking the event loop.
+	runInOrder(call func())
+	// runOnLoop queues callback on the event loop.
+	runOnLoop(callback func())
+	// startWatchdog calls expire when the handler timeout passes without a restart or stop.
+	startWatchdog(expire func(error)) (restart, stop func())
+}
+
+// instance adapts a blocking Backend to the event loop.
+type instance struct {
+	dispatcher dispatcher
+	backend    Backend
+	checker    resultChecker
+	isClosed   atomic.Bool
+}
+
+func startInstance(dispatcher dispatcher, backend Backend, checker resultChecker, ready func(Traits, error)) *instance {
+	started := &instance{dispatcher: dispatcher, backend: backend, checker: checker}
+	started.enqueueCall(func() {
+		traits, err := backend.Start()
+		started.postCallback(func() { ready(traits, err) })
+	})
+	return started
+}
+
+func (i *instance) enqueueCall(call func())      { i.dispatcher.runInOrder(i.skipIfClosed(call)) }
+func (i *instance) postCallback(callback func()) { i.dispatcher.runOnLoop(i.skipIfClosed(callback)) }
+
+func (i *instance) skipIfClosed(function func()) func() {
+	return func() {
+		if !i.isClosed.Load() {
+			function()
+		}
+	}
+}
+
+func (i *instance) Restore(snapshot []byte, done func(error)) {
+	i.enqueueCall(func() {
+		err := i.backend.Restore(snapshot)
+		i.postCallback(func() { done(err) })
+	})
+}
+
+func (i *instance) Snapshot(done func([]byte, error)) {
+	i.enqueueCall(func() {
+		snapshot, err := i.backend.Snapshot()
+		i.postCallback(func() { done(snapshot, err) })
+	})
+}
+
+func (i *instance) Process(steps []Step, done func([]Result, error)) {
+	i.enqueueCall(func() {
+		collector := &resultCollector{results: make([]Result, 0, len(steps))}
+		finish := func(err error) bool {
+			results, isFirst := collector.takeResults()
+			if isFirst {
+				i.postCallback(func() { done(results, err) })
+			}
+			return isFirst
+		}
+		restartWatchdog, stopWatchdog := i.dispatcher.startWatchdog(func(err error) {
+			if finish(err) {
+				i.backend.Interrupt()
+			}
+		})
+		defer stopWatchdog()
+		finish(i.backend.Process(steps, func(result Result) error {
+			restartWatchdog()
+			if err := i.checker.checkResult(result); err != nil {
+				return err
+			}
+			if i.isClosed.Load() || !collector.addResult(result) {
+				return errAbandoned
+			}
+			return nil
+		}))
+	})
+}
+
+func (i *instance) Close() {
+	if !i.isClosed.Swap(true) {
+		i.backend.Interrupt()
+		i.dispatcher.runInOrder(i.backend.Close)
+	}
+}
+
+// resultCollector gives the results of a batch to whichever finishes first: the handler or its watchdog.
+type resultCollector struct {
+	mutex   sync.Mutex
+	results []Result
+	isTaken bool
+}
+
+func (c *resultCollector) addResult(result Result) (isAdded bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isTaken {
+		c.results = append(c.results, result)
+	}
+	return !c.isTaken
+}
+
+func (c *resultCollector) takeResults() (results []Result, isFirst bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isFirst, c.isTaken = !c.isTaken, true
+	return c.results, isFirst
+}

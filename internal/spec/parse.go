@@ -1,0 +1,155 @@
+package spec
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"go.yaml.in/yaml/v3"
+
+	"furrow.example/furrow/errcode"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// File is a parsed pipeline file.
+type File struct {
+	// Pipeline is normalized. Its stages name no artifact until the caller has uploaded ArtifactPaths.
+	Pipeline *furrowv1.PipelineSpec
+	// ArtifactPaths maps stage names to the artifact paths as written, which are relative to the file.
+	ArtifactPaths map[string]string
+}
+
+// Parse reads a pipeline file. Its errors are INVALID_SPEC or TOO_LARGE, and name the line and the cause.
+func Parse(source []byte) (*File, error) {
+	if len(source) > MaxFileBytes {
+		return nil, errcode.New(errcode.TooLarge, "pipeline file of %d bytes exceeds the limit of %d", len(source), MaxFileBytes)
+	}
+	root, err := readDocument(source)
+	if err != nil {
+		return nil, err
+	}
+
+	reader := &nodeReader{}
+	top := reader.readFields(root, "the pipeline", "name", "stages")
+	file := &File{Pipeline: &furrowv1.PipelineSpec{Name: top.getText("name")}, ArtifactPaths: map[string]string{}}
+	var stages []fields
+	for _, node := range top.getList("stages") {
+		stage := reader.readFields(node, "a stage", stageKeys...)
+		stages = append(stages, stage)
+		file.addStage(stage)
+	}
+	if reader.err != nil {
+		return nil, reader.err
+	}
+
+	if found := normalizePipeline(file.Pipeline); found != nil {
+		location := top
+		if found.stageIndex >= 0 {
+			location = stages[found.stageIndex]
+		}
+		return nil, errcode.New(found.code, "line %d: %s", location.getLine(found.key), found.cause)
+	}
+	return file, nil
+}
+
+// readDocument returns the root of the only non-empty YAML document in source.
+func readDocument(source []byte) (*yaml.Node, error) {
+	var root *yaml.Node
+	for decoder := yaml.NewDecoder(bytes.NewReader(source)); ; {
+		var document yaml.Node
+		switch err := decoder.Decode(&document); {
+		case errors.Is(err, io.EOF) && root == nil:
+			return nil, errcode.New(errcode.InvalidSpec, "line 1: the pipeline file is empty")
+		case errors.Is(err, io.EOF):
+			return root, nil
+		case err != nil:
+			return nil, errcode.New(errcode.InvalidSpec, "%s (not valid YAML)", strings.TrimPrefix(err.Error(), "yaml: "))
+		case isNull(document.Content[0]):
+		case root != nil:
+			return nil, errcode.New(errcode.InvalidSpec, "line %d: a second YAML document; a file defines one pipeline", document.Line)
+		default:
+			root = document.Content[0]
+		}
+	}
+}
+
+var stageKeys = []string{
+	"name", "inputs", "handler", "command", "artifact", "parallelism", "constraints", "resources", "standby", "config",
+	"checkpoint", "max_attempts", "on_failure", "timeout",
+}
+
+func (f *File) addStage(stage fields) {
+	resources := stage.getFields("resources", "cpu", "memory")
+	parsed := &furrowv1.StageSpec{
+		Name:                stage.getText("name"),
+		Inputs:              stage.getTextList("inputs"),
+		Handler:             stage.getText("handler"),
+		Command:             stage.getTextList("command"),
+		Parallelism:         parseField(stage, "parallelism", "a whole number from 1 to 1024", parseCount),
+		Constraints:         stage.getTextMap("constraints"),
+		Cpu:                 parseField(resources, "cpu", "a number of cores, such as 0.5", parseCores),
+		MemoryBytes:         parseField(resources, "memory", "a size, such as 256MiB", parseSize),
+		Standby:             parseField(stage, "standby", "true or false", parseBoolean),
+		Config:              stage.getTextMap("config"),
+		CheckpointEveryStep: parseChoice(stage, "checkpoint", "auto", "every_step"),
+		MaxAttempts:         parseField(stage, "max_attempts", "a positive whole number", parseCount),
+		DeadLetter:          parseChoice(stage, "on_failure", "stop", "dead_letter"),
+		TimeoutMs:           parseField(stage, "timeout", "a duration of at least 1ms, such as 30s", parseMilliseconds),
+	}
+	f.Pipeline.Stages = append(f.Pipeline.Stages, parsed)
+	if path := stage.getText("artifact"); path != "" {
+		f.ArtifactPaths[parsed.Name] = path
+		if len(parsed.Command) == 0 {
+			stage.reader.fail(stage.getLine("artifact"), "artifact requires command")
+		}
+	}
+}
+
+// parseField converts the value of key. A missing key gives the zero value.
+func parseField[T any](source fields, key, expected string, parse func(text string) (T, bool)) (value T) {
+	if text := source.getText(key); text != "" {
+		var isValid bool
+		if value, isValid = parse(strings.ToLower(strings.TrimSpace(text))); !isValid {
+			source.reader.fail(source.getLine(key), "%s is %.80q; expected %s", key, text, expected)
+		}
+	}
+	return value
+}
+
+// parseChoice reports whether key has the value alternative instead of standard.
+func parseChoice(source fields, key, standard, alternative string) bool {
+	return parseField(source, key, standard+" or "+alternative, func(text string) (bool, bool) {
+		return text == alternative, text == standard || text == alternative
+	})
+}
+
+func parseCount(text string) (uint32, bool) {
+	count, err := strconv.ParseUint(text, 10, 32)
+	return uint32(count), err == nil && count > 0
+}
+
+func parseCores(text string) (float64, bool) {
+	cores, err := strconv.ParseFloat(text, 64)
+	return cores, err == nil && !math.IsNaN(cores)
+}
+
+// parseSize refuses commas, which separate thousands for some writers and decimals for others.
+func parseSize(text string) (uint64, bool) {
+	size, err := humanize.ParseBytes(text)
+	return size, err == nil && size > 0 && !strings.Contains(text, ",")
+}
+
+func parseBoolean(text string) (value, isValid bool) {
+	err := (&yaml.Node{Kind: yaml.ScalarNode, Value: text}).Decode(&value)
+	return value, err == nil
+}
+
+func parseMilliseconds(text string) (uint64, bool) {
+	duration, err := time.ParseDuration(strings.ReplaceAll(text, " ", ""))
+	return uint64(duration.Milliseconds()), err == nil && duration >= time.Millisecond
+}

@@ -1,0 +1,41 @@
+package spec
+
+import (
+	"slices"
+
+	"furrow.example/furrow/errcode"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// CheckUpdate returns INVALID_SPEC, with the reason, if replacing current by updated would lose state or messages.
+// Both must be normalized.
+func CheckUpdate(current, updated *furrowv1.PipelineSpec) error {
+	if before, after := listStageNames(current), listStageNames(updated); !slices.Equal(before, after) {
+		return errcode.New(errcode.InvalidSpec,
+			"stages change from %v to %v: logs and positions belong to the existing stages, in their order; submit a new pipeline instead",
+			before, after)
+	}
+	for index, before := range current.Stages {
+		switch after := updated.Stages[index]; {
+		case !slices.Equal(slices.Sorted(slices.Values(before.Inputs)), slices.Sorted(slices.Values(after.Inputs))):
+			return errcode.New(errcode.InvalidSpec,
+				"stage %q: inputs change from %v to %v, which would lose the positions on its edges", before.Name, before.Inputs, after.Inputs)
+		case before.Parallelism != after.Parallelism:
+			return errcode.New(errcode.InvalidSpec,
+				"stage %q: parallelism changes from %d to %d, which would separate keys from their state",
+				before.Name, before.Parallelism, after.Parallelism)
+		case before.Handler != after.Handler:
+			return errcode.New(errcode.InvalidSpec,
+				"stage %q: handler changes from %q to %q, which would lose the state of its tasks", before.Name, before.Handler, after.Handler)
+		}
+	}
+	return nil
+}
+
+func listStageNames(pipeline *furrowv1.PipelineSpec) []string {
+	names := make([]string, len(pipeline.Stages))
+	for index, stage := range pipeline.Stages {
+		names[index] = stage.Name
+	}
+	return names
+}
