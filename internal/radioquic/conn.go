@@ -1,0 +1,105 @@
+package radioquic
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/apernet/quic-go"
+	"github.com/apernet/quic-go/monotime"
+)
+
+const (
+	// StallTimeout is how long packets may go unacknowledged before their connection is closed.
+	StallTimeout = 8 * time.Second
+	// stallErrorCode is outside the ranges of HTTP/3 and of the node protocol.
+	stallErrorCode = 0x4000
+
+	minProbeInterval = 25 * time.Millisecond
+)
+
+// probePayload makes a probe large enough that a restarted peer answers it with a stateless reset.
+var probePayload [32]byte
+
+// ComputeProbeInterval returns the time between probes to a peer that has not answered for silence. It is constant
+// through a fade, and afterwards adds at most a sixteenth to the outage.
+func ComputeProbeInterval(silence time.Duration) time.Duration {
+	return max(minProbeInterval, silence/16)
+}
+
+// Conn is a QUIC connection that uses the endpoint's congestion controller.
+//
+// QUIC doubles its probe timeout during a fade, and so can stay silent for as long again after it. A stalled Conn
+// sends probes at a steady rate instead. The first acknowledgement makes QUIC retransmit everything that was lost.
+type Conn struct {
+	*quic.Conn
+	controller controller
+	probeTimer *time.Timer // guarded by the uplink's mutex
+}
+
+func newConn(quicConn *quic.Conn, shared *uplink) *Conn {
+	c := &Conn{Conn: quicConn}
+	c.controller = controller{
+		uplink:     shared,
+		window:     newWindow(minPathWindow),
+		pacedUntil: monotime.Now(),
+		onStall:    func() { c.scheduleProbe(minProbeInterval) },
+	}
+	quicConn.SetCongestionControl(&c.controller)
+	context.AfterFunc(quicConn.Context(), c.releaseUplink)
+	return c
+}
+
+// SetBackground sets whether the connection gives way to the endpoint's other connections.
+func (c *Conn) SetBackground(isBackground bool) {
+	c.controller.uplink.mutex.Lock()
+	defer c.controller.uplink.mutex.Unlock()
+	c.controller.isBackground = isBackground
+}
+
+// HasBytesInFlight reports whether a sent packet awaits its acknowledgement.
+func (c *Conn) HasBytesInFlight() bool {
+	c.controller.uplink.mutex.Lock()
+	defer c.controller.uplink.mutex.Unlock()
+	return c.controller.bytesInFlight > 0
+}
+
+func (c *Conn) scheduleProbe(delay time.Duration) {
+	if c.probeTimer == nil {
+		c.probeTimer = time.AfterFunc(delay, c.sendProbe)
+	} else {
+		c.probeTimer.Reset(delay)
+	}
+}
+
+func (c *Conn) sendProbe() {
+	silence, isStalled := c.allowProbe()
+	if !isStalled {
+		return
+	}
+	// Both calls fail only if the connection is closed, or if the peer is a foreign client without QUIC datagrams.
+	if silence >= StallTimeout {
+		_ = c.CloseWithError(stallErrorCode, fmt.Sprintf("no acknowledgement for %v", StallTimeout))
+	} else {
+		_ = c.SendDatagram(probePayload[:])
+	}
+}
+
+func (c *Conn) allowProbe() (silence time.Duration, isStalled bool) {
+	c.controller.uplink.mutex.Lock()
+	defer c.controller.uplink.mutex.Unlock()
+	if !c.controller.isStalled || c.controller.isClosed {
+		return 0, false
+	}
+	silence = monotime.Since(c.controller.progressTime)
+	c.controller.isProbeAllowed = true
+	c.scheduleProbe(ComputeProbeInterval(silence))
+	return silence, true
+}
+
+func (c *Conn) releaseUplink() {
+	c.controller.uplink.mutex.Lock()
+	defer c.controller.uplink.mutex.Unlock()
+	c.controller.isClosed = true
+	c.controller.setBytesInFlight(c.controller.bytesInFlight)
+}

@@ -1,0 +1,131 @@
+package radioquic
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/apernet/quic-go"
+	"github.com/apernet/quic-go/http3"
+)
+
+const clientKeepAlivePeriod = 15 * time.Second
+
+// HTTP3Transport is an http.RoundTripper with one connection per address. Requests are full duplex.
+// It never repeats a request; after a connection fails, the next request dials again.
+type HTTP3Transport struct {
+	endpoint  *Endpoint
+	tlsConfig *tls.Config
+	ctx       context.Context
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[string]*clientConnection
+}
+
+type clientConnection struct {
+	cancel context.CancelFunc
+	// dialed is closed when client or err is set.
+	dialed chan struct{}
+	client *http3.ClientConn
+	err    error
+}
+
+// NewHTTP3Transport returns a transport that dials from socket. It never closes socket.
+func NewHTTP3Transport(socket net.PacketConn, tlsConfig *tls.Config) *HTTP3Transport {
+	t := &HTTP3Transport{
+		endpoint:    NewEndpoint(socket, Options{KeepAlivePeriod: clientKeepAlivePeriod}),
+		tlsConfig:   withHTTP3Protocol(tlsConfig),
+		connections: map[string]*clientConnection{},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// RoundTrip implements http.RoundTripper.
+func (t *HTTP3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	client, err := t.waitForClient(request.Context(), net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "443")))
+	if err != nil {
+		if request.Body != nil {
+			_ = request.Body.Close()
+		}
+		return nil, err
+	}
+	return client.RoundTrip(request)
+}
+
+// waitForClient shares one dial among concurrent requests. Canceling one of them does not cancel the dial.
+func (t *HTTP3Transport) waitForClient(ctx context.Context, address string) (*http3.ClientConn, error) {
+	t.mutex.Lock()
+	if t.ctx.Err() != nil {
+		t.mutex.Unlock()
+		return nil, net.ErrClosed
+	}
+	connection := t.connections[address]
+	if connection == nil {
+		connectionCtx, cancel := context.WithCancel(t.ctx)
+		connection = &clientConnection{cancel: cancel, dialed: make(chan struct{})}
+		t.connections[address] = connection
+		t.running.Go(func() { t.runConnection(connectionCtx, address, connection) })
+	}
+	t.mutex.Unlock()
+	select {
+	case <-connection.dialed:
+		return connection.client, connection.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (t *HTTP3Transport) runConnection(ctx context.Context, address string, connection *clientConnection) {
+	conn, err := t.endpoint.Dial(ctx, slices.Repeat([]string{address}, HedgeCount), HedgeInterval, t.tlsConfig)
+	if err != nil {
+		t.removeConnection(address, connection)
+		connection.err = fmt.Errorf("dial %s: %w", address, err)
+		close(connection.dialed)
+		return
+	}
+	connection.client = (&http3.Transport{DisableCompression: true}).NewClientConn(conn.Conn)
+	close(connection.dialed)
+	select {
+	case <-conn.Context().Done():
+	case <-ctx.Done():
+		_ = conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeNoError), "")
+	}
+	t.removeConnection(address, connection)
+}
+
+func (t *HTTP3Transport) removeConnection(address string, connection *clientConnection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	connection.cancel()
+	if t.connections[address] == connection {
+		delete(t.connections, address)
+	}
+}
+
+// CloseConnection fails all requests in progress to address (HOST:PORT). The next request dials again.
+func (t *HTTP3Transport) CloseConnection(address string) {
+	t.mutex.Lock()
+	connection := t.connections[address]
+	t.mutex.Unlock()
+	if connection != nil {
+		t.removeConnection(address, connection)
+	}
+}
+
+// Close ends all connections and notifies their servers.
+func (t *HTTP3Transport) Close() error {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.running.Wait()
+	return t.endpoint.Close()
+}

@@ -1,0 +1,92 @@
+package radioquic
+
+import (
+	"time"
+
+	"github.com/apernet/quic-go/congestion"
+	"github.com/apernet/quic-go/monotime"
+)
+
+type byteCount = congestion.ByteCount
+
+const (
+	// initialWindow fills 20 Mbit/s at a 50 ms round trip, so that a transfer at failover needs no slow start.
+	initialWindow = 128 << 10
+	maxWindow     = 8 << 20
+
+	// Loss above heavyLossFraction, over at least lossSampleBytes, is taken as queue overflow. Less is radio noise.
+	heavyLossFraction = 0.15
+	lossSampleBytes   = 64 * MaxPacketBytes
+
+	// The limits of the factor by which a window changes in one round.
+	minGrowthFactor = 1.1
+	maxGrowthFactor = 2
+	minShrinkFactor = 0.5
+)
+
+// window limits the bytes in flight through one bottleneck. It is resized once per round trip.
+//
+// Its signal is the delay ratio: the round-trip time that the path would have with the target queue, divided by the
+// measured one. Only the best ratio of a round counts, because a queue delays every packet and jitter only some.
+type window struct {
+	size, minSize byteCount
+
+	roundStart     monotime.Time
+	bestDelayRatio float64
+	// isLimited records that a sender had to wait in this round. Otherwise delay says nothing about size.
+	isLimited bool
+
+	ackedBytes, lostBytes byteCount
+}
+
+func newWindow(minSize byteCount) window {
+	return window{size: initialWindow, minSize: minSize, roundStart: monotime.Now()}
+}
+
+// recordAck adds one sample, and reports whether it ended the round.
+func (w *window) recordAck(now monotime.Time, roundTripTime time.Duration, delayRatio float64, ackedBytes byteCount) bool {
+	w.bestDelayRatio = max(w.bestDelayRatio, delayRatio)
+	w.ackedBytes += ackedBytes
+	elapsed := now.Sub(w.roundStart)
+	if elapsed < roundTripTime {
+		return false
+	}
+	switch lossFraction := w.takeLossFraction(); {
+	case lossFraction > heavyLossFraction:
+		w.scale(1 - lossFraction)
+	case !w.isLimited:
+		// What the window has measured becomes obsolete within about a second.
+		w.size += byteCount(float64(initialWindow-w.size) * min(1, elapsed.Seconds()))
+	case w.bestDelayRatio >= 1:
+		w.scale(max(w.bestDelayRatio, minGrowthFactor))
+	default:
+		// Half of the correction, because the next round still measures packets sent before it.
+		w.scale((1 + w.bestDelayRatio) / 2)
+	}
+	w.roundStart, w.bestDelayRatio, w.isLimited = now, 0, false
+	return true
+}
+
+// resetIfIdle restores the initial size after a second without an acknowledgement.
+func (w *window) resetIfIdle(now monotime.Time) {
+	if now.Sub(w.roundStart) > time.Second {
+		*w = newWindow(w.minSize)
+	}
+}
+
+func (w *window) takeLossFraction() float64 {
+	total := w.ackedBytes + w.lostBytes
+	if total < lossSampleBytes {
+		return 0
+	}
+	fraction := float64(w.lostBytes) / float64(total)
+	w.ackedBytes, w.lostBytes = 0, 0
+	return fraction
+}
+
+func (w *window) scale(factor float64) {
+	factor = min(max(factor, minShrinkFactor), maxGrowthFactor)
+	w.size = min(max(byteCount(float64(w.size)*factor), w.minSize), maxWindow)
+}
+
+func (w *window) isAtMinimum() bool { return w.size == w.minSize }

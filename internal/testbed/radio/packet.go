@@ -1,0 +1,101 @@
+package radio
+
+import (
+	"encoding/binary"
+	"math"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+const (
+	headerMagic = 0x52_44_49_4f
+	headerBytes = 20
+	bufferBytes = headerBytes + MTU
+)
+
+// header precedes each payload on the underlying socket, and tells the receiver about the sender's end of the path.
+// It holds only durations, so the two clocks need not agree. It is not counted as traffic.
+type header struct {
+	uplinkDelay   time.Duration
+	roundTripTime time.Duration
+	jitter        time.Duration
+	loss          float64
+}
+
+func (h header) appendTo(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint32(buffer, headerMagic)
+	for _, duration := range [...]time.Duration{h.uplinkDelay, h.roundTripTime, h.jitter} {
+		buffer = binary.BigEndian.AppendUint32(buffer, uint32(duration.Microseconds()))
+	}
+	return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(h.loss)))
+}
+
+func parseHeader(data []byte) (parsed header, ok bool) {
+	if len(data) < headerBytes || binary.BigEndian.Uint32(data) != headerMagic {
+		return header{}, false
+	}
+	return header{
+		uplinkDelay:   time.Duration(binary.BigEndian.Uint32(data[4:])) * time.Microsecond,
+		roundTripTime: time.Duration(binary.BigEndian.Uint32(data[8:])) * time.Microsecond,
+		jitter:        time.Duration(binary.BigEndian.Uint32(data[12:])) * time.Microsecond,
+		loss:          float64(math.Float32frombits(binary.BigEndian.Uint32(data[16:]))),
+	}, true
+}
+
+// packet is a header and its payload.
+type packet struct {
+	port   *port
+	source netip.AddrPort
+	// due is when the packet reaches the downlink queue and, once it is in that queue, when it leaves it.
+	due    time.Duration
+	length int
+	buffer [bufferBytes]byte
+}
+
+var packetPool = sync.Pool{New: func() any { return new(packet) }}
+
+func allocatePacket() *packet { return packetPool.Get().(*packet) }
+
+func (p *packet) release() {
+	p.port = nil
+	packetPool.Put(p)
+}
+
+func (p *packet) payload() []byte { return p.buffer[headerBytes:p.length] }
+
+func (p *packet) wireSize() int { return computeWireSize(len(p.payload()), p.source) }
+
+// computeWireSize adds the IP and UDP headers to payloadSize.
+func computeWireSize(payloadSize int, peer netip.AddrPort) int {
+	if peer.Addr().Is6() {
+		return payloadSize + 40 + 8
+	}
+	return payloadSize + 20 + 8
+}
+
+func convertAddress(address net.Addr) netip.AddrPort {
+	udpAddress, _ := address.(*net.UDPAddr)
+	return unmapAddress(udpAddress.AddrPort())
+}
+
+func unmapAddress(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+// packetHeap implements heap.Interface, earliest packet first.
+type packetHeap []*packet
+
+func (h *packetHeap) Len() int           { return len(*h) }
+func (h *packetHeap) Less(i, j int) bool { return (*h)[i].due < (*h)[j].due }
+func (h *packetHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *packetHeap) Push(value any)     { *h = append(*h, value.(*packet)) }
+
+func (h *packetHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex] = nil
+	*h = (*h)[:lastIndex]
+	return last
+}
