@@ -1,0 +1,293 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+)
+
+// requiredCopies is the number of nodes that must have fsynced a message before it is acknowledged or delivered.
+const requiredCopies = 3
+
+// consumer is the reader of results, in the place of a task's EndpointID.
+const consumer EndpointID = -1
+
+// flow follows every message from its sender to its readers: P1, P2, P4 and liveness.
+type flow struct {
+	*findings
+	senders []sender
+	// emissions holds, by digest, every message that may still be received for the first time or acknowledged.
+	emissions map[uint64]*emission
+}
+
+// sender is the state of one Endpoint.
+type sender struct {
+	// slots holds the fixed outputs that some reader has yet to consume. slots[0] has sequence retiredCount+1.
+	slots        []*slot
+	retiredCount uint64
+	// edges holds, for each reader, the slots that it must consume, in order.
+	edges map[EndpointID][]*slot
+	// newestRank is the highest rank among the instances that computed the retired slots.
+	newestRank instanceRank
+
+	history stepHistory // tasks only
+	// queuedInputCount is the total length of the edges that end at this task.
+	queuedInputCount int
+
+	unacknowledgedCount int // producers only
+	isStopped           bool
+}
+
+// slot is one sequence number of a sender. Several instances may have computed it; only one version may be accepted.
+type slot struct {
+	sequence uint64
+	versions []*emission
+	accepted *emission
+	// referenceCount is the number of edges that hold the slot, plus one until a published message is acknowledged.
+	referenceCount int
+}
+
+// emission is one version of a message.
+type emission struct {
+	message Message
+	// position is that of the emitting step. It is zero for a published message.
+	position    Position
+	rank        instanceRank
+	syncedNodes []string
+	// slot is nil until the emitting step is fixed.
+	slot *slot
+}
+
+func newFlow(findings *findings) *flow {
+	f := &flow{findings: findings, emissions: map[uint64]*emission{}}
+	for range findings.topology.Endpoints {
+		history := stepHistory{tentative: map[uint64][]*step{}}
+		f.senders = append(f.senders, sender{edges: map[EndpointID][]*slot{}, history: history})
+	}
+	return f
+}
+
+func (f *flow) publish(message Message) {
+	published := &emission{message: message}
+	f.emissions[message.Digest] = published
+	f.addSlot([]*emission{published}).referenceCount++
+	f.senders[message.Sender].unacknowledgedCount++
+}
+
+func (f *flow) acknowledge(message Message) {
+	published := f.emissions[message.Digest]
+	if published == nil {
+		f.report(Delivery, "message %d of %v was acknowledged twice", message.Sequence, message.Sender)
+		return
+	}
+	f.accept(published)
+	f.senders[message.Sender].unacknowledgedCount--
+	f.release(message.Sender, published.slot)
+}
+
+func (f *flow) stopProducer(event *ProducerStopped) {
+	f.senders[event.Producer].isStopped = true
+	f.senders[event.Producer].unacknowledgedCount += event.UnpublishedCount
+}
+
+func (f *flow) observeSync(node string, digest uint64) {
+	if synced := f.emissions[digest]; synced != nil && !slices.Contains(synced.syncedNodes, node) {
+		synced.syncedNodes = append(synced.syncedNodes, node)
+	}
+}
+
+// addSlot makes versions the sender's next message, and queues it on the edge to each of its readers.
+func (f *flow) addSlot(versions []*emission) *slot {
+	message := versions[0].message
+	added := &slot{sequence: message.Sequence, versions: versions}
+	for _, version := range versions {
+		version.slot = added
+	}
+	from := &f.senders[message.Sender]
+	from.slots = append(from.slots, added)
+
+	endpoint := f.topology.Endpoints[message.Sender]
+	stages := f.topology.ListReaders(endpoint.Pipeline, endpoint.Stage)
+	if endpoint.IsProducer {
+		stages = []int{endpoint.Stage}
+	}
+	for _, stage := range stages {
+		tasks := f.topology.ListTasks(endpoint.Pipeline, stage)
+		reader := tasks[message.KeyHash%uint64(len(tasks))]
+		from.edges[reader] = append(from.edges[reader], added)
+		f.senders[reader].queuedInputCount++
+	}
+	if len(stages) == 0 {
+		from.edges[consumer] = append(from.edges[consumer], added)
+	}
+	added.referenceCount = max(1, len(stages))
+	return added
+}
+
+func (f *flow) deliverResult(event *Delivered) {
+	message := event.Message
+	if !message.IsDamaged && f.topology.Endpoints[message.Sender].Pipeline != event.Pipeline {
+		f.report(Delivery, "the consumer of %s received message %d of %v",
+			f.topology.Pipelines[event.Pipeline].Name, message.Sequence, message.Sender)
+		return
+	}
+	f.receive(consumer, message)
+	f.consume(consumer, message)
+}
+
+// receive accepts a message that reached any instance of reader, even a fenced or replaying one.
+func (f *flow) receive(reader EndpointID, message Message) {
+	if message.IsDamaged {
+		f.report(Delivery, "%v received a changed key or payload of %d bytes", f.formatReader(reader), message.Size)
+		return
+	}
+	received := f.emissions[message.Digest]
+	if received == nil {
+		// A retired message is received again in replay. If a fixed step consumes it again, consume reports that.
+		if message.Sequence > f.senders[message.Sender].retiredCount {
+			f.report(Fencing, "%v received message %d of %v, epoch %d, which is not in that sender's accepted history",
+				f.formatReader(reader), message.Sequence, message.Sender, message.Epoch)
+		}
+		return
+	}
+	if received.slot != nil || f.fixHistory(message.Sender, received.position) {
+		f.accept(received)
+	}
+}
+
+// accept makes version the only valid content of its slot.
+func (f *flow) accept(version *emission) {
+	message := version.message
+	switch previous := version.slot.accepted; previous {
+	case version:
+	case nil:
+		version.slot.accepted = version
+		if !message.IsSampled {
+			return
+		}
+		f.coverage.DurabilitySamples++
+		if len(version.syncedNodes) < requiredCopies {
+			f.report(Durability, "message %d of %v was acknowledged or delivered when only nodes %v had fsynced it",
+				message.Sequence, message.Sender, version.syncedNodes)
+		}
+	default:
+		f.report(Fencing, "readers accepted two versions of message %d of %v, from epochs %d and %d",
+			message.Sequence, message.Sender, previous.message.Epoch, message.Epoch)
+	}
+}
+
+// consume requires message to be the next one on the edge from its sender to reader.
+func (f *flow) consume(reader EndpointID, message Message) {
+	if message.IsDamaged {
+		return
+	}
+	from := &f.senders[message.Sender]
+	edge := from.edges[reader]
+	index := slices.IndexFunc(edge, func(queued *slot) bool { return queued.sequence == message.Sequence })
+	if index < 0 {
+		f.report(Delivery, "%v consumed message %d of %v, which is a duplicate or belongs to another reader",
+			f.formatReader(reader), message.Sequence, message.Sender)
+		return
+	}
+	if index > 0 {
+		f.report(Delivery, "%v consumed message %d of %v: expected message %d",
+			f.formatReader(reader), message.Sequence, message.Sender, edge[0].sequence)
+	}
+	consumed := edge[index]
+	copy(edge[1:], edge[:index])
+	edge[0] = nil
+	from.edges[reader] = edge[1:]
+	if reader != consumer {
+		f.senders[reader].queuedInputCount--
+	}
+	f.coverage.EdgeMessages++
+	f.coverage.EdgeBytes += int64(message.Size)
+	f.release(message.Sender, consumed)
+}
+
+// release drops one reference to released, and retires the sender's unreferenced slots in sequence order.
+func (f *flow) release(id EndpointID, released *slot) {
+	released.referenceCount--
+	for from := &f.senders[id]; len(from.slots) > 0 && from.slots[0].referenceCount == 0; {
+		f.retireFirstSlot(id)
+	}
+}
+
+func (f *flow) retireFirstSlot(id EndpointID) {
+	from := &f.senders[id]
+	retired := from.slots[0]
+	if accepted := retired.accepted; accepted != nil {
+		if accepted.rank.isBefore(from.newestRank) {
+			f.report(Fencing, "message %d of %v was accepted from an instance of epoch %d, after a later one of epoch %d",
+				retired.sequence, id, accepted.rank.epoch, from.newestRank.epoch)
+		}
+		from.newestRank = accepted.rank
+	}
+	for _, version := range retired.versions {
+		delete(f.emissions, version.message.Digest)
+	}
+	from.slots[0] = nil
+	from.slots = from.slots[1:]
+	from.retiredCount++
+}
+
+func (f *flow) isComplete() bool {
+	for id := range f.senders {
+		from := &f.senders[id]
+		if f.topology.Endpoints[id].IsProducer {
+			if !from.isStopped || from.unacknowledgedCount > 0 {
+				return false
+			}
+			continue
+		}
+		// Trailing steps without outputs stay tentative, because no reader can accept them.
+		tail, _ := from.history.listStepsTo(from.history.head)
+		hasOutputs := slices.ContainsFunc(tail, func(tentative *step) bool { return len(tentative.outputs) > 0 })
+		if hasOutputs || len(tail) < from.queuedInputCount || len(from.edges[consumer]) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// finish fixes the history of each task's newest instance, and reports every message that remains on an edge.
+func (f *flow) finish() {
+	for id := range f.senders {
+		f.fixHistory(EndpointID(id), f.senders[id].history.head)
+	}
+	for index := range f.senders {
+		id, from := EndpointID(index), &f.senders[index]
+		if from.unacknowledgedCount > 0 {
+			f.report(Liveness, "%d scheduled messages of %v were not acknowledged", from.unacknowledgedCount, id)
+		}
+		if f.topology.Endpoints[id].IsProducer && !from.isStopped {
+			f.report(Liveness, "%v did not finish its schedule", id)
+		}
+		for _, reader := range slices.Sorted(maps.Keys(from.edges)) {
+			f.reportUndelivered(id, reader, from.edges[reader])
+		}
+		for len(from.slots) > 0 {
+			f.retireFirstSlot(id)
+		}
+	}
+}
+
+func (f *flow) reportUndelivered(id, reader EndpointID, edge []*slot) {
+	if len(edge) == 0 {
+		return
+	}
+	promises := []Promise{Liveness}
+	if !f.topology.Endpoints[id].IsProducer || edge[0].accepted != nil {
+		promises = append(promises, Durability) // The message is, or derives from, one that the cluster accepted.
+	}
+	for _, promise := range promises {
+		f.report(promise, "%d messages of %v, from message %d, never reached %v",
+			len(edge), id, edge[0].sequence, f.formatReader(reader))
+	}
+}
+
+func (f *flow) formatReader(reader EndpointID) string {
+	if reader == consumer {
+		return "the consumer"
+	}
+	return f.topology.FormatEndpoint(reader)
+}

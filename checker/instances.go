@@ -1,0 +1,123 @@
+package checker
+
+import "time"
+
+// instanceRank orders the instances of a task: by epoch, then by the time of their first step outside replay.
+type instanceRank struct{ epoch, ordinal uint64 }
+
+func (r instanceRank) isBefore(other instanceRank) bool {
+	return r.epoch < other.epoch || r.epoch == other.epoch && r.ordinal < other.ordinal
+}
+
+// instanceTable checks that recovery rewinds only replaced tasks, and only to their last checkpoint: P3.
+//
+// An instance is active from its first step outside replay. Before that it may be a standby, whose restores and
+// replays have no effect.
+type instanceTable struct {
+	*findings
+	// instances holds the open instances, by node and id.
+	instances     map[string]map[uint64]*instance
+	tasks         []taskInstances
+	lastFaultTime map[string]time.Duration
+}
+
+type instance struct {
+	// rank is zero until the instance is active.
+	rank             instanceRank
+	lastSnapshotStep uint64
+	// hasStepped is false at the start and after a restore. resumedAt is the step count from which the instance then
+	// continued, and checkpointAtResume the task's checkpointStep at that time.
+	hasStepped                    bool
+	resumedAt, checkpointAtResume uint64
+}
+
+func (i *instance) isActive() bool { return i.rank != instanceRank{} }
+
+type taskInstances struct {
+	activeCount uint64
+	// newest is the highest rank, and newestSince the time at which that instance became active.
+	newest      instanceRank
+	newestSince time.Duration
+	// checkpointStep is the step of the newest checkpoint that is known to have committed. A commit cannot be seen
+	// from outside, but an instance has one checkpoint in progress at a time, so its next snapshot implies it.
+	checkpointStep uint64
+}
+
+func newInstanceTable(findings *findings) *instanceTable {
+	return &instanceTable{
+		findings:      findings,
+		instances:     map[string]map[uint64]*instance{},
+		tasks:         make([]taskInstances, len(findings.topology.Endpoints)),
+		lastFaultTime: map[string]time.Duration{},
+	}
+}
+
+func (t *instanceTable) getInstance(node string, id uint64) *instance {
+	if t.instances[node] == nil {
+		t.instances[node] = map[uint64]*instance{}
+	}
+	if t.instances[node][id] == nil {
+		t.instances[node][id] = &instance{}
+	}
+	return t.instances[node][id]
+}
+
+func (t *instanceTable) remove(node string, id uint64) { delete(t.instances[node], id) }
+func (t *instanceTable) removeAll(node string)         { delete(t.instances, node) }
+func (t *instanceTable) observeFault(node string)      { t.lastFaultTime[node] = t.now }
+
+// observeStep returns the rank of the instance that ran the step.
+func (t *instanceTable) observeStep(node string, event *Stepped) instanceRank {
+	current := t.getInstance(node, event.Instance)
+	if !current.hasStepped {
+		current.hasStepped = true
+		current.resumedAt, current.checkpointAtResume = event.Position.Step-1, t.tasks[event.Task].checkpointStep
+	}
+	if event.IsReplay {
+		t.coverage.ReplayedSteps++
+		if current.isActive() {
+			t.report(LocalRecovery, "%v on node %s replayed step %d although its instance was not replaced",
+				event.Task, node, event.Position.Step)
+		}
+	} else if !current.isActive() {
+		t.activate(node, current, event)
+	}
+	return current.rank
+}
+
+func (t *instanceTable) activate(node string, current *instance, event *Stepped) {
+	task := &t.tasks[event.Task]
+	task.activeCount++
+	current.rank = instanceRank{epoch: event.Epoch, ordinal: task.activeCount}
+	if current.rank.isBefore(task.newest) {
+		return // A fenced instance. Its outputs must not be accepted.
+	}
+	if task.activeCount > 1 && event.Epoch == task.newest.epoch && t.lastFaultTime[node] <= task.newestSince {
+		t.report(LocalRecovery, "%v was restarted on node %s within epoch %d, without a fault on that node",
+			event.Task, node, event.Epoch)
+	}
+	if current.resumedAt < current.checkpointAtResume {
+		t.report(LocalRecovery, "%v on node %s recovered from step %d: its last checkpoint is at step %d or later",
+			event.Task, node, current.resumedAt, current.checkpointAtResume)
+	}
+	task.newest, task.newestSince = current.rank, t.now
+}
+
+func (t *instanceTable) observeSnapshot(node string, event *Snapshotted) {
+	current, task := t.getInstance(node, event.Instance), &t.tasks[event.Task]
+	task.checkpointStep = max(task.checkpointStep, current.lastSnapshotStep)
+	current.lastSnapshotStep = event.Step
+}
+
+func (t *instanceTable) observeRestore(node string, event *Restored) {
+	t.coverage.Restores++
+	current := t.getInstance(node, event.Instance)
+	current.hasStepped = false
+	if event.IsDamaged {
+		t.report(Durability, "%v on node %s was given a snapshot that the task did not write", event.Task, node)
+	}
+	if current.isActive() {
+		t.report(LocalRecovery, "%v on node %s was restored to step %d although its instance was not replaced",
+			event.Task, node, event.Step)
+	}
+}

@@ -1,0 +1,125 @@
+package checker
+
+import "fmt"
+
+// Pipeline is the graph of one submitted pipeline.
+type Pipeline struct {
+	Name   string
+	Stages []Stage
+}
+
+// Stage is one stage of a Pipeline. Only a stage without Inputs has producers.
+type Stage struct {
+	Name string
+	// Inputs holds indexes into Pipeline.Stages.
+	Inputs        []int
+	Parallelism   int
+	ProducerCount int
+}
+
+// EndpointID is an index into Topology.Endpoints.
+type EndpointID int
+
+// Endpoint is a sender of messages: a task, or a producer that publishes to a stage.
+type Endpoint struct {
+	Pipeline, Stage int
+	// Index is the partition of a task, or the number of a producer within its stage.
+	Index      int
+	IsProducer bool
+}
+
+// Topology numbers the tasks and producers of a run. It is immutable.
+type Topology struct {
+	Pipelines []Pipeline
+	Endpoints []Endpoint
+	layouts   [][]stageLayout
+}
+
+type stageLayout struct {
+	tasks, producers []EndpointID
+	readers          []int
+}
+
+// NewTopology numbers the endpoints of pipelines. Equal arguments give equal numbers in every process.
+func NewTopology(pipelines []Pipeline) *Topology {
+	topology := &Topology{Pipelines: pipelines}
+	for pipelineIndex, pipeline := range pipelines {
+		layouts := make([]stageLayout, len(pipeline.Stages))
+		for stageIndex, stage := range pipeline.Stages {
+			endpoint := Endpoint{Pipeline: pipelineIndex, Stage: stageIndex}
+			layouts[stageIndex].tasks = topology.addEndpoints(endpoint, stage.Parallelism)
+			endpoint.IsProducer = true
+			layouts[stageIndex].producers = topology.addEndpoints(endpoint, stage.ProducerCount)
+			for _, input := range stage.Inputs {
+				layouts[input].readers = append(layouts[input].readers, stageIndex)
+			}
+		}
+		topology.layouts = append(topology.layouts, layouts)
+	}
+	return topology
+}
+
+func (t *Topology) addEndpoints(endpoint Endpoint, count int) []EndpointID {
+	ids := make([]EndpointID, count)
+	for endpoint.Index = range ids {
+		ids[endpoint.Index] = EndpointID(len(t.Endpoints))
+		t.Endpoints = append(t.Endpoints, endpoint)
+	}
+	return ids
+}
+
+// ListTasks returns the tasks of a stage, by partition.
+func (t *Topology) ListTasks(pipeline, stage int) []EndpointID {
+	return t.layouts[pipeline][stage].tasks
+}
+
+// ListPipelineTasks returns the tasks of all stages of a pipeline.
+func (t *Topology) ListPipelineTasks(pipeline int) []EndpointID {
+	var tasks []EndpointID
+	for _, layout := range t.layouts[pipeline] {
+		tasks = append(tasks, layout.tasks...)
+	}
+	return tasks
+}
+
+// ListAllTasks returns the tasks of all pipelines.
+func (t *Topology) ListAllTasks() []EndpointID {
+	var tasks []EndpointID
+	for pipeline := range t.Pipelines {
+		tasks = append(tasks, t.ListPipelineTasks(pipeline)...)
+	}
+	return tasks
+}
+
+// ListProducers returns the producers that publish to a stage.
+func (t *Topology) ListProducers(pipeline, stage int) []EndpointID {
+	return t.layouts[pipeline][stage].producers
+}
+
+// ListReaders returns the stages that read a stage. A stage without readers emits results.
+func (t *Topology) ListReaders(pipeline, stage int) []int { return t.layouts[pipeline][stage].readers }
+
+// ListAncestors returns a stage, followed by each stage from which it can be reached, nearest first.
+func (t *Topology) ListAncestors(pipeline, stage int) []int {
+	ancestors, isListed := []int{stage}, map[int]bool{}
+	for next := 0; next < len(ancestors); next++ {
+		for _, input := range t.Pipelines[pipeline].Stages[ancestors[next]].Inputs {
+			if !isListed[input] {
+				isListed[input] = true
+				ancestors = append(ancestors, input)
+			}
+		}
+	}
+	return ancestors
+}
+
+// FormatEndpoint returns a name such as "survey-3/detect/1" or "survey-3/ingest/producer-0".
+func (t *Topology) FormatEndpoint(id EndpointID) string {
+	endpoint := t.Endpoints[id]
+	pipeline := t.Pipelines[endpoint.Pipeline]
+	prefix := ""
+	if endpoint.IsProducer {
+		prefix = "producer-"
+	}
+	return fmt.Sprintf("%s/%s/%s%d", pipeline.Name, pipeline.Stages[endpoint.Stage].Name, prefix, endpoint.Index)
+}
