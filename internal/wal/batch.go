@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"context"
+	"fmt"
+)
+
+// maxRetainedBufferBytes is the largest buffer that a batch keeps for reuse while it uses under a quarter of it.
+const maxRetainedBufferBytes = 256 << 10
+
+// batch is the writes that share one fsync, or one for each segment that they touch. While the writer goroutine holds
+// a batch, the event loop only reads its data and extents.
+type batch struct {
+	data    []byte
+	extents []extent
+	// callbacks run when the batch is durable. Only the event loop uses them.
+	callbacks []func()
+}
+
+// extent is the part of a batch's data that belongs in one segment. It ends where the next one starts.
+type extent struct {
+	segment    *segment
+	fileOffset int64
+	start      int
+}
+
+func (b *batch) getExtentData(extentIndex int) []byte {
+	end := len(b.data)
+	if extentIndex+1 < len(b.extents) {
+		end = b.extents[extentIndex+1].start
+	}
+	return b.data[b.extents[extentIndex].start:end]
+}
+
+// copyRecord fills buffer with the record at source, if it is part of this batch.
+func (b *batch) copyRecord(buffer []byte, source location) bool {
+	for extentIndex, candidate := range b.extents {
+		if candidate.segment == source.segment && int64(source.offset) >= candidate.fileOffset {
+			copy(buffer, b.getExtentData(extentIndex)[int64(source.offset)-candidate.fileOffset:])
+			return true
+		}
+	}
+	return false
+}
+
+// write makes the batch durable. Each segment is synced before the header of the next one is written.
+func (b *batch) write(ctx context.Context, pool *filePool) (err error) {
+	for extentIndex, current := range b.extents {
+		if current.fileOffset == 0 {
+			if current.segment.file, err = pool.takeFile(ctx); err != nil {
+				return err
+			}
+		}
+		file := current.segment.file
+		if _, err = file.WriteAt(b.getExtentData(extentIndex), current.fileOffset); err == nil {
+			err = file.Sync()
+		}
+		if err != nil {
+			return fmt.Errorf("commit to %s: %w", file.path, err)
+		}
+	}
+	return nil
+}
+
+func (b *batch) reset() {
+	if cap(b.data) > max(maxRetainedBufferBytes, 4*len(b.data)) {
+		b.data = nil
+	}
+	*b = batch{data: b.data[:0], extents: b.extents[:0]}
+}

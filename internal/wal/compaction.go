@@ -1,0 +1,60 @@
+package wal
+
+import "furrow.example/furrow/internal/platform"
+
+// capacityPercent is the share of the files that live records may fill. At that level, compaction copies about two
+// bytes for each byte that it frees.
+const capacityPercent = 65
+
+// Usage implements platform.Store.
+func (s *Store) Usage() platform.DiskUsage {
+	segmentBytes := s.pool.segmentBytes
+	unreservedBytes := (s.countFreeSegments() - reserveSegments + 1) * segmentBytes
+	return platform.DiskUsage{
+		LiveBytes:     s.index.liveBytes,
+		CapacityBytes: min(s.pool.usableFileCount.Load()*segmentBytes*capacityPercent/100, s.index.liveBytes+max(0, unreservedBytes)),
+	}
+}
+
+func (s *Store) countFreeSegments() int64 {
+	return s.pool.usableFileCount.Load() - int64(len(s.segments))
+}
+
+// compact releases the oldest segments while that is worthwhile, copying at most about one segment per commit.
+// Releasing strictly in order means that a deletion record never outlives its need: whatever it deleted is older.
+func (s *Store) compact() {
+	for limit := s.stats.CompactedBytes + s.pool.segmentBytes/2; s.stats.CompactedBytes < limit && s.isWorthCompacting(); {
+		s.releaseOldestSegment()
+	}
+}
+
+// isWorthCompacting holds when the log is mostly garbage, or when files are running out and one can be gained.
+func (s *Store) isWorthCompacting() bool {
+	closed, segmentBytes := s.segments[:len(s.segments)-1], s.pool.segmentBytes
+	garbageBytes := s.segments[len(closed)].usedBytes - s.index.liveBytes
+	for _, current := range closed {
+		// The space that a segment wastes because the next record did not fit would be wasted again.
+		garbageBytes += max(current.usedBytes, current.header.FileBytes-maxRecordBytes)
+	}
+	isShortOfFiles := s.countFreeSegments() < 2*reserveSegments
+	return len(closed) > 0 && garbageBytes > segmentBytes && (isShortOfFiles || garbageBytes > s.index.liveBytes+2*segmentBytes)
+}
+
+func (s *Store) releaseOldestSegment() {
+	oldest := s.segments[0]
+	for stream, bounds := range oldest.streams {
+		locations := s.index.streams[stream]
+		start, _ := searchLocations(locations, bounds.first)
+		for position := start; position < len(locations) && locations[position].index <= bounds.last; position++ {
+			if source := locations[position]; source.segment == oldest {
+				locations[position] = s.appendRecord(s.readRecord(source))
+				locations[position].segment.noteRecord(stream, source.index)
+				s.stats.CompactedBytes += int64(source.size)
+			}
+		}
+	}
+	oldest.streams = nil
+	s.segments = s.segments[1:]
+	s.appendRecord(record{kind: kindRelease, index: s.segments[0].header.Sequence})
+	s.Sync(func() { s.pool.returnFile(oldest.file) })
+}

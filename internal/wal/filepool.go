@@ -1,0 +1,190 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"furrow.example/furrow/internal/vfs"
+)
+
+const (
+	filePrefix = "segment-"
+
+	// reserveSegments is how many files are kept prewritten. They let the store write votes, deletions and the copies
+	// of compaction when the file system is full.
+	reserveSegments = 3
+	// freeSpaceInterval is how often the pool looks at the free space of the file system.
+	freeSpaceInterval = time.Second
+	prewriteBytes     = 256 << 10
+)
+
+// segmentFile is a prewritten file. Overwriting it allocates no blocks, so it cannot run out of space, and its fsync
+// needs no metadata update.
+type segmentFile struct {
+	vfs.File
+	path string
+	size int64
+}
+
+// filePool creates, recycles and removes segment files on its own goroutine, so that a commit never waits for that
+// while a prewritten file is left.
+type filePool struct {
+	fs           vfs.FS
+	directory    string
+	segmentBytes int64
+	maxFileCount int64
+	// usableFileCount is how many files the disk limit and the free space allow in all.
+	usableFileCount atomic.Int64
+	wakeup          chan struct{}
+	hasSpare        chan struct{}
+
+	mutex     sync.Mutex
+	spares    []*segmentFile
+	obsolete  []*segmentFile
+	usedCount int64
+}
+
+func newFilePool(options Options, segmentBytes int64, usedCount int) *filePool {
+	pool := &filePool{
+		fs:           options.FS,
+		directory:    options.Directory,
+		segmentBytes: segmentBytes,
+		maxFileCount: options.LimitBytes/segmentBytes - 1, // The remainder is for directories and the node's small files.
+		wakeup:       make(chan struct{}, 1),
+		hasSpare:     make(chan struct{}, 1),
+		usedCount:    int64(usedCount),
+	}
+	pool.usableFileCount.Store(pool.maxFileCount)
+	return pool
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// takeFile waits for a prewritten file.
+func (p *filePool) takeFile(ctx context.Context) (*segmentFile, error) {
+	for {
+		file := p.popSpare(0)
+		signal(p.wakeup)
+		if file != nil {
+			return file, nil
+		}
+		select {
+		case <-p.hasSpare:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// popSpare returns a spare file, which then counts as used, if there are more than keepCount.
+func (p *filePool) popSpare(keepCount int) (file *segmentFile) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.spares) > keepCount {
+		file, p.spares = p.spares[0], p.spares[1:]
+		p.usedCount++
+	}
+	return file
+}
+
+// returnFile takes back a used file whose content is no longer needed.
+func (p *filePool) returnFile(file *segmentFile) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.usedCount--
+	// A busy store keeps more spares, because creating a file writes it once more.
+	isNeeded := int64(len(p.spares)) <= 2*reserveSegments+p.usedCount && p.usedCount+int64(len(p.spares)) < p.maxFileCount
+	if isNeeded && file.size == p.segmentBytes {
+		p.spares = append(p.spares, file)
+		signal(p.hasSpare)
+	} else {
+		p.obsolete = append(p.obsolete, file)
+		signal(p.wakeup)
+	}
+}
+
+func (p *filePool) run(ctx context.Context) error {
+	ticker := time.NewTicker(freeSpaceInterval)
+	defer ticker.Stop()
+	for {
+		if err := p.adjustFiles(); err != nil {
+			return err
+		}
+		select {
+		case <-p.wakeup:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// adjustFiles removes the obsolete files, and creates one spare if the reserve is short.
+func (p *filePool) adjustFiles() error {
+	p.mutex.Lock()
+	obsolete, spareCount, fileCount := p.obsolete, len(p.spares), p.usedCount+int64(len(p.spares))
+	p.obsolete = nil
+	p.mutex.Unlock()
+	for _, file := range obsolete {
+		if err := errors.Join(file.Close(), p.fs.Remove(file.path)); err != nil {
+			return err
+		}
+	}
+
+	freeBytes, err := p.fs.FreeBytes(p.directory)
+	if err != nil {
+		return err
+	}
+	usableFileCount := min(p.maxFileCount, fileCount+freeBytes/p.segmentBytes)
+	p.usableFileCount.Store(usableFileCount)
+	// Without any spare, the limit yields: a store that was opened with a lower limit must compact to get below it.
+	if spareCount >= reserveSegments || fileCount >= usableFileCount && spareCount > 0 {
+		return nil
+	}
+
+	file, err := p.createFile()
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		p.usableFileCount.Store(fileCount)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	p.spares = append(p.spares, file)
+	p.mutex.Unlock()
+	signal(p.hasSpare)
+	signal(p.wakeup)
+	return nil
+}
+
+func (p *filePool) createFile() (*segmentFile, error) {
+	path := filepath.Join(p.directory, fmt.Sprintf("%s%016x", filePrefix, rand.Uint64()))
+	file, err := p.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	zeros := make([]byte, prewriteBytes)
+	for offset := int64(0); offset < p.segmentBytes && err == nil; offset += prewriteBytes {
+		_, err = file.WriteAt(zeros, offset)
+	}
+	if err == nil {
+		err = errors.Join(file.Sync(), p.fs.SyncDirectory(p.directory))
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close(), p.fs.Remove(path))
+	}
+	return &segmentFile{File: file, path: path, size: p.segmentBytes}, nil
+}
