@@ -1,8 +1,12 @@
 package task
 
 import (
+	"encoding"
 	"encoding/gob"
+	"errors"
+	"fmt"
 	"io"
+	"reflect"
 )
 
 // Func is a stateless task. It recovers without replay.
@@ -23,9 +27,38 @@ func (Func) Snapshot(io.Writer) error { return nil }
 func (Func) Restore(io.Reader) error { return nil }
 
 // Stateful returns the factory of a task whose state is a plain value, initially zero. The value is saved with
-// encoding/gob.
+// encoding/gob, so its struct fields must be exported; the task refuses to start otherwise.
 func Stateful[State any](process func(ctx Context, state *State, message Message) error) Factory {
-	return func(Config) (Task, error) { return &valueTask[State]{process: process}, nil }
+	return func(Config) (Task, error) {
+		return &valueTask[State]{process: process}, checkAllFieldsSaved(reflect.TypeFor[State](), map[reflect.Type]bool{})
+	}
+}
+
+// checkAllFieldsSaved finds the fields that gob would skip without an error, and that a failover would thus reset.
+func checkAllFieldsSaved(valueType reflect.Type, isChecked map[reflect.Type]bool) error {
+	pointerType := reflect.PointerTo(valueType)
+	if isChecked[valueType] || pointerType.Implements(reflect.TypeFor[gob.GobEncoder]()) ||
+		pointerType.Implements(reflect.TypeFor[encoding.BinaryMarshaler]()) {
+		return nil
+	}
+	isChecked[valueType] = true
+	switch valueType.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		return checkAllFieldsSaved(valueType.Elem(), isChecked)
+	case reflect.Map:
+		return errors.Join(checkAllFieldsSaved(valueType.Key(), isChecked), checkAllFieldsSaved(valueType.Elem(), isChecked))
+	case reflect.Struct:
+		for field := range valueType.Fields() {
+			if kind := field.Type.Kind(); !field.IsExported() || kind == reflect.Func || kind == reflect.Chan {
+				return fmt.Errorf("a snapshot would lose field %s of %v: export it and make it a plain value, or implement task.Task",
+					field.Name, valueType)
+			}
+			if err := checkAllFieldsSaved(field.Type, isChecked); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 type valueTask[State any] struct {

@@ -1,0 +1,96 @@
+// Package tasktest runs a task without a cluster, for unit tests.
+package tasktest
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/executor"
+	"furrow.example/furrow/task"
+)
+
+// Output is an emitted message, with the fields Stage, Key and Payload.
+type Output = executor.Output
+
+// Driver calls one instance of a task as a node would, with a virtual clock and repeatable random numbers.
+type Driver struct {
+	factory   task.Factory
+	config    task.Config
+	backend   executor.Backend
+	now       time.Time
+	stepCount uint64
+	deadlines map[string]time.Time
+}
+
+// Start creates the task. If it is a task.Starter, Start runs with the first call of Process or AdvanceTime.
+func Start(factory task.Factory, config task.Config) (*Driver, error) {
+	driver := &Driver{factory: factory, config: config, now: time.Unix(0, 0), deadlines: map[string]time.Time{}}
+	traits, err := driver.startInstance()
+	if traits.HasStart {
+		driver.deadlines[task.StartTimer] = driver.now
+	}
+	return driver, err
+}
+
+func (d *Driver) startInstance() (executor.Traits, error) {
+	d.backend = executor.NewInProcessBackend(d.factory, d.config)
+	return d.backend.Start()
+}
+
+// Process gives the task the timers that are due and then message, and returns what it emitted.
+func (d *Driver) Process(message task.Message) ([]Output, error) {
+	outputs, err := d.AdvanceTime(0)
+	if err != nil {
+		return outputs, err
+	}
+	return d.runStep(message, outputs)
+}
+
+// AdvanceTime gives the task the timers that expire within duration, and returns what it emitted.
+func (d *Driver) AdvanceTime(duration time.Duration) (outputs []Output, err error) {
+	end := d.now.Add(duration)
+	for len(d.deadlines) > 0 && err == nil {
+		name := slices.MinFunc(slices.Collect(maps.Keys(d.deadlines)), func(a, b string) int {
+			return cmp.Or(d.deadlines[a].Compare(d.deadlines[b]), cmp.Compare(a, b))
+		})
+		if d.deadlines[name].After(end) {
+			break
+		}
+		d.now = d.deadlines[name]
+		delete(d.deadlines, name)
+		outputs, err = d.runStep(task.Message{Timer: name}, outputs)
+	}
+	d.now = end
+	return outputs, err
+}
+
+// FailOver replaces the instance with a new one that is restored from its snapshot.
+func (d *Driver) FailOver() error {
+	snapshot, err := d.backend.Snapshot()
+	if err != nil {
+		return err
+	}
+	d.backend.Close()
+	if _, err := d.startInstance(); err != nil {
+		return err
+	}
+	return d.backend.Restore(snapshot)
+}
+
+// runStep appends the outputs of one step to outputs.
+func (d *Driver) runStep(message task.Message, outputs []Output) ([]Output, error) {
+	d.stepCount++
+	step := executor.Step{Message: message, Time: d.now, Seed: d.stepCount, Epoch: 1}
+	err := d.backend.Process([]executor.Step{step}, func(result executor.Result) error {
+		outputs = append(outputs, result.Outputs...)
+		for _, timer := range result.Timers {
+			if d.deadlines[timer.Name] = d.now.Add(timer.Delay); timer.IsCanceled {
+				delete(d.deadlines, timer.Name)
+			}
+		}
+		return nil
+	})
+	return outputs, err
+}
