@@ -1,0 +1,26 @@
+// Package agent builds node programs that have Go handlers of their own.
+package agent
+
+import (
+	"context"
+	"maps"
+
+	"furrow.example/furrow/internal/daemon"
+	"furrow.example/furrow/internal/handlers"
+	"furrow.example/furrow/task"
+)
+
+// Config describes one node. Its fields correspond to the flags of "furrow agent".
+type Config = daemon.Config
+
+// Run embeds a node in the calling program, with the stock handlers and those of config, until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	config.Handlers = addStockHandlers(config.Handlers)
+	return daemon.Run(ctx, config)
+}
+
+func addStockHandlers(custom task.Registry) task.Registry {
+	registry := handlers.Stock()
+	maps.Copy(registry, custom)
+	return registry
+}

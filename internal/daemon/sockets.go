@@ -1,0 +1,70 @@
+package daemon
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"furrow.example/furrow/internal/api"
+	"furrow.example/furrow/internal/radioquic"
+)
+
+const (
+	readHeaderTimeout = 30 * time.Second
+	idleTimeout       = 2 * time.Minute
+)
+
+type sockets struct {
+	node   net.PacketConn
+	apiTCP net.Listener
+	apiUDP net.PacketConn
+}
+
+func (d *Daemon) openSockets() (err error) {
+	if d.sockets.node, err = d.config.System.ListenPacket(d.config.Listen); err != nil {
+		return err
+	}
+	d.resources = append(d.resources, d.sockets.node)
+	if d.sockets.apiTCP, err = net.Listen("tcp", d.config.API); err != nil {
+		return err
+	}
+	d.resources = append(d.resources, d.sockets.apiTCP)
+	if d.sockets.apiUDP, err = d.config.System.ListenPacket(d.sockets.apiTCP.Addr().String()); err != nil {
+		return err
+	}
+	d.resources = append(d.resources, d.sockets.apiUDP)
+	return d.config.deriveAdvertisedAddresses(d.sockets.node.LocalAddr(), d.sockets.apiTCP.Addr())
+}
+
+// startAPI serves one handler over HTTP/1.1 and HTTP/2 for general tools, and over HTTP/3 for clients on the radio.
+func (d *Daemon) startAPI() error {
+	logger := d.config.Logger
+	handler := api.NewHandler(api.Config{Loop: d.Loop, Node: d.Node, Credentials: d.credentials, Logger: logger})
+	udpServer, err := radioquic.ServeHTTP3(d.sockets.apiUDP, d.credentials.APIServerTLS(), handler)
+	if err != nil {
+		return err
+	}
+	tcpServer := &http.Server{
+		Handler:           handler,
+		TLSConfig:         d.credentials.APIServerTLS(),
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}
+	d.resources = append(d.resources, udpServer, tcpServer)
+	go func() {
+		if err := ignoreClosed(tcpServer.ServeTLS(d.sockets.apiTCP, "", "")); err != nil {
+			logger.Error("API stopped accepting TCP connections", "error", err)
+		}
+	}()
+	return nil
+}
+
+func ignoreClosed(err error) error {
+	if errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}

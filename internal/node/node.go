@@ -1,0 +1,48 @@
+// Package node connects the state machines of one node. A node process and the simulator both start here.
+package node
+
+import (
+	"furrow.example/furrow/internal/control"
+	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/executor"
+	"furrow.example/furrow/internal/gateway"
+	"furrow.example/furrow/internal/placement"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/query"
+	"furrow.example/furrow/internal/replog"
+	"furrow.example/furrow/internal/runner"
+	"furrow.example/furrow/internal/scheduler"
+)
+
+// Config is what a node needs besides its platform.
+type Config struct {
+	Control  control.Config
+	Launcher executor.Launcher
+}
+
+// Node lists the state machines in dependency order. They may be used only on the event loop.
+type Node struct {
+	Env       platform.Env
+	Control   *control.Service
+	Detector  *detector.Detector
+	Placement *placement.Policy
+	Scheduler *scheduler.Scheduler
+	Logs      *replog.Service
+	Runner    *runner.Service
+	Gateway   *gateway.Gateway
+	Query     *query.Service
+}
+
+// New starts the state machines on env.
+func New(env platform.Env, config Config) *Node {
+	n := &Node{Env: env}
+	n.Control = control.New(env, config.Control)
+	n.Detector = detector.New(env, n.Control)
+	n.Placement = placement.New(env, n.Control, n.Detector)
+	n.Scheduler = scheduler.New(env, n.Control, n.Detector)
+	n.Logs = replog.New(env, n.Control, n.Detector, n.Placement)
+	n.Runner = runner.New(env, n.Control, n.Detector, n.Logs, config.Launcher)
+	n.Gateway = gateway.New(env, n.Control, n.Detector, n.Logs)
+	n.Query = query.New(env, n.Runner)
+	return n
+}
