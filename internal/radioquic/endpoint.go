@@ -69,7 +69,7 @@ func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
 		MaxStreamReceiveWindow:         4 << 20,
 		InitialConnectionReceiveWindow: 8 << 20,
 		MaxConnectionReceiveWindow:     16 << 20,
-		MaxIncomingStreams:             2048,
+		MaxIncomingStreams:             4096,
 		MaxIncomingUniStreams:          16,
 		InitialPacketSize:              MaxPacketBytes,
 		DisablePathMTUDiscovery:        true,

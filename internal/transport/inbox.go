@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// maxInboxBytes bounds each of the inbox's queues, apart from the one frame that each lane may be reading.
+	maxInboxBytes = 4 << 20
+	// maxLoopbackBytes is higher, because the event loop cannot wait for itself.
+	maxLoopbackBytes = 64 << 20
+	// messageOverheadBytes is charged for each queued message, so that empty messages are bounded too.
+	messageOverheadBytes = 96
+	// dispatchBytes is how much the inbox delivers before it lets the event loop run its timers.
+	dispatchBytes = 1 << 20
+)
+
+type handler = func(from ident.Member, payload []byte)
+
+type delivery struct {
+	from    ident.Member
+	service platform.Service
+	payload []byte
+}
+
+func (d delivery) size() int { return len(d.payload) + messageOverheadBytes }
+
+// deliveryQueue is a FIFO queue that reuses its memory.
+type deliveryQueue struct {
+	deliveries  []delivery
+	headIndex   int
+	queuedBytes int
+}
+
+func (q *deliveryQueue) push(d delivery) {
+	q.deliveries = append(q.deliveries, d)
+	q.queuedBytes += d.size()
+}
+
+func (q *deliveryQueue) pop() delivery {
+	head := q.deliveries[q.headIndex]
+	q.queuedBytes -= head.size()
+	if q.headIndex++; 2*q.headIndex >= len(q.deliveries) {
+		q.deliveries, q.headIndex = slices.Delete(q.deliveries, 0, q.headIndex), 0
+	}
+	return head
+}
+
+// inbox passes received messages to the event loop: heartbeats and urgent messages first, and many for one wakeup.
+type inbox struct {
+	postDispatch func()
+
+	mutex           sync.Mutex
+	hasCapacity     sync.Cond
+	handlers        [serviceCount]handler
+	urgent, regular deliveryQueue
+	// isPosted means that dispatch is queued or running.
+	isPosted, isClosed bool
+}
+
+func newInbox(post func(func())) *inbox {
+	b := &inbox{}
+	b.hasCapacity.L = &b.mutex
+	dispatch := b.dispatch
+	b.postDispatch = func() { post(dispatch) }
+	return b
+}
+
+func (b *inbox) setHandler(service platform.Service, handle handler) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.handlers[service] = handle
+}
+
+func (b *inbox) selectQueue(class platform.Class) *deliveryQueue {
+	if class <= platform.ClassUrgent {
+		return &b.urgent
+	}
+	return &b.regular
+}
+
+// offer queues d, unless the queue of class holds limit bytes or more.
+func (b *inbox) offer(d delivery, class platform.Class, limit int) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	queue := b.selectQueue(class)
+	if b.isClosed || queue.queuedBytes >= limit {
+		return false
+	}
+	queue.push(d)
+	if !b.isPosted {
+		b.isPosted = true
+		b.postDispatch()
+	}
+	return true
+}
+
+func (b *inbox) waitForCapacity(class platform.Class) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for !b.isClosed && b.selectQueue(class).queuedBytes >= maxInboxBytes {
+		b.hasCapacity.Wait()
+	}
+}
+
+// dispatch runs on the event loop.
+func (b *inbox) dispatch() {
+	defer b.hasCapacity.Broadcast()
+	for budget := dispatchBytes; budget > 0; {
+		next, handle, ok := b.takeNext()
+		if !ok {
+			return
+		}
+		budget -= next.size()
+		if handle != nil {
+			handle(next.from, next.payload)
+		}
+	}
+	b.postDispatch()
+}
+
+// takeNext returns the next message, and its handler or nil.
+func (b *inbox) takeNext() (next delivery, handle handler, ok bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case b.urgent.queuedBytes > 0:
+		next = b.urgent.pop()
+	case b.regular.queuedBytes > 0:
+		next = b.regular.pop()
+	default:
+		b.isPosted = false
+		return delivery{}, nil, false
+	}
+	if next.service < serviceCount {
+		handle = b.handlers[next.service]
+	}
+	return next, handle, true
+}
+
+func (b *inbox) close() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isClosed = true
+	b.urgent, b.regular = deliveryQueue{}, deliveryQueue{}
+	b.hasCapacity.Broadcast()
+}

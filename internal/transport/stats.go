@@ -1,0 +1,52 @@
+package transport
+
+import "furrow.example/furrow/internal/platform"
+
+const (
+	// serviceCount bounds the values of platform.Service. It leaves room for the services of later releases.
+	serviceCount = 32
+	classCount   = platform.ClassBulk + 1
+)
+
+// Counter counts messages and their encoded size, without framing, packet headers or retransmissions.
+type Counter struct {
+	Messages, Bytes uint64
+}
+
+// Stats are the totals since a transport started, and its current state.
+type Stats struct {
+	// Sent counts the messages to other nodes. It is indexed by platform.Service, then by platform.Class.
+	Sent [serviceCount][classCount]Counter
+	// DropCount counts the events that may have lost messages: full or expired queues, and failed connections.
+	DropCount uint64
+	// ResentDatagramCount counts the copies of urgent datagrams after the first two.
+	ResentDatagramCount uint64
+	HandshakeCount      uint64
+
+	ConnectionCount, SessionCount int
+	// QueuedBytes is the size of the messages that wait in lanes.
+	QueuedBytes int
+}
+
+// SumService returns the total of all classes of service.
+func (s *Stats) SumService(service platform.Service) (total Counter) {
+	for _, counter := range s.Sent[service] {
+		total.Messages += counter.Messages
+		total.Bytes += counter.Bytes
+	}
+	return total
+}
+
+func (s *Stats) recordSent(service platform.Service, class platform.Class, size int) {
+	counter := &s.Sent[service][class]
+	counter.Messages++
+	counter.Bytes += uint64(size)
+}
+
+// Stats returns a copy of the transport's statistics.
+func (t *Transport) Stats() Stats {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.stats.SessionCount = len(t.sessions)
+	return t.stats
+}

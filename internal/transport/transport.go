@@ -1,0 +1,212 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/radioquic"
+)
+
+const keepConnectedDuration = time.Minute
+
+// Config is what a Transport needs from its process.
+type Config struct {
+	Self        ident.Member
+	Credentials *pki.Credentials
+	// Conn is the node's socket. The transport does not close it.
+	Conn net.PacketConn
+	// Post queues a function for the event loop, without blocking.
+	Post   func(func())
+	Logger *slog.Logger
+}
+
+// Transport implements platform.Network. Its methods are safe for concurrent use; callbacks run on the event loop.
+type Transport struct {
+	self        ident.Member
+	credentials *pki.Credentials
+	socket      net.PacketConn
+	endpoint    *radioquic.Endpoint
+	post        func(func())
+	logger      *slog.Logger
+	inbox       *inbox
+	startTime   time.Time
+	ctx         context.Context
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+
+	mutex              sync.Mutex
+	peers              map[string]*peer
+	sessions           map[sessionID]*session
+	addressLookups     map[string]*addressLookup
+	reconnectListeners []func(name string)
+	typicalRTT         time.Duration
+	probeBudget        tokenBucket
+	stats              Stats
+	packetBuffer       [radioquic.MaxPacketBytes]byte
+}
+
+var _ platform.Network = (*Transport)(nil)
+
+// New returns a transport that accepts connections on config.Conn.
+func New(config Config) (*Transport, error) {
+	if config.Self.Name != config.Credentials.Name() {
+		return nil, fmt.Errorf("node name %q differs from the name %q in its credentials", config.Self.Name, config.Credentials.Name())
+	}
+	t := &Transport{
+		self:           config.Self,
+		credentials:    config.Credentials,
+		socket:         config.Conn,
+		post:           config.Post,
+		logger:         cmp.Or(config.Logger, slog.Default()),
+		inbox:          newInbox(config.Post),
+		startTime:      time.Now(),
+		peers:          map[string]*peer{},
+		sessions:       map[sessionID]*session{},
+		addressLookups: map[string]*addressLookup{},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.endpoint = radioquic.NewEndpoint(config.Conn, radioquic.Options{
+		ResetKey:       new(config.Credentials.DeriveSecret("furrow node stateless reset")),
+		HandleDatagram: t.handlePacket,
+	})
+	if err := t.endpoint.Listen(t.buildTLSConfig("")); err != nil {
+		t.cancel()
+		return nil, err
+	}
+	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.runMaintenance)
+	return t, nil
+}
+
+// Close ends all connections, notifies their peers, and waits for the transport's goroutines. Queued messages are lost.
+func (t *Transport) Close() error {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	t.inbox.close()
+	t.goroutines.Wait()
+	return t.endpoint.Close()
+}
+
+// startGoroutine runs function unless the transport is closed. It needs the mutex.
+func (t *Transport) startGoroutine(function func()) {
+	if t.ctx.Err() == nil {
+		t.goroutines.Go(function)
+	}
+}
+
+// Send implements platform.Network.
+func (t *Transport) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+	size := message.SizeVT()
+	limit := platform.MaxMessageBytes
+	if class == platform.ClassHeartbeat {
+		limit = maxFragmentBytes
+	}
+	if size > limit {
+		t.logger.Error("dropped oversized message", "to", to, "service", service, "class", class, "size", size, "limit", limit)
+		return
+	}
+	if to == t.self.Name {
+		t.inbox.offer(delivery{from: t.self, service: service, payload: platform.Encode(message)}, class, maxLoopbackBytes)
+		return
+	}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.getPeer(to)
+	if p.isRevoked {
+		return
+	}
+	if p.send(service, class, message, size) {
+		t.stats.recordSent(service, class, size)
+	} else {
+		p.recordDrop()
+	}
+}
+
+// Handle implements platform.Network.
+func (t *Transport) Handle(service platform.Service, handler func(from ident.Member, payload []byte)) {
+	t.inbox.setHandler(service, handler)
+}
+
+// OnReconnect implements platform.Network.
+func (t *Transport) OnReconnect(listener func(name string)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.reconnectListeners = append(t.reconnectListeners, listener)
+}
+
+// SetAddress implements platform.Network.
+func (t *Transport) SetAddress(name, address string) {
+	t.updatePeer(name, func(p *peer) { p.setAddress(address) })
+}
+
+// Revoke implements platform.Network.
+func (t *Transport) Revoke(name string) { t.updatePeer(name, (*peer).revoke) }
+
+// Authenticate implements platform.Network.
+func (t *Transport) Authenticate(name string) { t.updatePeer(name, (*peer).scheduleHandshake) }
+
+// KeepConnected implements platform.Network.
+func (t *Transport) KeepConnected(name string) {
+	t.updatePeer(name, func(p *peer) {
+		p.keepConnectedUntil = time.Now().Add(keepConnectedDuration)
+		p.dialIfNeeded()
+	})
+}
+
+// IsConnected implements platform.Network.
+func (t *Transport) IsConnected(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[name]
+	return name == t.self.Name || p != nil && p.current != nil
+}
+
+// RoundTripTime implements platform.Network.
+func (t *Transport) RoundTripTime(name string) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p := t.peers[name]; p != nil {
+		return p.estimateRTT()
+	}
+	return cmp.Or(t.typicalRTT, defaultRTT)
+}
+
+// QueuedBytes implements platform.Network.
+func (t *Transport) QueuedBytes(name string) int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p := t.peers[name]; p != nil {
+		return p.queuedBytes
+	}
+	return 0
+}
+
+// updatePeer runs update with the mutex held, unless name is this node.
+func (t *Transport) updatePeer(name string, update func(*peer)) {
+	if name == t.self.Name {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	update(t.getPeer(name))
+}
+
+// getPeer returns the named peer, which it creates if necessary. It needs the mutex.
+func (t *Transport) getPeer(name string) *peer {
+	p := t.peers[name]
+	if p == nil {
+		p = &peer{transport: t, name: name}
+		t.peers[name] = p
+	}
+	return p
+}
