@@ -1,0 +1,67 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/detector/detectorpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// heartbeatInterval separates two heartbeats of a node, to whichever observers. It is the precision with which
+	// the observers together know when a silence began.
+	heartbeatInterval = 25 * time.Millisecond
+	// observerChoiceInterval limits how often a node scans the membership for its observers.
+	observerChoiceInterval = 500 * time.Millisecond
+)
+
+// heartbeatSender sends this node's heartbeats to its observers in turn.
+type heartbeatSender struct {
+	env   platform.Env
+	state *controlstate.State
+
+	observers []string
+	nextIndex int
+	heartbeat *detectorpb.Envelope
+
+	isChoiceStale bool
+	nextChoiceAt  time.Duration
+}
+
+func newHeartbeatSender(env platform.Env, state *controlstate.State) *heartbeatSender {
+	return &heartbeatSender{env: env, state: state, isChoiceStale: true, nextChoiceAt: env.Clock.Now()}
+}
+
+func (s *heartbeatSender) sendHeartbeat(now time.Duration) {
+	if s.isChoiceStale && now >= s.nextChoiceAt {
+		s.isChoiceStale, s.nextChoiceAt = false, now+observerChoiceInterval
+		s.replaceObservers(chooseObservers(s.state, s.env.Self.Name))
+	}
+	if len(s.observers) > 0 {
+		s.nextIndex = (s.nextIndex + 1) % len(s.observers)
+		sendDatagram(s.env, s.heartbeat, s.observers[s.nextIndex])
+	}
+}
+
+// replaceObservers gives each added observer the index of a removed one, so that the others see no gap.
+func (s *heartbeatSender) replaceObservers(chosen []string) {
+	added := slices.DeleteFunc(slices.Clone(chosen), func(name string) bool { return slices.Contains(s.observers, name) })
+	for _, name := range added {
+		s.env.Network.Authenticate(name)
+	}
+	var observers []string
+	for _, name := range s.observers {
+		if slices.Contains(chosen, name) {
+			observers = append(observers, name)
+			continue
+		}
+		sendDatagram(s.env, newHeartbeat(0), name)
+		if len(added) > 0 {
+			observers, added = append(observers, added[0]), added[1:]
+		}
+	}
+	s.observers = slices.Concat(observers, added)
+	s.heartbeat = newHeartbeat(len(s.observers))
+}

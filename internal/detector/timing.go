@@ -1,0 +1,129 @@
+package detector
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// probeInterval separates two probes of a reported suspect. It is the precision with which a decider knows that
+	// a silence has not ended.
+	probeInterval = 12 * time.Millisecond
+
+	// A silence of up to minToleratedFade, or fadeRoundTrips round trips, never counts as a failure, whether or not
+	// one has been seen: radios fade, routes reconverge and processes stall for that long.
+	minToleratedFade = 300 * time.Millisecond
+	fadeRoundTrips   = 4
+	// maxTimeout keeps the detector working whatever the measurements say.
+	maxTimeout = 5 * time.Second
+
+	// maxProbeFailureRate is the accepted probability that every probe between the end of the longest tolerated fade
+	// and the timeout is lost.
+	maxProbeFailureRate = 0.002
+	maxMarginProbeCount = 16
+
+	// Moving averages give a new sample the inverse of these weights.
+	jitterSmoothing     = 64
+	lossSmoothing       = 1024
+	advertisedSmoothing = 4
+
+	maxSampleCount = 128
+	maxSampleAge   = 10 * time.Minute
+	// samplesPerOutlier is the number of samples for each further long silence that is disregarded.
+	samplesPerOutlier = 40
+)
+
+// timing derives the timeout from what this node measures: it is the longest of a baseline from round-trip time,
+// jitter and loss, of the timeout learned from silences that ended, and of the timeouts that voters advertise.
+type timing struct {
+	network platform.Network
+	// lowerBound and upperBound limit the timeout.
+	lowerBound, upperBound time.Duration
+
+	jitter   time.Duration
+	lossRate float64
+
+	samples           []silenceSample
+	learnedTimeout    time.Duration
+	advertisedTimeout time.Duration
+}
+
+// silenceSample is a silence that ended, as this node measured it as a decider.
+type silenceSample struct {
+	name     string
+	duration time.Duration
+	endedAt  time.Duration
+}
+
+func newTiming(env platform.Env) *timing {
+	return &timing{network: env.Network, lowerBound: minToleratedFade, upperBound: maxTimeout, lossRate: 0.01}
+}
+
+// getTimeout returns the length of silence that counts as a failure.
+func (t *timing) getTimeout() time.Duration {
+	return min(t.upperBound, max(t.lowerBound, t.getBaseline(), t.learnedTimeout, t.advertisedTimeout))
+}
+
+func (t *timing) getRoundTripTime() time.Duration { return t.network.RoundTripTime("") }
+
+// getJitterAllowance returns how much later than usual a datagram may arrive.
+func (t *timing) getJitterAllowance() time.Duration { return 3 * t.jitter }
+
+// getBaseline returns the tolerated fade, plus the time in which a probe is nearly certain to show that it ended.
+func (t *timing) getBaseline() time.Duration {
+	probeCount := 1
+	for failureRate := 2 * t.lossRate; failureRate > maxProbeFailureRate && probeCount < maxMarginProbeCount; probeCount++ {
+		failureRate *= 2 * t.lossRate
+	}
+	fade := max(minToleratedFade, fadeRoundTrips*t.getRoundTripTime())
+	return fade + t.getJitterAllowance() + time.Duration(probeCount)*probeInterval
+}
+
+// recordHeartbeatGap measures jitter and loss. A gap of more than one lost heartbeat is a fade, and is neither.
+func (t *timing) recordHeartbeatGap(gap, period time.Duration) {
+	switch {
+	case gap < period*3/2:
+		t.jitter += ((gap - period).Abs() - t.jitter) / jitterSmoothing
+		t.lossRate -= t.lossRate / lossSmoothing
+	case gap < period*5/2:
+		t.lossRate += (1 - t.lossRate) / lossSmoothing
+	}
+}
+
+// recordAdvertisedTimeout lets a node that measures few silences or none benefit from those that the voters do.
+// Voters advertise only what they learned themselves, so a value cannot outlive its samples by circulating.
+func (t *timing) recordAdvertisedTimeout(timeout time.Duration) {
+	t.advertisedTimeout += (min(timeout, maxTimeout) - t.advertisedTimeout) / advertisedSmoothing
+}
+
+// recordSilence learns from a silence that ended. One far beyond the timeout was an outage, and is ignored. Silences
+// that end together have one cause, and count once.
+func (t *timing) recordSilence(sample silenceSample) {
+	if sample.duration > min(2*t.getTimeout(), 4*t.getBaseline()) {
+		return
+	}
+	if count := len(t.samples); count > 0 && sample.endedAt-t.samples[count-1].endedAt < 2*maxHeartbeatPeriod {
+		return
+	}
+	t.samples = append(t.samples[max(0, len(t.samples)+1-maxSampleCount):], sample)
+	t.updateLearnedTimeout(sample.endedAt)
+}
+
+// updateLearnedTimeout sets the learned timeout a tenth above the longest usual silence. It disregards the nodes with
+// the very longest ones, at least one, so that neither one bad radio nor a few short outages slow every failover.
+func (t *timing) updateLearnedTimeout(now time.Duration) {
+	t.samples = slices.DeleteFunc(t.samples, func(sample silenceSample) bool { return now-sample.endedAt > maxSampleAge })
+	longestByNode := map[string]time.Duration{}
+	for _, sample := range t.samples {
+		longestByNode[sample.name] = max(longestByNode[sample.name], sample.duration)
+	}
+	descending := slices.SortedFunc(maps.Values(longestByNode), func(a, b time.Duration) int { return cmp.Compare(b, a) })
+	t.learnedTimeout = 0
+	if outlierCount := 1 + len(t.samples)/samplesPerOutlier; outlierCount < len(descending) {
+		t.learnedTimeout = descending[outlierCount] * 11 / 10
+	}
+}

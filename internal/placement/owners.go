@@ -1,0 +1,110 @@
+package placement
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/controlstate"
+)
+
+// The costs of an owner.
+const (
+	costPerRole            = 10
+	costOwnerPerStandby    = 2
+	costNewPeer            = 12
+	costOwnerNeighborZone  = 100
+	costOwnerPerSharedTask = 1000
+)
+
+// ChooseOwner returns the node to which task should be assigned, or nil if none can run it. It prefers the nodes that
+// probably hold the task's log: the standby, a consumer's owner, and the restarted owner itself.
+func (p *Planner) ChooseOwner(task *controlstate.Task) *controlstate.Node {
+	for _, name := range p.listLikelyReplicas(task) {
+		if node, found := p.state.Node(name); found && node.Member != task.Owner && p.getCondition(name) != Failed && p.CanOwn(name, task) {
+			return node
+		}
+	}
+	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool { return node.Member != task.Owner }))
+}
+
+// ChooseLessLoadedOwner returns a stable node that owns at most maxOwnedCount tasks, and on which task would be
+// spread at least as well as now, or nil. The task's owner must have a record.
+func (p *Planner) ChooseLessLoadedOwner(task *controlstate.Task, maxOwnedCount int) *controlstate.Node {
+	owner, _ := p.state.Node(task.Owner.Name)
+	rateConflict := p.newOwnerConflictRater(task)
+	currentConflict := rateConflict(owner)
+	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool {
+		name := node.Member.Name
+		return node != owner && p.getCondition(name) == Stable && p.CountOwnedTasks(name) <= maxOwnedCount && rateConflict(node) <= currentConflict
+	}))
+}
+
+// CountOwnedTasks returns the number of tasks of the named node, planned ones included.
+func (p *Planner) CountOwnedTasks(name string) int {
+	if load, found := p.loads[name]; found {
+		return load.ownedCount
+	}
+	return len(p.state.TasksOwnedBy(name))
+}
+
+// ComputeMeanLoad returns the mean of CountOwnedTasks over the nodes that are eligible for task.
+func (p *Planner) ComputeMeanLoad(task *controlstate.Task) float64 {
+	nodes, taskCount := p.listEligibleNodes(FindStage(p.state, task.ID)), 0
+	for _, node := range nodes {
+		taskCount += p.CountOwnedTasks(node.Member.Name)
+	}
+	return float64(taskCount) / float64(max(1, len(nodes)))
+}
+
+func (p *Planner) listLikelyReplicas(task *controlstate.Task) []string {
+	if task.Owner.IsZero() {
+		return nil
+	}
+	names := []string{task.Standby}
+	if p.state.IsLive(task.Owner) && p.getCondition(task.Owner.Name) != Failed {
+		return names // A planned move has the time to copy the log to a better node.
+	}
+	for _, id := range listConsumers(p.state, task.ID) {
+		consumer, _ := p.state.Task(id)
+		names = append(names, consumer.Owner.Name)
+	}
+	if node, found := p.state.Node(task.Owner.Name); found && node.Member.IsRestartOf(task.Owner) {
+		names = append(names, task.Owner.Name)
+	}
+	return names
+}
+
+func (p *Planner) newOwnerSearch(task *controlstate.Task, isAllowed func(*controlstate.Node) bool) search {
+	stage, rateConflict := FindStage(p.state, task.ID), p.newOwnerConflictRater(task)
+	var peers []string
+	for _, id := range p.listNeighbors(task.ID) {
+		peers = append(peers, p.listPeers(p.Task(id).Owner.Name)...)
+	}
+	return search{task: task, role: "owner", hints: peers, rateNode: func(node *controlstate.Node) (rating, bool) {
+		if !isAllowed(node) || !p.hasCapacity(node, task, stage) {
+			return rating{}, false
+		}
+		load := p.getLoad(node.Member.Name)
+		peerCost := costIf(!slices.Contains(peers, node.Member.Name), costNewPeer)
+		return rating{rateConflict(node), load.ownedCount*costPerRole + load.standbyCount*costOwnerPerStandby + peerCost}, true
+	}}
+}
+
+// newOwnerConflictRater returns the conflict cost of making a node the owner of task. The owner holds a replica of
+// each producer's log and each consumer's owner one of this log, so all of them belong in different zones.
+func (p *Planner) newOwnerConflictRater(task *controlstate.Task) func(*controlstate.Node) int {
+	var zones []string
+	for _, id := range p.listProducers(task.ID) {
+		zones = append(zones, p.listZones(p.Task(id).Owner.Name, p.Task(id).Standby)...)
+	}
+	for _, id := range listConsumers(p.state, task.ID) {
+		zones = append(zones, p.listZones(p.Task(id).Owner.Name)...)
+	}
+	ownerCounts := p.getOwnerCounts(task.ID.Pipeline())
+	return func(node *controlstate.Node) int {
+		sharedCount := ownerCounts[node.Member.Name]
+		if node.Member.Name == task.Owner.Name {
+			sharedCount--
+		}
+		return sharedCount*costOwnerPerSharedTask + costIf(slices.Contains(zones, node.Zone), costOwnerNeighborZone)
+	}
+}

@@ -1,0 +1,191 @@
+package placement
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/ident"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// maxPeerTaskCount bounds the tasks of one node from which its peers are derived.
+const maxPeerTaskCount = 32
+
+// Condition is what the planning node knows about another node beyond the control state.
+type Condition uint8
+
+const (
+	// Stable nodes are preferred for every role.
+	Stable Condition = iota
+	// Flapping nodes have failed repeatedly in the last minutes.
+	Flapping
+	// Suspected nodes are silent now.
+	Suspected
+	// Failed nodes get no role.
+	Failed
+)
+
+// Planner chooses owners and standbys. Each choice takes account of the earlier ones that were passed to SetRoles.
+// A Planner is valid until the state changes. Its cost depends on the nodes that it considers, not on the task count.
+type Planner struct {
+	state        *controlstate.State
+	getCondition func(name string) Condition
+	planned      map[ident.TaskID]*controlstate.Task
+
+	// These maps are filled on demand.
+	loads         map[string]*nodeLoad
+	peers         map[string][]string
+	eligibleNodes map[*furrowv1.StageSpec][]*controlstate.Node
+	// ownerCounts holds, for a pipeline, the number of its tasks on each node.
+	ownerCounts map[ident.PipelineID]map[string]int
+}
+
+// nodeLoad sums the roles of one node, planned ones included.
+type nodeLoad struct {
+	ownedCount   int
+	standbyCount int
+	reserved     reservation
+	// standbyUseCounts holds, for each standby of this node's tasks, the number of those tasks.
+	standbyUseCounts map[string]int
+}
+
+// NewPlanner returns a Planner without planned changes.
+func NewPlanner(state *controlstate.State, getCondition func(name string) Condition) *Planner {
+	return &Planner{
+		state:         state,
+		getCondition:  getCondition,
+		planned:       map[ident.TaskID]*controlstate.Task{},
+		loads:         map[string]*nodeLoad{},
+		peers:         map[string][]string{},
+		eligibleNodes: map[*furrowv1.StageSpec][]*controlstate.Node{},
+		ownerCounts:   map[ident.PipelineID]map[string]int{},
+	}
+}
+
+// Task returns the record of an existing task with its planned owner and standby.
+func (p *Planner) Task(id ident.TaskID) *controlstate.Task {
+	if task, found := p.planned[id]; found {
+		return task
+	}
+	task, _ := p.state.Task(id)
+	return task
+}
+
+// SetRoles plans the owner and standby of an existing task.
+func (p *Planner) SetRoles(id ident.TaskID, owner ident.Member, standby string) {
+	updated := *p.Task(id)
+	p.countRoles(&updated, -1)
+	updated.Owner, updated.Standby = owner, standby
+	p.countRoles(&updated, 1)
+	p.planned[id] = &updated
+}
+
+// CanOwn reports whether the named node is eligible for task and has the capacity for it.
+func (p *Planner) CanOwn(name string, task *controlstate.Task) bool {
+	node, found := p.state.Node(name)
+	stage := FindStage(p.state, task.ID)
+	return found && isEligible(node, stage) && p.hasCapacity(node, task, stage)
+}
+
+func (p *Planner) hasCapacity(node *controlstate.Node, task *controlstate.Task, stage *furrowv1.StageSpec) bool {
+	if stage.GetCpu() == 0 && stage.GetMemoryBytes() == 0 {
+		return true
+	}
+	reserved := p.getLoad(node.Member.Name).reserved
+	if task.Owner.Name != node.Member.Name {
+		reserved = reserved.addTasks(stage, 1)
+	}
+	return reserved.fitsNode(node, stage)
+}
+
+func (p *Planner) countRoles(task *controlstate.Task, delta int) {
+	if !task.Owner.IsZero() {
+		p.getLoad(task.Owner.Name).countOwnedTask(task, FindStage(p.state, task.ID), delta)
+		p.getOwnerCounts(task.ID.Pipeline())[task.Owner.Name] += delta
+	}
+	if task.Standby != "" {
+		p.getLoad(task.Standby).standbyCount += delta
+	}
+}
+
+func (l *nodeLoad) countOwnedTask(task *controlstate.Task, stage *furrowv1.StageSpec, delta int) {
+	l.ownedCount += delta
+	l.reserved = l.reserved.addTasks(stage, delta)
+	l.standbyUseCounts[task.Standby] += delta
+	if task.Standby == "" || l.standbyUseCounts[task.Standby] == 0 {
+		delete(l.standbyUseCounts, task.Standby)
+	}
+}
+
+func (p *Planner) getLoad(name string) *nodeLoad {
+	load := p.loads[name]
+	if load == nil {
+		load = &nodeLoad{standbyCount: len(p.state.TasksWithStandby(name)), standbyUseCounts: map[string]int{}}
+		for _, task := range p.state.TasksOwnedBy(name) {
+			load.countOwnedTask(task, FindStage(p.state, task.ID), 1)
+		}
+		p.loads[name] = load
+	}
+	return load
+}
+
+func (p *Planner) getOwnerCounts(pipeline ident.PipelineID) map[string]int {
+	counts := p.ownerCounts[pipeline]
+	if counts == nil {
+		counts = map[string]int{}
+		for _, task := range p.state.TasksOfPipeline(pipeline) {
+			counts[task.Owner.Name]++
+		}
+		p.ownerCounts[pipeline] = counts
+	}
+	return counts
+}
+
+// listPeers returns the sorted names of the nodes with which the named node exchanges appends or deliveries.
+func (p *Planner) listPeers(name string) []string {
+	peers, found := p.peers[name]
+	if found || name == "" {
+		return peers
+	}
+	owned, followed := p.state.TasksOwnedBy(name), p.state.TasksWithStandby(name)
+	for _, task := range owned[:min(len(owned), maxPeerTaskCount)] {
+		peers = append(peers, task.Standby)
+		for _, id := range p.listNeighbors(task.ID) {
+			peers = append(peers, p.Task(id).Owner.Name)
+		}
+	}
+	for _, task := range followed[:min(len(followed), maxPeerTaskCount)] {
+		peers = append(peers, task.Owner.Name)
+	}
+	slices.Sort(peers)
+	p.peers[name] = slices.Compact(peers)
+	return p.peers[name]
+}
+
+func (p *Planner) listProducers(task ident.TaskID) []ident.TaskID {
+	return selectNeighbors(p.state.UpstreamTasks(task), task)
+}
+
+func (p *Planner) listNeighbors(task ident.TaskID) []ident.TaskID {
+	return append(p.listProducers(task), listConsumers(p.state, task)...)
+}
+
+func (p *Planner) listEligibleNodes(stage *furrowv1.StageSpec) []*controlstate.Node {
+	nodes, found := p.eligibleNodes[stage]
+	if !found {
+		nodes = slices.DeleteFunc(slices.Clone(p.state.Nodes()), func(node *controlstate.Node) bool { return !isEligible(node, stage) })
+		p.eligibleNodes[stage] = nodes
+	}
+	return nodes
+}
+
+// listZones returns the zones of those of the named nodes that exist.
+func (p *Planner) listZones(names ...string) []string {
+	var zones []string
+	for _, name := range names {
+		if node, found := p.state.Node(name); found {
+			zones = append(zones, node.Zone)
+		}
+	}
+	return zones
+}

@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/rendezvous"
+)
+
+const (
+	maxWitnessCount = 11
+	minWitnessCount = 3
+	// maxStaleWitnessCount is the number of absent, draining or restarted witnesses that a set tolerates.
+	maxStaleWitnessCount = 1
+)
+
+// The costs of a witness.
+const (
+	costWitnessVoter         = 1
+	costWitnessPerZoneMember = 2
+	// costWitnessVoterMajority keeps the loss of the control plane's quorum from also stopping follower replacement.
+	costWitnessVoterMajority = 100
+	// costWitnessOwner is highest because the owner is absent whenever a failover needs the witnesses.
+	costWitnessOwner = 1000
+)
+
+// ChooseWitnesses returns the witnesses that this node prefers for its logs, sorted: 11, or all nodes of a smaller
+// cluster. The caller must not modify the result. It stays the same until two members are stale or the cluster has
+// grown, because each change costs a consensus command.
+func (p *Policy) ChooseWitnesses() []ident.Member {
+	p.refreshMembership()
+	return p.witnesses
+}
+
+func (p *Policy) needsNewWitnesses(upCount int) bool {
+	validCount := 0
+	for _, member := range p.witnesses {
+		if node, found := p.state.Node(member.Name); found && node.Member == member && node.Status == controlstate.NodeUp {
+			validCount++
+		}
+	}
+	switch {
+	case upCount < minWitnessCount && len(p.witnesses) >= minWitnessCount:
+		return false // A smaller set could not make a manifest durable.
+	case len(p.witnesses) < maxWitnessCount && upCount > validCount:
+		return true // A small set has no slack, so it takes every node.
+	default:
+		// A set from a much smaller cluster consists of the same early nodes as every other set of that time.
+		return len(p.witnesses)-validCount > maxStaleWitnessCount || upCount >= 2*p.witnessCandidateCount
+	}
+}
+
+// chooseWitnesses consumes candidates.
+func chooseWitnesses(state *controlstate.State, candidates []*controlstate.Node, owner string) []ident.Member {
+	key := rendezvous.NewKey("witnesses", owner)
+	isVoter := map[string]bool{}
+	for _, voter := range state.Voters() {
+		isVoter[voter.Name] = true
+	}
+	var witnesses []ident.Member
+	zoneCounts, voterCount := map[string]int{}, 0
+	for len(witnesses) < maxWitnessCount && len(candidates) > 0 {
+		var best cheapest
+		for _, node := range candidates {
+			name := node.Member.Name
+			cost := zoneCounts[node.Zone]*costWitnessPerZoneMember + costIf(name == owner, costWitnessOwner)
+			if isVoter[name] {
+				cost += costWitnessVoter + costIf(voterCount >= maxWitnessCount/2, costWitnessVoterMajority)
+			}
+			best.offer(node, cost, key.Score(name))
+		}
+		witnesses = append(witnesses, best.node.Member)
+		zoneCounts[best.node.Zone]++
+		if isVoter[best.node.Member.Name] {
+			voterCount++
+		}
+		candidates = slices.DeleteFunc(candidates, func(node *controlstate.Node) bool { return node == best.node })
+	}
+	slices.SortFunc(witnesses, ident.Member.Compare)
+	return witnesses
+}

@@ -1,0 +1,92 @@
+package scheduler
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/placement"
+)
+
+const (
+	// The cluster is quiet when no node has joined for quietJoinWindow, and none has failed for quietFailureWindow.
+	quietJoinWindow    = 20 * time.Second
+	quietFailureWindow = time.Minute
+
+	// maxSourceCount bounds the nodes that one round inspects, and maxCandidateCount the tasks of each.
+	maxSourceCount    = 32
+	maxCandidateCount = 16
+	// nodesPerMove is the cluster size that allows a round one more concurrent move.
+	nodesPerMove = 50
+	// processWarmupTime is how long the target of a stage with started standbys gets to start its instance.
+	processWarmupTime = 30 * time.Second
+)
+
+// rebalancer moves a few tasks at a time from loaded nodes to emptier ones. Each move interrupts its task briefly.
+// Under churn, new nodes get standbys and failovers bring them tasks at no extra cost, so then it only relieves
+// nodes that are far above the mean.
+type rebalancer struct {
+	*view
+	mover           *mover
+	activeMoveCount int
+	nextSourceIndex int
+}
+
+// startRound acts on one voter only, because concurrent rounds would choose the same targets.
+func (r *rebalancer) startRound() {
+	if r.activeMoveCount > 0 || r.rankSelf("/rebalancing") != 0 {
+		return
+	}
+	nodes := placement.ListUpNodes(r.state)
+	sources := make([]*controlstate.Node, min(len(nodes), maxSourceCount))
+	for index := range sources {
+		r.nextSourceIndex = (r.nextSourceIndex + 1) % len(nodes)
+		sources[index] = nodes[r.nextSourceIndex]
+	}
+	isQuiet := !r.history.hasChangeWithin(quietJoinWindow) && !r.history.hasFailureWithin(quietFailureWindow)
+	planner := r.newPlanner()
+	var moves []move
+	for _, source := range sources {
+		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
+			moves = append(moves, planned)
+		}
+		if len(moves) > len(nodes)/nodesPerMove {
+			break
+		}
+	}
+	r.activeMoveCount = len(moves)
+	for _, planned := range moves {
+		warmupTime := replicaWarmupTime
+		if placement.FindStage(r.state, planned.task).GetStandby() {
+			warmupTime = processWarmupTime
+		}
+		r.mover.startMove(planned, warmupTime, func(error) { r.activeMoveCount-- })
+	}
+}
+
+// drawCandidates returns a random range of the tasks of source.
+func (r *rebalancer) drawCandidates(source *controlstate.Node) []*controlstate.Task {
+	tasks := r.state.TasksOwnedBy(source.Member.Name)
+	if len(tasks) > maxCandidateCount {
+		return tasks[r.env.Random.IntN(len(tasks)-maxCandidateCount+1):][:maxCandidateCount]
+	}
+	return tasks
+}
+
+// planRebalancingMove plans the move of the first of tasks whose owner is overloaded, and for which there is a target.
+// The target has at least two tasks fewer, so every move reduces the imbalance and rebalancing ends.
+func planRebalancingMove(planner *placement.Planner, tasks []*controlstate.Task, isQuiet bool) (planned move, found bool) {
+	for _, task := range tasks {
+		ownedCount, threshold := planner.CountOwnedTasks(task.Owner.Name), planner.ComputeMeanLoad(task)
+		if !isQuiet {
+			threshold = 2*threshold + 2
+		}
+		if float64(ownedCount) <= threshold {
+			continue
+		}
+		if target := planner.ChooseLessLoadedOwner(task, min(ownedCount-2, ownedCount*3/4)); target != nil {
+			planner.SetRoles(task.ID, target.Member, "")
+			return move{task: task.ID, target: target.Member.Name}, true
+		}
+	}
+	return move{}, false
+}

@@ -1,0 +1,81 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/placement"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	minBackoff        = 250 * time.Millisecond
+	backoffRoundTrips = 6
+	// restartSettleTime is how long a node that has rejoined waits before it acts. After a power cut the records of
+	// most nodes name incarnations that have ended, until their joins arrive.
+	restartSettleTime = 2 * time.Second
+)
+
+// view is what all parts of a Scheduler know about the cluster and about this node's turn to act.
+type view struct {
+	env      platform.Env
+	control  Control
+	state    *controlstate.State
+	detector Detector
+	history  *membershipHistory
+}
+
+// canAct reports whether this node may propose commands of its own accord.
+func (v *view) canAct() bool {
+	if !v.control.IsVoter() || !v.state.IsLive(v.env.Self) {
+		return false
+	}
+	own, _ := v.state.Node(v.env.Self.Name)
+	return own.JoinCount == 1 || v.history.getUptime(own.Member.Name) >= restartSettleTime
+}
+
+// getBackoff returns the time within which another voter's command normally reaches this node's state.
+func (v *view) getBackoff() time.Duration {
+	return max(minBackoff, backoffRoundTrips*v.env.Network.RoundTripTime(""))
+}
+
+// rankSelf returns the number of voters that act on subject before this node.
+func (v *view) rankSelf(subject string) int {
+	voters := detector.RankVoters(v.state, subject)
+	if rank := slices.Index(voters, v.env.Self.Name); rank >= 0 {
+		return rank
+	}
+	return len(voters)
+}
+
+// newPipelineRanker returns the equivalent of rankSelf for pipelines. Pipeline ids are random, so it can rotate one
+// order of the voters instead of hashing, which makes it cheap enough to call for every pipeline.
+func (v *view) newPipelineRanker() func(ident.PipelineID) int {
+	ownRank, voterCount := uint64(v.rankSelf("")), uint64(max(1, len(detector.RankVoters(v.state, ""))))
+	return func(id ident.PipelineID) int { return int((uint64(id) + ownRank) % voterCount) }
+}
+
+func (v *view) getCondition(name string) placement.Condition {
+	switch health := v.detector.Health(name); {
+	case health == detector.Failed:
+		return placement.Failed
+	case health == detector.Suspected:
+		return placement.Suspected
+	case v.history.isFlapping(name):
+		return placement.Flapping
+	default:
+		return placement.Stable
+	}
+}
+
+func (v *view) newPlanner() *placement.Planner { return placement.NewPlanner(v.state, v.getCondition) }
+
+// logAssignment writes the trace event of an Assign that has executed. Its task was previous before.
+func (v *view) logAssignment(previous *controlstate.Task, owner string, isPlanned bool) {
+	epoch := max(previous.Epoch, v.state.Generation()<<32) + 1
+	v.env.Logger.Info("task assigned",
+		"task", previous.ID.String(), "epoch", epoch, "node", owner, "previous", previous.Owner.Name, "planned", isPlanned)
+}
