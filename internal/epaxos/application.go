@@ -1,0 +1,24 @@
+package epaxos
+
+// Application is the replicated state machine.
+//
+// It may also learn executed commands and snapshots from elsewhere, and so be ahead of its Group. It therefore keeps
+// its own position, an epoch and the set of instances applied in that epoch, and includes it in every snapshot.
+// The Group guarantees only that the application has reached the start of an epoch before it executes in that epoch.
+//
+// The methods may call any method of the Group.
+type Application interface {
+	// Execute applies a command, unless the application has already applied the instance or is in a later epoch.
+	// Conflicting commands arrive in the same order on all voters. An aborted instance arrives as the zero Command.
+	// A Reconfigure is the last command of its epoch, and moves the application to the start of epoch+1.
+	Execute(epoch uint64, id InstanceID, command Command)
+	// Snapshot encodes the current state and position. The Group calls it when the application has reached the start
+	// of a configuration. Any later position serves as well, because Execute skips what a snapshot contains.
+	Snapshot() []byte
+	// Restore offers a snapshot taken at or after the start of config. The application adopts it if its own epoch is
+	// lower than config.Epoch, and may ignore it otherwise. It returns an error if it cannot decode snapshot.
+	Restore(config Config, snapshot []byte) error
+	// Abandon returns a command that Propose accepted and that the Group no longer resubmits, because this node has
+	// stopped voting or has skipped the end of an epoch. The command may or may not have been executed.
+	Abandon(command Command)
+}

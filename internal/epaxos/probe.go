@@ -1,0 +1,117 @@
+package epaxos
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/epaxos/epaxospb"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+)
+
+// CheckQuorum reports whether a quorum of voters answers within timeout. It proposes nothing, and works on any node
+// that knows a configuration.
+func (g *Group) CheckQuorum(timeout time.Duration, done func(hasQuorum bool)) {
+	hasQuorum := func(result *probeResult) bool {
+		return newQuorums(len(result.config.Voters)).isQuorum(result.responders)
+	}
+	g.beginProbe(timeout, hasQuorum, func(result *probeResult) { done(hasQuorum(result)) })
+}
+
+// ConfirmStored reports whether, within timeout, copyCount voters have fsynced an instance that has been executed.
+// If there are fewer voters, all must have. It sends no message if a majority is that many.
+func (g *Group) ConfirmStored(epoch uint64, id InstanceID, copyCount int, timeout time.Duration, done func(isStored bool)) {
+	voterCount := len(g.config.Voters)
+	if epoch == g.config.Epoch && newQuorums(voterCount).majority >= min(copyCount, voterCount) {
+		g.env.Clock.AfterFunc(0, func() { done(true) })
+		return
+	}
+	isStored := func(result *probeResult) bool {
+		holderCount := 0
+		for _, reply := range result.replies {
+			// The voters of a later epoch hold the instance's effect in their snapshots.
+			if result.config.Epoch > epoch || (result.config.Epoch == epoch && reply.committed.contains(id)) {
+				holderCount++
+			}
+		}
+		return holderCount > 0 && holderCount >= min(copyCount, len(result.config.Voters))
+	}
+	g.beginProbe(timeout, isStored, func(result *probeResult) { done(isStored(result)) })
+}
+
+// progress is the durable state of a voter at some time after the start of a probe.
+type progress struct {
+	member           ident.Member
+	committed, known prefixSet
+}
+
+// probeResult holds the replies of the voters of one configuration.
+type probeResult struct {
+	config     Config
+	responders tally
+	// replies is keyed by the index of the voter.
+	replies map[int]progress
+}
+
+// probe polls the voters of the newest configuration until their replies suffice or its deadline passes.
+type probe struct {
+	result                   probeResult
+	isSufficient             func(*probeResult) bool
+	done                     func(*probeResult)
+	retransmission, deadline *platform.Alarm
+}
+
+func (g *Group) beginProbe(timeout time.Duration, isSufficient func(*probeResult) bool, done func(*probeResult)) {
+	// A random nonce excludes the replies to earlier incarnations.
+	nonce, retryCount := g.env.Random.Uint64(), 0
+	started := &probe{isSufficient: isSufficient, done: done}
+	broadcast := func() {
+		body := &epaxospb.Envelope_Probe{Probe: &epaxospb.Probe{Nonce: nonce}}
+		for _, member := range g.config.Voters {
+			g.send(member.Name, platform.ClassUrgent, &epaxospb.Envelope{Body: body})
+		}
+		started.retransmission.Reset(computeRetryInterval(g.env, retryCount))
+		retryCount++
+	}
+	started.retransmission = platform.NewAlarm(g.env.Clock, broadcast)
+	started.deadline = platform.NewAlarm(g.env.Clock, func() { g.endProbe(nonce) })
+	started.deadline.Reset(timeout)
+	g.probes[nonce] = started
+	broadcast()
+}
+
+func (g *Group) endProbe(nonce uint64) {
+	ended := g.probes[nonce]
+	delete(g.probes, nonce)
+	ended.retransmission.Stop()
+	ended.deadline.Stop()
+	ended.done(&ended.result)
+}
+
+func (g *Group) answerProbe(to string, request *epaxospb.Probe) {
+	log := g.replica.log
+	reply := &epaxospb.ProbeReply{Nonce: request.GetNonce(), Committed: slices.Clone(log.committed), Known: slices.Clone(log.known)}
+	g.env.Store.Sync(func() {
+		if g.config.Epoch == log.epoch {
+			g.send(to, platform.ClassUrgent, &epaxospb.Envelope{Body: &epaxospb.Envelope_ProbeReply{ProbeReply: reply}})
+		}
+	})
+}
+
+func (g *Group) handleProbeReply(sender ident.Member, epoch uint64, reply *epaxospb.ProbeReply) {
+	current, voterCount := g.probes[reply.GetNonce()], len(g.config.Voters)
+	from, isVoter := g.config.findVoter(sender)
+	if current == nil || epoch != g.config.Epoch || !isVoter ||
+		len(reply.GetCommitted()) != voterCount || len(reply.GetKnown()) != voterCount {
+		return
+	}
+	result := &current.result
+	if result.config.Epoch != epoch {
+		*result = probeResult{config: g.config, replies: map[int]progress{}}
+	}
+	result.responders.add(from)
+	result.replies[from.index] = progress{member: sender, committed: reply.GetCommitted(), known: reply.GetKnown()}
+	if current.isSufficient(result) {
+		g.endProbe(reply.GetNonce())
+	}
+}

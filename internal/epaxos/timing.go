@@ -1,0 +1,30 @@
+package epaxos
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// minRoundTripTime covers scheduling delays on a busy host, which the transport's estimate omits.
+	minRoundTripTime = 20 * time.Millisecond
+	// syncAllowance is the expected duration of an fsync, with a margin.
+	syncAllowance = 15 * time.Millisecond
+	// maxRetryInterval bounds the time to notice that a quorum has returned.
+	maxRetryInterval = time.Second
+)
+
+// estimateRound returns the expected time from a request to the fsynced reply of a typical peer. It is the unit of
+// this package's timeouts.
+func estimateRound(env platform.Env) time.Duration { return estimateRoundTo(env, "") }
+
+func estimateRoundTo(env platform.Env, name string) time.Duration {
+	return max(env.Network.RoundTripTime(name), minRoundTripTime) + syncAllowance
+}
+
+// computeRetryInterval returns the delay before the next retransmission, which doubles from two rounds.
+func computeRetryInterval(env platform.Env, retryCount int) time.Duration {
+	initial := 2 * estimateRound(env)
+	return max(initial, min(initial<<min(retryCount, 8), maxRetryInterval))
+}
