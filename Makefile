@@ -1,0 +1,36 @@
+TOOLS := $(CURDIR)/bin/tools
+
+.PHONY: build test lint test-unit test-processes generate simulate
+
+build:
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+test: lint test-unit test-processes
+
+lint: $(TOOLS)/golangci-lint
+	$(TOOLS)/golangci-lint run --allow-parallel-runners ./...
+
+test-unit:
+	go test -race -timeout 20m $$(go list ./... | grep -v /furrow/test/)
+
+# These tests start clusters of real processes, so their packages run one at a time.
+test-processes:
+	go test -p 1 -timeout 30m ./test/...
+
+SEEDS ?= 10000
+FIRST_SEED ?= 1000
+
+simulate:
+	FURROW_SIM_SEEDS=$(SEEDS) FURROW_SIM_FIRST_SEED=$(FIRST_SEED) go test -v -timeout 0 -run RandomFaults ./internal/simulator
+
+generate: $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto protoc-gen-connect-go)
+	$(TOOLS)/buf generate
+
+package.buf := github.com/bufbuild/buf/cmd/buf@v1.72.0
+package.golangci-lint := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.13.2
+package.protoc-gen-connect-go := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
+package.protoc-gen-go := google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
+package.protoc-gen-go-vtproto := github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0
+
+$(TOOLS)/%:
+	GOBIN=$(TOOLS) go install $(package.$*)

@@ -1,0 +1,242 @@
+package simulator
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/sim"
+)
+
+const maxFaultDuration = 3 * time.Second
+
+// faultBudget bounds the faults of one round, so that the promises and liveness must hold afterwards.
+type faultBudget struct {
+	// lostDiskCount is how many disks may be wiped, corrupted or gone for good.
+	lostDiskCount int
+	// staleDiskCount is how many disks may be rolled back.
+	staleDiskCount int
+	// canRestart allows any number of restarts on intact disks.
+	canRestart bool
+}
+
+// drawFaultBudget allows two lost or stale disks in all. A quorum with restarted voters needs two more members, so
+// fewer than nine voters cannot always combine restarts with lost disks.
+func drawFaultBudget(world *sim.World, voterCount int) faultBudget {
+	spareVoterCount := (voterCount - 1) / 2
+	lostDiskCount := world.Random.IntN(min(2, spareVoterCount) + 1)
+	if lostDiskCount > max(0, spareVoterCount-2) {
+		return faultBudget{lostDiskCount: lostDiskCount}
+	}
+	return faultBudget{lostDiskCount: lostDiskCount, staleDiskCount: 2 - lostDiskCount, canRestart: true}
+}
+
+// faultInjector applies random faults in rounds.
+type faultInjector struct {
+	cluster *Cluster
+	world   *sim.World
+	budget  faultBudget
+	// isActive is true during a round.
+	isActive bool
+	// stepFaultChance is the probability that a protocol event or message triggers a fault on its node.
+	stepFaultChance float64
+	oldDisks        map[string]sim.DiskImage
+	isRetired       map[string]bool
+	counts          map[string]int
+}
+
+func newFaultInjector(cluster *Cluster, counts map[string]int) *faultInjector {
+	f := &faultInjector{
+		cluster: cluster, world: cluster.World, oldDisks: map[string]sim.DiskImage{}, isRetired: map[string]bool{}, counts: counts,
+	}
+	cluster.OnEvent(func(host, _ string) { f.injectAtStep(host, f.stepFaultChance) })
+	f.world.Intercept = func(packet sim.Packet) bool {
+		if f.isActive && packet.Class != platform.ClassHeartbeat {
+			f.injectAtStep(packet.From.Name, f.stepFaultChance/50)
+		}
+		return true
+	}
+	return f
+}
+
+func (f *faultInjector) injectAtStep(name string, chance float64) {
+	if f.isActive && f.world.DrawChance(chance) {
+		f.world.After(f.world.DrawDuration(f.world.Link.Delay), func() { f.injectFault(f.world.Host(name)) })
+	}
+}
+
+// runRound injects faults for duration and then ends them all.
+func (f *faultInjector) runRound(duration time.Duration) {
+	random := f.world.Random
+	f.budget = drawFaultBudget(f.world, len(f.cluster.DrawActiveNode().Control.State().Voters()))
+	f.isActive, f.stepFaultChance = true, drawElement(random, 0, 0.01, 0.05)
+	meanInterval := drawElement(random, 300*time.Millisecond, time.Second, 2*time.Second)
+	for end := f.world.Now() + duration; f.world.Now() < end; f.world.RunFor(f.world.DrawDuration(2 * meanInterval)) {
+		for range 2 {
+			copied := f.drawHost()
+			f.oldDisks[copied.Name] = copied.CopyDisk()
+		}
+		f.injectFault(f.drawHost())
+	}
+
+	f.isActive = false
+	f.cluster.events.logger.Info("FAULTS END")
+	f.world.Heal()
+	f.world.Link = RadioLink
+	for _, host := range f.world.Hosts() {
+		host.SyncDelay = 10 * time.Millisecond
+		host.Resume()
+		f.startHost(host)
+	}
+}
+
+func (f *faultInjector) drawHost() *sim.Host { return drawElement(f.world.Random, f.world.Hosts()...) }
+
+func (f *faultInjector) startHost(host *sim.Host) {
+	if !f.isRetired[host.Name] {
+		host.Start()
+	}
+}
+
+// faultKind starts a fault and returns the function that ends it, or nil if the budget does not allow the fault.
+type faultKind struct {
+	name  string
+	start func(f *faultInjector, host *sim.Host) (end func())
+}
+
+var faultKinds = []faultKind{
+	{"disconnect", (*faultInjector).disconnectHost},
+	{"disconnect", (*faultInjector).disconnectHost},
+	{"pause", (*faultInjector).pauseHost},
+	{"partition", (*faultInjector).splitNetwork},
+	{"cut links", (*faultInjector).cutLinks},
+	{"degrade", (*faultInjector).degradeNetwork},
+	{"slow disk", (*faultInjector).slowDisk},
+	{"clock skew", (*faultInjector).skewClock},
+	{"power loss", (*faultInjector).cutPower},
+	{"power loss", (*faultInjector).cutPower},
+	{"fleet power loss", (*faultInjector).cutAllPower},
+	{"stale disk", (*faultInjector).rollBackDisk},
+	{"lost disk", (*faultInjector).loseDisk},
+}
+
+func (f *faultInjector) injectFault(host *sim.Host) {
+	if !f.isActive || f.isRetired[host.Name] {
+		return
+	}
+	kind := drawElement(f.world.Random, faultKinds...)
+	if end := kind.start(f, host); end != nil {
+		duration := f.world.DrawDuration(f.world.DrawDuration(2 * maxFaultDuration))
+		f.counts["fault: "+kind.name]++
+		f.cluster.events.logger.Info("FAULT", "kind", kind.name, "host", host.Name, "for", duration)
+		f.world.After(duration, end)
+	}
+}
+
+func (f *faultInjector) disconnectHost(host *sim.Host) func() {
+	f.world.Isolate(host.Name)
+	return func() { f.world.Rejoin(host.Name) }
+}
+
+func (*faultInjector) pauseHost(host *sim.Host) func() {
+	host.Pause()
+	return host.Resume
+}
+
+// splitNetwork separates two random sides, in one direction or in both.
+func (f *faultInjector) splitNetwork(*sim.Host) func() {
+	isOnFirstSide, isOneWay := map[*sim.Host]bool{}, f.world.DrawChance(0.4)
+	for _, host := range f.world.Hosts() {
+		isOnFirstSide[host] = f.world.DrawChance(0.4)
+	}
+	return f.blockLinks(func(from, to *sim.Host) bool {
+		return isOnFirstSide[from] != isOnFirstSide[to] && (isOnFirstSide[from] || !isOneWay)
+	})
+}
+
+// cutLinks blocks random links of one host, so that reachability is not transitive.
+func (f *faultInjector) cutLinks(host *sim.Host) func() {
+	return f.blockLinks(func(from, to *sim.Host) bool { return (from == host || to == host) && f.world.DrawChance(0.3) })
+}
+
+func (f *faultInjector) blockLinks(isBlocked func(from, to *sim.Host) bool) func() {
+	var links [][2]string
+	for _, from := range f.world.Hosts() {
+		for _, to := range f.world.Hosts() {
+			if isBlocked(from, to) {
+				f.world.Block(from.Name, to.Name)
+				links = append(links, [2]string{from.Name, to.Name})
+			}
+		}
+	}
+	return func() {
+		for _, link := range links {
+			f.world.Unblock(link[0], link[1])
+		}
+	}
+}
+
+func (f *faultInjector) degradeNetwork(*sim.Host) func() {
+	random := f.world.Random
+	f.world.Link = sim.Link{
+		Delay:       drawElement(random, time.Millisecond, 20*time.Millisecond, 75*time.Millisecond),
+		Jitter:      f.world.DrawDuration(30 * time.Millisecond),
+		Loss:        0.2 * random.Float64(),
+		Duplication: 0.1 * random.Float64(),
+		Reordering:  0.1 * random.Float64(),
+	}
+	return func() { f.world.Link = RadioLink }
+}
+
+func (f *faultInjector) slowDisk(host *sim.Host) func() {
+	host.SyncDelay = f.world.DrawDuration(time.Second)
+	return func() { host.SyncDelay = 10 * time.Millisecond }
+}
+
+func (f *faultInjector) skewClock(host *sim.Host) func() {
+	const year = 365 * 24 * time.Hour
+	host.WallTimeOffset = f.world.DrawDuration(2*year) - year
+	host.ClockRate = 0.95 + 0.1*f.world.Random.Float64()
+	return func() { host.WallTimeOffset = 0 }
+}
+
+func (f *faultInjector) cutPower(host *sim.Host) func() {
+	if !f.budget.canRestart {
+		return nil
+	}
+	host.Crash()
+	return func() { f.startHost(host) }
+}
+
+func (f *faultInjector) cutAllPower(*sim.Host) func() {
+	if !f.budget.canRestart || f.world.DrawChance(0.7) {
+		return nil
+	}
+	for _, host := range f.world.Hosts() {
+		f.world.After(f.world.DrawDuration(maxFaultDuration), f.cutPower(host))
+	}
+	return func() {}
+}
+
+func (f *faultInjector) rollBackDisk(host *sim.Host) func() {
+	image, found := f.oldDisks[host.Name]
+	if !found || f.budget.staleDiskCount == 0 {
+		return nil
+	}
+	f.budget.staleDiskCount--
+	host.RestoreDisk(image)
+	return func() { f.startHost(host) }
+}
+
+func (f *faultInjector) loseDisk(host *sim.Host) func() {
+	if f.budget.lostDiskCount == 0 {
+		return nil
+	}
+	f.budget.lostDiskCount--
+	delete(f.oldDisks, host.Name)
+	drawElement(f.world.Random, host.WipeDisk, host.CorruptDisk, func() {
+		host.WipeDisk()
+		f.isRetired[host.Name] = true
+		f.cluster.AddNode()
+	})()
+	return func() { f.startHost(host) }
+}
