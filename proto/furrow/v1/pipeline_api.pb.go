@@ -169,8 +169,8 @@ type UpdatePipelineRequest struct {
 	Spec      *PipelineSpec `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	Yaml      string        `protobuf:"bytes,2,opt,name=yaml,proto3" json:"yaml,omitempty"`
 	RequestId string        `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// If set, the update applies only to this revision.
-	Revision *uint64 `protobuf:"varint,4,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	// If not zero, the update applies only to this revision.
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// If not zero, the request applies only to the pipeline with this id.
 	Id            uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -229,8 +229,8 @@ func (x *UpdatePipelineRequest) GetRequestId() string {
 }
 
 func (x *UpdatePipelineRequest) GetRevision() uint64 {
-	if x != nil && x.Revision != nil {
-		return *x.Revision
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -963,15 +963,14 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x12\n" +
 	"\x04yaml\x18\x02 \x01(\tR\x04yaml\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"\xb5\x01\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"\xa3\x01\n" +
 	"\x15UpdatePipelineRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x12\n" +
 	"\x04yaml\x18\x02 \x01(\tR\x04yaml\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1f\n" +
-	"\brevision\x18\x04 \x01(\x04H\x00R\brevision\x88\x01\x01\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x04R\x02idB\v\n" +
-	"\t_revision\"(\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\"(\n" +
 	"\x12GetPipelineRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
 	"\x14ListPipelinesRequest\"J\n" +
@@ -1073,7 +1072,6 @@ func file_furrow_v1_pipeline_api_proto_init() {
 		return
 	}
 	file_furrow_v1_pipeline_proto_init()
-	file_furrow_v1_pipeline_api_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

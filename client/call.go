@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/api/wire"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// procedure is a unary method of the generated client.
+type procedure[Request, Response any] func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+// callNode sends request to one node, once. It probes the node while it waits, which tells a slow request from a
+// failed node.
+func callNode[Request, Response any](
+	ctx context.Context, c *Client, address string, send procedure[Request, Response], request *Request,
+) (*Response, error) {
+	e := c.startExchange(ctx, address, c.endpoints.getSilenceTimeout())
+	go func() {
+		for sleep(e.ctx, wire.KeepaliveInterval) {
+			// The exchange sees the response, or its absence.
+			_, _ = c.rpc.Discover(e.ctx, connect.NewRequest(&furrowv1.DiscoverRequest{}))
+		}
+	}()
+	response, err := send(e.ctx, connect.NewRequest(request))
+	if err := e.finish(err); err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// callIdempotent repeats request, on other nodes if necessary, until it has a final answer.
+func callIdempotent[Request, Response any](
+	ctx context.Context, c *Client, send procedure[Request, Response], request *Request,
+) (*Response, error) {
+	var lastError error
+	for retries := (backoff{client: c}); ; {
+		var response *Response
+		address, err := c.findLiveNode(ctx)
+		if err == nil {
+			response, err = callNode(ctx, c, address, send, request)
+		}
+		if !wire.IsRetryable(err) {
+			return response, err
+		}
+		if lastError == nil || ctx.Err() == nil {
+			lastError = err
+		}
+		if err := retries.waitForRetry(ctx, lastError); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// callMutation sends a request that changes the control state and carries a request id.
+//
+// Only the probes of findLiveNode are hedged. The request itself goes to one live node at a time, so that NO_QUORUM
+// from that node proves that it never takes effect. Once an attempt may have been proposed, no later refusal proves
+// that, and the result is OUTCOME_UNKNOWN unless a retry resolves it.
+func callMutation[Request, Response any](
+	ctx context.Context, c *Client, send procedure[Request, Response], request *Request,
+) (*Response, error) {
+	var unknownOutcome error
+	for retries := (backoff{client: c}); ; {
+		var response *Response
+		address, err := c.findLiveNode(ctx)
+		if err == nil {
+			response, err = callNode(ctx, c, address, send, request)
+			if _, isUnanswered := errors.AsType[unansweredError](err); isUnanswered {
+				err = errcode.New(errcode.OutcomeUnknown, "node at %s did not answer; the request may still take effect", address)
+			}
+		}
+		switch code := errcode.Of(err); {
+		case code == errcode.OutcomeUnknown:
+			unknownOutcome = err
+		case code == errcode.NoQuorum && unknownOutcome != nil:
+			return nil, unknownOutcome
+		case code != errcode.Unavailable:
+			return response, err
+		case unknownOutcome != nil:
+			err = unknownOutcome
+		}
+		if err := retries.waitForRetry(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}

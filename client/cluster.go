@@ -1,0 +1,54 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// Bootstrap founds the cluster on the node at address. It never moves to another node, which could found a second one.
+func (c *Client) Bootstrap(ctx context.Context, address string) error {
+	_, err := callNode(ctx, c, address, c.rpc.Bootstrap, &furrowv1.BootstrapRequest{})
+	return err
+}
+
+// RecoverCluster makes the node at address the only voter. It is the remedy for a quorum that will never return, and
+// loses the changes that only the missing nodes knew. With isDryRun it only reports what it would do.
+func (c *Client) RecoverCluster(ctx context.Context, address string, isDryRun bool) (*furrowv1.RecoverClusterResponse, error) {
+	return callNode(ctx, c, address, c.rpc.RecoverCluster, &furrowv1.RecoverClusterRequest{IsDryRun: isDryRun})
+}
+
+// GetClusterStatus reports the quorum, the voters and the tasks that need attention. It queries every task owner.
+func (c *Client) GetClusterStatus(ctx context.Context) (*furrowv1.ClusterStatus, error) {
+	return callIdempotent(ctx, c, c.rpc.GetClusterStatus, &furrowv1.GetClusterStatusRequest{})
+}
+
+// GetQuorumStatus is GetClusterStatus without the lists of tasks. It queries only the voters.
+func (c *Client) GetQuorumStatus(ctx context.Context) (*furrowv1.ClusterStatus, error) {
+	return callIdempotent(ctx, c, c.rpc.GetClusterStatus, &furrowv1.GetClusterStatusRequest{SkipTasks: true})
+}
+
+// ListNodes returns the members, ordered by name. It queries each of them for its disk use.
+func (c *Client) ListNodes(ctx context.Context) ([]*furrowv1.Node, error) {
+	response, err := callIdempotent(ctx, c, c.rpc.ListNodes, &furrowv1.ListNodesRequest{})
+	return response.GetNodes(), err
+}
+
+// ListMembers is ListNodes without disk use. One node answers it alone.
+func (c *Client) ListMembers(ctx context.Context) ([]*furrowv1.Node, error) {
+	response, err := callIdempotent(ctx, c, c.rpc.ListNodes, &furrowv1.ListNodesRequest{SkipUsage: true})
+	return response.GetNodes(), err
+}
+
+// DrainNode starts to move all work off the named node. It does not wait for the moves.
+func (c *Client) DrainNode(ctx context.Context, name string) error {
+	_, err := callMutation(ctx, c, c.rpc.DrainNode, &furrowv1.DrainNodeRequest{Name: name, RequestId: rand.Text()})
+	return err
+}
+
+// RevokeNode locks the named node out of the cluster permanently.
+func (c *Client) RevokeNode(ctx context.Context, name string) error {
+	_, err := callMutation(ctx, c, c.rpc.RevokeNode, &furrowv1.RevokeNodeRequest{Name: name, RequestId: rand.Text()})
+	return err
+}

@@ -1,0 +1,215 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"furrow.example/furrow/internal/api/wire"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const (
+	defaultConsumerWindowBytes = 4 << 20
+	minPartitionWindowBytes    = 16 << 10
+	maxPartitionWindowBytes    = 1 << 30
+	defaultAcknowledgeInterval = time.Second
+)
+
+// Result is one committed output of a final stage, or one dead letter.
+type Result struct {
+	Stage     string
+	Partition int
+	// Sequence counts the results of the partition from 1.
+	Sequence uint64
+	// ID is the message's stable id.
+	ID      string
+	Key     string
+	Payload []byte
+	// Epoch is the epoch of the task instance that computed the result.
+	Epoch uint64
+}
+
+// ConsumerConfig configures a Consumer.
+type ConsumerConfig struct {
+	Pipeline string
+	// Name selects the durable cursors. The cluster retains a result until all of its consumers have acknowledged it.
+	Name string
+	// Stage restricts the Consumer to one stage. By default it reads all final stages.
+	Stage string
+	// DeadLetters selects the messages that stages failed to process, instead of the results.
+	DeadLetters bool
+	// StopAtEnd makes Receive return io.EOF after the results that were committed when the Consumer connected.
+	StopAtEnd bool
+	// WindowBytes bounds the results that are fetched ahead of Receive. The default is 4 MiB.
+	WindowBytes int
+	// AcknowledgeInterval is how long acknowledgements are batched. Each batch is a log entry. The default is 1 s.
+	AcknowledgeInterval time.Duration
+}
+
+// Consumer merges the results of a pipeline's partitions. It is safe for concurrent use.
+//
+// One Consumer returns each result once, in order per partition. The next Consumer of the same name starts after the
+// last committed acknowledgement, so it repeats results that were received but not acknowledged.
+type Consumer struct {
+	client     *Client
+	config     ConsumerConfig
+	partitions []*partitionConsumer
+	byStage    map[string][]*partitionConsumer
+	cancel     context.CancelFunc
+	streams    sync.WaitGroup
+
+	// mutex guards the fields below and those of the partitions.
+	mutex            sync.Mutex
+	progress         condition
+	queue            []queuedResult
+	endedCount       int
+	acknowledgeTimer *time.Timer
+	lastRetry        error
+	failure          error
+}
+
+type queuedResult struct {
+	result    *furrowv1.Result
+	partition *partitionConsumer
+}
+
+// NewConsumer returns a Consumer. ctx bounds only this call.
+func (c *Client) NewConsumer(ctx context.Context, config ConsumerConfig) (*Consumer, error) {
+	if err := wire.ValidateName("consumer", config.Name); err != nil {
+		return nil, err
+	}
+	pipeline, err := c.GetPipeline(ctx, config.Pipeline)
+	if err != nil {
+		return nil, err
+	}
+	stageIndexes, err := wire.SelectOutputs(pipeline.GetSpec(), config.Stage, config.DeadLetters)
+	if err != nil {
+		return nil, err
+	}
+	config.WindowBytes = cmp.Or(config.WindowBytes, defaultConsumerWindowBytes)
+	config.AcknowledgeInterval = cmp.Or(config.AcknowledgeInterval, defaultAcknowledgeInterval)
+
+	lifetime, cancel := context.WithCancel(c.lifetime)
+	consumer := &Consumer{client: c, config: config, byStage: map[string][]*partitionConsumer{}, cancel: cancel}
+	for _, stageIndex := range stageIndexes {
+		stage := pipeline.GetSpec().GetStages()[stageIndex]
+		for index := range stage.GetParallelism() {
+			reference := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: stage.GetName(), Partition: index}
+			partition := &partitionConsumer{consumer: consumer, task: reference}
+			consumer.partitions = append(consumer.partitions, partition)
+			consumer.byStage[stage.GetName()] = append(consumer.byStage[stage.GetName()], partition)
+		}
+	}
+	for _, partition := range consumer.partitions {
+		partition.windowBytes = min(max(config.WindowBytes/len(consumer.partitions), minPartitionWindowBytes), maxPartitionWindowBytes)
+		consumer.streams.Go(func() { partition.run(lifetime) })
+	}
+	return consumer, nil
+}
+
+// DeleteConsumer deletes the durable cursors that config names, so that they retain no results.
+func (c *Client) DeleteConsumer(ctx context.Context, config ConsumerConfig) error {
+	request := &furrowv1.DeleteConsumerRequest{Pipeline: config.Pipeline, Consumer: config.Name, DeadLetters: config.DeadLetters}
+	_, err := callIdempotent(ctx, c, c.rpc.DeleteConsumer, request)
+	return err
+}
+
+// Receive returns the next result of any partition.
+func (c *Consumer) Receive(ctx context.Context) (Result, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.waitUntil(ctx, func() bool { return len(c.queue) > 0 || c.endedCount == len(c.partitions) }); err != nil {
+		return Result{}, err
+	}
+	if len(c.queue) == 0 {
+		return Result{}, io.EOF
+	}
+	result, partition := c.queue[0].result, c.queue[0].partition
+	c.queue[0] = queuedResult{}
+	c.queue = c.queue[1:]
+	partition.releaseBytes(result.SizeVT())
+	return Result{
+		Stage:     partition.task.GetStage(),
+		Partition: int(partition.task.GetPartition()),
+		Sequence:  result.GetSequence(),
+		ID:        result.GetId(),
+		Key:       cmp.Or(result.GetKey(), string(result.GetBinaryKey())),
+		Payload:   result.GetPayload(),
+		Epoch:     result.GetEpoch(),
+	}, nil
+}
+
+// BufferedCount returns the number of results that Receive can return without waiting.
+func (c *Consumer) BufferedCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.queue)
+}
+
+// Acknowledge lets the cluster delete result, which must come from Receive, and the earlier results of its partition.
+// It returns at once; the durable cursor follows after ConsumerConfig.AcknowledgeInterval, or at Commit.
+func (c *Consumer) Acknowledge(result Result) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	partition := c.byStage[result.Stage][result.Partition]
+	partition.acknowledgedSequence = max(partition.acknowledgedSequence, min(result.Sequence, partition.receivedSequence))
+	if c.acknowledgeTimer == nil {
+		c.acknowledgeTimer = time.AfterFunc(c.config.AcknowledgeInterval, func() {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.sendAcknowledgements()
+		})
+	}
+}
+
+// Commit waits until all earlier acknowledgements are durable.
+func (c *Consumer) Commit(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sendAcknowledgements()
+	return c.waitUntil(ctx, func() bool {
+		return !slices.ContainsFunc(c.partitions, func(q *partitionConsumer) bool { return q.durableSequence < q.requestedSequence })
+	})
+}
+
+// Close commits the acknowledgements and stops the Consumer.
+func (c *Consumer) Close(ctx context.Context) error {
+	err := c.Commit(ctx)
+	c.recordFailure(ErrClosed)
+	c.streams.Wait()
+	return err
+}
+
+// sendAcknowledgements requires the mutex.
+func (c *Consumer) sendAcknowledgements() {
+	if c.acknowledgeTimer != nil {
+		c.acknowledgeTimer.Stop()
+		c.acknowledgeTimer = nil
+	}
+	for _, partition := range c.partitions {
+		if partition.requestedSequence < partition.acknowledgedSequence {
+			partition.requestedSequence = partition.acknowledgedSequence
+			partition.sendable.broadcast()
+		}
+	}
+}
+
+// waitUntil requires the mutex.
+func (c *Consumer) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+	if !c.progress.waitUntil(ctx, &c.mutex, func() bool { return c.failure != nil || isSatisfied() }) {
+		return explainCancellation(ctx, c.lastRetry)
+	}
+	return c.failure
+}
+
+func (c *Consumer) recordFailure(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.failure = cmp.Or(c.failure, err)
+	c.progress.broadcast()
+	c.cancel()
+}

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"furrow.example/furrow/errcode"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const (
+	hedgeDelay     = 200 * time.Millisecond
+	maxHedgeFanOut = 8
+)
+
+type probeResult struct {
+	address  string
+	isMember bool
+	err      error
+}
+
+// findLiveNode returns the address of a node that has just answered. It probes the known nodes in order of
+// preference, and doubles the number of new probes at each hedgeDelay. It settles for a node that is not a member,
+// which can at least explain the failure, only if no member answers.
+func (c *Client) findLiveNode(ctx context.Context) (string, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	untried := c.endpoints.listAddresses()
+	results := make(chan probeResult, len(untried))
+	runningCount := 0
+	startProbes := func(count int) {
+		for ; count > 0 && len(untried) > 0; count-- {
+			address := untried[0]
+			untried = untried[1:]
+			runningCount++
+			go func() { results <- c.probeNode(ctx, address) }()
+		}
+	}
+
+	var best probeResult
+	var settle <-chan time.Time
+	hedge := time.NewTicker(hedgeDelay)
+	defer hedge.Stop()
+	fanOut := 1
+	for startProbes(1); runningCount > 0; {
+		select {
+		case <-hedge.C:
+			startProbes(fanOut)
+			fanOut = min(2*fanOut, maxHedgeFanOut)
+		case <-settle:
+			return best.address, nil
+		case result := <-results:
+			runningCount--
+			_, isUnanswered := errors.AsType[unansweredError](result.err)
+			switch {
+			case result.isMember:
+				c.endpoints.preferAddress(result.address)
+				return result.address, nil
+			case result.err != nil && !isUnanswered && errcode.Of(result.err) != errcode.Unavailable:
+				return "", result.err
+			case settle != nil:
+			case result.err == nil:
+				best, settle = result, time.After(c.endpoints.getSilenceTimeout())
+			case errcode.Of(best.err) != errcode.Unavailable:
+				// An address may have passed to another cluster, so that error is final only if it is the only kind.
+				best = result
+			}
+			if ctx.Err() == nil {
+				startProbes(1)
+			}
+		}
+	}
+	return best.address, best.err
+}
+
+func (c *Client) probeNode(ctx context.Context, address string) probeResult {
+	request := &furrowv1.DiscoverRequest{}
+	if !c.config.DisableDiscovery {
+		request.AddressCount = c.endpoints.getDiscoveryCount()
+	}
+	e := c.startExchange(ctx, address, maxSilenceTimeout)
+	response, err := c.rpc.Discover(e.ctx, connect.NewRequest(request))
+	if err := e.finish(err); err != nil {
+		return probeResult{address: address, err: err}
+	}
+	e.recordFirstResponse()
+	c.learnAddresses(response.Msg.GetAddresses()...)
+	// In a smaller cluster every address counts, and asking for all of them is cheap.
+	if len(response.Msg.GetAddresses()) >= discoveryCount {
+		c.endpoints.recordDiscovery()
+	}
+	return probeResult{address: address, isMember: response.Msg.GetIsMember()}
+}

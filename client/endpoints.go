@@ -1,0 +1,164 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxLearnedAddresses keeps a client's memory independent of the cluster size.
+	maxLearnedAddresses = 32
+	discoveryCount      = 16
+	discoveryInterval   = 30 * time.Second
+
+	// minSilenceTimeout outlasts a keepalive interval followed by a radio fade of 300 ms.
+	minSilenceTimeout = 600 * time.Millisecond
+	maxSilenceTimeout = 3 * time.Second
+
+	minExclusion = time.Second
+	maxExclusion = 30 * time.Second
+)
+
+// endpoint is what a client knows about one node.
+type endpoint struct {
+	address   string
+	lastHeard atomicTime
+
+	// Streams ignore routes to the node until excludedUntil. The mutex of the endpointSet guards both fields.
+	exclusion     time.Duration
+	excludedUntil time.Time
+}
+
+// endpointSet is a bounded list of nodes in order of preference. Failed nodes move to its end, where they are evicted.
+type endpointSet struct {
+	mutex         sync.Mutex
+	endpoints     []*endpoint
+	capacity      int
+	lastDiscovery time.Time
+	responseTimes []time.Duration
+}
+
+func newEndpointSet(addresses []string) *endpointSet {
+	set := &endpointSet{capacity: len(addresses) + maxLearnedAddresses}
+	for _, address := range addresses {
+		if set.findIndex(address) < 0 {
+			set.endpoints = append(set.endpoints, &endpoint{address: address})
+		}
+	}
+	return set
+}
+
+func (s *endpointSet) findIndex(address string) int {
+	return slices.IndexFunc(s.endpoints, func(e *endpoint) bool { return e.address == address })
+}
+
+// getEndpoint returns the endpoint of address. A new one ranks second: recent information is the most likely to hold.
+func (s *endpointSet) getEndpoint(address string) *endpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if index := s.findIndex(address); index >= 0 {
+		return s.endpoints[index]
+	}
+	added := &endpoint{address: address}
+	s.endpoints = slices.Insert(s.endpoints[:min(len(s.endpoints), s.capacity-1)], 1, added)
+	return added
+}
+
+func (s *endpointSet) addAddresses(addresses []string) {
+	for _, address := range addresses {
+		if address != "" {
+			s.getEndpoint(address)
+		}
+	}
+}
+
+func (s *endpointSet) listAddresses() []string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	addresses := make([]string, len(s.endpoints))
+	for index, e := range s.endpoints {
+		addresses[index] = e.address
+	}
+	return addresses
+}
+
+// preferAddress makes address the first choice for calls. Staying with one node lets a client read its own writes.
+func (s *endpointSet) preferAddress(address string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.moveAddress(address, 0)
+}
+
+func (s *endpointSet) moveAddress(address string, newIndex int) {
+	if index := s.findIndex(address); index >= 0 {
+		moved := s.endpoints[index]
+		s.endpoints = slices.Insert(slices.Delete(s.endpoints, index, index+1), newIndex, moved)
+	}
+}
+
+// recordFailure excludes e for a time that doubles with each consecutive failure.
+func (s *endpointSet) recordFailure(e *endpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.moveAddress(e.address, len(s.endpoints)-1)
+	if now := time.Now(); now.After(e.excludedUntil) {
+		e.exclusion = min(max(2*e.exclusion, minExclusion), maxExclusion)
+		e.excludedUntil = now.Add(e.exclusion)
+	}
+}
+
+// recordResponse records the time that e took for a request that needs no work, including any handshake.
+func (s *endpointSet) recordResponse(e *endpoint, responseTime time.Duration) {
+	const sampleCount = 3
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	e.exclusion, e.excludedUntil = 0, time.Time{}
+	s.responseTimes = append(s.responseTimes[max(0, len(s.responseTimes)-sampleCount+1):], responseTime)
+}
+
+func (s *endpointSet) isExcluded(address string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := s.findIndex(address)
+	return index >= 0 && time.Now().Before(s.endpoints[index].excludedUntil)
+}
+
+// getSilenceTimeout returns how long a live node can be silent. It uses the least of the recent response times,
+// because samples are rare and one that met a fade must not slow detection for minutes.
+func (s *endpointSet) getSilenceTimeout() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.responseTimes) == 0 {
+		return maxSilenceTimeout
+	}
+	return min(minSilenceTimeout+2*slices.Min(s.responseTimes), maxSilenceTimeout)
+}
+
+// getDiscoveryCount returns how many addresses the next Discover request should ask for.
+func (s *endpointSet) getDiscoveryCount() uint32 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Since(s.lastDiscovery) < discoveryInterval {
+		return 0
+	}
+	return discoveryCount
+}
+
+func (s *endpointSet) recordDiscovery() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastDiscovery = time.Now()
+}
+
+var processStart = time.Now()
+
+// atomicTime is a monotonic time that is safe for concurrent use.
+type atomicTime struct{ sinceProcessStart atomic.Int64 }
+
+func (t *atomicTime) setNow() { t.sinceProcessStart.Store(int64(time.Since(processStart))) }
+
+func (t *atomicTime) getElapsed() time.Duration {
+	return time.Since(processStart) - time.Duration(t.sinceProcessStart.Load())
+}

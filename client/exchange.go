@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/api/wire"
+)
+
+// An exchange is one call or stream to one node. Its context routes requests to that node, and is canceled when the
+// node is silent. A stopped or disconnected node sends no error, so silence is the only sign of most failures.
+type exchange struct {
+	client    *Client
+	endpoint  *endpoint
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	startTime time.Time
+	lastHeard atomicTime
+}
+
+type exchangeKey struct{}
+
+// unansweredError means that a request may have reached a node whose answer did not arrive.
+type unansweredError struct{ error }
+
+func (e unansweredError) Unwrap() error { return e.error }
+
+var errSilent = errors.New("no response")
+
+// startExchange returns an exchange with address that tolerates silence for timeout. The caller must call finish.
+func (c *Client) startExchange(ctx context.Context, address string, timeout time.Duration) *exchange {
+	e := &exchange{client: c, endpoint: c.endpoints.getEndpoint(address), startTime: time.Now()}
+	e.ctx, e.cancel = context.WithCancelCause(context.WithValue(ctx, exchangeKey{}, e))
+	e.lastHeard.setNow()
+	go e.cancelOnSilence(timeout)
+	return e
+}
+
+func (e *exchange) cancelOnSilence(timeout time.Duration) {
+	// The last part of the timeout is a separate sleep. If this process was paused or starved, responses that wait in
+	// its socket buffer are read during that time.
+	const confirmation = 50 * time.Millisecond
+	for sleep(e.ctx, timeout-confirmation-e.lastHeard.getElapsed()) {
+		if e.lastHeard.getElapsed() >= timeout-confirmation && sleep(e.ctx, confirmation) && e.lastHeard.getElapsed() >= timeout {
+			e.cancel(fmt.Errorf("%w for %v", errSilent, timeout.Round(time.Millisecond)))
+		}
+	}
+}
+
+func (e *exchange) recordFirstResponse() {
+	e.client.endpoints.recordResponse(e.endpoint, time.Since(e.startTime))
+}
+
+// finish ends the exchange, and converts its result to an errcode error.
+func (e *exchange) finish(err error) error {
+	cause := context.Cause(e.ctx)
+	e.cancel(nil)
+	if err == nil {
+		return nil
+	}
+	if answer := wire.DecodeError(err); answer != nil {
+		if errcode.Of(answer) == errcode.Unavailable {
+			e.client.endpoints.recordFailure(e.endpoint)
+		}
+		return answer
+	}
+	if errcode.Of(err) != "" {
+		return err
+	}
+	address := e.endpoint.address
+	if cause == nil || errors.Is(cause, errSilent) {
+		e.client.endpoints.recordFailure(e.endpoint)
+		if e.endpoint.lastHeard.getElapsed() >= minSilenceTimeout {
+			e.client.transport.CloseConnection(address)
+		}
+	}
+	if _, isOtherCluster := errors.AsType[x509.UnknownAuthorityError](err); isOtherCluster {
+		return unansweredError{errcode.New(errcode.Unauthenticated,
+			"node at %s belongs to another cluster: its certificate is not signed by the configured authority", address)}
+	}
+	if cause != nil {
+		err = cause
+	}
+	return unansweredError{errcode.New(errcode.Unavailable, "node at %s: %v", address, err)}
+}
+
+// exchangeRouter sends each request to the node of the exchange in its context.
+type exchangeRouter struct{}
+
+func (exchangeRouter) Do(request *http.Request) (*http.Response, error) {
+	e, found := request.Context().Value(exchangeKey{}).(*exchange)
+	if !found {
+		panic("request context has no exchange")
+	}
+	request = request.Clone(request.Context())
+	request.URL.Host = e.endpoint.address
+	request.Header.Set("Authorization", "Bearer "+e.client.config.Token)
+	response, err := e.client.transport.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	response.Body = monitoredBody{response.Body, e}
+	return response, nil
+}
+
+// monitoredBody counts every received byte as a sign of life, because one large message can take many seconds.
+type monitoredBody struct {
+	io.ReadCloser
+	exchange *exchange
+}
+
+func (b monitoredBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	if count > 0 {
+		b.exchange.lastHeard.setNow()
+		b.exchange.endpoint.lastHeard.setNow()
+	}
+	return count, err
+}

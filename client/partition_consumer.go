@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+
+	"furrow.example/furrow/errcode"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// partitionConsumer is the part of a Consumer that reads one task. Consumer.mutex guards its fields.
+type partitionConsumer struct {
+	consumer    *Consumer
+	task        *furrowv1.TaskReference
+	windowBytes int
+
+	queuedBytes int
+	hasEnded    bool
+	sendable    condition
+
+	// A result passes these positions in order: it is queued, the caller acknowledges it, its acknowledgement is due
+	// to be sent, and the task has committed that.
+	receivedSequence, acknowledgedSequence, requestedSequence, durableSequence uint64
+}
+
+// consumeStream is the state of one stream of a partitionConsumer.
+//
+// Flow control uses explicit credit, not the transport's window, so that the client never stops reading: a slow
+// caller neither hides keepalives nor blocks the other streams of the connection.
+type consumeStream struct {
+	*partitionConsumer
+	// creditBytes is what the node may still send. One result may overdraw it.
+	creditBytes  int
+	sentSequence uint64
+}
+
+func (q *partitionConsumer) run(ctx context.Context) {
+	c := q.consumer
+	supervisor := streamSupervisor{client: c.client, runAttempt: q.runAttempt, onRetry: func(err error) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.lastRetry = err
+	}}
+	c.recordFailure(supervisor.run(ctx))
+}
+
+// releaseBytes requires Consumer.mutex.
+func (q *partitionConsumer) releaseBytes(count int) {
+	if q.queuedBytes -= count; q.queuedBytes <= q.windowBytes/2 {
+		q.sendable.broadcast()
+	}
+}
+
+func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
+	c := q.consumer
+	stream := &consumeStream{partitionConsumer: q}
+	c.mutex.Lock()
+	first := stream.buildRequest()
+	first.Task, first.Consumer, first.DeadLetters = q.task, c.config.Name, c.config.DeadLetters
+	if q.receivedSequence > 0 {
+		first.AfterSequence = new(q.receivedSequence)
+	}
+	c.mutex.Unlock()
+	return runStream(attempt, c.client.rpc.ConsumeStream, first, stream.waitForRequest, stream.handleResponse)
+}
+
+func (s *consumeStream) getGrantableBytes() int {
+	if s.hasEnded {
+		return 0
+	}
+	return max(0, s.windowBytes-s.queuedBytes-s.creditBytes)
+}
+
+func (s *consumeStream) hasUnsentAcknowledgement() bool {
+	return s.requestedSequence > max(s.sentSequence, s.durableSequence)
+}
+
+func (s *consumeStream) buildRequest() *furrowv1.ConsumeStreamRequest {
+	grantedBytes := s.getGrantableBytes()
+	s.creditBytes += grantedBytes
+	request := &furrowv1.ConsumeStreamRequest{CreditBytes: uint32(grantedBytes)}
+	if s.hasUnsentAcknowledgement() {
+		request.AcknowledgeSequence, s.sentSequence = s.requestedSequence, s.requestedSequence
+	}
+	return request
+}
+
+func (s *consumeStream) waitForRequest(ctx context.Context) *furrowv1.ConsumeStreamRequest {
+	s.consumer.mutex.Lock()
+	defer s.consumer.mutex.Unlock()
+	isDue := func() bool { return s.hasUnsentAcknowledgement() || s.getGrantableBytes() >= s.windowBytes/2 }
+	if !s.sendable.waitUntil(ctx, &s.consumer.mutex, isDue) {
+		return nil
+	}
+	return s.buildRequest()
+}
+
+func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse) error {
+	if len(response.GetResults()) == 0 && response.GetAcknowledgedSequence() == 0 && !response.GetHasCaughtUp() {
+		return nil
+	}
+	c := s.consumer
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, result := range response.GetResults() {
+		if err := s.enqueueResult(result); err != nil {
+			return err
+		}
+	}
+	s.durableSequence = max(s.durableSequence, response.GetAcknowledgedSequence())
+	if response.GetHasCaughtUp() && c.config.StopAtEnd && !s.hasEnded {
+		s.hasEnded = true
+		c.endedCount++
+	}
+	c.lastRetry = nil
+	c.progress.broadcast()
+	return nil
+}
+
+func (s *consumeStream) enqueueResult(result *furrowv1.Result) error {
+	size := result.SizeVT()
+	s.creditBytes -= size
+	switch {
+	case s.hasEnded || result.GetSequence() <= s.receivedSequence:
+		s.releaseBytes(0) // The credit of a discarded result can be granted again.
+	case s.receivedSequence > 0 && result.GetSequence() != s.receivedSequence+1:
+		return errcode.New(errcode.Conflict, "results %d to %d of stage %q, partition %d were deleted before consumer %q "+
+			"received them; another process may be using that name",
+			s.receivedSequence+1, result.GetSequence()-1, s.task.GetStage(), s.task.GetPartition(), s.consumer.config.Name)
+	default:
+		s.receivedSequence = result.GetSequence()
+		s.queuedBytes += size
+		s.consumer.queue = append(s.consumer.queue, queuedResult{result, s.partitionConsumer})
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// SubmitPipeline creates a pipeline. After NO_QUORUM the submission never takes effect. After OUTCOME_UNKNOWN it may,
+// and a call with the same requestID is safe. An empty requestID selects a random one.
+func (c *Client) SubmitPipeline(ctx context.Context, spec *furrowv1.PipelineSpec, requestID string) (*furrowv1.Pipeline, error) {
+	request := &furrowv1.SubmitPipelineRequest{Spec: spec, RequestId: cmp.Or(requestID, rand.Text())}
+	return callMutation(ctx, c, c.rpc.SubmitPipeline, request)
+}
+
+// UpdatePipeline replaces the definition of the pipeline that spec names. A concurrent update causes CONFLICT.
+func (c *Client) UpdatePipeline(ctx context.Context, spec *furrowv1.PipelineSpec) (*furrowv1.Pipeline, error) {
+	current, err := c.GetPipeline(ctx, spec.GetName())
+	if err != nil {
+		return nil, err
+	}
+	// The revision keeps a delayed attempt from undoing a later update.
+	request := &furrowv1.UpdatePipelineRequest{Spec: spec, RequestId: rand.Text(), Id: current.GetId(), Revision: current.GetRevision()}
+	return callMutation(ctx, c, c.rpc.UpdatePipeline, request)
+}
+
+// GetPipeline returns the definition of the named pipeline.
+func (c *Client) GetPipeline(ctx context.Context, name string) (*furrowv1.Pipeline, error) {
+	return callIdempotent(ctx, c, c.rpc.GetPipeline, &furrowv1.GetPipelineRequest{Name: name})
+}
+
+// ListPipelines returns all pipelines, ordered by name.
+func (c *Client) ListPipelines(ctx context.Context) ([]*furrowv1.Pipeline, error) {
+	response, err := callIdempotent(ctx, c, c.rpc.ListPipelines, &furrowv1.ListPipelinesRequest{})
+	return response.GetPipelines(), err
+}
+
+// GetPipelineStatus returns the state of each task of the named pipeline.
+func (c *Client) GetPipelineStatus(ctx context.Context, name string) (*furrowv1.PipelineStatus, error) {
+	return callIdempotent(ctx, c, c.rpc.GetPipelineStatus, &furrowv1.GetPipelineStatusRequest{Name: name})
+}
+
+// PausePipeline stops the processing of the named pipeline, and keeps its messages and state.
+func (c *Client) PausePipeline(ctx context.Context, name string) error {
+	return c.setPipelinePaused(ctx, name, true)
+}
+
+// ResumePipeline reverses PausePipeline.
+func (c *Client) ResumePipeline(ctx context.Context, name string) error {
+	return c.setPipelinePaused(ctx, name, false)
+}
+
+func (c *Client) setPipelinePaused(ctx context.Context, name string, isPaused bool) error {
+	request := &furrowv1.SetPipelinePausedRequest{Name: name, IsPaused: isPaused, RequestId: rand.Text()}
+	_, err := callMutation(ctx, c, c.rpc.SetPipelinePaused, request)
+	return err
+}
+
+// DeletePipeline deletes the named pipeline with all of its messages and state.
+func (c *Client) DeletePipeline(ctx context.Context, name string) error {
+	current, err := c.GetPipeline(ctx, name)
+	if err != nil {
+		return err
+	}
+	// The id keeps a delayed attempt from deleting a later pipeline of the same name.
+	_, err = callMutation(ctx, c, c.rpc.DeletePipeline, &furrowv1.DeletePipelineRequest{Id: current.GetId(), RequestId: rand.Text()})
+	return err
+}
+
+// MoveTask migrates one partition of a stage to the named node.
+func (c *Client) MoveTask(ctx context.Context, pipeline, stage string, partition uint32, node string) error {
+	request := &furrowv1.MoveTaskRequest{Pipeline: pipeline, Stage: stage, Partition: partition, Node: node}
+	_, err := callMutation(ctx, c, c.rpc.MoveTask, request)
+	return err
+}

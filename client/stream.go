@@ -1,0 +1,196 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"furrow.example/furrow/internal/api/wire"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// streamSupervisor keeps one stream to one task open, through the best live node.
+//
+// To follow a route it opens a second stream, and closes the first only when the second has answered. Publishing and
+// consuming are idempotent by sequence number, so the overlap is harmless and delivery does not pause.
+type streamSupervisor struct {
+	client *Client
+	// runAttempt runs one stream until it fails.
+	runAttempt func(*streamAttempt) error
+	// onRetry receives each error after which the stream is reopened.
+	onRetry func(error)
+
+	events    chan streamEvent
+	attempts  sync.WaitGroup
+	route     *furrowv1.Route
+	current   *streamAttempt
+	candidate *streamAttempt
+}
+
+// streamAttempt is one stream to one node.
+type streamAttempt struct {
+	*exchange
+	report func(streamEvent)
+}
+
+// streamEvent is a route that an attempt received, or the error that ended it.
+type streamEvent struct {
+	attempt *streamAttempt
+	route   *furrowv1.Route
+	err     error
+}
+
+// run returns when ctx ends, or with the first error that is not retryable.
+func (s *streamSupervisor) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer s.attempts.Wait()
+	defer cancel()
+	s.events = make(chan streamEvent)
+	retries := backoff{client: s.client}
+	for {
+		startTime := time.Now()
+		err := s.runUntilFailure(ctx)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if _, isUnanswered := errors.AsType[unansweredError](err); !isUnanswered && !wire.IsRetryable(err) {
+			return err
+		}
+		s.onRetry(err)
+		if time.Since(startTime) >= minSilenceTimeout {
+			retries.delay = 0
+		}
+		if retries.waitForRetry(ctx, err) != nil {
+			return ErrClosed
+		}
+	}
+}
+
+// runUntilFailure follows routes until the stream in use fails.
+func (s *streamSupervisor) runUntilFailure(ctx context.Context) error {
+	if s.current == nil {
+		address, err := s.chooseAddress(ctx)
+		if err != nil {
+			return err
+		}
+		s.current = s.startAttempt(ctx, address)
+	}
+	for {
+		var recheck <-chan time.Time
+		if preferred := s.route.GetPreferredAddress(); preferred != "" && preferred != s.current.endpoint.address && s.candidate == nil {
+			if s.client.endpoints.isExcluded(preferred) {
+				recheck = time.After(minExclusion)
+			} else {
+				s.candidate = s.startAttempt(ctx, preferred)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-recheck:
+		case event := <-s.events:
+			if err := s.handleEvent(event); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *streamSupervisor) handleEvent(event streamEvent) error {
+	switch {
+	case event.attempt == s.current && event.err != nil:
+		s.current, s.candidate = s.candidate, nil
+		return event.err
+	case event.attempt == s.current:
+		s.setRoute(event.route)
+	case event.attempt == s.candidate && event.err != nil:
+		s.client.endpoints.recordFailure(s.candidate.endpoint)
+		s.candidate = nil
+	case event.attempt == s.candidate:
+		if event.route.GetPreferredAddress() == s.current.endpoint.address {
+			// The two nodes refer to each other until the view of one catches up.
+			s.client.endpoints.recordFailure(s.current.endpoint)
+		}
+		s.current.cancel(nil)
+		s.current, s.candidate = s.candidate, nil
+		s.setRoute(event.route)
+	}
+	return nil
+}
+
+func (s *streamSupervisor) setRoute(route *furrowv1.Route) {
+	if !s.client.config.DisableDiscovery {
+		s.route = route
+		s.client.learnAddresses(route.GetPreferredAddress(), route.GetFallbackAddress())
+	}
+}
+
+func (s *streamSupervisor) chooseAddress(ctx context.Context) (string, error) {
+	for _, address := range []string{s.route.GetPreferredAddress(), s.route.GetFallbackAddress()} {
+		if address != "" && !s.client.endpoints.isExcluded(address) {
+			return address, nil
+		}
+	}
+	return s.client.findLiveNode(ctx)
+}
+
+func (s *streamSupervisor) startAttempt(ctx context.Context, address string) *streamAttempt {
+	attempt := &streamAttempt{exchange: s.client.startExchange(ctx, address, s.client.endpoints.getSilenceTimeout())}
+	attempt.report = func(event streamEvent) {
+		event.attempt = attempt
+		select {
+		case s.events <- event:
+		case <-ctx.Done():
+		}
+	}
+	s.attempts.Go(func() { attempt.report(streamEvent{err: attempt.finish(s.runAttempt(attempt))}) })
+	return attempt
+}
+
+// runStream sends first and then the results of nextRequest, and passes responses to handleResponse, until the stream
+// fails. nextRequest blocks until there is a request, and returns nil when its context ends.
+func runStream[Request, Response any, ResponsePointer interface {
+	*Response
+	GetRoute() *furrowv1.Route
+}](
+	attempt *streamAttempt,
+	open func(context.Context) *connect.BidiStreamForClient[Request, Response],
+	first *Request,
+	nextRequest func(context.Context) *Request,
+	handleResponse func(ResponsePointer) error,
+) error {
+	ctx, cancel := context.WithCancel(attempt.ctx)
+	stream := open(ctx)
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		// Receive reports the cause of a failed Send.
+		for request := first; request != nil && stream.Send(request) == nil; {
+			request = nextRequest(ctx)
+		}
+		_ = stream.CloseRequest()
+	})
+	defer func() {
+		cancel()
+		sender.Wait()
+		_ = stream.CloseResponse()
+	}()
+
+	for isFirst := true; ; isFirst = false {
+		response, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		if isFirst {
+			attempt.recordFirstResponse()
+		}
+		if err := handleResponse(response); err != nil {
+			return err
+		}
+		if route := ResponsePointer(response).GetRoute(); route != nil {
+			attempt.report(streamEvent{route: route})
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package query
+
+import (
+	"strings"
+
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/query/querypb"
+	"furrow.example/furrow/internal/runner"
+)
+
+const (
+	// maxUrgentReportBytes is about one packet. A report of that size needs no connection; a larger one must not
+	// compete with failovers.
+	maxUrgentReportBytes = 1000
+	maxReasonBytes       = 2000
+)
+
+func (s *Service) sendReport(to string, requestID uint64, request *querypb.Request) {
+	usage := s.env.Store.Usage()
+	report := &querypb.Report{DiskUsedBytes: usage.LiveBytes, DiskCapacityBytes: usage.CapacityBytes}
+	for _, status := range s.runner.ListStatuses() {
+		switch {
+		case status.Task.Pipeline() == ident.PipelineID(request.GetPipeline()),
+			request.GetUnhealthyTasks() && (IsWaiting(status.State) || status.IsUnderReplicated):
+			report.Tasks = append(report.Tasks, encodeStatus(status))
+		case request.GetUnhealthyTasks():
+			report.HealthyTasks = append(report.HealthyTasks, uint64(status.Task))
+		}
+	}
+	envelope := &querypb.Envelope{RequestId: requestID, Body: &querypb.Envelope_Report{Report: report}}
+	class := platform.ClassUrgent
+	if envelope.SizeVT() > maxUrgentReportBytes {
+		class = platform.ClassData
+	}
+	s.env.Network.Send(to, platform.ServiceQuery, class, envelope)
+}
+
+// IsWaiting reports whether a task in state makes no progress although the user expects it to.
+func IsWaiting(state string) bool { return state != runner.StateRunning && state != runner.StatePaused }
+
+func encodeStatus(status runner.TaskStatus) *querypb.TaskStatus {
+	return &querypb.TaskStatus{
+		Task:  uint64(status.Task),
+		Epoch: status.Epoch,
+		State: status.State,
+		// A reason can quote a handler's error, which may be any bytes.
+		Reason:            strings.ToValidUTF8(status.Reason[:min(len(status.Reason), maxReasonBytes)], "\uFFFD"),
+		Replicas:          status.Replicas,
+		IsUnderReplicated: status.IsUnderReplicated,
+		InputCount:        status.InputCount,
+		OutputCount:       status.OutputCount,
+		BacklogCount:      status.BacklogCount,
+		RetainedBytes:     status.RetainedBytes,
+	}
+}
