@@ -47,6 +47,8 @@ func (s *State) Reconfigure(voters []ident.Member) {
 // Every placed task is assigned again, which gives it an epoch above all those that the abandoned voters have issued
 // or may still issue.
 func (s *State) StartGeneration(generation uint64, survivor Node) {
+	// The commands behind the overlays will never arrive, so the overlays become the replicated records.
+	clear(s.shadowedTasks)
 	s.fencedAddresses = nil
 	for _, voter := range s.voters {
 		if node, found := s.Node(voter.Name); found && voter.Name != survivor.Member.Name {

@@ -1,0 +1,119 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/control/controlpb"
+	"furrow.example/furrow/internal/control/view"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// chunkBytes takes 26 ms at 20 Mbit/s, so a duplicate first chunk wastes little.
+	chunkBytes = 64 << 10
+	// maxQueuedBytes is the transport queue beyond which a peer gets no catch-up data: its request is probably a
+	// repetition whose answer is still queued.
+	maxQueuedBytes = 4 << 20
+	// snapshotRetention is how long a snapshot stays available after its last use.
+	snapshotRetention = 2 * chunkTimeout
+	// maxOfferedSnapshots lets downloads finish while newer snapshots are offered.
+	maxOfferedSnapshots = 3
+)
+
+// publisher sends new entries to this node's children, and missing entries or a snapshot to any node that asks.
+type publisher struct {
+	local
+	// childDeadlines holds the end of each child's subscription.
+	childDeadlines map[string]time.Duration
+	broadcastAlarm *platform.Alarm
+	// snapshots is ordered from oldest to newest.
+	snapshots []*offeredSnapshot
+}
+
+type offeredSnapshot struct {
+	id          uint64
+	position    view.Position
+	data        []byte
+	expiryAlarm *platform.Alarm
+}
+
+func newPublisher(shared local) *publisher {
+	p := &publisher{local: shared, childDeadlines: map[string]time.Duration{}}
+	p.broadcastAlarm = platform.NewAlarm(shared.env.Clock, p.broadcast)
+	return p
+}
+
+func (p *publisher) renewChild(name string) {
+	p.childDeadlines[name] = p.env.Clock.Now() + 2*silenceTicks*p.getReplyTimeout()
+}
+
+func (p *publisher) scheduleBroadcast() { p.broadcastAlarm.FireWithin(0) }
+
+func (p *publisher) broadcast() {
+	entries := p.view.TakeNewEntries()
+	if entries == nil {
+		return
+	}
+	now := p.env.Clock.Now()
+	maps.DeleteFunc(p.childDeadlines, func(_ string, deadline time.Duration) bool { return now >= deadline })
+	for _, child := range slices.Sorted(maps.Keys(p.childDeadlines)) {
+		p.sendEntries(child, entries)
+	}
+}
+
+// sendEntries uses ClassData, which is ordered, and keeps a burst of commands from delaying consensus on a voter.
+func (p *publisher) sendEntries(to string, entries *controlpb.Entries) {
+	p.send(to, platform.ClassData, &controlpb.Envelope{Body: &controlpb.Envelope_Entries{Entries: entries}})
+}
+
+func (p *publisher) handleFetch(from string, fetch *controlpb.Fetch) {
+	position := view.DecodePosition(fetch.GetPosition())
+	if position.Covers(p.view.Position()) || p.env.Network.QueuedBytes(from) > maxQueuedBytes {
+		return
+	}
+	if entries, found := p.view.ListEntriesAfter(position); found {
+		p.sendEntries(from, &controlpb.Entries{Base: fetch.GetPosition(), Entries: entries})
+	} else if p.view.Position().Covers(position) {
+		p.sendChunk(from, p.offerSnapshot(position), 0)
+	}
+}
+
+// offerSnapshot returns a snapshot that covers position, and from which the retained entries continue.
+func (p *publisher) offerSnapshot(position view.Position) *offeredSnapshot {
+	for _, snapshot := range slices.Backward(p.snapshots) {
+		if _, found := p.view.ListEntriesAfter(snapshot.position); found && snapshot.position.Covers(position) {
+			return snapshot
+		}
+	}
+	snapshot := &offeredSnapshot{id: p.env.Random.Uint64(), position: p.view.Position(), data: p.view.Snapshot()}
+	snapshot.expiryAlarm = platform.NewAlarm(p.env.Clock, func() { p.withdrawSnapshot(snapshot) })
+	if len(p.snapshots) == maxOfferedSnapshots {
+		p.withdrawSnapshot(p.snapshots[0])
+	}
+	p.snapshots = append(p.snapshots, snapshot)
+	return snapshot
+}
+
+func (p *publisher) withdrawSnapshot(snapshot *offeredSnapshot) {
+	snapshot.expiryAlarm.Stop()
+	p.snapshots = slices.DeleteFunc(p.snapshots, func(other *offeredSnapshot) bool { return other == snapshot })
+}
+
+func (p *publisher) handleChunkRequest(from string, request *controlpb.ChunkRequest) {
+	for _, snapshot := range p.snapshots {
+		if snapshot.id == request.GetSnapshotId() && request.GetOffset() < uint64(len(snapshot.data)) {
+			p.sendChunk(from, snapshot, int(request.GetOffset()))
+		}
+	}
+}
+
+func (p *publisher) sendChunk(to string, snapshot *offeredSnapshot, offset int) {
+	snapshot.expiryAlarm.Reset(snapshotRetention)
+	end := min(offset+chunkBytes, len(snapshot.data))
+	chunk := &controlpb.Chunk{
+		SnapshotId: snapshot.id, Offset: uint64(offset), Data: snapshot.data[offset:end], IsLast: end == len(snapshot.data),
+	}
+	p.send(to, platform.ClassBulk, &controlpb.Envelope{Body: &controlpb.Envelope_Chunk{Chunk: chunk}})
+}

@@ -1,0 +1,218 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/control/controlpb"
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/epaxos"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// requiredCopyCount nodes fsync a submission before it is acknowledged.
+	requiredCopyCount = 3
+	// maxCopyCandidates is how many members besides the voters are asked to.
+	maxCopyCandidates = 5
+	// maxUnresolvedCount bounds the remembered ids of submissions that ended with OUTCOME_UNKNOWN.
+	maxUnresolvedCount = 4096
+)
+
+type callPhase int
+
+const (
+	// phaseChecking has sent the request nowhere, so it can still be refused.
+	phaseChecking callPhase = iota
+	// phaseProposing resends the request until the view has executed it.
+	phaseProposing
+	// phaseStoring has the results, and waits for durable copies.
+	phaseStoring
+	phaseDone
+)
+
+// call is one invocation of Propose or Submit.
+type call struct {
+	proposal
+	phase    callPhase
+	deadline time.Duration
+	done     func([]error, error)
+	// voter is the last receiver of the request.
+	voter         string
+	voterRotation rotation
+	// alarm expires at the next resend or at deadline.
+	alarm *platform.Alarm
+}
+
+// requester carries this node's requests to a voter. Requests are deduplicated at execution, so it may resend them to
+// any voter at any time.
+type requester struct {
+	local
+	group   *epaxos.Group
+	batcher *batcher
+	prober  *prober
+
+	calls     []*call
+	byteCount int
+	// unresolvedIDs holds the submissions that were sent and timed out, oldest first.
+	unresolvedIDs []uint64
+}
+
+func newRequester(shared local, group *epaxos.Group, batcher *batcher, prober *prober) *requester {
+	return &requester{local: shared, group: group, batcher: batcher, prober: prober}
+}
+
+func (r *requester) start(request controlstate.Request, timeout time.Duration, done func([]error, error)) {
+	for request.ID == 0 {
+		request.ID = r.env.Random.Uint64()
+	}
+	started := &call{proposal: newProposal(request), deadline: r.env.Clock.Now() + timeout, done: done}
+	started.voterRotation = rotation(r.env.Random.Uint32())
+	started.alarm = platform.NewAlarm(r.env.Clock, func() { r.sendRequest(started) })
+	r.env.Clock.AfterFunc(0, func() {
+		r.calls = append(r.calls, started)
+		r.byteCount += started.byteCount
+		r.admit(started, min(timeout, quorumTimeout))
+	})
+}
+
+func (r *requester) admit(c *call, checkTimeout time.Duration) {
+	switch {
+	case r.state.HasExecuted(c.ID):
+		r.complete(c)
+	case c.byteCount > maxRequestBytes:
+		r.refuse(c, errcode.New(errcode.TooLarge, "the encoded request has %d bytes; the limit is %d", c.byteCount, maxRequestBytes))
+	case r.byteCount > maxQueueBytes:
+		r.refuse(c, errcode.New(errcode.Backpressure, "node %q has more than %d bytes of pending requests", r.env.Self.Name, maxQueueBytes))
+	case !r.view.HasCluster():
+		r.refuse(c, errcode.New(errcode.NoQuorum,
+			"node %q knows no cluster: check its join addresses, or bootstrap a new cluster", r.env.Self.Name))
+	case c.IsSubmission:
+		r.group.CheckQuorum(checkTimeout, func(hasQuorum bool) { r.admitSubmission(c, hasQuorum, checkTimeout) })
+	default:
+		r.sendRequest(c)
+	}
+}
+
+func (r *requester) admitSubmission(c *call, hasQuorum bool, checkTimeout time.Duration) {
+	switch memberCount := len(r.listMembers(requiredCopyCount)); {
+	case r.state.HasExecuted(c.ID):
+		r.complete(c)
+	case !hasQuorum:
+		r.refuse(c, errcode.New(errcode.NoQuorum, "no majority of the voters %v answered within %s",
+			listNames(r.state.Voters()), checkTimeout))
+	case memberCount < requiredCopyCount:
+		r.refuse(c, errcode.New(errcode.InsufficientReplicas, "the cluster has %d live nodes; a submission needs %d",
+			memberCount, requiredCopyCount))
+	default:
+		r.sendRequest(c)
+	}
+}
+
+// listMembers returns the names of up to limit nodes that are not Down.
+func (r *requester) listMembers(limit int) []string {
+	var names []string
+	for _, node := range r.state.Nodes() {
+		if len(names) == limit {
+			break
+		}
+		if node.Status != controlstate.NodeDown {
+			names = append(names, node.Member.Name)
+		}
+	}
+	return names
+}
+
+// refuse ends a call that has sent nothing. The refusal is definite only if no other call has sent the same request.
+func (r *requester) refuse(c *call, cause error) {
+	hasSent := func(other *call) bool { return other.ID == c.ID && other.phase != phaseChecking }
+	if slices.Contains(r.unresolvedIDs, c.ID) || slices.ContainsFunc(r.calls, hasSent) {
+		cause = errcode.New(errcode.OutcomeUnknown,
+			"an earlier attempt of request %x may still take effect, and the cluster cannot accept a retry now", c.ID)
+	}
+	r.finish(c, nil, cause)
+}
+
+func (r *requester) sendRequest(c *call) {
+	remaining := c.deadline - r.env.Clock.Now()
+	if c.phase == phaseProposing && remaining <= 0 {
+		r.abandon(c, "was proposed, but not executed before its timeout")
+		return
+	}
+	c.phase = phaseProposing
+	c.alarm.Reset(min(remaining, 3*r.getReplyTimeout()))
+	if r.batcher.canPropose() {
+		c.voter = r.env.Self.Name
+		r.batcher.enqueue(c.proposal)
+		return
+	}
+	voters := slices.DeleteFunc(r.listOtherVoters(), r.isDown)
+	if len(voters) == 0 {
+		voters = r.listOtherVoters()
+	}
+	for _, c.voter = range c.voterRotation.takeNext(voters, 1) {
+		r.sendUrgent(c.voter, &controlpb.Envelope{Body: &controlpb.Envelope_Forward{Forward: &controlpb.Forward{Request: c.encoded}}})
+	}
+}
+
+// redirectCalls resends at once each request whose receiver has stopped voting.
+func (r *requester) redirectCalls() {
+	voters := listNames(r.state.Voters())
+	for _, c := range r.calls {
+		if c.phase == phaseProposing && !slices.Contains(voters, c.voter) {
+			c.alarm.Reset(0)
+		}
+	}
+}
+
+func (r *requester) completeExecutedCalls() {
+	for _, c := range slices.Clone(r.calls) {
+		if c.phase == phaseProposing && r.state.HasExecuted(c.ID) {
+			r.complete(c)
+		}
+	}
+}
+
+// complete reports the results of an executed request. A quorum of a small configuration has fewer than three nodes,
+// so a submission also waits for three views, from any of which a forced recovery can continue.
+func (r *requester) complete(c *call) {
+	results, _ := r.state.FindResults(c.Request)
+	if !c.IsSubmission {
+		r.finish(c, results, nil)
+		return
+	}
+	c.phase = phaseStoring
+	c.alarm.Stop()
+	r.prober.start(&survey{
+		targets:       slices.Concat([]string{r.env.Self.Name}, r.listOtherVoters(), r.listMembers(maxCopyCandidates)),
+		send:          r.sendUrgent,
+		requestID:     c.ID,
+		requiredCount: requiredCopyCount,
+		deadline:      c.deadline,
+		done: func(replies map[string]surveyReply) {
+			if len(replies) >= requiredCopyCount {
+				r.finish(c, results, nil)
+			} else {
+				r.abandon(c, "was executed, but fewer than three nodes stored it before its timeout")
+			}
+		},
+	})
+}
+
+func (r *requester) abandon(c *call, reason string) {
+	if c.IsSubmission && !slices.Contains(r.unresolvedIDs, c.ID) {
+		r.unresolvedIDs = append(r.unresolvedIDs[max(0, len(r.unresolvedIDs)+1-maxUnresolvedCount):], c.ID)
+	}
+	r.finish(c, nil, errcode.New(errcode.OutcomeUnknown, "request %x %s; a retry with the same request id is safe", c.ID, reason))
+}
+
+func (r *requester) finish(c *call, results []error, err error) {
+	c.phase = phaseDone
+	c.alarm.Stop()
+	r.calls = slices.DeleteFunc(r.calls, func(other *call) bool { return other == c })
+	r.byteCount -= c.byteCount
+	if c.done != nil {
+		c.done(results, err)
+	}
+}
