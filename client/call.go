@@ -40,7 +40,7 @@ func callIdempotent[Request, Response any](
 	var lastError error
 	for retries := (backoff{client: c}); ; {
 		var response *Response
-		address, err := c.findLiveNode(ctx)
+		address, err := c.FindLiveNode(ctx)
 		if err == nil {
 			response, err = callNode(ctx, c, address, send, request)
 		}
@@ -58,7 +58,7 @@ func callIdempotent[Request, Response any](
 
 // callMutation sends a request that changes the control state and carries a request id.
 //
-// Only the probes of findLiveNode are hedged. The request itself goes to one live node at a time, so that NO_QUORUM
+// Only the probes of FindLiveNode are hedged. The request itself goes to one live node at a time, so that NO_QUORUM
 // from that node proves that it never takes effect. Once an attempt may have been proposed, no later refusal proves
 // that, and the result is OUTCOME_UNKNOWN unless a retry resolves it.
 func callMutation[Request, Response any](
@@ -67,7 +67,7 @@ func callMutation[Request, Response any](
 	var unknownOutcome error
 	for retries := (backoff{client: c}); ; {
 		var response *Response
-		address, err := c.findLiveNode(ctx)
+		address, err := c.FindLiveNode(ctx)
 		if err == nil {
 			response, err = callNode(ctx, c, address, send, request)
 			if _, isUnanswered := errors.AsType[unansweredError](err); isUnanswered {

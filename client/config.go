@@ -1,11 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"os"
 
-	"github.com/goccy/go-yaml"
+	"go.yaml.in/yaml/v3"
 )
 
 // Config says how to reach a cluster. Its YAML form is the file that `furrow init` and `furrow dev` write.
@@ -32,14 +33,13 @@ func LoadConfig(path string) (Config, error) {
 		return Config{}, fmt.Errorf("read client configuration: %w", err)
 	}
 	var config Config
-	if err := yaml.UnmarshalWithOptions(content, &config, yaml.Strict()); err != nil {
-		// The default format quotes the surrounding lines, which hold the token.
-		return Config{}, fmt.Errorf("parse client configuration %s: %s", path, yaml.FormatError(err, false, false))
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&config); err != nil {
+		return Config{}, fmt.Errorf("parse client configuration %s: %w", path, err)
 	}
 	return config, nil
 }
 
 // Encode returns the content of a configuration file. It includes the token, so keep it private.
-func (c Config) Encode() ([]byte, error) {
-	return yaml.MarshalWithOptions(c, yaml.UseLiteralStyleIfMultiline(true))
-}
+func (c Config) Encode() ([]byte, error) { return yaml.Marshal(c) }

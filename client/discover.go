@@ -22,10 +22,10 @@ type probeResult struct {
 	err      error
 }
 
-// findLiveNode returns the address of a node that has just answered. It probes the known nodes in order of
+// FindLiveNode returns the address of a node that has just answered. It probes the known nodes in order of
 // preference, and doubles the number of new probes at each hedgeDelay. It settles for a node that is not a member,
 // which can at least explain the failure, only if no member answers.
-func (c *Client) findLiveNode(ctx context.Context) (string, error) {
+func (c *Client) FindLiveNode(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	untried := c.endpoints.listAddresses()

@@ -134,7 +134,7 @@ func (s *streamSupervisor) chooseAddress(ctx context.Context) (string, error) {
 			return address, nil
 		}
 	}
-	return s.client.findLiveNode(ctx)
+	return s.client.FindLiveNode(ctx)
 }
 
 func (s *streamSupervisor) startAttempt(ctx context.Context, address string) *streamAttempt {

@@ -1,0 +1,14 @@
+// Command furrow runs a node with the stock handlers, and operates a cluster.
+package main
+
+import (
+	"os"
+
+	"furrow.example/furrow/internal/cli"
+	"furrow.example/furrow/internal/demo"
+	"furrow.example/furrow/internal/handlers"
+)
+
+func main() {
+	os.Exit(cli.Main(handlers.Stock(), demo.NewCommand()))
+}

@@ -1,0 +1,137 @@
+package api
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/control"
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/internal/query/querypb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const maxDiscoveryCount = 32
+
+func (s *server) Discover(
+	ctx context.Context, request *connect.Request[furrowv1.DiscoverRequest],
+) (*connect.Response[furrowv1.DiscoverResponse], error) {
+	response := &furrowv1.DiscoverResponse{Node: s.node.Env.Self.Name}
+	var nodes []*controlstate.Node
+	err := s.loop.Call(ctx, func() { response.IsMember, nodes = s.node.Control.IsMember(), s.node.Control.State().Nodes() })
+	if err != nil {
+		return nil, err
+	}
+	if count := int(min(request.Msg.GetAddressCount(), maxDiscoveryCount)); count > 0 {
+		for _, index := range rand.Perm(len(nodes)) {
+			if nodes[index].Status == controlstate.NodeUp && len(response.Addresses) < count {
+				response.Addresses = append(response.Addresses, nodes[index].APIAddress)
+			}
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *server) Bootstrap(
+	ctx context.Context, _ *connect.Request[furrowv1.BootstrapRequest],
+) (*connect.Response[furrowv1.BootstrapResponse], error) {
+	return respond(&furrowv1.BootstrapResponse{}, s.awaitCompletion(ctx, func(done func(error)) func() {
+		s.node.Control.Bootstrap(done)
+		return nil
+	}))
+}
+
+func (s *server) RecoverCluster(
+	ctx context.Context, request *connect.Request[furrowv1.RecoverClusterRequest],
+) (*connect.Response[furrowv1.RecoverClusterResponse], error) {
+	report, err := awaitResult(ctx, s, func(done func(control.RecoveryReport, error)) func() {
+		s.node.Control.ForceRecovery(request.Msg.GetIsDryRun(), done)
+		return nil
+	})
+	return respond(&furrowv1.RecoverClusterResponse{
+		Generation:     report.Generation,
+		ReachableNodes: report.ReachableNodes,
+		MissingNodes:   report.MissingNodes,
+		MissingVoters:  report.MissingVoters,
+		PipelineCount:  uint32(report.PipelineCount),
+		PossibleLosses: report.PossibleLosses,
+	}, err)
+}
+
+func (s *server) ListNodes(
+	ctx context.Context, request *connect.Request[furrowv1.ListNodesRequest],
+) (*connect.Response[furrowv1.ListNodesResponse], error) {
+	nodes, err := readState(ctx, s, func(state *controlstate.State) ([]*furrowv1.Node, error) { return describeNodes(state), nil })
+	if err == nil && !request.Msg.GetSkipUsage() {
+		err = s.addDiskUsage(ctx, nodes)
+	}
+	return respond(&furrowv1.ListNodesResponse{Nodes: nodes}, err)
+}
+
+func describeNodes(state *controlstate.State) []*furrowv1.Node {
+	nodes := make([]*furrowv1.Node, 0, len(state.Nodes()))
+	for _, node := range state.Nodes() {
+		nodes = append(nodes, &furrowv1.Node{
+			Name:         node.Member.Name,
+			Status:       node.Status.String(),
+			Zone:         node.Zone,
+			Labels:       node.Labels,
+			IsVoter:      slices.Contains(state.Voters(), node.Member),
+			Address:      node.Address,
+			ApiAddress:   node.APIAddress,
+			TaskCount:    uint32(len(state.TasksOwnedBy(node.Member.Name))),
+			StandbyCount: uint32(len(state.TasksWithStandby(node.Member.Name))),
+		})
+	}
+	return nodes
+}
+
+func (s *server) addDiskUsage(ctx context.Context, nodes []*furrowv1.Node) error {
+	var liveNames []string
+	for _, node := range nodes {
+		if node.GetStatus() != controlstate.NodeDown.String() {
+			liveNames = append(liveNames, node.GetName())
+		}
+	}
+	reports, err := s.collectReports(ctx, liveNames, &querypb.Request{})
+	for _, node := range nodes {
+		if report, found := reports[node.GetName()]; found {
+			node.HasUsage, node.DiskUsedBytes, node.DiskCapacityBytes = true, report.GetDiskUsedBytes(), report.GetDiskCapacityBytes()
+		}
+	}
+	return err
+}
+
+func (s *server) DrainNode(
+	ctx context.Context, request *connect.Request[furrowv1.DrainNodeRequest],
+) (*connect.Response[furrowv1.DrainNodeResponse], error) {
+	name := request.Msg.GetName()
+	requestID := hashRequestID("drain "+name, request.Msg.GetRequestId())
+	node, err := readState(ctx, s, func(state *controlstate.State) (*controlstate.Node, error) {
+		node, found := state.Node(name)
+		// A retry can arrive after the drained node has left.
+		if !found && !state.HasExecuted(requestID) {
+			return nil, errcode.New(errcode.NotFound, "node %.200q is not a member", name)
+		}
+		return node, nil
+	})
+	if node != nil {
+		err = s.submitOperation(ctx, requestID, controlstate.Drain{Member: node.Member})
+	}
+	return respondToMutation(&furrowv1.DrainNodeResponse{}, err)
+}
+
+func (s *server) RevokeNode(
+	ctx context.Context, request *connect.Request[furrowv1.RevokeNodeRequest],
+) (*connect.Response[furrowv1.RevokeNodeResponse], error) {
+	name := request.Msg.GetName()
+	if err := pki.ValidateNodeName(name); err != nil {
+		return nil, err
+	}
+	err := s.submitOperation(ctx, hashRequestID("revoke "+name, request.Msg.GetRequestId()), controlstate.Revoke{Name: name})
+	return respondToMutation(&furrowv1.RevokeNodeResponse{}, err)
+}

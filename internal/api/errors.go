@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/api/wire"
+)
+
+// errorEncoder lets handlers return plain errcode errors.
+type errorEncoder struct{}
+
+func (errorEncoder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		return response, wire.EncodeError(err)
+	}
+}
+
+func (errorEncoder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		return wire.EncodeError(next(ctx, conn))
+	}
+}
+
+func (errorEncoder) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+// notMemberError refuses a request that a stale view could answer wrongly.
+type notMemberError struct{ node string }
+
+func (e notMemberError) Error() string { return e.Unwrap().Error() }
+
+func (e notMemberError) Unwrap() error { return e.withCode(errcode.Unavailable) }
+
+func (e notMemberError) withCode(code errcode.Code) error {
+	return errcode.New(code, "node %q is not a member yet: it has reached no cluster with a quorum", e.node)
+}
+
+func respond[Response any](response *Response, err error) (*connect.Response[Response], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+// respondToMutation is respond for requests that need a quorum. A node that is not a member has none.
+func respondToMutation[Response any](response *Response, err error) (*connect.Response[Response], error) {
+	if refusal, found := errors.AsType[notMemberError](err); found {
+		err = refusal.withCode(errcode.NoQuorum)
+	}
+	return respond(response, err)
+}

@@ -1,0 +1,64 @@
+// Package api serves a node's network API.
+//
+// Handlers run on the goroutines of the HTTP server, and reach the node's state machines only through its event loop.
+// Decoding, validation and encoding stay off the loop. Records of the control state are immutable, so a handler may
+// keep those that it read there.
+package api
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+
+	"furrow.example/furrow/internal/api/wire"
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/eventloop"
+	"furrow.example/furrow/internal/node"
+	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
+)
+
+// Config connects the API to a node.
+type Config struct {
+	Loop        *eventloop.Loop
+	Node        *node.Node
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
+}
+
+// server implements furrowv1connect.FurrowServiceHandler.
+type server struct {
+	loop   *eventloop.Loop
+	node   *node.Node
+	logger *slog.Logger
+}
+
+// NewHandler returns the handler of the API, of gRPC reflection and of /healthz. Only /healthz needs no token.
+func NewHandler(config Config) http.Handler {
+	s := &server{loop: config.Loop, node: config.Node, logger: config.Logger}
+	authorizer := newAuthorizer(config.Credentials.Trust())
+	mux := http.NewServeMux()
+	handleProtected := func(pattern string, handler http.Handler) { mux.Handle(pattern, authorizer.wrapHandler(handler)) }
+
+	// Payloads are mostly compressed already, and gzip would limit a node's throughput.
+	handleProtected(furrowv1connect.NewFurrowServiceHandler(s, connect.WithCompression("gzip", nil, nil),
+		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
+	reflector := grpcreflect.NewStaticReflector(furrowv1connect.FurrowServiceName)
+	handleProtected(grpcreflect.NewHandlerV1(reflector))
+	handleProtected(grpcreflect.NewHandlerV1Alpha(reflector))
+	mux.HandleFunc("GET /healthz", s.serveHealth)
+	return mux
+}
+
+// serveHealth answers 200 if the event loop runs and the node is a member.
+func (s *server) serveHealth(writer http.ResponseWriter, request *http.Request) {
+	body, err := readState(request.Context(), s, func(*controlstate.State) (string, error) { return "ok", nil })
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintln(writer, body)
+}

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"furrow.example/furrow/internal/api/wire"
+	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/ident"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// session is what publish and consume streams share. Three goroutines use it: the handler's, which sends responses,
+// one that receives requests, and the event loop, which therefore never waits for a client.
+type session struct {
+	*server
+	task ident.TaskID
+	ctx  context.Context
+	// fail ends the stream with an error. Any goroutine may call it.
+	fail    context.CancelCauseFunc
+	changed signal
+}
+
+// streamProtocol is what publish and consume streams do differently.
+type streamProtocol[Request, Response any] interface {
+	handleRequest(request *Request) error
+	// takeResponse returns what has not been sent yet, with route, which may be nil.
+	takeResponse(route *furrowv1.Route) (response *Response, isEmpty bool)
+	// isSettled reports whether takeResponse has returned the acknowledgements of all requests.
+	isSettled() bool
+}
+
+func (s *server) newSession(ctx context.Context, task ident.TaskID) *session {
+	ctx, fail := context.WithCancelCause(ctx)
+	return &session{server: s, task: task, ctx: ctx, fail: fail, changed: newSignal()}
+}
+
+// signal wakes one goroutine. Notifications that it has not received yet merge into one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// serveStream runs until the stream fails, or the client has stopped sending and all its requests are acknowledged.
+func serveStream[Request, Response any](
+	s *session, stream *connect.BidiStream[Request, Response], protocol streamProtocol[Request, Response], first *Request,
+) error {
+	defer s.fail(nil)
+	var hasRequestsEnded atomic.Bool
+	go func() {
+		if err := receiveRequests(stream, protocol, first); !errors.Is(err, io.EOF) {
+			s.fail(err)
+		}
+		hasRequestsEnded.Store(true)
+		s.changed.notify()
+	}()
+
+	routes := routeTracker{session: s}
+	keepalive := time.NewTimer(0)
+	defer keepalive.Stop()
+	for {
+		isKeepaliveDue := false
+		select {
+		case <-s.changed:
+		case <-keepalive.C:
+			isKeepaliveDue = true
+		case <-s.ctx.Done():
+		}
+		// These are read first, so that what precedes an end or a failure is still sent.
+		isEnding, failure := hasRequestsEnded.Load(), context.Cause(s.ctx)
+		route := routes.pollChange()
+		if response, isEmpty := protocol.takeResponse(route); isKeepaliveDue || route != nil || !isEmpty {
+			if err := stream.Send(response); err != nil {
+				return err
+			}
+			keepalive.Reset(wire.KeepaliveInterval)
+		}
+		if failure != nil || isEnding && protocol.isSettled() {
+			return failure
+		}
+	}
+}
+
+func receiveRequests[Request, Response any](
+	stream *connect.BidiStream[Request, Response], protocol streamProtocol[Request, Response], request *Request,
+) (err error) {
+	for err == nil {
+		if err = protocol.handleRequest(request); err == nil {
+			request, err = stream.Receive()
+		}
+	}
+	return err
+}
+
+// routeTracker tells a stream's client about changes of the task's route.
+type routeTracker struct {
+	*session
+	route    *furrowv1.Route
+	pollTime time.Time
+}
+
+// pollChange returns the route if the client does not have it yet. It asks the event loop once per keepalive interval,
+// so a node whose loop hangs also stops its keepalives.
+func (t *routeTracker) pollChange() *furrowv1.Route {
+	if time.Since(t.pollTime) < wire.KeepaliveInterval {
+		return nil
+	}
+	t.pollTime = time.Now()
+	var route *furrowv1.Route
+	if err := t.loop.Call(t.ctx, func() { route = t.findRoute() }); err != nil || proto.Equal(route, t.route) {
+		return nil
+	}
+	t.route = route
+	return route
+}
+
+// findRoute runs on the event loop.
+func (s *session) findRoute() *furrowv1.Route {
+	state := s.node.Control.State()
+	getAddress := func(name string) string {
+		if node, found := state.Node(name); found && s.node.Detector.Health(name) != detector.Failed {
+			return node.APIAddress
+		}
+		return ""
+	}
+	route := &furrowv1.Route{PreferredAddress: getAddress(s.node.Gateway.PreferredNode(s.task))}
+	if task, found := state.Task(s.task); found {
+		route.FallbackAddress = getAddress(task.Owner.Name)
+	}
+	return route
+}

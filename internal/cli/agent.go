@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"math"
+	"path/filepath"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/daemon"
+	"furrow.example/furrow/task"
+)
+
+// agentOptions holds the flags of the agent command.
+type agentOptions struct {
+	config                         daemon.Config
+	diskLimit, logLevel, logFormat string
+}
+
+func newAgentCommand(handlers task.Registry) *cobra.Command {
+	options := agentOptions{config: daemon.Config{Handlers: handlers}}
+	command := &cobra.Command{
+		Use:   "agent",
+		Short: "Run one node",
+		Long: "Run one node.\n\nA flag that is not on the command line comes from its environment variable (FURROW_DATA_DIR for\n" +
+			"--data-dir), or else from the YAML file that --agent-config names, whose keys are flag names.",
+		Args: requireArguments(0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := applyFlagSources(command.LocalNonPersistentFlags()); err != nil {
+				return err
+			}
+			config, err := options.buildConfig(command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			return daemon.Run(command.Context(), config)
+		},
+	}
+	options.registerFlags(command.Flags())
+	return command
+}
+
+func (o *agentOptions) registerFlags(flags *pflag.FlagSet) {
+	flags.String(flagFileFlag, "", "YAML `FILE` with values for these flags")
+	flags.StringVar(&o.config.DataDirectory, "data-dir", "", "`DIRECTORY` for the node's data (required)")
+	flags.StringVar(&o.config.CredentialsPath, "credentials", "", "`FILE` from 'furrow node enroll' (default DIRECTORY/credentials.pem)")
+	flags.StringVar(&o.config.Listen, "listen", daemon.DefaultListen, "UDP `ADDRESS` for traffic between nodes")
+	flags.StringVar(&o.config.Advertise, "advertise", "", "`ADDRESS` at which other nodes reach --listen")
+	flags.StringVar(&o.config.API, "api", daemon.DefaultAPI, "TCP and UDP `ADDRESS` of the API")
+	flags.StringVar(&o.config.AdvertiseAPI, "advertise-api", "", "`ADDRESS` at which clients reach --api")
+	flags.StringSliceVar(&o.config.Join, "join", nil, "advertised `ADDRESS` of any live node; repeatable")
+	flags.StringVar(&o.config.Zone, "zone", "", "`NAME` of a group of nodes that may fail together")
+	flags.StringToStringVar(&o.config.Labels, "label", nil, "`KEY=VALUE` that stage constraints can require; repeatable")
+	flags.StringVar(&o.diskLimit, "disk-limit", humanize.IBytes(uint64(daemon.DefaultDiskLimit)), "largest `SIZE` of the data directory")
+	flags.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&o.logFormat, "log-format", "text", "text or json")
+}
+
+func (o *agentOptions) buildConfig(logOutput io.Writer) (daemon.Config, error) {
+	config := o.config
+	if config.DataDirectory == "" {
+		return config, errcode.New(errcode.InvalidArgument, "--data-dir is required")
+	}
+	config.CredentialsPath = cmp.Or(config.CredentialsPath, filepath.Join(config.DataDirectory, "credentials.pem"))
+	limit, err := humanize.ParseBytes(o.diskLimit)
+	if err != nil || limit == 0 || limit > math.MaxInt64 {
+		return config, errcode.New(errcode.InvalidArgument, "--disk-limit %q is not a positive size, such as 2GiB", o.diskLimit)
+	}
+	config.DiskLimit = int64(limit)
+
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(o.logLevel)); err != nil {
+		return config, errcode.New(errcode.InvalidArgument, "--log-level %q is not debug, info, warn or error", o.logLevel)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); o.logFormat {
+	case "text":
+		config.Logger = slog.New(slog.NewTextHandler(logOutput, options))
+	case "json":
+		config.Logger = slog.New(slog.NewJSONHandler(logOutput, options))
+	default:
+		return config, errcode.New(errcode.InvalidArgument, "--log-format %q is not text or json", o.logFormat)
+	}
+	return config, nil
+}

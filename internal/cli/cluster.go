@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/jedib0t/go-pretty/v6/table"
+	"github.com/spf13/cobra"
+
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+func newClusterCommand(connector *connector) *cobra.Command {
+	return newGroupCommand("cluster", "Found, inspect and recover a cluster",
+		&cobra.Command{
+			Use:   "bootstrap",
+			Short: "Found the cluster, once",
+			Long: "Found the cluster on the node at --address, or at the first configured address.\n\n" +
+				"Run it once in a cluster's life. The other nodes join through their --join addresses.",
+			Args: requireArguments(0),
+			RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+				address := in.configuredAddresses[0]
+				return in.printOnSuccess(in.client.Bootstrap(ctx, address), "Founded the cluster on the node at %s.", address)
+			}),
+		},
+		addJSONFlag(&cobra.Command{
+			Use: "status", Short: "Show the quorum, the voters and the tasks that need attention", Args: requireArguments(0),
+			RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+				status, err := in.client.GetClusterStatus(ctx)
+				if err != nil {
+					return err
+				}
+				return printValue(in.Command, status, func() { printClusterStatus(in.Command, status) })
+			}),
+		}),
+		newRecoverCommand(connector),
+	)
+}
+
+func printClusterStatus(command *cobra.Command, status *furrowv1.ClusterStatus) {
+	command.Printf("Answered by:  %s\n", status.GetNode())
+	if !status.GetIsMember() {
+		command.Println("              This node is not a member yet, so what follows may be stale.")
+	}
+	command.Printf("Quorum:       %s\n", formatBool(status.GetHasQuorum()))
+	command.Printf("Voters:       %s (target %d)\n", formatNames(status.GetVoters()), status.GetTargetVoterCount())
+	if absent := status.GetAbsentVoters(); len(absent) > 0 {
+		command.Printf("              absent: %s\n", formatNames(absent))
+	}
+	command.Printf("Nodes:        %d live of %d\n", status.GetLiveNodeCount(), status.GetNodeCount())
+	command.Printf("Pipelines:    %d\n", status.GetPipelineCount())
+	command.Printf("Tasks:        %d (%d waiting, %d under-replicated)\n",
+		status.GetTaskCount(), len(status.GetWaitingTasks()), len(status.GetUnderReplicatedTasks()))
+	printUnhealthyTasks(command, "Waiting tasks", status.GetWaitingTasks())
+	printUnhealthyTasks(command, "Under-replicated tasks", status.GetUnderReplicatedTasks())
+}
+
+func printUnhealthyTasks(command *cobra.Command, title string, tasks []*furrowv1.TaskStatus) {
+	if len(tasks) == 0 {
+		return
+	}
+	command.Printf("\n%s:\n", title)
+	header := table.Row{"pipeline", "stage", "partition", "node", "state", "replicas", "reason"}
+	printTable(command, header, tasks, func(task *furrowv1.TaskStatus) table.Row {
+		return table.Row{
+			task.GetPipeline(), task.GetStage(), task.GetPartition(), cmp.Or(task.GetNode(), "-"), task.GetState(),
+			formatNames(task.GetReplicas()), task.GetReason(),
+		}
+	})
+}
+
+func formatNames(names []string) string { return cmp.Or(strings.Join(names, ","), "-") }
+
+func newRecoverCommand(connector *connector) *cobra.Command {
+	var isForced bool
+	command := addJSONFlag(&cobra.Command{
+		Use:   "recover",
+		Short: "Force a new quorum after the permanent loss of most voters",
+		Long: "Force a new quorum after the permanent loss of most voters.\n\nChanges that only the missing nodes knew are lost. " +
+			"If the voters can return, wait for them instead:\nthe quorum resumes by itself. Without --force, the command only reports what it would do.",
+		Args: requireArguments(0),
+		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+			address, err := in.client.FindLiveNode(ctx)
+			if err != nil {
+				return err
+			}
+			report, err := in.client.RecoverCluster(ctx, address, !isForced)
+			if err != nil {
+				return err
+			}
+			return printValue(in.Command, report, func() { printRecoveryReport(in.Command, report, isForced) })
+		}),
+	})
+	command.Flags().BoolVar(&isForced, "force", false, "perform the recovery")
+	return command
+}
+
+func printRecoveryReport(command *cobra.Command, report *furrowv1.RecoverClusterResponse, isForced bool) {
+	command.Printf("Reachable nodes:  %s\n", formatNames(report.GetReachableNodes()))
+	command.Printf("Missing nodes:    %s\n", formatNames(report.GetMissingNodes()))
+	command.Printf("Missing voters:   %s\n", formatNames(report.GetMissingVoters()))
+	command.Printf("Pipelines:        %d\n", report.GetPipelineCount())
+	for _, loss := range report.GetPossibleLosses() {
+		command.Printf("Possible loss:    %s\n", loss)
+	}
+	if isForced {
+		command.Printf("Recovered the cluster as generation %d.\n", report.GetGeneration())
+	} else {
+		command.Println("Nothing was changed. Repeat with --force to recover.")
+	}
+}

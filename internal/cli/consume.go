@@ -1,0 +1,191 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"unicode/utf8"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"furrow.example/furrow/client"
+)
+
+// maxUnflushedCount bounds the results that wait for their acknowledgement while output is continuous.
+const maxUnflushedCount = 1024
+
+// resultPrinter is one run of the consume command. It acknowledges a result only after it has written it.
+type resultPrinter struct {
+	*invocation
+	config          client.ConsumerConfig
+	count           uint64
+	isFollowing     bool
+	isJSON          bool
+	outputDirectory string
+
+	consumer  *client.Consumer
+	output    *bufio.Writer
+	unflushed []client.Result
+}
+
+// resultRecord is the JSON form of a result. Exactly one of its last three fields is present.
+type resultRecord struct {
+	Stage         string  `json:"stage"`
+	Partition     int     `json:"partition"`
+	Sequence      uint64  `json:"sequence"`
+	ID            string  `json:"id"`
+	Epoch         uint64  `json:"epoch"`
+	Key           string  `json:"key"`
+	Payload       *string `json:"payload,omitempty"`
+	PayloadBase64 []byte  `json:"payload_base64,omitempty"`
+	Path          string  `json:"path,omitempty"`
+}
+
+func newConsumeCommand(connector *connector) *cobra.Command {
+	p := &resultPrinter{}
+	command := &cobra.Command{
+		Use:   "consume PIPELINE --consumer NAME",
+		Short: "Print results, one per line, from a consumer's durable cursor",
+		Long: "Print results, one per line, and advance the consumer's durable cursor past them.\n\n" +
+			"By default the command prints the results that exist and exits. With --count or --follow it waits\n" +
+			"for more, without limit unless --timeout is given.",
+		Args: requireArguments(1),
+		RunE: connector.withStreamingClient(p.run),
+	}
+	flags := command.Flags()
+	flags.StringVar(&p.config.Name, "consumer", "", "`NAME` of the durable cursor (required)")
+	flags.StringVar(&p.config.Stage, "stage", "", "read only the stage of this `NAME`")
+	flags.BoolVar(&p.config.DeadLetters, "dead-letters", false, "read the messages that stages failed to process")
+	flags.Uint64Var(&p.count, "count", 0, "exit after `N` results")
+	flags.BoolVar(&p.isFollowing, "follow", false, "wait for new results until interrupted")
+	flags.BoolVar(&p.isJSON, "json", false, "print one JSON object per result")
+	flags.StringVar(&p.outputDirectory, "output-dir", "", "write each payload to a file in `DIRECTORY`, and print its path")
+	cobra.CheckErr(command.MarkFlagRequired("consumer"))
+	return command
+}
+
+func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
+	p.invocation, p.config.Pipeline, p.output = in, in.arguments[0], bufio.NewWriterSize(in.OutOrStdout(), 64<<10)
+	if !p.Flags().Changed("count") {
+		p.count, p.config.StopAtEnd = math.MaxUint64, !p.isFollowing
+	}
+	if p.outputDirectory != "" {
+		if err := os.MkdirAll(p.outputDirectory, 0o755); err != nil {
+			return err
+		}
+	}
+	startCtx, cancelStart := context.WithTimeout(ctx, p.timeout)
+	defer cancelStart()
+	if p.consumer, err = p.client.NewConsumer(startCtx, p.config); err != nil {
+		return err
+	}
+
+	err = p.printResults(ctx)
+	if errors.Is(err, io.EOF) || p.isFollowing && errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	// The cursor is committed after a signal too, so that the next run repeats nothing.
+	closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), p.timeout)
+	defer cancelClose()
+	return p.explainTimeout(cmp.Or(err, p.flushOutput(), p.consumer.Close(closeCtx)))
+}
+
+func (p *resultPrinter) printResults(ctx context.Context) error {
+	for range p.count {
+		result, err := p.receiveResult(ctx)
+		if err != nil {
+			return err
+		}
+		if err := p.printResult(result); err != nil {
+			return err
+		}
+		result.Payload = nil
+		p.unflushed = append(p.unflushed, result)
+		if p.consumer.BufferedCount() == 0 || len(p.unflushed) >= maxUnflushedCount {
+			if err := p.flushOutput(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *resultPrinter) receiveResult(ctx context.Context) (client.Result, error) {
+	if err := ctx.Err(); err != nil {
+		return client.Result{}, err
+	}
+	if p.config.StopAtEnd || p.Flags().Changed("timeout") {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, p.timeout)
+		defer cancel()
+	}
+	return p.consumer.Receive(ctx)
+}
+
+func (p *resultPrinter) printResult(result client.Result) (err error) {
+	line := result.Payload
+	record := resultRecord{
+		Stage: result.Stage, Partition: result.Partition, Sequence: result.Sequence, ID: result.ID, Epoch: result.Epoch, Key: result.Key,
+	}
+	switch {
+	case p.outputDirectory != "":
+		record.Path = filepath.Join(p.outputDirectory, fmt.Sprintf("%s-%d-%012d", result.Stage, result.Partition, result.Sequence))
+		line, err = []byte(record.Path), renameio.WriteFile(record.Path, result.Payload, 0o644)
+	case p.isJSON && utf8.Valid(result.Payload):
+		record.Payload = new(string(result.Payload))
+	default:
+		record.PayloadBase64 = result.Payload
+	}
+	if err == nil && p.isJSON {
+		line, err = json.Marshal(record)
+	}
+	if err == nil {
+		_, err = fmt.Fprintf(p.output, "%s\n", line)
+	}
+	return err
+}
+
+func (p *resultPrinter) flushOutput() error {
+	if err := p.output.Flush(); err != nil {
+		return err
+	}
+	if p.outputDirectory != "" {
+		if err := syncDirectory(p.outputDirectory); err != nil {
+			return err
+		}
+	}
+	for _, result := range p.unflushed {
+		p.consumer.Acknowledge(result)
+	}
+	p.unflushed = p.unflushed[:0]
+	return nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func newConsumerCommand(connector *connector) *cobra.Command {
+	var deadLetters bool
+	command := &cobra.Command{
+		Use: "delete PIPELINE NAME", Short: "Delete a consumer's cursor, so that it retains no results", Args: requireArguments(2),
+		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+			config := client.ConsumerConfig{Pipeline: in.arguments[0], Name: in.arguments[1], DeadLetters: deadLetters}
+			return in.printOnSuccess(in.client.DeleteConsumer(ctx, config), "Deleted consumer %s.", config.Name)
+		}),
+	}
+	command.Flags().BoolVar(&deadLetters, "dead-letters", false, "delete the cursor of the dead letters instead of the results")
+	return newGroupCommand("consumer", "Manage the durable cursors of consumers", command)
+}

@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/jedib0t/go-pretty/v6/table"
+	"github.com/spf13/cobra"
+
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+func newNodeCommand(connector *connector) *cobra.Command {
+	return newGroupCommand("node", "Enroll, list, drain and revoke nodes",
+		newEnrollCommand(),
+		addJSONFlag(&cobra.Command{
+			Use: "list", Short: "List the members with their zones, load and disk use", Args: requireArguments(0),
+			RunE: connector.withClient(listNodes),
+		}),
+		newDrainCommand(connector),
+		&cobra.Command{
+			Use: "revoke NAME", Short: "Lock a node's credentials out of the cluster permanently", Args: requireArguments(1),
+			RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+				return in.printOnSuccess(in.client.RevokeNode(ctx, in.arguments[0]), "Revoked node %s.", in.arguments[0])
+			}),
+		},
+	)
+}
+
+func listNodes(ctx context.Context, in *invocation) error {
+	nodes, err := in.client.ListNodes(ctx)
+	if err != nil {
+		return err
+	}
+	return printValue(in.Command, &furrowv1.ListNodesResponse{Nodes: nodes}, func() {
+		header := table.Row{"name", "status", "zone", "voter", "tasks", "standbys", "disk", "address", "api", "labels"}
+		printTable(in.Command, header, nodes, formatNode)
+	})
+}
+
+func formatNode(node *furrowv1.Node) table.Row {
+	disk := "-"
+	if node.GetHasUsage() {
+		disk = humanize.IBytes(uint64(node.GetDiskUsedBytes())) + " of " + humanize.IBytes(uint64(max(0, node.GetDiskCapacityBytes())))
+	}
+	var labels []string
+	for key, value := range node.GetLabels() {
+		labels = append(labels, key+"="+value)
+	}
+	slices.Sort(labels)
+	return table.Row{
+		node.GetName(), node.GetStatus(), cmp.Or(node.GetZone(), "-"), formatBool(node.GetIsVoter()), node.GetTaskCount(),
+		node.GetStandbyCount(), disk, node.GetAddress(), node.GetApiAddress(), formatNames(labels),
+	}
+}
+
+func newDrainCommand(connector *connector) *cobra.Command {
+	var isDetached bool
+	command := &cobra.Command{
+		Use: "drain NAME", Short: "Move all work off a node, and wait until it has left the cluster", Args: requireArguments(1),
+		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+			name := in.arguments[0]
+			if err := in.client.DrainNode(ctx, name); err != nil || isDetached {
+				return in.printOnSuccess(err, "Node %s is draining.", name)
+			}
+			return in.printOnSuccess(waitForDeparture(ctx, in, name), "Node %s has left the cluster, and can be switched off.", name)
+		}),
+	}
+	command.Flags().BoolVar(&isDetached, "detach", false, "return as soon as the drain has started")
+	return command
+}
+
+func waitForDeparture(ctx context.Context, in *invocation, name string) error {
+	for {
+		nodes, err := in.client.ListMembers(ctx)
+		if ctx.Err() != nil {
+			return fmt.Errorf("node %s is still draining (%w); see `furrow node list` and `furrow cluster status`", name, ctx.Err())
+		}
+		if err != nil || !slices.ContainsFunc(nodes, func(node *furrowv1.Node) bool { return node.GetName() == name }) {
+			return err
+		}
+		time.Sleep(drainPollInterval)
+	}
+}

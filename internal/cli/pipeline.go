@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/jedib0t/go-pretty/v6/table"
+	"github.com/spf13/cobra"
+
+	"furrow.example/furrow/client"
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/spec"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+func newPipelineCommand(connector *connector) *cobra.Command {
+	newAction := func(name, summary, outcome string, action func(*client.Client, context.Context, string) error) *cobra.Command {
+		return &cobra.Command{
+			Use: name + " NAME", Short: summary, Args: requireArguments(1),
+			RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+				return in.printOnSuccess(action(in.client, ctx, in.arguments[0]), "%s pipeline %s.", outcome, in.arguments[0])
+			}),
+		}
+	}
+	return newGroupCommand("pipeline", "Submit, inspect and change pipelines",
+		newSubmitCommand(connector),
+		addJSONFlag(&cobra.Command{
+			Use: "validate FILE", Short: "Check a pipeline file, offline", Args: requireArguments(1), RunE: validatePipeline,
+		}),
+		addJSONFlag(&cobra.Command{
+			Use: "update FILE", Short: "Replace a pipeline's definition, and keep its messages and state", Args: requireArguments(1),
+			RunE: connector.withClient(updatePipeline),
+		}),
+		addJSONFlag(&cobra.Command{
+			Use: "list", Short: "List the pipelines", Args: requireArguments(0), RunE: connector.withClient(listPipelines),
+		}),
+		addJSONFlag(&cobra.Command{
+			Use: "status NAME", Short: "Show the state of each task", Args: requireArguments(1), RunE: connector.withClient(showPipelineStatus),
+		}),
+		newAction("pause", "Stop processing, and keep all messages and state", "Paused", (*client.Client).PausePipeline),
+		newAction("resume", "Continue a paused pipeline", "Resumed", (*client.Client).ResumePipeline),
+		newAction("delete", "Delete a pipeline with all of its messages and state", "Deleted", (*client.Client).DeletePipeline),
+	)
+}
+
+// readFile returns the content of path, or of standard input for "-". It refuses more than maxBytes without reading it all.
+func readFile(command *cobra.Command, path string, maxBytes int64) ([]byte, error) {
+	reader, size := command.InOrStdin(), int64(0)
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		info, err := file.Stat()
+		if err != nil {
+			return nil, err
+		}
+		reader, size = file, info.Size()
+	}
+	content, err := io.ReadAll(io.LimitReader(reader, maxBytes+1))
+	if size = max(size, int64(len(content))); size > maxBytes {
+		return nil, errcode.New(errcode.TooLarge, "file %s has %d bytes or more; the limit is %d bytes (%d MiB)", path, size, maxBytes, maxBytes>>20)
+	}
+	return content, err
+}
+
+func parsePipelineFile(command *cobra.Command, path string) (*spec.File, error) {
+	source, err := readFile(command, path, spec.MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	file, err := spec.Parse(source)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
+}
+
+// loadDefinition returns the definition in the file that the command names, ready for submission.
+func loadDefinition(in *invocation) (*furrowv1.PipelineSpec, error) {
+	file, err := parsePipelineFile(in.Command, in.arguments[0])
+	if err != nil {
+		return nil, err
+	}
+	if len(file.ArtifactPaths) > 0 {
+		return nil, errcode.New(errcode.InvalidSpec, "%s names the artifacts %q, which this version cannot upload", in.arguments[0], file.ArtifactPaths)
+	}
+	return file.Pipeline, nil
+}
+
+func countTasks(definition *furrowv1.PipelineSpec) (count uint32) {
+	for _, stage := range definition.GetStages() {
+		count += stage.GetParallelism()
+	}
+	return count
+}
+
+func validatePipeline(command *cobra.Command, arguments []string) error {
+	file, err := parsePipelineFile(command, arguments[0])
+	if err != nil {
+		return err
+	}
+	definition := file.Pipeline
+	return printValue(command, definition, func() {
+		command.Printf("Pipeline %s is valid (stages: %d, tasks: %d).\n", definition.GetName(), len(definition.GetStages()), countTasks(definition))
+	})
+}
+
+func newSubmitCommand(connector *connector) *cobra.Command {
+	var requestID string
+	command := addJSONFlag(&cobra.Command{
+		Use: "submit FILE", Short: "Create a pipeline from a file, or from standard input for -", Args: requireArguments(1),
+		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+			definition, err := loadDefinition(in)
+			if err != nil {
+				return err
+			}
+			requestID = cmp.Or(requestID, rand.Text())
+			pipeline, err := in.client.SubmitPipeline(ctx, definition, requestID)
+			if errcode.Of(err) == errcode.OutcomeUnknown {
+				return fmt.Errorf("%w\nIt is safe to repeat the command with --request-id %s", err, requestID)
+			} else if err != nil {
+				return err
+			}
+			return printValue(in.Command, pipeline, func() { in.Printf("Submitted pipeline %s.\n", pipeline.GetName()) })
+		}),
+	})
+	command.Flags().StringVar(&requestID, "request-id", "", "`ID` that makes the submission safe to repeat (default random)")
+	return command
+}
+
+func updatePipeline(ctx context.Context, in *invocation) error {
+	definition, err := loadDefinition(in)
+	if err != nil {
+		return err
+	}
+	pipeline, err := in.client.UpdatePipeline(ctx, definition)
+	if err != nil {
+		return err
+	}
+	return printValue(in.Command, pipeline, func() {
+		in.Printf("Updated pipeline %s to revision %d.\n", pipeline.GetName(), pipeline.GetRevision())
+	})
+}
+
+func listPipelines(ctx context.Context, in *invocation) error {
+	pipelines, err := in.client.ListPipelines(ctx)
+	if err != nil {
+		return err
+	}
+	return printValue(in.Command, &furrowv1.ListPipelinesResponse{Pipelines: pipelines}, func() {
+		printTable(in.Command, table.Row{"name", "revision", "paused", "stages", "tasks"}, pipelines, func(p *furrowv1.Pipeline) table.Row {
+			return table.Row{p.GetName(), p.GetRevision(), formatBool(p.GetIsPaused()), len(p.GetSpec().GetStages()), countTasks(p.GetSpec())}
+		})
+	})
+}
+
+func showPipelineStatus(ctx context.Context, in *invocation) error {
+	status, err := in.client.GetPipelineStatus(ctx, in.arguments[0])
+	if err != nil {
+		return err
+	}
+	return printValue(in.Command, status, func() {
+		header := table.Row{"stage", "partition", "node", "epoch", "state", "replicas", "inputs", "outputs", "backlog", "reason"}
+		printTable(in.Command, header, status.GetTasks(), func(task *furrowv1.TaskStatus) table.Row {
+			return table.Row{
+				task.GetStage(), task.GetPartition(), cmp.Or(task.GetNode(), "-"), task.GetEpoch(), task.GetState(),
+				formatNames(task.GetReplicas()), task.GetInputCount(), task.GetOutputCount(), task.GetBacklogCount(), task.GetReason(),
+			}
+		})
+	})
+}

@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"furrow.example/furrow/client"
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/task"
+)
+
+// publisher is one run of the publish command.
+type publisher struct {
+	*invocation
+	config       client.ProducerConfig
+	key          string
+	keySeparator string
+	paths        []string
+
+	producer          *client.Producer
+	acknowledgedCount atomic.Uint64
+	onCompletion      func(error)
+}
+
+func newPublishCommand(connector *connector) *cobra.Command {
+	p := &publisher{}
+	command := &cobra.Command{
+		Use:   "publish PIPELINE [--file FILE...]",
+		Short: "Publish each line of standard input, or each file, as a message",
+		Long: "Publish each line of standard input, or each file, as a message. The exit status is 0 when all are\n" +
+			"fsynced on three nodes.\n\nWith --producer, repeating an interrupted command with the same input adds no duplicates.\n" +
+			"After the first acknowledgement the command retries without limit, unless --timeout is given.",
+		Args: func(command *cobra.Command, arguments []string) error {
+			if len(p.paths) > 0 && len(arguments) > 1 {
+				return nil // The shell expanded --file *.png.
+			}
+			return requireArguments(1)(command, arguments)
+		},
+		RunE: connector.withStreamingClient(p.run),
+	}
+	flags := command.Flags()
+	flags.StringVar(&p.config.Name, "producer", "", "`ID` that makes the command safe to repeat (default: a new producer)")
+	flags.StringVar(&p.config.Stage, "stage", "", "`NAME` of the source stage, if the pipeline has several")
+	flags.StringVar(&p.key, "key", "", "`KEY` of the messages")
+	flags.StringVar(&p.keySeparator, "key-separator", "", "split each line into key and payload at the first `SEPARATOR`")
+	flags.StringArrayVar(&p.paths, "file", nil, "publish the content of `FILE` as one message; repeatable")
+	command.MarkFlagsMutuallyExclusive("file", "key-separator")
+	return command
+}
+
+func (p *publisher) run(ctx context.Context, in *invocation) error {
+	p.invocation, p.config.Pipeline, p.paths = in, in.arguments[0], slices.Concat(p.paths, in.arguments[1:])
+	err := p.waitWhileProgressing(ctx, func(ctx context.Context) (err error) {
+		p.producer, err = p.client.NewProducer(ctx, p.config)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	// A read of standard input cannot be interrupted, so it must not delay the report of a failure or a signal.
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	p.onCompletion = func(err error) {
+		if err != nil {
+			fail(err)
+		} else {
+			p.acknowledgedCount.Add(1)
+		}
+	}
+	inputResult := make(chan error, 1)
+	go func() { inputResult <- p.publishInput(ctx) }()
+	select {
+	case err = <-inputResult:
+	case <-ctx.Done():
+	}
+
+	// The messages that precede an invalid one are still stored.
+	if ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
+		err = cmp.Or(err, p.waitWhileProgressing(ctx, p.producer.Flush))
+	}
+	if err := cmp.Or(context.Cause(ctx), err); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.timeout)
+	defer cancel()
+	return p.producer.Close(ctx)
+}
+
+// waitWhileProgressing runs wait, and repeats it after a timeout unless the command should give up.
+func (p *publisher) waitWhileProgressing(ctx context.Context, wait func(context.Context) error) error {
+	for {
+		initialCount := p.acknowledgedCount.Load()
+		waitCtx, cancel := context.WithTimeout(ctx, p.timeout)
+		err := wait(waitCtx)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		if count := p.acknowledgedCount.Load(); count == 0 || count == initialCount && p.Flags().Changed("timeout") {
+			return p.explainTimeout(err)
+		}
+	}
+}
+
+func (p *publisher) publishInput(ctx context.Context) error {
+	publish := func(payload []byte) error {
+		message := client.Message{Key: p.key, Payload: payload}
+		if key, rest, found := bytes.Cut(payload, []byte(p.keySeparator)); found && p.keySeparator != "" {
+			message = client.Message{Key: string(key), Payload: rest}
+		}
+		return p.waitWhileProgressing(ctx, func(ctx context.Context) error { return p.producer.Publish(ctx, message, p.onCompletion) })
+	}
+	if len(p.paths) == 0 {
+		return readLines(p.InOrStdin(), publish)
+	}
+	for _, path := range p.paths {
+		content, err := readFile(p.Command, path, task.MaxMessageBytes)
+		if err != nil {
+			return err
+		}
+		if err := publish(content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readLines passes each line of input, without its line feed, to handleLine as soon as it arrives.
+func readLines(input io.Reader, handleLine func([]byte) error) error {
+	// A line may exceed the limit by this factor and still be refused with its exact size.
+	const maxLineBytes = 2 * task.MaxMessageBytes
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(make([]byte, 256<<10), maxLineBytes)
+	// Unlike bufio.ScanLines, this keeps a carriage return: payloads are not text.
+	scanner.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
+		if line, _, found := bytes.Cut(data, []byte("\n")); found || atEOF && len(data) > 0 {
+			return min(len(line)+1, len(data)), line, nil
+		}
+		return 0, nil, nil
+	})
+	for scanner.Scan() {
+		if err := handleLine(bytes.Clone(scanner.Bytes())); err != nil {
+			return err
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return errcode.New(errcode.TooLarge, "a line has %d bytes or more; the limit is %d bytes (16 MiB)", maxLineBytes, task.MaxMessageBytes)
+	}
+	return scanner.Err()
+}
