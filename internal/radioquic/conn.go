@@ -41,7 +41,7 @@ func newConn(quicConn *quic.Conn, shared *uplink) *Conn {
 	c := &Conn{Conn: quicConn}
 	c.controller = controller{
 		uplink:     shared,
-		window:     newWindow(minPathWindow),
+		window:     newWindow(),
 		pacedUntil: monotime.Now(),
 		onStall:    func() { c.scheduleProbe(minProbeInterval) },
 	}

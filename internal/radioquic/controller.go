@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	minPathWindow   = 4 * MaxPacketBytes
-	minUplinkWindow = 32 << 10
 	// A connection may always have this many bytes in flight, whatever the others do. So light traffic never waits
 	// for heavy traffic, and a connection that waits is sure to be woken by an acknowledgement of its own.
 	guaranteedBytes           = 6 * MaxPacketBytes
@@ -22,8 +20,10 @@ const (
 	pathDelayMargin = 15 * time.Millisecond
 	// minRoundDuration gives a round enough samples on a loopback or wired path.
 	minRoundDuration = 10 * time.Millisecond
-	// After rebaseRoundCount rounds at the minimum window, the remaining delay belongs to the path, not to a queue.
-	rebaseRoundCount = 3
+
+	unloadedRebasePeriod      = 10 * time.Second
+	minimumWindowRebasePeriod = time.Second
+	minRebaseRoundCount       = 4
 
 	pacingGain       = 1.5
 	pacingBurstBytes = 64 << 10
@@ -66,8 +66,9 @@ type controller struct {
 	stats  congestion.RTTStatsProvider
 	window window
 	// baseRTT is the round-trip time without queueing.
-	baseRTT, roundMinRTT time.Duration
-	minimumRoundCount    int
+	baseRTT, periodMinRTT time.Duration
+	periodStart           monotime.Time
+	periodRoundCount      int
 
 	bytesInFlight byteCount
 	// chargedBytes is this connection's share of uplink.bytesInFlight.
@@ -88,7 +89,11 @@ func (c *controller) CanSend(bytesInFlight byteCount) bool {
 	c.uplink.mutex.Lock()
 	defer c.uplink.mutex.Unlock()
 	c.setBytesInFlight(bytesInFlight)
+	if bytesInFlight == 0 { // QUIC discards the last handshake packets without an acknowledgement.
+		c.progressTime, c.isStalled = 0, false
+	}
 	if c.isStalled {
+		c.window.isLimited = true
 		return c.isProbeAllowed
 	}
 	// Background traffic stops below the limit of other traffic, and so gives way to it.
@@ -144,34 +149,41 @@ func (c *controller) OnPacketAcked(_ congestion.PacketNumber, size, _ byteCount,
 	c.isStalled = false
 	c.setBytesInFlight(c.bytesInFlight - size)
 	c.progressTime = now
-	c.clearProgressIfIdle()
 
 	sample := max(c.stats.LatestRTT(), time.Microsecond)
 	if c.baseRTT == 0 {
 		// A connection that starts behind a full uplink must not take that queue for a part of its path.
-		c.baseRTT, c.roundMinRTT = max(c.stats.MinRTT()-c.uplink.queueDelay, c.stats.MinRTT()/2), sample
+		c.baseRTT = max(c.stats.MinRTT()-c.uplink.queueDelay, c.stats.MinRTT()/2)
+		c.periodStart, c.periodMinRTT = now, sample
 	}
-	c.baseRTT, c.roundMinRTT = min(c.baseRTT, sample), min(c.roundMinRTT, sample)
+	c.baseRTT, c.periodMinRTT = min(c.baseRTT, sample), min(c.periodMinRTT, sample)
 	// Jitter grows with the length of a path, and in a dense packet train it delays nearly every packet.
-	target := c.baseRTT + max(minTargetDelay, c.baseRTT/2)
+	target := c.baseRTT + max(minTargetDelay, c.baseRTT/3)
 	roundDuration := max(c.stats.SmoothedRTT(), minRoundDuration)
 
 	wasLimited := c.window.isLimited
 	c.uplink.recordAck(now, roundDuration, sample-c.baseRTT, float64(target)/float64(sample), size)
 	if c.window.recordAck(now, roundDuration, float64(target+pathDelayMargin)/float64(sample), size) {
-		c.detectLongerPath(wasLimited)
-		c.roundMinRTT = sample
+		c.detectLongerPath(now, wasLimited)
 	}
 }
 
-// detectLongerPath raises baseRTT when delay persists although almost nothing is in flight. It runs once per round.
-func (c *controller) detectLongerPath(wasLimited bool) {
-	isUplinkAtMinimum := c.uplink.window.isAtMinimum() && c.uplink.bytesInFlight <= 3*minUplinkWindow
-	if !wasLimited || !c.window.isAtMinimum() && !isUplinkAtMinimum {
-		c.minimumRoundCount = 0
-	} else if c.minimumRoundCount++; c.minimumRoundCount == rebaseRoundCount {
-		c.baseRTT, c.minimumRoundCount = c.roundMinRTT, 0
+// detectLongerPath replaces baseRTT after a period in which this node's own packets cannot have filled a queue:
+// a long one in which no window was full, or a short one at the minimum window. It runs once per round.
+func (c *controller) detectLongerPath(now monotime.Time, wasLimited bool) {
+	isAtMinimum := c.window.isAtMinimum() || c.uplink.window.isAtMinimum() && c.uplink.bytesInFlight <= 4*minWindow
+	period := unloadedRebasePeriod
+	if isAtMinimum {
+		period = minimumWindowRebasePeriod
 	}
+	if isAtMinimum || !wasLimited && c.uplink.queueDelay == 0 {
+		if now.Sub(c.periodStart) < period || c.periodRoundCount < minRebaseRoundCount {
+			c.periodRoundCount++
+			return
+		}
+		c.baseRTT = c.periodMinRTT
+	}
+	c.periodStart, c.periodMinRTT, c.periodRoundCount = now, c.stats.LatestRTT(), 0
 }
 
 func (c *controller) OnCongestionEvent(_ congestion.PacketNumber, lostBytes, _ byteCount) {
@@ -181,13 +193,6 @@ func (c *controller) OnCongestionEvent(_ congestion.PacketNumber, lostBytes, _ b
 	if !c.isStalled {
 		c.window.lostBytes += lostBytes
 		c.uplink.window.lostBytes += lostBytes
-		c.clearProgressIfIdle()
-	}
-}
-
-func (c *controller) clearProgressIfIdle() {
-	if c.bytesInFlight == 0 {
-		c.progressTime = 0
 	}
 }
 

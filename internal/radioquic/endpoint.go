@@ -53,7 +53,7 @@ type Endpoint struct {
 
 // NewEndpoint returns an endpoint that reads from socket after its first Listen or Dial. It never closes socket.
 func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
-	e := &Endpoint{socket: socket, uplink: uplink{window: newWindow(minUplinkWindow)}}
+	e := &Endpoint{socket: socket, uplink: uplink{window: newWindow()}}
 	e.transport = &quic.Transport{
 		Conn:                divertDatagrams(socket, options.HandleDatagram),
 		StatelessResetKey:   (*quic.StatelessResetKey)(options.ResetKey),

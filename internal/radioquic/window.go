@@ -12,6 +12,7 @@ type byteCount = congestion.ByteCount
 const (
 	// initialWindow fills 20 Mbit/s at a 50 ms round trip, so that a transfer at failover needs no slow start.
 	initialWindow = 128 << 10
+	minWindow     = 4 * MaxPacketBytes
 	maxWindow     = 8 << 20
 
 	// Loss above heavyLossFraction, over at least lossSampleBytes, is taken as queue overflow. Less is radio noise.
@@ -19,9 +20,10 @@ const (
 	lossSampleBytes   = 64 * MaxPacketBytes
 
 	// The limits of the factor by which a window changes in one round.
-	minGrowthFactor = 1.1
 	maxGrowthFactor = 2
-	minShrinkFactor = 0.5
+	minShrinkFactor = 0.25
+	// additiveIncrease favors small windows, so that the windows of senders who share a queue converge.
+	additiveIncrease = MaxPacketBytes / 2
 )
 
 // window limits the bytes in flight through one bottleneck. It is resized once per round trip.
@@ -29,7 +31,7 @@ const (
 // Its signal is the delay ratio: the round-trip time that the path would have with the target queue, divided by the
 // measured one. Only the best ratio of a round counts, because a queue delays every packet and jitter only some.
 type window struct {
-	size, minSize byteCount
+	size byteCount
 
 	roundStart     monotime.Time
 	bestDelayRatio float64
@@ -39,8 +41,8 @@ type window struct {
 	ackedBytes, lostBytes byteCount
 }
 
-func newWindow(minSize byteCount) window {
-	return window{size: initialWindow, minSize: minSize, roundStart: monotime.Now()}
+func newWindow() window {
+	return window{size: initialWindow, roundStart: monotime.Now()}
 }
 
 // recordAck adds one sample, and reports whether it ended the round.
@@ -58,10 +60,10 @@ func (w *window) recordAck(now monotime.Time, roundTripTime time.Duration, delay
 		// What the window has measured becomes obsolete within about a second.
 		w.size += byteCount(float64(initialWindow-w.size) * min(1, elapsed.Seconds()))
 	case w.bestDelayRatio >= 1:
-		w.scale(max(w.bestDelayRatio, minGrowthFactor))
+		w.scale(w.bestDelayRatio + additiveIncrease/float64(w.size))
 	default:
 		// Half of the correction, because the next round still measures packets sent before it.
-		w.scale((1 + w.bestDelayRatio) / 2)
+		w.scale((1+w.bestDelayRatio)/2 + additiveIncrease/float64(w.size))
 	}
 	w.roundStart, w.bestDelayRatio, w.isLimited = now, 0, false
 	return true
@@ -70,7 +72,7 @@ func (w *window) recordAck(now monotime.Time, roundTripTime time.Duration, delay
 // resetIfIdle restores the initial size after a second without an acknowledgement.
 func (w *window) resetIfIdle(now monotime.Time) {
 	if now.Sub(w.roundStart) > time.Second {
-		*w = newWindow(w.minSize)
+		*w = newWindow()
 	}
 }
 
@@ -86,7 +88,7 @@ func (w *window) takeLossFraction() float64 {
 
 func (w *window) scale(factor float64) {
 	factor = min(max(factor, minShrinkFactor), maxGrowthFactor)
-	w.size = min(max(byteCount(float64(w.size)*factor), w.minSize), maxWindow)
+	w.size = min(max(byteCount(float64(w.size)*factor), minWindow), maxWindow)
 }
 
-func (w *window) isAtMinimum() bool { return w.size == w.minSize }
+func (w *window) isAtMinimum() bool { return w.size == minWindow }

@@ -33,6 +33,11 @@ var closeReasons = [...]string{
 	closeProtocolError: "malformed or missing data",
 }
 
+func hasCloseCode(err error, code closeCode) bool {
+	closeErr, ok := errors.AsType[*quic.ApplicationError](err)
+	return ok && closeCode(closeErr.ErrorCode) == code
+}
+
 // closeConn returns when conn has ended.
 func closeConn(conn *radioquic.Conn, code closeCode) {
 	_ = conn.CloseWithError(quic.ApplicationErrorCode(code), closeReasons[code]) // It always returns nil.
@@ -56,7 +61,7 @@ type connection struct {
 	// transferCount is the number of writes and frame reads in progress.
 	transferCount int
 
-	isDialer, isRetired, isClosing, hasSentFrames bool
+	isDialer, isSessionOnly, isRetired, isClosing, hasSentFrames bool
 }
 
 // adoptConnection makes c the peer's current connection, unless it loses against a simultaneous dial.
@@ -74,6 +79,18 @@ func (p *peer) adoptConnection(c *connection) {
 	for id := range laneCount {
 		p.startWriter(id)
 	}
+}
+
+// upgrade uses a session-only connection for lanes after all. A keepalive makes the peer do the same.
+func (c *connection) upgrade() {
+	c.isSessionOnly = false
+	c.sendKeepalive()
+	c.peer.adoptConnection(c)
+}
+
+func (c *connection) sendKeepalive() {
+	c.activityTime = time.Now()
+	_ = c.control.TryWriteAll([]byte{0}) // It fails only if the connection has ended.
 }
 
 func (c *connection) retire() {
@@ -127,6 +144,8 @@ func (c *connection) readControlStream() {
 		if err != nil {
 			c.retire()
 			c.peer.dialIfNeeded()
+		} else if c.isSessionOnly && !c.isClosing {
+			c.upgrade()
 		}
 		c.peer.transport.mutex.Unlock()
 	}
@@ -136,8 +155,7 @@ func (c *connection) readControlStream() {
 func (c *connection) unregister() {
 	<-c.conn.Context().Done()
 	c.stopShutdown()
-	closeErr, ok := errors.AsType[*quic.ApplicationError](context.Cause(c.conn.Context()))
-	wasIdle := ok && closeCode(closeErr.ErrorCode) == closeIdle
+	wasIdle := hasCloseCode(context.Cause(c.conn.Context()), closeIdle)
 
 	p := c.peer
 	p.transport.mutex.Lock()
@@ -145,11 +163,12 @@ func (c *connection) unregister() {
 	c.detach()
 	p.connections = slices.DeleteFunc(p.connections, func(other *connection) bool { return other == c })
 	p.transport.stats.ConnectionCount--
+	if !c.session.isConfirmed() {
+		p.removeSessions(func(s *session) bool { return s == c.session })
+	}
 	if c.hasSentFrames && (!wasIdle || !c.isQuiet()) {
 		p.recordDrop()
-		if p.current != nil {
-			p.recordReachable()
-		}
+		p.sendPing()
 	}
 	p.dialIfNeeded()
 }

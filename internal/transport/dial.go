@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	minDialBackoff = 100 * time.Millisecond
-	maxDialBackoff = 2 * time.Second
+	minDialBackoff        = 100 * time.Millisecond
+	maxDialBackoff        = 2 * time.Second
+	maxRefusedDialBackoff = 30 * time.Second
+
 	// handshakeSpacing is the mean time between the handshakes at a node to which the whole cluster authenticates,
 	// as it does to a new voter.
 	handshakeSpacing = 5 * time.Millisecond
@@ -84,9 +86,10 @@ func (p *peer) requireSession(timeout time.Duration) {
 	p.dialIfNeeded()
 }
 
-// scheduleHandshake obtains a session after a random delay that grows with the cluster. A message does not wait for it.
+// scheduleHandshake obtains a session, or checks that the peer still holds an unused one. It does so after a random
+// delay that grows with the cluster. A message does not wait for that delay.
 func (p *peer) scheduleHandshake() {
-	if p.dialer.isScheduled || p.hasHealthySession() {
+	if p.dialer.isScheduled || p.hasHealthySession() && time.Since(p.lastHeardTime) < authenticateTimeout {
 		return
 	}
 	p.dialer.isScheduled = true
@@ -95,6 +98,7 @@ func (p *peer) scheduleHandshake() {
 		defer p.transport.mutex.Unlock()
 		p.dialer.isScheduled = false
 		p.requireSession(authenticateTimeout)
+		p.sendPing()
 	})
 }
 
@@ -145,24 +149,33 @@ func (p *peer) recordDialFailure(ctx context.Context, plan dialPlan, err error) 
 	if ctx.Err() != nil {
 		return 0
 	}
-	if p.dialer.failureCount == 0 {
-		p.transport.logDialFailure(plan.addresses[0], err)
+	limit := maxDialBackoff
+	if isRefusal(err) {
+		limit = maxRefusedDialBackoff
 	}
-	backoff := min(minDialBackoff<<min(p.dialer.failureCount, 8), maxDialBackoff)
+	p.transport.logDialFailure(plan.addresses[0], err)
+	backoff := min(minDialBackoff<<min(p.dialer.failureCount, 10), limit)
 	p.dialer.failureCount++
 	return backoff/2 + rand.N(backoff/2)
 }
 
-// logDialFailure warns of refusals, which an operator must fix. Silent peers are routine.
+// isRefusal reports whether err means that either node has rejected the other's credentials or protocol.
+func isRefusal(err error) bool {
+	if transportErr, ok := errors.AsType[*quic.TransportError](err); ok {
+		return transportErr.ErrorCode.IsCryptoError()
+	}
+	return hasCloseCode(err, closeRevoked)
+}
+
+// logDialFailure warns of refusals, which may need an operator. Silent peers are routine.
 func (t *Transport) logDialFailure(address string, err error) {
 	const noApplicationProtocol = 0x100 + 120 // the TLS alert, as a QUIC error code
+	if transportErr, ok := errors.AsType[*quic.TransportError](err); ok && transportErr.ErrorCode == noApplicationProtocol {
+		err = fmt.Errorf("the peer does not support protocol %q: it runs an incompatible release, or this is its API address: %w",
+			protocolName, err)
+	}
 	level := slog.LevelDebug
-	if transportErr, ok := errors.AsType[*quic.TransportError](err); ok && transportErr.ErrorCode.IsCryptoError() {
-		level = slog.LevelWarn
-		if transportErr.ErrorCode == noApplicationProtocol {
-			err = fmt.Errorf("the peer does not support protocol %q; it runs an incompatible release, or the address is that of its API: %w", protocolName, err)
-		}
-	} else if closeErr, ok := errors.AsType[*quic.ApplicationError](err); ok && closeCode(closeErr.ErrorCode) == closeRevoked {
+	if isRefusal(err) {
 		level = slog.LevelWarn
 	}
 	t.logger.Log(t.ctx, level, "handshake failed", "address", address, "error", err)

@@ -28,7 +28,7 @@ var errMalformed = errors.New("malformed stream")
 
 type hello struct {
 	disk, incarnation uint64
-	// isSessionOnly means that the dialer needs only the session, and closes the connection after the hellos.
+	// isSessionOnly means that the dialer needs only the session, and will close or upgrade the connection.
 	isSessionOnly bool
 }
 

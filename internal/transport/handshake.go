@@ -116,10 +116,12 @@ func (c *connection) greetAcceptor() (err error) {
 	}
 	return c.updateIfOpen(func() error {
 		c.peer.recordHello(c, received.buildMember(c.peer.name))
-		c.finishHandshake()
-		if received.isSessionOnly {
+		if c.isSessionOnly && c.peer.needsConnection() {
+			c.upgrade()
+		} else if c.isSessionOnly {
 			c.close(closeIdle)
 		}
+		c.finishHandshake()
 		return nil
 	})
 }
@@ -162,7 +164,7 @@ func (c *connection) sendHelloAndActivate(isSessionOnly bool) error {
 		return err
 	}
 	c.peer.addSession(c.session)
-	if !isSessionOnly {
+	if c.isSessionOnly = isSessionOnly; !isSessionOnly {
 		c.peer.adoptConnection(c)
 	}
 	return nil

@@ -17,8 +17,8 @@ const (
 	// retiredTimeout lets the last frames of a retired connection arrive, even through a fade.
 	retiredTimeout = 2 * time.Second
 
-	// After a drop, a silent peer is contacted every contactInterval for contactDuration, so that the reconnect
-	// listeners run even if neither node sends anything.
+	// For contactDuration after a drop, a peer is pinged or, without a session, dialed every contactInterval. So the
+	// reconnect listeners run even if neither node sends anything.
 	contactInterval = 15 * time.Second
 	contactDuration = 5 * time.Minute
 
@@ -74,9 +74,8 @@ func (p *peer) maintain(now time.Time) {
 	if p.dropTime.IsZero() || now.Sub(p.dropTime) > contactDuration {
 		return
 	}
-	if p.hasHealthySession() {
-		p.sendingSession().sendPing()
-	} else if now.Sub(p.dialer.lastDialTime) >= contactInterval {
+	p.sendPing()
+	if !p.hasHealthySession() && now.Sub(p.dialer.lastDialTime) >= contactInterval {
 		p.dialer.needsContact = true
 		p.dialIfNeeded()
 	}
@@ -96,8 +95,8 @@ func (c *connection) maintain(now time.Time) {
 	case idleTime < maintenanceInterval || c.transferCount > 0:
 		p.recordRTT(c.conn.ConnectionStats().SmoothedRTT)
 	case now.Before(p.keepConnectedUntil):
-		if idleTime >= keepaliveInterval && c.control.TryWriteAll([]byte{0}) == nil {
-			c.activityTime = now
+		if idleTime >= keepaliveInterval {
+			c.sendKeepalive()
 		}
 	case idleTime >= timeout:
 		c.activityTime = now

@@ -82,26 +82,22 @@ func (p *peer) sendHeartbeat(service platform.Service, payload []byte) {
 	if !p.hasHealthySession() {
 		p.requireSession(heartbeatDialTimeout)
 	}
+	s := p.sendingSession()
+	if s == nil {
+		return
+	}
+	heartbeat := datagram{kind: kindHeartbeat, service: service, payload: payload}
+	if now := time.Now(); now.Sub(s.lastPingTime) >= pingInterval {
+		s.lastPingTime, heartbeat.timestamp = now, p.transport.encodeTimestamp(now)
+	}
+	s.sendDatagram(heartbeat)
+}
+
+// sendPing asks for an echo, if there is a session. A peer that has restarted answers that it has lost the keys.
+func (p *peer) sendPing() {
 	if s := p.sendingSession(); s != nil {
-		s.sendDatagram(datagram{kind: kindHeartbeat, service: service, timestamp: s.takePingTimestamp(), payload: payload})
+		s.sendDatagram(datagram{kind: kindPing, timestamp: p.transport.encodeTimestamp(time.Now())})
 	}
-}
-
-// sendPing asks the peer for an echo, at most once per pingInterval. A restarted peer answers that it has lost the keys.
-func (s *session) sendPing() {
-	if timestamp := s.takePingTimestamp(); timestamp != 0 {
-		s.sendDatagram(datagram{kind: kindPing, timestamp: timestamp})
-	}
-}
-
-// takePingTimestamp returns the current timestamp once per pingInterval, and otherwise zero.
-func (s *session) takePingTimestamp() uint32 {
-	now := time.Now()
-	if now.Sub(s.lastPingTime) < pingInterval {
-		return 0
-	}
-	s.lastPingTime = now
-	return s.peer.transport.encodeTimestamp(now)
 }
 
 func (s *session) sendDatagram(d datagram) {
