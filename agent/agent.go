@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 
+	"furrow.example/furrow/internal/cli"
 	"furrow.example/furrow/internal/daemon"
 	"furrow.example/furrow/internal/handlers"
 	"furrow.example/furrow/task"
@@ -12,6 +13,11 @@ import (
 
 // Config describes one node. Its fields correspond to the flags of "furrow agent".
 type Config = daemon.Config
+
+// Main is the furrow command with the stock handlers and those of custom. It returns the exit code:
+//
+//	func main() { os.Exit(agent.Main(task.Registry{"detect": newDetector})) }
+func Main(custom task.Registry) int { return cli.Main(addStockHandlers(custom)) }
 
 // Run embeds a node in the calling program, with the stock handlers and those of config, until ctx ends.
 func Run(ctx context.Context, config Config) error {

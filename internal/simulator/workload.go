@@ -31,7 +31,9 @@ func drawPipelineFile(random *rand.Rand) string {
 	return file.String()
 }
 
-func drawElement[T any](random *rand.Rand, elements ...T) T { return elements[random.IntN(len(elements))] }
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
 
 // workload provides handlers that record their steps in a history.
 type workload struct {

@@ -22,7 +22,9 @@ const (
 	reserveSegments = 3
 	// freeSpaceInterval is how often the pool looks at the free space of the file system.
 	freeSpaceInterval = time.Second
-	prewriteBytes     = 256 << 10
+	// prewriteBytes is one page. Larger writes make Linux cache the file in larger folios, and every commit then
+	// dirties a whole folio.
+	prewriteBytes = 4 << 10
 )
 
 // segmentFile is a prewritten file. Overwriting it allocates no blocks, so it cannot run out of space, and its fsync
