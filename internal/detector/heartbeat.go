@@ -6,6 +6,7 @@ import (
 
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/detector/detectorpb"
+	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -22,7 +23,7 @@ type heartbeatSender struct {
 	env   platform.Env
 	state *controlstate.State
 
-	observers []string
+	observers []ident.Member
 	nextIndex int
 	heartbeat *detectorpb.Envelope
 
@@ -41,23 +42,25 @@ func (s *heartbeatSender) sendHeartbeat(now time.Duration) {
 	}
 	if len(s.observers) > 0 {
 		s.nextIndex = (s.nextIndex + 1) % len(s.observers)
-		sendDatagram(s.env, s.heartbeat, s.observers[s.nextIndex])
+		sendDatagram(s.env, s.heartbeat, s.observers[s.nextIndex].Name)
 	}
 }
 
 // replaceObservers gives each added observer the index of a removed one, so that the others see no gap.
-func (s *heartbeatSender) replaceObservers(chosen []string) {
-	added := slices.DeleteFunc(slices.Clone(chosen), func(name string) bool { return slices.Contains(s.observers, name) })
-	for _, name := range added {
-		s.env.Network.Authenticate(name)
+func (s *heartbeatSender) replaceObservers(chosen []ident.Member) {
+	var added, observers []ident.Member
+	for _, member := range chosen {
+		if !slices.Contains(s.observers, member) {
+			added = append(added, member)
+			s.env.Network.Authenticate(member.Name)
+		}
 	}
-	var observers []string
-	for _, name := range s.observers {
-		if slices.Contains(chosen, name) {
-			observers = append(observers, name)
+	for _, member := range s.observers {
+		if slices.Contains(chosen, member) {
+			observers = append(observers, member)
 			continue
 		}
-		sendDatagram(s.env, newHeartbeat(0), name)
+		sendDatagram(s.env, newHeartbeat(0), member.Name)
 		if len(added) > 0 {
 			observers, added = append(observers, added[0]), added[1:]
 		}

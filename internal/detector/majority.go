@@ -19,6 +19,8 @@ type majorityCheck struct {
 	repliedAt   map[string]time.Duration
 	startedAt   time.Duration
 	nextRoundAt time.Duration
+	// reachedAt is when the replies last became a majority.
+	reachedAt time.Duration
 }
 
 // getWindow returns how long a reply counts: long enough for two rounds, and shorter than the timeout, so that no
@@ -44,12 +46,22 @@ func (c *majorityCheck) probeIfDue(now time.Duration) {
 func (c *majorityCheck) stop() { c.repliedAt = nil }
 
 func (c *majorityCheck) recordReply(name string, now time.Duration) {
-	if c.repliedAt != nil {
-		c.repliedAt[name] = now
+	if c.repliedAt == nil {
+		return
 	}
+	if !c.hearsMajority(now) {
+		c.reachedAt = now
+	}
+	c.repliedAt[name] = now
 }
 
+// isConfirmed reports whether a majority has been heard for several probe intervals. When a partition heals, the
+// voters' replies may arrive just before the suspect's.
 func (c *majorityCheck) isConfirmed(now time.Duration) bool {
+	return c.hearsMajority(now) && now-c.reachedAt >= c.timing.getTimeout()/5
+}
+
+func (c *majorityCheck) hearsMajority(now time.Duration) bool {
 	window, replyCount := c.getWindow(), 0
 	for _, voter := range c.state.Voters() {
 		if repliedAt, found := c.repliedAt[voter.Name]; voter == c.env.Self || found && now-repliedAt <= window {
@@ -61,5 +73,5 @@ func (c *majorityCheck) isConfirmed(now time.Duration) bool {
 
 // hasFailed reports whether a majority has had the time to reply, and has not.
 func (c *majorityCheck) hasFailed(now time.Duration) bool {
-	return c.repliedAt != nil && now-c.startedAt > c.getWindow() && !c.isConfirmed(now)
+	return c.repliedAt != nil && now-c.startedAt > c.getWindow() && !c.hearsMajority(now)
 }

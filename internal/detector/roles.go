@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/rendezvous"
 )
 
@@ -35,7 +36,7 @@ func listDeciders(state *controlstate.State, suspect string, count int) []string
 
 // chooseObservers returns the observers of the named node, each in another zone where possible. The choice depends
 // only on the membership, so nodes that joined early collect no more subjects than others.
-func chooseObservers(state *controlstate.State, name string) []string {
+func chooseObservers(state *controlstate.State, name string) []ident.Member {
 	own, found := state.Node(name)
 	if !found {
 		return nil
@@ -43,13 +44,13 @@ func chooseObservers(state *controlstate.State, name string) []string {
 	key := rendezvous.NewKey("observers", name)
 	// The node's own zone fails together with it, so it comes after every other zone.
 	zoneUseCounts := map[string]int{own.Zone: maxObserverCount}
-	var observers []string
+	var observers []ident.Member
 	for range maxObserverCount {
 		var best *controlstate.Node
 		var bestUseCount int
 		var bestScore uint64
 		for _, node := range state.Nodes() {
-			if node == own || node.Status == controlstate.NodeDown || slices.Contains(observers, node.Member.Name) {
+			if node == own || node.Status == controlstate.NodeDown || slices.Contains(observers, node.Member) {
 				continue
 			}
 			useCount, score := zoneUseCounts[node.Zone], key.Score(node.Member.Name)
@@ -60,7 +61,7 @@ func chooseObservers(state *controlstate.State, name string) []string {
 		if best == nil {
 			break
 		}
-		observers = append(observers, best.Member.Name)
+		observers = append(observers, best.Member)
 		zoneUseCounts[best.Zone]++
 	}
 	return observers

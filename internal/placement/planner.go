@@ -88,7 +88,7 @@ func (p *Planner) CanOwn(name string, task *controlstate.Task) bool {
 }
 
 func (p *Planner) hasCapacity(node *controlstate.Node, task *controlstate.Task, stage *furrowv1.StageSpec) bool {
-	if stage.GetCpu() == 0 && stage.GetMemoryBytes() == 0 {
+	if !ReservesCapacity(stage) {
 		return true
 	}
 	reserved := p.getLoad(node.Member.Name).reserved

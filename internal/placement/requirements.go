@@ -41,6 +41,11 @@ func (r reservation) fitsNode(node *controlstate.Node, stage *furrowv1.StageSpec
 		(stage.GetMemoryBytes() == 0 || node.MemoryBytes == 0 || r.memoryBytes <= float64(node.MemoryBytes))
 }
 
+// ReservesCapacity reports whether the tasks of stage reserve cpu or memory.
+func ReservesCapacity(stage *furrowv1.StageSpec) bool {
+	return stage.GetCpu() > 0 || stage.GetMemoryBytes() > 0
+}
+
 // FindStage returns the stage of a task, or nil if its pipeline does not exist.
 func FindStage(state *controlstate.State, task ident.TaskID) *furrowv1.StageSpec {
 	pipeline, found := state.Pipeline(task.Pipeline())

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -19,8 +20,8 @@ const (
 // proposer sends plans to the control plane, and keeps this node from proposing the same change twice at a time.
 type proposer struct {
 	*view
-	// pendingTasks holds the record from which each task's change in flight was planned.
-	pendingTasks         map[ident.TaskID]*controlstate.Task
+	// pendingTasks holds the change in flight of each task.
+	pendingTasks         map[ident.TaskID]step
 	pendingFailoverCount int
 	// isQuorumInDoubt is set from a failed proposal until the next proof of a quorum. Proposals that cannot commit
 	// would otherwise accumulate, and all execute when the quorum returns.
@@ -28,14 +29,14 @@ type proposer struct {
 }
 
 func newProposer(shared *view) *proposer {
-	return &proposer{view: shared, pendingTasks: map[ident.TaskID]*controlstate.Task{}}
+	return &proposer{view: shared, pendingTasks: map[ident.TaskID]step{}}
 }
 
 // proposeFailover proposes the failure of node together with the new owners and standbys of its tasks. It needs no
 // other proof of a quorum, because a decider reaches a verdict only while it hears one.
 func (p *proposer) proposeFailover(node *controlstate.Node) {
 	if p.canAct() {
-		failover := newPlan(p.state, p.getCondition, p.isPending)
+		failover := p.startPlan()
 		failover.markDown(node)
 		p.proposeSteps(failover.computeSteps())
 	}
@@ -46,15 +47,27 @@ func (p *proposer) proposePlan(fillPlan func(*plan)) {
 	if !p.canAct() || p.isQuorumInDoubt || len(p.pendingTasks) >= maxPendingTaskCount {
 		return
 	}
-	review := newPlan(p.state, p.getCondition, p.isPending)
+	review := p.startPlan()
 	fillPlan(review)
 	steps := review.computeSteps()
 	p.proposeSteps(steps[:min(len(steps), maxPendingTaskCount-len(p.pendingTasks))])
 }
 
+// startPlan returns an empty plan in which the capacity of this node's assignments in flight is taken.
+func (p *proposer) startPlan() *plan {
+	started := newPlan(p.state, p.getCondition, p.isPending)
+	for _, id := range slices.Sorted(maps.Keys(p.pendingTasks)) {
+		assign, isAssign := p.pendingTasks[id].operation.(controlstate.Assign)
+		if task, found := p.state.Task(id); isAssign && found && p.isPending(task) && p.reservesCapacity(id) {
+			started.planner.SetRoles(id, assign.Owner, assign.Standby)
+		}
+	}
+	return started
+}
+
 func (p *proposer) isPending(task *controlstate.Task) bool {
 	planned, found := p.pendingTasks[task.ID]
-	return found && planned.Version == task.Version
+	return found && planned.task.Version == task.Version
 }
 
 func (p *proposer) proposeSteps(steps []step) {
@@ -63,7 +76,7 @@ func (p *proposer) proposeSteps(steps []step) {
 		for index, step := range batch {
 			operations[index] = step.operation
 			if step.task != nil {
-				p.pendingTasks[step.task.ID] = step.task
+				p.pendingTasks[step.task.ID] = step
 			}
 			if step.isFailover {
 				p.pendingFailoverCount++
@@ -77,7 +90,7 @@ func (p *proposer) proposeSteps(steps []step) {
 
 func (p *proposer) finishSteps(steps []step, results []error, err error) {
 	for index, step := range steps {
-		if step.task != nil && p.pendingTasks[step.task.ID] == step.task {
+		if step.task != nil && p.pendingTasks[step.task.ID].task == step.task {
 			delete(p.pendingTasks, step.task.ID)
 		}
 		if step.isFailover {

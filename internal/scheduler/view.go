@@ -53,9 +53,20 @@ func (v *view) rankSelf(subject string) int {
 
 // newPipelineRanker returns the equivalent of rankSelf for pipelines. Pipeline ids are random, so it can rotate one
 // order of the voters instead of hashing, which makes it cheap enough to call for every pipeline.
+// All pipelines that wait for cpu or memory share one order, so that two voters do not hand out the same capacity.
 func (v *view) newPipelineRanker() func(ident.PipelineID) int {
 	ownRank, voterCount := uint64(v.rankSelf("")), uint64(max(1, len(detector.RankVoters(v.state, ""))))
-	return func(id ident.PipelineID) int { return int((uint64(id) + ownRank) % voterCount) }
+	awaitsCapacity := func(task *controlstate.Task) bool { return task.Owner.IsZero() && v.reservesCapacity(task.ID) }
+	return func(id ident.PipelineID) int {
+		if slices.ContainsFunc(v.state.TasksOfPipeline(id), awaitsCapacity) {
+			return int(ownRank)
+		}
+		return int((uint64(id) + ownRank) % voterCount)
+	}
+}
+
+func (v *view) reservesCapacity(task ident.TaskID) bool {
+	return placement.ReservesCapacity(placement.FindStage(v.state, task))
 }
 
 func (v *view) getCondition(name string) placement.Condition {
