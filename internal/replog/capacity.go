@@ -1,0 +1,148 @@
+package replog
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	minWindowBytes = 256 << 10
+	maxWindowBytes = 4 << 20
+	// windowInterval is the queueing delay that a log may cause beyond that of minWindowBytes.
+	windowInterval = 100 * time.Millisecond
+	// diskPollInterval is how often a blocked log asks for the usage of the disk that blocks it.
+	diskPollInterval = 500 * time.Millisecond
+)
+
+// capacityState is the send window of a log and what its user last saw of its limits.
+type capacityState struct {
+	window                                      sendWindow
+	isBlocked, isCheckpointBlocked, isPressured bool
+}
+
+// sendWindow bounds the uncommitted bytes of a log by what it commits in one windowInterval. A fast link then stays
+// busy, and on a slow one neither the queue nor the tail that a failover must copy grows long.
+type sendWindow struct {
+	intervalStart               time.Duration
+	currentBytes, previousBytes int64
+}
+
+func (w *sendWindow) recordCommit(byteCount int64, now time.Duration) {
+	switch age := now - w.intervalStart; {
+	case age >= 2*windowInterval:
+		*w = sendWindow{intervalStart: now}
+	case age >= windowInterval:
+		*w = sendWindow{intervalStart: now, previousBytes: w.currentBytes}
+	}
+	w.currentBytes += byteCount
+}
+
+func (w *sendWindow) limitBytes() int64 {
+	return min(minWindowBytes+max(w.currentBytes, w.previousBytes), maxWindowBytes)
+}
+
+// HasCapacity reports whether the uncommitted bytes are within the send window, and the log is within its quota on all
+// three disks. After it has returned false, Observer.OnWritable announces the change.
+func (l *Log) HasCapacity() bool {
+	hasCapacity := l.isWithinWindow() && l.findDisk(l.exceedsQuota) == ""
+	l.noteBlocked(&l.capacity.isBlocked, hasCapacity)
+	return hasCapacity
+}
+
+// HasCheckpointCapacity is HasCapacity for entries that lead to a trim, such as checkpoints and cursors. They are
+// exempt from the quota.
+func (l *Log) HasCheckpointCapacity() bool {
+	hasCapacity := l.isWithinWindow() && l.findDisk(isAlmostFull) == ""
+	l.noteBlocked(&l.capacity.isCheckpointBlocked, hasCapacity)
+	return hasCapacity
+}
+
+// IsDiskPressured reports whether this log holds a large share of a filling disk, and should be trimmed soon.
+func (l *Log) IsDiskPressured() bool {
+	return l.findDisk(func(usage platform.DiskUsage) bool { return isPressured(usage, l.RetainedBytes()) }) != ""
+}
+
+func (l *Log) noteBlocked(isBlocked *bool, hasCapacity bool) {
+	if !hasCapacity && !*isBlocked {
+		*isBlocked = true
+		l.schedule()
+	}
+}
+
+func (l *Log) isWithinWindow() bool {
+	return l.isAdopted() && l.uncommittedBytes < l.capacity.window.limitBytes()
+}
+
+func (l *Log) exceedsQuota(usage platform.DiskUsage) bool {
+	return l.RetainedBytes() >= computeQuota(usage)
+}
+
+func isAlmostFull(usage platform.DiskUsage) bool {
+	return computeFreeBytes(usage, checkpointPercent) <= 0
+}
+
+// findDisk returns the name of a replica whose disk, with the entries on their way to it, satisfies condition, or "".
+func (l *Log) findDisk(condition func(platform.DiskUsage) bool) string {
+	if condition(l.env.Store.Usage()) {
+		return l.env.Self.Name
+	}
+	for _, f := range l.followers {
+		usage := l.peers.get(f.member.Name).usage
+		usage.LiveBytes += l.uncommittedBytes
+		if condition(usage) {
+			return f.member.Name
+		}
+	}
+	return ""
+}
+
+// isFull reports whether the disk of f holds the log back, so that another follower would help.
+func (l *Log) isFull(f *follower) bool {
+	usage := l.peers.get(f.member.Name).usage
+	lacksEntries := l.layout.FindMissing(f.held, l.firstIndex) < l.layout.LastSegment().FirstIndex
+	return f.isWaitingForDisk ||
+		lacksEntries && !admitsBytes(usage, platform.ClassBulk, MaxEntryBytes) ||
+		l.exceedsQuota(usage) && !l.exceedsQuota(l.env.Store.Usage())
+}
+
+// pollDisk keeps the usage of the named node's disk current while the log waits for space on it.
+func (l *Log) pollDisk(name string) {
+	l.alarm.FireWithin(diskPollInterval)
+	if name == l.env.Self.Name {
+		return
+	}
+	observed := l.peers.get(name)
+	if l.env.Clock.Now()-max(observed.usageTime, observed.probeTime) >= diskPollInterval/2 {
+		l.peers.probe(name)
+	}
+	l.service.reviewAlarm.FireWithin(maxRetryDelay)
+}
+
+// reportCapacity tells the observer of capacity that has returned, and of disk pressure that has begun.
+func (l *Log) reportCapacity() {
+	if !l.isAdopted() {
+		return
+	}
+	state := &l.capacity
+	wasBlocked, wasCheckpointBlocked, wasPressured := state.isBlocked, state.isCheckpointBlocked, state.isPressured
+	state.isBlocked = wasBlocked && !l.HasCapacity()
+	state.isCheckpointBlocked = wasCheckpointBlocked && !l.HasCheckpointCapacity()
+	if state.isBlocked != wasBlocked || state.isCheckpointBlocked != wasCheckpointBlocked {
+		l.observer.OnWritable()
+	}
+	if observer, isInterested := l.observer.(PressureObserver); isInterested && l.isAdopted() {
+		if state.isPressured = l.IsDiskPressured(); state.isPressured && !wasPressured {
+			observer.OnDiskPressure()
+		}
+	}
+	if l.isAdopted() && (state.isBlocked || state.isCheckpointBlocked) {
+		if name := l.findDisk(isAlmostFull); name != "" {
+			l.pollDisk(name)
+		} else if name := l.findDisk(l.exceedsQuota); name != "" {
+			l.pollDisk(name)
+		} else if l.isWithinWindow() {
+			l.alarm.FireWithin(0) // The observer was refused and then freed the space itself.
+		}
+	}
+}

@@ -1,0 +1,222 @@
+package replog
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/replog/manifest"
+	"furrow.example/furrow/internal/replog/replogpb"
+)
+
+// maxSpareCount bounds the candidates that a failover adds to its first two.
+const maxSpareCount = 2
+
+// failover is the state of a Log until it is open. Creation is the failover of an empty log without witnesses.
+type failover struct {
+	isCreation bool
+	// replies has the reply of each replica of the last segment of the highest manifest, or nil.
+	replies      [manifest.ReplicaCount]*fencedReplica
+	fenceRequest retry
+	// adoptedIndex is the last index that earlier owners contribute to the log.
+	adoptedIndex uint64
+
+	spareCount    int
+	spareDeadline time.Duration
+}
+
+type fencedReplica struct {
+	held        manifest.Extents
+	isRestarted bool
+}
+
+// startFailover runs after the local replica has been fenced.
+//
+// If this node is a replica of the last segment that it knows, it assumes that manifest and copies the tail to
+// candidates while it fences the witnesses. The assumption decides only what is sent early: entries are stored by
+// content, and every later step judges what the candidates hold by the manifest that the witnesses report.
+func (l *Log) startFailover() {
+	l.needsSync = true
+	if !l.witnesses.exist() {
+		l.failover.isCreation = true
+		l.layout = manifest.NewEmpty()
+		return
+	}
+	known, commitIndex := l.local.KnownManifest()
+	if known == nil {
+		return
+	}
+	if replicas := known.LastSegment().Replicas; slices.Contains(replicas[:], l.env.Self) {
+		l.assumeManifest(known, commitIndex)
+	}
+}
+
+func (l *Log) assumeManifest(assumed *manifest.Manifest, commitIndex uint64) {
+	l.layout = assumed
+	l.raiseBounds(max(assumed.FirstIndex, l.local.Holdings().FirstIndex), max(assumed.CommitIndex, commitIndex))
+	l.lastIndex = l.findEnd(l.localExtents())
+}
+
+func (l *Log) advanceFailover() {
+	if l.phase == phaseFencing {
+		l.finishFencing()
+	}
+	if l.phase == phaseAdopting {
+		l.finishAdopting()
+	}
+	if l.phase == phaseCopying {
+		l.finishCopying()
+	}
+	if l.phase == phasePublishing {
+		l.finishPublishing()
+	}
+}
+
+func (l *Log) finishFencing() {
+	if l.failover.isCreation {
+		l.adopt()
+		return
+	}
+	highest := l.witnesses.finishFence()
+	if highest == nil {
+		return
+	}
+	l.trace("log fenced")
+	l.phase = phaseAdopting
+	l.assumeManifest(highest, l.local.Holdings().CommitIndex)
+	for _, segment := range highest.Segments {
+		for _, member := range segment.Replicas {
+			l.addHolder(member.Name)
+		}
+	}
+	l.recordFencedReplica(l.env.Self, slices.Clone(l.localExtents()))
+	// The manifest must stay on live witnesses even if the failover has to wait for a replica.
+	l.service.reviewAlarm.FireWithin(reviewDelay)
+}
+
+func (l *Log) handleFenceReplicaReply(from ident.Member, reply *replogpb.Holdings) {
+	if holdings, isValid := manifest.DecodeHoldings(reply); isValid && l.phase == phaseAdopting {
+		l.raiseBounds(holdings.FirstIndex, holdings.CommitIndex)
+		l.recordFencedReplica(from, holdings.Extents)
+	}
+}
+
+func (l *Log) recordFencedReplica(member ident.Member, held manifest.Extents) {
+	for position, named := range l.layout.LastSegment().Replicas {
+		if member.HasSameDisk(named) {
+			l.failover.replies[position] = &fencedReplica{held: held, isRestarted: member != named}
+		}
+	}
+}
+
+// finishAdopting fixes the content once the local replica has every entry that may have committed. Any further entries
+// that it has of the same run are uncommitted, and adopting them is as correct as dropping them.
+func (l *Log) finishAdopting() {
+	for _, candidate := range l.followers {
+		l.raiseBounds(candidate.acknowledgedNotice.firstIndex, 0)
+	}
+	l.lastIndex = l.findEnd(l.localExtents())
+	requiredIndex, isKnown := l.findRequiredIndex()
+	if isKnown && l.lastIndex >= requiredIndex {
+		l.adopt()
+		return
+	}
+	if isKnown && !l.fetcher.isFetching(l.lastIndex+1) {
+		l.fetcher.cancelAll()
+		l.fetcher.start(&fetch{index: l.lastIndex + 1, lastIndex: requiredIndex, maxBytes: maxFetchBytes})
+	}
+	// Replicas that have replied are asked again: one may have restarted and lost the entries that it reported.
+	if l.startAttempt(&l.failover.fenceRequest) {
+		for _, named := range l.layout.LastSegment().Replicas {
+			request := &replogpb.Message_FenceReplica{FenceReplica: &replogpb.FenceReplica{}}
+			l.send(named.Name, platform.ClassUrgent, &replogpb.Message{Body: request})
+		}
+	}
+}
+
+// findRequiredIndex returns an upper bound of what earlier owners have committed and can still commit.
+//
+// An unrestarted replica gives one by itself. A restarted replica may have been rolled back, so without an unrestarted
+// one the bound is the longest of all three. A lost disk counts as empty, provided that another replies.
+func (l *Log) findRequiredIndex() (requiredIndex uint64, isKnown bool) {
+	shortestUnrestarted, longestRestarted := manifest.MaxIndex, uint64(0)
+	hasReply, isComplete := false, true
+	for position, reply := range l.failover.replies {
+		switch {
+		case reply == nil:
+			isComplete = isComplete && l.isLost(&l.failover.fenceRequest, l.layout.LastSegment().Replicas[position])
+		case reply.isRestarted:
+			hasReply, longestRestarted = true, max(longestRestarted, l.findEnd(reply.held))
+		default:
+			shortestUnrestarted = min(shortestUnrestarted, l.findEnd(reply.held))
+		}
+	}
+	if shortestUnrestarted != manifest.MaxIndex {
+		return shortestUnrestarted, true
+	}
+	return longestRestarted, hasReply && isComplete
+}
+
+func (l *Log) adopt() {
+	l.phase = phaseCopying
+	l.failover.adoptedIndex = l.lastIndex
+	clear(l.failover.replies[:])
+	l.fetcher.cancelAll()
+	l.layout = l.layout.WithRun(l.lastIndex+1, l.epoch)
+	l.observer.OnAdopted(l.lastIndex)
+}
+
+// finishCopying opens a segment on the first two candidates that have fsynced the adopted tail. The manifest must not
+// be sent earlier: the next owner could adopt it together with a replica that lacks committed entries.
+func (l *Log) finishCopying() {
+	adoptedIndex := l.failover.adoptedIndex
+	complete := slices.DeleteFunc(slices.Clone(l.followers), func(candidate *follower) bool {
+		return !candidate.hasAnswered || l.findEnd(candidate.held) < adoptedIndex
+	})
+	if len(complete) >= followerCount && l.findEnd(l.synced) >= adoptedIndex {
+		l.phase = phasePublishing
+		l.openSegment(complete[:followerCount])
+		if l.failover.isCreation {
+			l.witnesses.moveTo(l.service.placement.ChooseWitnesses())
+		}
+	}
+}
+
+func (l *Log) finishPublishing() {
+	if !l.witnesses.isLatestDurable() {
+		return
+	}
+	l.phase = phaseOpen
+	l.commitIndex = l.failover.adoptedIndex
+	l.trace("log opened")
+	l.service.reviewAlarm.FireWithin(reviewDelay)
+	l.commitEntries(l.findCommittableIndex())
+}
+
+// countSpares returns how many candidates the failover needs beyond two. It adds one whenever a reply timeout passes
+// without two answers, and keeps the slow ones, so that a spare can only shorten the failover.
+func (l *Log) countSpares() int {
+	state := &l.failover
+	if l.phase > phaseCopying {
+		return 0
+	}
+	answerCount := 0
+	for _, candidate := range l.followers {
+		if candidate.hasAnswered && !candidate.isWaitingForDisk {
+			answerCount++
+		}
+	}
+	if answerCount < followerCount && state.spareCount < maxSpareCount && l.hasPassed(state.spareDeadline) {
+		if state.spareDeadline != 0 {
+			state.spareCount++
+		}
+		timeout := computeReplyTimeout(l.env, "")
+		if state.isCreation {
+			timeout = maxRetryDelay
+		}
+		state.spareDeadline = l.env.Clock.Now() + timeout
+		l.alarm.FireWithin(timeout)
+	}
+	return state.spareCount
+}

@@ -1,0 +1,128 @@
+package replog
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/replog/manifest"
+)
+
+// follower is what an owner tracks of one node for as long as it stays in the replica set.
+type follower struct {
+	member ident.Member
+	// joinCounter is the version counter at which the node joined. Replies to earlier writes do not count, because the
+	// node may have been released in between.
+	joinCounter uint64
+	hasAnswered bool
+
+	// held is fsynced on the follower. sent is held and what is in flight.
+	held, sent manifest.Extents
+	// tail carries the entries of the last segment, and repair those of closed segments.
+	tail, repair transfer
+	// sentNotice and acknowledgedNotice track what writes carry besides entries.
+	sentNotice, acknowledgedNotice notice
+	// announcedBytes is content.committedBytes at the last write.
+	announcedBytes int64
+	// noticeDeadline, if not zero, is when a write without entries is sent unless another write precedes it.
+	noticeDeadline time.Duration
+	// needsWrite forces a write, and awaitsReply is set from a write on the tail until the next reply.
+	needsWrite, awaitsReply bool
+
+	// progressTime is when the follower last acknowledged something new, or the owner began to wait.
+	progressTime time.Duration
+	// stall counts the empty writes that were sent since the follower timeout passed.
+	stall retry
+	// urgentBytes is how much more of the tail is sent as ClassUrgent, because a recovery waits for it.
+	urgentBytes int
+	// isWaitingForDisk is set while the tail is held back because the follower's disk would refuse it.
+	isWaitingForDisk bool
+}
+
+// notice is the state that a follower must learn even if no entry follows.
+type notice struct{ manifestCounter, firstIndex uint64 }
+
+func newFollower(member ident.Member, joinCounter uint64) *follower {
+	return &follower{member: member, joinCounter: joinCounter, needsWrite: true}
+}
+
+// isAwaited reports whether a reply is outstanding for anything but repair, which may be slow on a working link.
+func (f *follower) isAwaited() bool {
+	return f.awaitsReply || len(f.tail.writes) > 0 ||
+		f.acknowledgedNotice.manifestCounter < f.sentNotice.manifestCounter ||
+		f.acknowledgedNotice.firstIndex < f.sentNotice.firstIndex
+}
+
+// hasTimedOut reports whether the follower missed the follower timeout and then one more reply timeout. The second
+// keeps a pause of the owner from counting against the follower.
+func (f *follower) hasTimedOut() bool { return f.stall.attemptCount > 1 }
+
+// acknowledge records a reply.
+func (f *follower) acknowledge(holdings manifest.Holdings, manifestCounter uint64, isRefused bool, now time.Duration) {
+	previous := f.acknowledgedNotice
+	f.acknowledgedNotice = notice{
+		manifestCounter: max(previous.manifestCounter, manifestCounter),
+		firstIndex:      max(previous.firstIndex, holdings.FirstIndex),
+	}
+	firstIndex := f.acknowledgedNotice.firstIndex
+	for _, extents := range [...]*manifest.Extents{&f.held, &f.sent} {
+		extents.AddAll(holdings.Extents)
+		extents.Trim(firstIndex)
+	}
+	f.repair.acknowledge(f.held, firstIndex, now)
+	hasProgressed := f.tail.acknowledge(f.held, firstIndex, now) || len(f.tail.writes) == 0 && f.acknowledgedNotice != previous
+
+	// A reply without progress after a stall follows the writes in flight, so those are lost.
+	isLost := f.stall.attemptCount > 0 && !hasProgressed
+	if isLost || isRefused {
+		f.rewind()
+	}
+	if isLost || hasProgressed {
+		f.progressTime = now
+	}
+	f.hasAnswered, f.awaitsReply, f.needsWrite, f.stall = true, false, false, retry{}
+}
+
+// rewind treats everything in flight as lost.
+func (f *follower) rewind() {
+	f.sent, f.sentNotice = slices.Clone(f.held), f.acknowledgedNotice
+	f.tail, f.repair = transfer{}, transfer{}
+	f.needsWrite = f.needsWrite || f.awaitsReply
+}
+
+// transfer is a queue of unacknowledged writes.
+type transfer struct {
+	writes    []sentWrite
+	byteCount int
+	// progressTime is when the oldest write became the oldest.
+	progressTime time.Duration
+}
+
+type sentWrite struct {
+	extent    manifest.Extent
+	byteCount int
+}
+
+func (t *transfer) add(extent manifest.Extent, byteCount int, now time.Duration) {
+	if len(t.writes) == 0 {
+		t.progressTime = now
+	}
+	t.writes = append(t.writes, sentWrite{extent: extent, byteCount: byteCount})
+	t.byteCount += byteCount
+}
+
+// acknowledge removes the oldest writes whose entries are all held or before firstIndex.
+func (t *transfer) acknowledge(held manifest.Extents, firstIndex uint64, now time.Duration) (hasProgressed bool) {
+	count := 0
+	for _, write := range t.writes {
+		write.extent.First = max(write.extent.First, firstIndex)
+		if write.extent.First <= write.extent.Last && !held.Covers(write.extent) {
+			break
+		}
+		count++
+		t.byteCount -= write.byteCount
+		t.progressTime = now
+	}
+	t.writes = slices.Delete(t.writes, 0, count)
+	return count > 0
+}

@@ -1,0 +1,92 @@
+package replog
+
+import (
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/replog/replogpb"
+)
+
+const (
+	// maxUrgentBatchBytes keeps a batch within one packet, which the network sends without a connection.
+	maxUrgentBatchBytes = 900
+	// maxBatchBytes keeps a batch within the size up to which the network preserves order.
+	maxBatchBytes = 384 << 10
+	// messageFramingBytes bounds what a batch adds to the size of each message.
+	messageFramingBytes = 4
+)
+
+// outbox combines the messages of one loop iteration into one batch per receiver and class. It is empty between
+// iterations.
+type outbox struct {
+	env        platform.Env
+	flushAlarm *platform.Alarm
+	isFlushing bool
+	// batches is in order of first use, and positions indexes it.
+	batches   []pendingBatch
+	positions map[route]int
+}
+
+type route struct {
+	to    string
+	class platform.Class
+}
+
+type pendingBatch struct {
+	route     route
+	messages  []*replogpb.Message
+	byteCount int
+}
+
+func newOutbox(env platform.Env, flushAlarm *platform.Alarm) *outbox {
+	return &outbox{env: env, flushAlarm: flushAlarm, positions: map[route]int{}}
+}
+
+// send queues message, which is encoded at the latest by finishFlush.
+func (o *outbox) send(to string, class platform.Class, message *replogpb.Message) {
+	limit := maxBatchBytes
+	if class == platform.ClassUrgent {
+		limit = maxUrgentBatchBytes
+	}
+	batch, byteCount := o.getBatch(route{to, class}), message.SizeVT()+messageFramingBytes
+	if len(batch.messages) > 0 && batch.byteCount+byteCount > limit {
+		o.transmit(batch)
+	}
+	batch.messages = append(batch.messages, message)
+	batch.byteCount += byteCount
+}
+
+// sendUsage makes sure that the named node gets a batch, and with it this node's disk usage.
+func (o *outbox) sendUsage(to string) { o.getBatch(route{to, platform.ClassData}) }
+
+func (o *outbox) getBatch(key route) *pendingBatch {
+	position, found := o.positions[key]
+	if !found {
+		position = len(o.batches)
+		o.positions[key] = position
+		o.batches = append(o.batches, pendingBatch{route: key})
+		if !o.isFlushing {
+			o.flushAlarm.FireWithin(0)
+		}
+	}
+	return &o.batches[position]
+}
+
+// startFlush announces that finishFlush follows in this iteration, so that send need not request another.
+func (o *outbox) startFlush() { o.isFlushing = true }
+
+func (o *outbox) finishFlush() {
+	for position := range o.batches {
+		o.transmit(&o.batches[position])
+	}
+	o.batches, o.isFlushing = o.batches[:0], false
+	clear(o.positions)
+}
+
+func (o *outbox) transmit(batch *pendingBatch) {
+	usage := o.env.Store.Usage()
+	o.env.Network.Send(batch.route.to, platform.ServiceLog, batch.route.class, &replogpb.Batch{
+		Messages:      batch.messages,
+		LiveBytes:     usage.LiveBytes,
+		CapacityBytes: usage.CapacityBytes,
+	})
+	batch.messages, batch.byteCount = nil, 0
+}

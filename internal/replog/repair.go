@@ -1,0 +1,178 @@
+package replog
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/replog/manifest"
+	"furrow.example/furrow/internal/replog/replogpb"
+)
+
+const (
+	// nodeRepairWindowBytes and followerRepairWindowBytes bound the repair bytes in flight. The link, on which repair
+	// has the lowest priority, sets the rate.
+	nodeRepairWindowBytes     = 2 << 20
+	followerRepairWindowBytes = 512 << 10
+	// repairTimeout is the time without progress after which repair bytes count as lost.
+	repairTimeout = time.Second
+)
+
+// repairQueue shares a node's repair window among its logs, those with the fewest copies first.
+type repairQueue struct {
+	repairs []queuedRepair
+	// hasChanged is set if any of the logs has advanced since sendRepairs.
+	hasChanged bool
+}
+
+type queuedRepair struct {
+	log       *Log
+	copyCount int
+}
+
+func (q *repairQueue) update(log *Log, copyCount int) {
+	q.hasChanged = true
+	if position := q.find(log); position >= 0 {
+		q.repairs[position].copyCount = copyCount
+	} else {
+		q.repairs = append(q.repairs, queuedRepair{log: log, copyCount: copyCount})
+	}
+}
+
+func (q *repairQueue) remove(log *Log) {
+	if position := q.find(log); position >= 0 {
+		q.repairs, q.hasChanged = slices.Delete(q.repairs, position, position+1), true
+		log.service.flushAlarm.FireWithin(0)
+	}
+}
+
+func (q *repairQueue) find(log *Log) int {
+	return slices.IndexFunc(q.repairs, func(queued queuedRepair) bool { return queued.log == log })
+}
+
+func (q *repairQueue) sendRepairs() {
+	if !q.hasChanged {
+		return
+	}
+	q.hasChanged = false
+	slices.SortStableFunc(q.repairs, func(a, b queuedRepair) int { return cmp.Compare(a.copyCount, b.copyCount) })
+	budgetBytes := nodeRepairWindowBytes
+	for _, queued := range q.repairs {
+		budgetBytes -= queued.log.countRepairBytes()
+	}
+	for _, queued := range q.repairs {
+		if budgetBytes <= 0 {
+			return
+		}
+		previousBytes := queued.log.countRepairBytes()
+		queued.log.sendRepair(budgetBytes)
+		budgetBytes -= queued.log.countRepairBytes() - previousBytes
+	}
+}
+
+// advanceRepair records the closed segments that all three current replicas have fsynced in a new manifest. When that
+// is durable, it releases the nodes that no longer hold a needed copy.
+func (l *Log) advanceRepair() {
+	if l.phase != phaseOpen || l.isRepairReported {
+		return
+	}
+	// A repair must not supersede the manifest that commits wait for, nor trade a working copy for a broken one.
+	if l.witnesses.isLatestDurable() && !slices.ContainsFunc(l.followers, l.isBroken) {
+		l.holders = slices.DeleteFunc(l.holders, l.releaseIfUnused)
+		if repaired := l.layout.WithRepairs(l.isCopied); repaired != l.layout {
+			l.publish(repaired)
+		}
+	}
+	if len(l.layout.Segments) > 1 {
+		l.expireRepairWrites()
+		l.service.repairs.update(l, l.countCopies())
+		return
+	}
+	l.service.repairs.remove(l)
+	if !l.isUnderReplicated() {
+		l.isRepairReported = true
+		l.trace("log repaired", "replicas", l.listReplicaNames())
+		l.service.reviewAlarm.FireWithin(reviewDelay)
+	}
+}
+
+func (l *Log) isUnderReplicated() bool {
+	return l.phase != phaseOpen || len(l.layout.Segments) > 1 || !l.witnesses.isLatestDurable() ||
+		slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.hasAnswered || l.isBroken(f) })
+}
+
+func (l *Log) isCopied(firstIndex, lastIndex uint64) bool {
+	holdsAll := func(held manifest.Extents) bool {
+		return l.layout.FindMissing(held, max(firstIndex, l.firstIndex)) > lastIndex
+	}
+	return holdsAll(l.synced) && holdsAll(l.followers[0].held) && holdsAll(l.followers[1].held)
+}
+
+// countCopies returns the least number of live replicas of any segment.
+func (l *Log) countCopies() int {
+	least := manifest.ReplicaCount
+	for _, segment := range l.layout.Segments {
+		count := 0
+		for _, member := range segment.Replicas {
+			if l.detector.Health(member.Name) != detector.Failed && l.peers.findLatestRun(member) == member {
+				count++
+			}
+		}
+		least = min(least, count)
+	}
+	return least
+}
+
+// sendRepair fetches the closed entries that this node lacks, and sends each follower those that it lacks.
+func (l *Log) sendRepair(budgetBytes int) {
+	closedEnd := l.layout.LastSegment().FirstIndex - 1
+	// Each segment has its own fetch, so that one without a reachable replica does not block the others.
+	for index := l.layout.FindMissing(l.localExtents(), l.firstIndex); index <= closedEnd; {
+		_, segmentEnd := l.layout.FindSegment(index)
+		if !admitsBytes(l.env.Store.Usage(), platform.ClassBulk, 0) {
+			l.pollDisk(l.env.Self.Name)
+		} else if !l.fetcher.isRepairing(index, segmentEnd) {
+			l.fetcher.start(&fetch{index: index, lastIndex: segmentEnd, maxBytes: maxFetchBytes, isRepair: true})
+		}
+		index = l.layout.FindMissing(l.localExtents(), segmentEnd+1)
+	}
+	l.fetcher.sendRequests()
+	for _, f := range l.followers {
+		if f.hasAnswered && f.stall.attemptCount == 0 {
+			l.sendEntries(f, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, followerRepairWindowBytes-f.repair.byteCount))
+		}
+	}
+}
+
+func (l *Log) expireRepairWrites() {
+	for _, f := range l.followers {
+		if len(f.repair.writes) > 0 && l.hasPassed(f.repair.progressTime+repairTimeout+l.computeTransferAllowance(f)) {
+			f.rewind()
+			f.needsWrite = true // An idle log has no other write to which the follower timeout applies.
+		}
+	}
+}
+
+// countRepairBytes returns this log's use of the node's repair window.
+func (l *Log) countRepairBytes() int {
+	return l.followers[0].repair.byteCount + l.followers[1].repair.byteCount + l.fetcher.countRepairBytes()
+}
+
+func (l *Log) addHolder(name string) {
+	if !slices.Contains(l.holders, name) {
+		l.holders = append(l.holders, name)
+	}
+}
+
+// releaseIfUnused lets the named node delete its entries, if the latest manifest is durable and does not name it. A
+// failed node is sent nothing; it asks when it returns.
+func (l *Log) releaseIfUnused(name string) (isUnused bool) {
+	isUnused = l.phase == phaseOpen && l.witnesses.isLatestDurable() && !l.layout.NamesNode(name)
+	if isUnused && l.detector.Health(name) != detector.Failed {
+		release := &replogpb.Release{Counter: l.layout.Version.Counter}
+		l.send(name, platform.ClassData, &replogpb.Message{Body: &replogpb.Message_Release{Release: release}})
+	}
+	return isUnused
+}

@@ -1,0 +1,182 @@
+package replog
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/replog/manifest"
+	"furrow.example/furrow/internal/replog/replogpb"
+)
+
+const (
+	// maxWriteBytes bounds the entries of one write, unless it has only one. It also bounds what a follower is sent
+	// before its first reply says which entries it has.
+	maxWriteBytes = 64 << 10
+	// writeOverheadBytes is what a write counts against follower.urgentBytes besides its entries.
+	writeOverheadBytes = 2 << 10
+
+	// noticeDelay is how long a new first index or commit index waits for a write that can carry it.
+	noticeDelay = 500 * time.Millisecond
+	// maxUnannouncedBytes bounds the committed entries that followers of an idle log do not know to be committed. A
+	// failover copies them before it can commit.
+	maxUnannouncedBytes = 16 << 10
+
+	// maxQueuedBytes and maxQueuedBulkBytes keep the network from dropping writes, and repair from filling its queue.
+	maxQueuedBytes         = 8 << 20
+	maxQueuedBulkBytes     = 4 << 20
+	congestionPollInterval = 10 * time.Millisecond
+)
+
+// advanceCommit commits what all three replicas of the last segment have fsynced, once a manifest that lists the
+// segment is durable.
+func (l *Log) advanceCommit() {
+	if l.phase != phaseOpen || l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
+		return
+	}
+	if index := l.findCommittableIndex(); index > l.commitIndex {
+		l.commitEntries(index)
+	}
+}
+
+func (l *Log) findCommittableIndex() uint64 {
+	index := min(l.lastIndex, l.findEnd(l.synced))
+	for _, f := range l.followers {
+		index = min(index, l.findEnd(f.held))
+	}
+	return index
+}
+
+func (l *Log) commitEntries(commitIndex uint64) {
+	l.capacity.window.recordCommit(l.commit(commitIndex), l.env.Clock.Now())
+	l.local.NoteCommit(l.epoch, commitIndex)
+	l.observer.OnCommit(commitIndex)
+}
+
+func (l *Log) handleWriteReply(from ident.Member, reply *replogpb.WriteReply) {
+	holdings, isValid := manifest.DecodeHoldings(reply.GetHoldings())
+	if !isValid {
+		return
+	}
+	l.peers.noteAnswer(from.Name)
+	if f := l.findFollower(from.Name); f != nil && f.member == from && reply.Counter >= f.joinCounter {
+		f.acknowledge(holdings, reply.ManifestCounter, reply.IsRefused, l.env.Clock.Now())
+		l.noteTrim(holdings.FirstIndex)
+	}
+}
+
+// replicate fsyncs the local replica and, concurrently, sends each follower what it lacks of the last segment.
+func (l *Log) replicate() {
+	if l.needsSync {
+		l.needsSync = false
+		stored := slices.Clone(l.localExtents())
+		l.env.Store.Sync(func() {
+			l.synced = stored
+			l.schedule()
+		})
+	}
+	for _, f := range l.followers {
+		if !f.isAwaited() {
+			f.progressTime = l.env.Clock.Now()
+		}
+		windowBytes := maxWriteBytes
+		if f.hasAnswered {
+			windowBytes = 2 * int(l.capacity.window.limitBytes())
+		}
+		f.isWaitingForDisk = l.sendEntries(f, platform.ClassData, l.commitIndex+1, l.lastIndex, windowBytes-f.tail.byteCount)
+		if l.isNoticeDue(f) {
+			l.sendWrite(f, platform.ClassData, nil, 0)
+		}
+		l.watchProgress(f)
+	}
+}
+
+// sendEntries sends the local entries from firstIndex to lastIndex that f neither holds nor has been sent, until
+// budgetBytes is used up. It reports whether it stopped at a full disk.
+func (l *Log) sendEntries(f *follower, class platform.Class, firstIndex, lastIndex uint64, budgetBytes int) (isWaitingForDisk bool) {
+	name, queue := f.member.Name, &f.tail
+	if class == platform.ClassBulk {
+		queue = &f.repair
+	}
+	for index := max(firstIndex, f.acknowledgedNotice.firstIndex); budgetBytes > 0; {
+		if index = l.layout.FindMissing(f.sent, index); index > lastIndex {
+			break
+		}
+		if !l.isStoredLocally(index) {
+			index = l.layout.FindHeld(l.localExtents(), index)
+			continue
+		}
+		if isCongested(l.env, name, class) {
+			l.alarm.FireWithin(congestionPollInterval)
+			break
+		}
+		entries := l.loadEntries(index, min(lastIndex, l.layout.FindHeld(f.sent, index)-1), maxWriteBytes)
+		extent, byteCount, _ := measureEntries(entries)
+		if !admitsBytes(l.peers.get(name).usage, class, queue.byteCount+byteCount) {
+			l.pollDisk(name)
+			return true
+		}
+		l.sendWrite(f, class, entries, byteCount)
+		f.sent.Add(extent)
+		queue.add(extent, byteCount, l.env.Clock.Now())
+		budgetBytes -= byteCount
+	}
+	return false
+}
+
+// isNoticeDue reports whether f needs a write although there is no entry to send.
+func (l *Log) isNoticeDue(f *follower) bool {
+	current := l.buildNotice()
+	if f.needsWrite || f.sentNotice.manifestCounter < current.manifestCounter {
+		return true
+	}
+	hasTrim := f.sentNotice.firstIndex < current.firstIndex
+	if hasTrim && computeFillLevel(l.peers.get(f.member.Name).usage) > 0 {
+		return true
+	}
+	if !hasTrim && l.committedBytes-f.announcedBytes < maxUnannouncedBytes {
+		return false
+	}
+	if f.noticeDeadline == 0 {
+		f.noticeDeadline = l.env.Clock.Now() + noticeDelay
+	}
+	return l.hasPassed(f.noticeDeadline)
+}
+
+func (l *Log) buildNotice() notice {
+	if l.phase < phasePublishing {
+		return notice{firstIndex: l.firstIndex}
+	}
+	return notice{manifestCounter: l.layout.Version.Counter, firstIndex: l.firstIndex}
+}
+
+func (l *Log) sendWrite(f *follower, class platform.Class, entries *replogpb.Entries, byteCount int) {
+	write := &replogpb.Write{
+		Counter:     l.counter,
+		Incarnation: f.member.Incarnation,
+		Entries:     entries,
+		CommitIndex: l.commitIndex,
+		FirstIndex:  l.firstIndex,
+	}
+	if class != platform.ClassBulk {
+		current := l.buildNotice()
+		if f.sentNotice.manifestCounter < current.manifestCounter {
+			write.Manifest = l.layout.Encode()
+		}
+		if f.urgentBytes = max(f.urgentBytes-byteCount-writeOverheadBytes, 0); f.urgentBytes > 0 {
+			class = platform.ClassUrgent
+		}
+		f.sentNotice, f.announcedBytes, f.noticeDeadline = current, l.committedBytes, 0
+		f.needsWrite, f.awaitsReply = false, true
+	}
+	write.Class = uint32(class)
+	l.send(f.member.Name, class, &replogpb.Message{Body: &replogpb.Message_Write{Write: write}})
+}
+
+func isCongested(env platform.Env, name string, class platform.Class) bool {
+	if class == platform.ClassBulk {
+		return env.Network.QueuedBytes(name) > maxQueuedBulkBytes
+	}
+	return env.Network.QueuedBytes(name) > maxQueuedBytes
+}

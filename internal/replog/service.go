@@ -1,0 +1,206 @@
+package replog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/replog/replica"
+	"furrow.example/furrow/internal/replog/replogpb"
+	"furrow.example/furrow/internal/replog/witness"
+)
+
+const (
+	// reviewDelay separates a change of the cluster from the planned changes of followers and witnesses that it causes,
+	// which keeps their traffic out of the failover that usually precedes them.
+	reviewDelay = 500 * time.Millisecond
+	// reviewRetryDelay is the interval between attempts at a planned change whose candidate is not ready.
+	reviewRetryDelay = 5 * time.Second
+)
+
+// Service hosts the replicas and witnesses of one node, and the logs that the node owns.
+type Service struct {
+	env       platform.Env
+	control   Control
+	detector  Detector
+	placement Placement
+
+	replicas *replica.Store
+	server   *server
+	outbox   *outbox
+	peers    *peerTable
+	proposer *witnessProposer
+	repairs  repairQueue
+
+	logs      map[ident.TaskID]*Log
+	scheduled []*Log
+
+	flushAlarm  *platform.Alarm
+	reviewAlarm *platform.Alarm
+	warmAlarm   *platform.Alarm
+}
+
+// New loads this node's replicas and witness records and starts to serve them.
+func New(env platform.Env, control Control, detector Detector, placement Placement) *Service {
+	s := &Service{
+		env:       env,
+		control:   control,
+		detector:  detector,
+		placement: placement,
+		replicas:  replica.Load(env.Store),
+		logs:      map[ident.TaskID]*Log{},
+	}
+	s.flushAlarm = platform.NewAlarm(env.Clock, s.flush)
+	s.reviewAlarm = platform.NewAlarm(env.Clock, s.reviewMembers)
+	s.warmAlarm = platform.NewAlarm(env.Clock, s.warmConnections)
+	s.outbox = newOutbox(env, s.flushAlarm)
+	s.peers = newPeerTable(env, control, s.outbox)
+	s.proposer = newWitnessProposer(env, control, s.listLogs)
+
+	witnesses := witness.Load(env.Store)
+	s.server = &server{
+		env:       env,
+		outbox:    s.outbox,
+		replicas:  s.replicas,
+		witnesses: witnesses,
+		collector: newCollector(env, control, s.outbox, s.replicas, witnesses),
+	}
+
+	platform.HandleMessages(env, platform.ServiceLog, s.handleBatch)
+	env.Network.OnReconnect(s.handleReconnect)
+	control.Watch(s.handleControlChange)
+	detector.Watch(s.handleHealthChange)
+	s.warmAlarm.Reset(warmDelay)
+	return s
+}
+
+// Open creates or takes over the log of a task that was assigned to this node with task.Epoch. An epoch can be opened
+// once: a second Log of the same epoch, like one of an older epoch, is fenced at once.
+func (s *Service) Open(task *controlstate.Task, observer Observer) *Log {
+	log := newLog(s, task, observer)
+	log.schedule()
+	if log.local.Accepted().Epoch >= task.Epoch || !log.local.Accept(log.nextVersion()) {
+		log.isFenced = true
+		return log
+	}
+	s.fenceOlderLog(task.ID, task.Epoch)
+	s.logs[task.ID] = log
+	log.startFailover()
+	return log
+}
+
+// flush runs once per loop iteration in which anything happened.
+func (s *Service) flush() {
+	s.outbox.startFlush()
+	// Observers may schedule further logs. Those wait for the next iteration, so that this one ends.
+	count := len(s.scheduled)
+	for position := range count {
+		s.scheduled[position].advance()
+	}
+	s.scheduled = slices.Delete(s.scheduled, 0, count)
+	s.repairs.sendRepairs()
+	s.outbox.finishFlush()
+}
+
+func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
+	if s.peers.observe(from, platform.DiskUsage{LiveBytes: batch.LiveBytes, CapacityBytes: batch.CapacityBytes}) {
+		s.scheduleLogs()
+	}
+	for _, message := range batch.Messages {
+		task := ident.TaskID(message.GetTask())
+		switch {
+		case message.GetProbeReply() != nil:
+			s.handleProbeReply(from.Name)
+		case message.GetInquiry() != nil:
+			if log, found := s.logs[task]; found {
+				log.releaseIfUnused(from.Name)
+			}
+		case s.server.serve(from.Name, message):
+			s.fenceOlderLog(task, message.Epoch)
+		default:
+			if log, found := s.logs[task]; found && log.epoch == message.GetEpoch() && !log.isFenced {
+				log.handleReply(from, message)
+			}
+		}
+	}
+}
+
+func (s *Service) handleProbeReply(from string) {
+	s.peers.noteAnswer(from)
+	for _, log := range s.listLogs() {
+		if log.review == reviewProbing {
+			log.review = reviewAnswered
+		}
+		log.schedule()
+	}
+}
+
+func (s *Service) handleControlChange(change controlstate.Change) {
+	for _, name := range change.Nodes {
+		s.peers.applyRecord(name)
+	}
+	if len(change.Nodes) > 0 {
+		s.scheduleLogs()
+	}
+	for _, task := range change.Tasks {
+		if log, found := s.logs[task]; found {
+			log.applyRecord()
+		}
+	}
+	s.reviewAlarm.FireWithin(reviewDelay)
+	s.warmAlarm.FireWithin(warmDelay)
+}
+
+func (s *Service) handleHealthChange(_ string, health detector.Health) {
+	if health != detector.Suspected {
+		s.scheduleLogs()
+		s.reviewAlarm.FireWithin(reviewDelay)
+	}
+}
+
+func (s *Service) handleReconnect(name string) {
+	for _, log := range s.listLogs() {
+		if reconnected := log.findFollower(name); reconnected != nil {
+			reconnected.rewind()
+			log.schedule()
+		}
+	}
+}
+
+// reviewMembers starts the planned changes of followers and witnesses.
+func (s *Service) reviewMembers() {
+	if len(s.logs) == 0 {
+		return
+	}
+	preferred := s.placement.ChooseWitnesses()
+	for _, log := range s.listLogs() {
+		log.witnesses.moveTo(preferred)
+		log.review = reviewDue
+		log.schedule()
+	}
+}
+
+// fenceOlderLog ends this node's ownership of task if it precedes epoch.
+func (s *Service) fenceOlderLog(task ident.TaskID, epoch uint64) {
+	if log, found := s.logs[task]; found && log.epoch < epoch {
+		log.markFenced()
+	}
+}
+
+func (s *Service) scheduleLogs() {
+	for _, log := range s.listLogs() {
+		log.schedule()
+	}
+}
+
+func (s *Service) listLogs() []*Log {
+	logs := make([]*Log, 0, len(s.logs))
+	for _, task := range slices.Sorted(maps.Keys(s.logs)) {
+		logs = append(logs, s.logs[task])
+	}
+	return logs
+}

@@ -1,0 +1,85 @@
+package replog
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/replog/replogpb"
+)
+
+const (
+	// replyMargin covers an fsync that waits for another, and the scheduling of both event loops.
+	replyMargin = 50 * time.Millisecond
+	// maxRetryDelay bounds the time from a node's return to the next request that it gets.
+	maxRetryDelay = time.Second
+	// overdueAttemptCount is the number of attempts within which every reachable node has replied.
+	overdueAttemptCount = 3
+)
+
+// session is what the parts of one Log share: its identity, its way to other nodes and its one timer.
+type session struct {
+	env      platform.Env
+	task     ident.TaskID
+	epoch    uint64
+	outbox   *outbox
+	peers    *peerTable
+	detector Detector
+	// alarm schedules the Log. Each Log.advance registers all deadlines that still matter.
+	alarm *platform.Alarm
+}
+
+// send addresses message as a request of this owner.
+func (s *session) send(to string, class platform.Class, message *replogpb.Message) {
+	message.Task, message.Epoch = uint64(s.task), s.epoch
+	s.outbox.send(to, class, message)
+}
+
+// hasPassed reports whether deadline has passed. If not, the Log advances again when it does.
+func (s *session) hasPassed(deadline time.Duration) bool {
+	remaining := deadline - s.env.Clock.Now()
+	if remaining > 0 {
+		s.alarm.FireWithin(remaining)
+	}
+	return remaining <= 0
+}
+
+// startAttempt reports whether the next attempt of request is due, and if so counts it.
+func (s *session) startAttempt(request *retry) bool {
+	const maxDoublingCount = 5
+	if !s.hasPassed(request.deadline) {
+		return false
+	}
+	timeout := computeReplyTimeout(s.env, "") << min(request.attemptCount, maxDoublingCount)
+	s.recordAttempt(request, min(timeout, maxRetryDelay))
+	return true
+}
+
+func (s *session) recordAttempt(request *retry, timeout time.Duration) {
+	request.attemptCount++
+	request.deadline = s.env.Clock.Now() + timeout
+	s.alarm.FireWithin(timeout)
+}
+
+// isLost reports whether request should stop waiting for member. A node without a record may be running, so every
+// member gets the time to reply.
+func (s *session) isLost(request *retry, member ident.Member) bool {
+	return request.isOverdue() && s.peers.isLost(member)
+}
+
+func (s *session) trace(event string, attributes ...any) {
+	s.env.Logger.Info(event, append([]any{"task", s.task.String(), "epoch", s.epoch}, attributes...)...)
+}
+
+// retry is the schedule of a request that is repeated until it is answered. The zero value is due at once.
+type retry struct {
+	attemptCount int
+	deadline     time.Duration
+}
+
+func (r *retry) isOverdue() bool { return r.attemptCount > overdueAttemptCount }
+
+// computeReplyTimeout returns the time within which the named node usually answers a small request.
+func computeReplyTimeout(env platform.Env, name string) time.Duration {
+	return 3*env.Network.RoundTripTime(name)/2 + replyMargin
+}

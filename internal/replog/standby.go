@@ -1,0 +1,110 @@
+package replog
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/ident"
+)
+
+const (
+	// warmDelay combines the control changes of one burst into one pass over the standby tasks.
+	warmDelay = time.Second
+	// warmInterval renews platform.Network.KeepConnected before it expires.
+	warmInterval = 30 * time.Second
+)
+
+// Prepare sets up the connections that a failover of task to this node would use. It changes no stored state.
+func (s *Service) Prepare(task ident.TaskID) {
+	if record, found := s.control.State().Task(task); found {
+		s.warmTask(record)
+	}
+}
+
+// ReadLocal returns the data of the entry that the owner of epoch appended at index, if this node stores it. It does
+// not tell whether that entry is committed.
+func (s *Service) ReadLocal(task ident.TaskID, index, epoch uint64) (data []byte, found bool) {
+	if local, hasReplica := s.replicas.Find(task); hasReplica {
+		return local.Get(epoch, index)
+	}
+	return nil, false
+}
+
+// LocalCommitted returns the last range of entries that this node stores without a gap and knows to be committed.
+// first exceeds last if there is none.
+func (s *Service) LocalCommitted(task ident.TaskID) (first, last uint64) {
+	first, last = 1, 0
+	local, found := s.replicas.Find(task)
+	if !found {
+		return first, last
+	}
+	known, commitIndex := local.KnownManifest()
+	if known == nil {
+		return first, last
+	}
+	held := local.Holdings().Extents
+	for start := known.FindHeld(held, 1); start <= commitIndex; start = known.FindHeld(held, last+1) {
+		first, last = start, min(known.FindMissing(held, start)-1, commitIndex)
+	}
+	return first, last
+}
+
+// ReadLocalCommitted returns the entry at index, if this node stores it and knows it to be committed.
+func (s *Service) ReadLocalCommitted(task ident.TaskID, index uint64) (Entry, bool) {
+	local, found := s.replicas.Find(task)
+	if !found {
+		return Entry{}, false
+	}
+	known, commitIndex := local.KnownManifest()
+	if known == nil || index > commitIndex {
+		return Entry{}, false
+	}
+	epoch, _ := known.FindRun(index)
+	data, found := local.Get(epoch, index)
+	return Entry{Index: index, Epoch: epoch, Data: data}, found
+}
+
+// warmConnections keeps handshakes off the failover path of the tasks for which this node is the standby, and off the
+// follower replacements of those that it owns.
+func (s *Service) warmConnections() {
+	standbyTasks := s.control.State().TasksWithStandby(s.env.Self.Name)
+	for _, task := range standbyTasks {
+		s.warmTask(task)
+	}
+	for _, log := range s.listLogs() {
+		s.authenticate(log.witnesses.current.Members)
+	}
+	if len(standbyTasks) > 0 || len(s.logs) > 0 {
+		s.warmAlarm.Reset(warmInterval)
+	}
+}
+
+func (s *Service) warmTask(task *controlstate.Task) {
+	s.authenticate(task.Witnesses.Members)
+	isExcluded := func(member ident.Member) bool {
+		return member.Name == task.Owner.Name || member.Name == s.env.Self.Name
+	}
+	var survivors []ident.Member
+	if local, found := s.replicas.Find(task.ID); found {
+		if known, _ := local.KnownManifest(); known != nil {
+			for _, member := range known.LastSegment().Replicas {
+				if !isExcluded(member) && s.control.State().IsLive(member) {
+					survivors = append(survivors, member)
+					s.env.Network.KeepConnected(member.Name)
+				}
+			}
+		}
+	}
+	for _, member := range s.placement.RankFollowers(task.ID, survivors, isExcluded) {
+		s.env.Network.KeepConnected(member.Name)
+	}
+}
+
+func (s *Service) authenticate(members []ident.Member) {
+	for _, member := range members {
+		node, found := s.control.State().Node(member.Name)
+		if found && node.Status != controlstate.NodeDown && member.Name != s.env.Self.Name {
+			s.env.Network.Authenticate(member.Name)
+		}
+	}
+}

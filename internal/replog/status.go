@@ -1,0 +1,85 @@
+package replog
+
+import (
+	"fmt"
+	"strings"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/replog/manifest"
+)
+
+// Status returns the state of the log, and why it makes no progress if that is so.
+func (l *Log) Status() Status {
+	status := Status{Phase: l.formatPhase(), Replicas: l.listReplicaNames(), IsUnderReplicated: l.isUnderReplicated()}
+	if l.phase != phaseClosed {
+		status.Code, status.Reason = l.explainStall()
+	}
+	return status
+}
+
+func (l *Log) explainStall() (code errcode.Code, reason string) {
+	round := l.witnesses.findOverdueRound()
+	if l.phase == phaseFencing && round != nil {
+		return errcode.DataUnavailable, "the manifest cannot be read: " + describeRound(round)
+	}
+	if l.phase == phaseAdopting && l.failover.fenceRequest.isOverdue() {
+		replicas := l.layout.LastSegment().Replicas
+		return errcode.DataUnavailable, fmt.Sprintf(
+			"the entries after index %d are stored on %s; one that has not restarted, or all three, must be reachable",
+			l.commitIndex, joinNames(replicas[:]))
+	}
+	if !l.isAdopted() {
+		return "", ""
+	}
+	if index, found := l.fetcher.findUnavailable(); found {
+		replicas, _ := l.layout.FindSegment(index)
+		return errcode.DataUnavailable, fmt.Sprintf("no reachable node has entry %d, which was stored on %s", index, joinNames(replicas[:]))
+	}
+	if l.vacancyCount > 0 {
+		return errcode.InsufficientReplicas, fmt.Sprintf(
+			"%d of the required %d nodes can store the log", manifest.ReplicaCount-l.vacancyCount, manifest.ReplicaCount)
+	}
+	if round != nil && l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
+		return errcode.InsufficientReplicas, "the manifest cannot be written: " + describeRound(round)
+	}
+	if err := l.service.proposer.lastError; err != nil && !l.witnesses.exist() {
+		return errcode.NoQuorum, fmt.Sprintf("the first witness set cannot be committed: %v", err)
+	}
+	if name := l.findDisk(l.exceedsQuota); name != "" {
+		return errcode.Backpressure, fmt.Sprintf(
+			"the disk of node %s is too full for this log, which retains %d bytes", name, l.RetainedBytes())
+	}
+	return "", ""
+}
+
+func (l *Log) formatPhase() string {
+	if l.failover.isCreation && l.phase < phaseOpen {
+		return "creating"
+	}
+	return [...]string{"fencing", "adopting", "copying", "publishing", "open", "closed"}[l.phase]
+}
+
+func (l *Log) listReplicaNames() []string {
+	names := []string{l.env.Self.Name}
+	for _, f := range l.followers[:min(len(l.followers), followerCount)] {
+		names = append(names, f.member.Name)
+	}
+	return names
+}
+
+func describeRound(round *witnessRound) string {
+	missing := round.replies.Missing()
+	if len(missing) == 0 {
+		return fmt.Sprintf("none of the witnesses (%s) has it", joinNames(round.Members))
+	}
+	return fmt.Sprintf("%d of %d witnesses do not reply (%s)", len(missing), len(round.Members), joinNames(missing))
+}
+
+func joinNames(members []ident.Member) string {
+	names := make([]string, len(members))
+	for position, member := range members {
+		names[position] = member.Name
+	}
+	return strings.Join(names, ", ")
+}
