@@ -111,13 +111,7 @@ func TestMinorityAccusesNobodyDuringOrAfterPartition(t *testing.T) {
 	minority := []string{"n000", "n001", "n002", "n003", "n010", "n011", "n012", "n013", "n014", "n015", "n016", "n017"}
 	for duration := 400 * time.Millisecond; duration < 8*time.Second; duration = duration * 21 / 20 {
 		fleet := startFleet(t, uint64(duration), 30, 9, fleettest.FieldRadio)
-		for _, host := range fleet.Hosts() {
-			for _, name := range minority {
-				if !slices.Contains(minority, host.Name) {
-					fleet.blockBothWays(host.Name, name)
-				}
-			}
-		}
+		fleettest.Partition(fleet.World, minority)
 		fleet.RunFor(duration)
 		fleet.Heal()
 		fleet.RunFor(5 * time.Second)

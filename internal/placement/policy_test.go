@@ -182,8 +182,9 @@ func TestWitnessesOfSmallClusterGrowAndNeverShrinkBelowThree(t *testing.T) {
 	c.applyOperation(newJoin(3, 3))
 	require.Equal(t, listMembers(0, 1, 2, 3), c.policy.ChooseWitnesses())
 	c.markDown(newMember(2))
+	require.Equal(t, listMembers(0, 1, 3), c.policy.ChooseWitnesses())
 	c.markDown(newMember(3))
-	require.Equal(t, listMembers(0, 1, 2, 3), c.policy.ChooseWitnesses())
+	require.Equal(t, listMembers(0, 1, 3), c.policy.ChooseWitnesses())
 }
 
 func TestFailoverPrefersStandbyThenLikelyReplicas(t *testing.T) {

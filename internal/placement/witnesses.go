@@ -11,8 +11,8 @@ import (
 const (
 	maxWitnessCount = 11
 	minWitnessCount = 3
-	// maxStaleWitnessCount is the number of absent, draining or restarted witnesses that a set tolerates.
-	maxStaleWitnessCount = 1
+	// minTolerantWitnessCount is the size from which a set tolerates one absent, draining or restarted member.
+	minTolerantWitnessCount = 7
 )
 
 // The costs of a witness.
@@ -26,8 +26,8 @@ const (
 )
 
 // ChooseWitnesses returns the witnesses that this node prefers for its logs, sorted: 11, or all nodes of a smaller
-// cluster. The caller must not modify the result. It stays the same until two members are stale or the cluster has
-// grown, because each change costs a consensus command.
+// cluster. The caller must not modify the result. It stays the same until two members are stale (one, in a small
+// set) or the cluster has grown, because each change costs a consensus command.
 func (p *Policy) ChooseWitnesses() []ident.Member {
 	p.refreshMembership()
 	return p.witnesses
@@ -40,14 +40,17 @@ func (p *Policy) needsNewWitnesses(upCount int) bool {
 			validCount++
 		}
 	}
+	staleCount := len(p.witnesses) - validCount
 	switch {
 	case upCount < minWitnessCount && len(p.witnesses) >= minWitnessCount:
 		return false // A smaller set could not make a manifest durable.
 	case len(p.witnesses) < maxWitnessCount && upCount > validCount:
-		return true // A small set has no slack, so it takes every node.
+		return true // An incomplete set takes every node.
+	case staleCount > 1, staleCount == 1 && len(p.witnesses) < minTolerantWitnessCount:
+		return true
 	default:
 		// A set from a much smaller cluster consists of the same early nodes as every other set of that time.
-		return len(p.witnesses)-validCount > maxStaleWitnessCount || upCount >= 2*p.witnessCandidateCount
+		return upCount >= 2*p.witnessCandidateCount
 	}
 }
 

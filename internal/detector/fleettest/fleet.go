@@ -156,3 +156,16 @@ func (f *Fleet) DrawNames(count int) []string {
 func ComputePercentile(samples []time.Duration, percent int) time.Duration {
 	return slices.Sorted(slices.Values(samples))[(len(samples)-1)*percent/100].Round(time.Millisecond)
 }
+
+// Partition blocks all traffic between the named hosts and the others, until world.Heal.
+func Partition(world *sim.World, names []string) {
+	for _, host := range world.Hosts() {
+		if slices.Contains(names, host.Name) {
+			continue
+		}
+		for _, name := range names {
+			world.Block(host.Name, name)
+			world.Block(name, host.Name)
+		}
+	}
+}
