@@ -28,15 +28,17 @@ type probeResult struct {
 func (c *Client) FindLiveNode(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	untried := c.endpoints.listAddresses()
-	results := make(chan probeResult, len(untried))
+	results := make(chan probeResult, c.endpoints.capacity)
+	probed := map[string]bool{}
 	runningCount := 0
 	startProbes := func(count int) {
-		for ; count > 0 && len(untried) > 0; count-- {
-			address := untried[0]
-			untried = untried[1:]
-			runningCount++
-			go func() { results <- c.probeNode(ctx, address) }()
+		limit := min(len(probed)+count, cap(results))
+		for _, address := range c.endpoints.listAddresses() {
+			if !probed[address] && len(probed) < limit {
+				probed[address] = true
+				runningCount++
+				go func() { results <- c.probeNode(ctx, address) }()
+			}
 		}
 	}
 

@@ -3,7 +3,6 @@ package client
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -24,7 +23,7 @@ const (
 // endpoint is what a client knows about one node.
 type endpoint struct {
 	address   string
-	lastHeard atomicTime
+	lastHeard sharedTime
 
 	// Streams ignore routes to the node until excludedUntil. The mutex of the endpointSet guards both fields.
 	exclusion     time.Duration
@@ -152,13 +151,20 @@ func (s *endpointSet) recordDiscovery() {
 	s.lastDiscovery = time.Now()
 }
 
-var processStart = time.Now()
+// sharedTime is a time that is safe for concurrent use.
+type sharedTime struct {
+	mutex sync.Mutex
+	value time.Time
+}
 
-// atomicTime is a monotonic time that is safe for concurrent use.
-type atomicTime struct{ sinceProcessStart atomic.Int64 }
+func (t *sharedTime) setNow() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.value = time.Now()
+}
 
-func (t *atomicTime) setNow() { t.sinceProcessStart.Store(int64(time.Since(processStart))) }
-
-func (t *atomicTime) getElapsed() time.Duration {
-	return time.Since(processStart) - time.Duration(t.sinceProcessStart.Load())
+func (t *sharedTime) getElapsed() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Since(t.value)
 }

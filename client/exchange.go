@@ -21,7 +21,7 @@ type exchange struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	startTime time.Time
-	lastHeard atomicTime
+	lastHeard sharedTime
 }
 
 type exchangeKey struct{}
