@@ -10,7 +10,7 @@ import (
 func takeExecutable(log *instanceLog) [][]*instance {
 	search := componentSearch{log: log, stackIndexes: map[*instance]int{}, blocked: map[*instance]bool{}}
 	for coordinator := range log.known {
-		// By the proposal window, the first unexecuted instance does not depend on any beyond these.
+		// An instance beyond the window means that this voter lags. It can wait until the window reaches it.
 		for index := log.executed[coordinator] + 1; index <= log.executed[coordinator]+proposalWindow; index++ {
 			if root := log.findCommitted(InstanceID{coordinator, index}); root != nil && !root.isExecuted {
 				search.visitRoot(root)

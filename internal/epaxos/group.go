@@ -30,12 +30,13 @@ type Group struct {
 
 	// replica runs the stored configuration, if this node is one of its voters.
 	replica *replica
-	// previous is the closed replica before it, for a limited time.
+	// restart is not nil if replica is that of a restarted voter.
+	restart *restart
+	// previous is the last closed replica, for a limited time.
 	previous *replica
 	// Each of these is nil unless it is in progress for config.
 	download *download
 	handover *handover
-	restart  *restart
 
 	// early holds messages that arrived before the replica of their epoch started, which saves a retransmission
 	// timeout after each Reconfigure.
@@ -122,7 +123,7 @@ func (g *Group) handleEnvelope(from ident.Member, envelope *epaxospb.Envelope) {
 
 func (g *Group) routeToReplica(from ident.Member, envelope *epaxospb.Envelope) {
 	switch epoch := envelope.GetEpoch(); {
-	case g.hasCurrentReplica() && epoch == g.config.Epoch && envelope.GetProbe() != nil:
+	case g.replica != nil && epoch == g.replica.config.Epoch && envelope.GetProbe() != nil:
 		g.answerProbe(from.Name, envelope.GetProbe())
 	case g.replica != nil && epoch == g.replica.config.Epoch:
 		g.replica.handleEnvelope(from, envelope)
@@ -144,8 +145,6 @@ func (g *Group) replayEarlyMessages() {
 	}
 }
 
-// send sends a message of the newest known epoch.
 func (g *Group) send(to string, class platform.Class, envelope *epaxospb.Envelope) {
-	envelope.Epoch = g.config.Epoch
 	g.env.Network.Send(to, platform.ServiceConsensus, class, envelope)
 }

@@ -14,7 +14,8 @@ func (g *Group) sendAnnouncement(to string, isRequest bool) {
 		HasSnapshot: g.snapshotEpoch == g.config.Epoch && g.syncedEpoch == g.config.Epoch,
 		IsRequest:   isRequest,
 	}
-	g.send(to, platform.ClassUrgent, &epaxospb.Envelope{Body: &epaxospb.Envelope_Announcement{Announcement: announcement}})
+	body := &epaxospb.Envelope_Announcement{Announcement: announcement}
+	g.send(to, platform.ClassUrgent, &epaxospb.Envelope{Epoch: g.config.Epoch, Body: body})
 }
 
 func (g *Group) handleAnnouncement(from ident.Member, epoch uint64, announcement *epaxospb.Announcement) {

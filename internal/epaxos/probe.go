@@ -12,10 +12,7 @@ import (
 // CheckQuorum reports whether a quorum of voters answers within timeout. It proposes nothing, and works on any node
 // that knows a configuration.
 func (g *Group) CheckQuorum(timeout time.Duration, done func(hasQuorum bool)) {
-	hasQuorum := func(result *probeResult) bool {
-		return newQuorums(len(result.config.Voters)).isQuorum(result.responders)
-	}
-	g.beginProbe(timeout, hasQuorum, func(result *probeResult) { done(hasQuorum(result)) })
+	g.beginProbe(g.Config, timeout, (*probeResult).hasQuorum, func(result *probeResult) { done(result.hasQuorum()) })
 }
 
 // ConfirmStored reports whether, within timeout, copyCount voters have fsynced an instance that has been executed.
@@ -36,7 +33,7 @@ func (g *Group) ConfirmStored(epoch uint64, id InstanceID, copyCount int, timeou
 		}
 		return holderCount > 0 && holderCount >= min(copyCount, len(result.config.Voters))
 	}
-	g.beginProbe(timeout, isStored, func(result *probeResult) { done(isStored(result)) })
+	g.beginProbe(g.Config, timeout, isStored, func(result *probeResult) { done(isStored(result)) })
 }
 
 // progress is the durable state of a voter at some time after the start of a probe.
@@ -45,7 +42,7 @@ type progress struct {
 	committed, known prefixSet
 }
 
-// probeResult holds the replies of the voters of one configuration.
+// probeResult holds the replies of the voters of one configuration. It is the zero value until the first reply.
 type probeResult struct {
 	config     Config
 	responders tally
@@ -53,22 +50,30 @@ type probeResult struct {
 	replies map[int]progress
 }
 
-// probe polls the voters of the newest configuration until their replies suffice or its deadline passes.
+func (r *probeResult) hasQuorum() bool {
+	return len(r.replies) > 0 && newQuorums(len(r.config.Voters)).isQuorum(r.responders)
+}
+
+// probe polls the voters of a configuration until their replies suffice or its deadline passes.
 type probe struct {
+	// getConfig returns that configuration. The result starts over when it changes.
+	getConfig                func() Config
 	result                   probeResult
 	isSufficient             func(*probeResult) bool
 	done                     func(*probeResult)
 	retransmission, deadline *platform.Alarm
 }
 
-func (g *Group) beginProbe(timeout time.Duration, isSufficient func(*probeResult) bool, done func(*probeResult)) {
+func (g *Group) beginProbe(
+	getConfig func() Config, timeout time.Duration, isSufficient func(*probeResult) bool, done func(*probeResult),
+) {
 	// A random nonce excludes the replies to earlier incarnations.
 	nonce, retryCount := g.env.Random.Uint64(), 0
-	started := &probe{isSufficient: isSufficient, done: done}
+	started := &probe{getConfig: getConfig, isSufficient: isSufficient, done: done}
 	broadcast := func() {
-		body := &epaxospb.Envelope_Probe{Probe: &epaxospb.Probe{Nonce: nonce}}
-		for _, member := range g.config.Voters {
-			g.send(member.Name, platform.ClassUrgent, &epaxospb.Envelope{Body: body})
+		config, body := getConfig(), &epaxospb.Envelope_Probe{Probe: &epaxospb.Probe{Nonce: nonce}}
+		for _, member := range config.Voters {
+			g.send(member.Name, platform.ClassUrgent, &epaxospb.Envelope{Epoch: config.Epoch, Body: body})
 		}
 		started.retransmission.Reset(computeRetryInterval(g.env, retryCount))
 		retryCount++
@@ -91,23 +96,24 @@ func (g *Group) endProbe(nonce uint64) {
 func (g *Group) answerProbe(to string, request *epaxospb.Probe) {
 	log := g.replica.log
 	reply := &epaxospb.ProbeReply{Nonce: request.GetNonce(), Committed: slices.Clone(log.committed), Known: slices.Clone(log.known)}
-	g.env.Store.Sync(func() {
-		if g.config.Epoch == log.epoch {
-			g.send(to, platform.ClassUrgent, &epaxospb.Envelope{Body: &epaxospb.Envelope_ProbeReply{ProbeReply: reply}})
-		}
-	})
+	envelope := &epaxospb.Envelope{Epoch: log.epoch, Body: &epaxospb.Envelope_ProbeReply{ProbeReply: reply}}
+	g.env.Store.Sync(func() { g.send(to, platform.ClassUrgent, envelope) })
 }
 
 func (g *Group) handleProbeReply(sender ident.Member, epoch uint64, reply *epaxospb.ProbeReply) {
-	current, voterCount := g.probes[reply.GetNonce()], len(g.config.Voters)
-	from, isVoter := g.config.findVoter(sender)
-	if current == nil || epoch != g.config.Epoch || !isVoter ||
-		len(reply.GetCommitted()) != voterCount || len(reply.GetKnown()) != voterCount {
+	current := g.probes[reply.GetNonce()]
+	if current == nil {
+		return
+	}
+	config := current.getConfig()
+	from, isVoter := config.findVoter(sender)
+	if epoch != config.Epoch || !isVoter ||
+		len(reply.GetCommitted()) != len(config.Voters) || len(reply.GetKnown()) != len(config.Voters) {
 		return
 	}
 	result := &current.result
 	if result.config.Epoch != epoch {
-		*result = probeResult{config: g.config, replies: map[int]progress{}}
+		*result = probeResult{config: config, replies: map[int]progress{}}
 	}
 	result.responders.add(from)
 	result.replies[from.index] = progress{member: sender, committed: reply.GetCommitted(), known: reply.GetKnown()}

@@ -42,7 +42,8 @@ func (s *restart) probeVoters() {
 		return
 	}
 	hasAllReplies := func(result *probeResult) bool { return len(result.replies) == len(result.config.Voters) }
-	g.beginProbe(restartProbeRounds*estimateRound(g.env), hasAllReplies, func(result *probeResult) {
+	getConfig := func() Config { return s.replica.config }
+	g.beginProbe(getConfig, restartProbeRounds*estimateRound(g.env), hasAllReplies, func(result *probeResult) {
 		if g.restart == s {
 			s.handleProbeResult(result)
 			g.env.Clock.AfterFunc(restartPauseRounds*estimateRound(g.env), s.probeVoters)
@@ -53,8 +54,7 @@ func (s *restart) probeVoters() {
 func (s *restart) handleProbeResult(result *probeResult) {
 	r := s.replica
 	s.nextVoters = nil
-	if result.responders.unrestarted.count() >= r.quorums.majority || !r.quorums.isQuorum(result.responders) ||
-		!s.mergeProgress(result) {
+	if result.responders.unrestarted.count() >= r.quorums.majority || !result.hasQuorum() || !s.mergeProgress(result) {
 		return
 	}
 	if !r.isVoting {
@@ -81,20 +81,24 @@ func (s *restart) handleProbeResult(result *probeResult) {
 	}
 }
 
-// mergeProgress learns which instances the responders know, and requests their commits. It reports whether this
-// voter already had all of those.
+// mergeProgress requests the commits of the responders. Once this voter has them all, it also adopts their knowledge
+// of the uncommitted instances.
 func (s *restart) mergeProgress(result *probeResult) (isCaughtUp bool) {
 	r := s.replica
-	requested := slices.Clone(r.log.committed)
+	requested, known := slices.Clone(r.log.committed), slices.Clone(r.log.known)
 	for _, index := range slices.Sorted(maps.Keys(result.replies)) {
 		reply := result.replies[index]
-		r.log.known.addAll(reply.known)
+		known.addAll(reply.known)
 		if !requested.containsAll(reply.committed) {
 			requested.addAll(reply.committed)
 			r.catchUp.sendStatus(index, true)
 		}
 	}
-	return r.log.committed.containsAll(requested)
+	if !r.log.committed.containsAll(requested) || !r.log.isValidPrefixSet(known) {
+		return false
+	}
+	r.log.known = known
+	return true
 }
 
 // skipUsedIndexes moves this voter's next index beyond all that its earlier incarnations may have used. Whatever

@@ -70,12 +70,13 @@ func (g *Group) executeInstance(source *replica, id InstanceID, command *Command
 }
 
 // enterConfig makes config, which is not older than g.config, the newest known configuration. It calls
-// obtainSnapshot if this node needs a snapshot for it.
+// obtainSnapshot if this node needs a snapshot for it. The old replica keeps all its duties until that snapshot is
+// installed: every node that executed the Reconfigure may be gone, and then the old epoch must finish it again.
 func (g *Group) enterConfig(config Config, obtainSnapshot func()) {
 	isNew := config.Epoch > g.config.Epoch
 	if isNew {
 		g.config = Config{Epoch: config.Epoch, Voters: slices.Clone(config.Voters)}
-		g.download, g.handover, g.restart = nil, nil, nil
+		g.download, g.handover = nil, nil
 	}
 	if g.needsSnapshot() {
 		obtainSnapshot()
@@ -150,7 +151,7 @@ func (g *Group) closeReplica() {
 	for _, unresolved := range g.proposals.takeInFlight() {
 		g.abandonProposal(unresolved)
 	}
-	g.previous, g.replica = g.replica, nil
+	g.previous, g.replica, g.restart = g.replica, nil, nil
 	epoch := g.previous.config.Epoch
 	g.env.Clock.AfterFunc(previousRetention, func() {
 		if g.previous != nil && g.previous.config.Epoch == epoch {

@@ -57,10 +57,14 @@ func (l *instanceLog) isValidValue(encoded *epaxospb.Value) bool {
 	if encoded.GetIsNop() {
 		return len(encoded.GetDependencies()) == 0
 	}
-	if len(encoded.GetDependencies()) != len(l.committed) {
+	return l.isValidPrefixSet(encoded.GetDependencies())
+}
+
+func (l *instanceLog) isValidPrefixSet(set prefixSet) bool {
+	if len(set) != len(l.committed) {
 		return false
 	}
-	for coordinator, index := range encoded.GetDependencies() {
+	for coordinator, index := range set {
 		if index > l.committed[coordinator]+maxIndexLead {
 			return false
 		}

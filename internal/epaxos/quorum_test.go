@@ -1,0 +1,30 @@
+package epaxos
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// For every composition of a quorum, check the inequalities on which the proofs in recovery.go rely.
+func TestQuorumSizesSupportRecovery(t *testing.T) {
+	for voterCount := 3; voterCount <= MaxVoters; voterCount++ {
+		sizes := newQuorums(voterCount)
+		rollbackCount := min(maxRollbacks, sizes.majority-1)
+		for size := range voterCount + 1 {
+			for restartedCount := range size + 1 {
+				var voters tally
+				for index := range size {
+					voters.add(voter{index: index, isRestarted: index < restartedCount})
+				}
+				if !sizes.isQuorum(voters) {
+					continue
+				}
+				description := []any{"voterCount=%d size=%d restartedCount=%d", voterCount, size, restartedCount}
+				intactCount := size - min(restartedCount, rollbackCount)
+				require.Greater(t, intactCount+sizes.majority, voterCount, description...)
+				require.Greater(t, voters.countReliable(), 2*sizes.fastSlack, description...)
+			}
+		}
+	}
+}

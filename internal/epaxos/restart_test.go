@@ -1,0 +1,169 @@
+package epaxos
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/epaxos/epaxospb"
+	"furrow.example/furrow/internal/sim"
+)
+
+func isVote(envelope *epaxospb.Envelope) bool {
+	return slices.Contains([]epaxospb.Kind{
+		epaxospb.Kind_KIND_PRE_ACCEPT_REPLY, epaxospb.Kind_KIND_ACCEPT_REPLY,
+		epaxospb.Kind_KIND_RECOVER_REPLY, epaxospb.Kind_KIND_VALIDATE_REPLY,
+	}, envelope.GetInstance().GetKind())
+}
+
+// forbidVotes fails the test if the node sends a vote in epoch.
+func (c *cluster) forbidVotes(index int, epoch uint64) {
+	c.filterMessages(func(from, _ int, envelope *epaxospb.Envelope) bool {
+		if from == index && envelope.GetEpoch() == epoch && isVote(envelope) {
+			c.t.Fatalf("node %d voted in epoch %d: %v", index, epoch, envelope)
+		}
+		return true
+	})
+}
+
+func TestRestartAfterPowerLossIsUnattended(t *testing.T) {
+	for voterCount := 1; voterCount <= MaxVoters; voterCount++ {
+		t.Run(fmt.Sprintf("voters=%d", voterCount), func(t *testing.T) {
+			c := newCluster(t, 1, voterCount, voterCount)
+			c.executeWrite(0, 1)
+			for index := range voterCount {
+				c.proposeWrite(index, 0)
+			}
+			c.world.RunFor(round)
+			for _, host := range c.hosts {
+				host.Crash()
+			}
+			survivors := listRange(0, voterCount)
+			if voterCount >= 9 {
+				survivors = survivors[2:]
+			}
+			start := c.world.Now()
+			c.restartNodes(survivors...)
+			c.waitForVoters(4*time.Second, survivors...)
+			t.Logf("resumed after %v", c.world.Now()-start)
+			require.EqualValues(t, 1, c.nodes[survivors[0]].state.Registers[1].LastWriter)
+			c.executeWrite(survivors[0], 0)
+		})
+	}
+}
+
+// The command has a bare fast quorum, and all other voters hold a conflicting one. Its coordinator and another of its
+// voters then return with old disks, and two more never return.
+func TestFastCommitSurvivesTwoRollbacks(t *testing.T) {
+	for _, voterCount := range []int{5, 7, 9, 15} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprintf("voters=%d/seed=%d", voterCount, seed), func(t *testing.T) {
+				c, fastQuorum := newCluster(t, seed, voterCount, voterCount), newQuorums(voterCount).fast
+				images := []sim.DiskImage{c.hosts[0].CopyDisk(), c.hosts[1].CopyDisk()}
+				c.proposeAmong(listRange(fastQuorum, voterCount), epaxospb.Kind_KIND_COMMIT)
+				committed := c.proposeAmong(listRange(0, fastQuorum), epaxospb.Kind_KIND_COMMIT)
+				require.EqualValues(t, 1, c.nodes[0].group.Counters().FastCommits)
+
+				for index, image := range images {
+					c.hosts[index].RestoreDisk(image)
+				}
+				survivors := listRange(0, voterCount)
+				if voterCount >= 9 {
+					c.hosts[2].Crash()
+					c.hosts[3].Crash()
+					survivors = slices.Delete(survivors, 2, 4)
+				}
+				c.healNetwork()
+				c.world.Link.Jitter = syncDelay
+				c.restartNodes(survivors...)
+				c.waitForVoters(10*time.Second, survivors...)
+				require.Contains(t, []uint64{committed.id - 1, committed.id}, c.nodes[0].state.Registers[0].LastWriter)
+			})
+		}
+	}
+}
+
+func TestRestartedVoterDoesNotVoteWhileMajorityExists(t *testing.T) {
+	c := newCluster(t, 1, 5, 5)
+	image := c.hosts[4].CopyDisk()
+	c.executeWrite(4, 0)
+	c.hosts[4].RestoreDisk(image)
+	c.hosts[4].Start()
+	c.forbidVotes(4, 1)
+	for range 10 {
+		c.executeWrite(0, 0)
+		c.world.RunFor(time.Second)
+	}
+	require.False(t, c.nodes[4].group.IsVoter())
+	require.Equal(t, c.nodes[0].state, c.nodes[4].state)
+
+	c.proposeReconfigure(0, listRange(0, 5)...)
+	c.waitForVoters(time.Second, listRange(0, 5)...)
+}
+
+func TestVoterWithAnotherDiskIsNotCounted(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.hosts[1].Pause()
+	c.hosts[2].WipeDisk()
+	c.hosts[2].Start()
+	c.forbidVotes(2, 1)
+	proposed := c.proposeWrite(0, 0)
+	c.world.RunFor(20 * time.Second)
+	require.False(t, c.history.hasExecuted(proposed))
+	require.False(t, c.checkQuorum(0))
+
+	c.hosts[1].Resume()
+	c.waitForVoters(2*time.Second, 0, 1)
+	require.True(t, c.history.hasExecuted(proposed))
+}
+
+func TestUnusableSnapshotIsReplacedAndVotesAreKept(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.executeWrite(0, 0)
+	store := c.hosts[2].Env().Store
+	store.Put(newStream(streamSnapshot, 1, 0), 0, []byte("corrupt"))
+	store.Sync(func() {})
+	c.world.RunFor(round)
+
+	c.restartNodes(2)
+	require.Zero(t, c.nodes[2].state.Config.Epoch)
+	c.world.RunFor(2 * time.Second)
+	require.Equal(t, c.nodes[0].state, c.nodes[2].state)
+	require.EqualValues(t, 1, c.nodes[2].group.Counters().SnapshotDownloads)
+	require.Zero(t, c.nodes[2].group.Counters().CatchUpCommits)
+}
+
+func TestFaultCase02RestartedVoterCompletesNoMajority(t *testing.T) {
+	for _, isRolledBack := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRolledBack=%t", isRolledBack), func(t *testing.T) {
+			c := newCluster(t, 1, 5, 5)
+			image := c.hosts[2].CopyDisk()
+			c.hosts[3].Pause()
+			c.hosts[4].Pause()
+			c.blockLinks([]int{0, 1, 2}, []int{3, 4}) // A paused process would otherwise read the messages later.
+			c.executeWrite(0, 0)
+			c.hosts[0].Pause()
+			c.hosts[1].Pause()
+			if isRolledBack {
+				c.hosts[2].RestoreDisk(image)
+			}
+			c.restartNodes(2)
+			c.healNetwork()
+			c.hosts[3].Resume()
+			c.hosts[4].Resume()
+
+			conflicting := c.proposeWrite(3, 0)
+			c.beginRecovery(4, InstanceID{0, 1})
+			c.world.RunFor(30 * time.Second)
+			require.Len(t, c.history.commits, 1)
+
+			c.hosts[0].Resume()
+			c.hosts[1].Resume()
+			c.waitForVoters(5*time.Second, 0, 1, 3, 4)
+			require.EqualValues(t, 1, c.history.executions[conflicting.id].result[0].LastWriter)
+		})
+	}
+}
