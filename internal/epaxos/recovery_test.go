@@ -38,7 +38,7 @@ func (c *cluster) beginRecovery(index int, id InstanceID) {
 }
 
 // Nine voters have a majority of 5 and a fast quorum of 7. Voter 0 proposes the target, voter 8 may first propose a
-// conflicting command, and voter 1 recovers the target.
+// conflicting command, voter 1 recovers the target, and voter 4 may then recover the conflicting command.
 func TestRecoveryRules(t *testing.T) {
 	const (
 		noKind         = epaxospb.Kind_KIND_UNSPECIFIED
@@ -95,7 +95,7 @@ func TestRecoveryRules(t *testing.T) {
 		"conflict waits too": {
 			conflictVoters: []int{8, 4, 5, 6, 7}, conflictLostKind: preAcceptReply, recoversConflict: true,
 			targetVoters: listRange(0, 4), targetLostKind: preAcceptReply, responders: []int{1, 2, 3, 4, 8},
-			conflictResponders: []int{1, 2, 5, 6, 7},
+			conflictResponders: []int{1, 4, 5, 6, 7},
 			isAborted:          true, expected: RecoveryCounters{Validations: 1, Waits: 1, AbortedByWaitingConflict: 1},
 		},
 	} {
@@ -112,7 +112,7 @@ func TestRecoveryRules(t *testing.T) {
 				c.connectOnly(test.conflictResponders)
 			}
 			if test.recoversConflict {
-				c.beginRecovery(2, conflict)
+				c.beginRecovery(4, conflict)
 				c.world.RunFor(3 * round)
 			}
 			c.connectOnly(test.responders, epaxospb.Kind_KIND_PRE_ACCEPT, preAcceptReply)
