@@ -1,0 +1,107 @@
+// Package gateway gives any node access to any task: it publishes messages, reads results and moves cursors. It
+// follows tasks to their new owners and repeats lost requests, so a failover costs its callers only time.
+//
+// Callbacks run on the event loop, never from within the call that registered them, and not after a cancellation.
+package gateway
+
+import (
+	"slices"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/proxy"
+	"furrow.example/furrow/internal/proxy/proxypb"
+	"furrow.example/furrow/internal/steplog"
+)
+
+const (
+	// maxQueuedBytes bounds the publishes of all callers. One call may exceed it.
+	maxQueuedBytes = 64 << 20
+	// maxNameBytes bounds the name of a producer or consumer, which every checkpoint repeats.
+	maxNameBytes = 256
+)
+
+// Detector is the part of the failure detector that a Gateway uses.
+type Detector interface {
+	Health(name string) detector.Health
+}
+
+// Gateway is one node's access to all tasks.
+type Gateway struct {
+	env         platform.Env
+	control     proxy.Control
+	detector    Detector
+	proxy       *proxy.Proxy
+	queues      map[ident.TaskID][]*requestQueue
+	producers   map[producerKey]*requestQueue
+	sent        map[uint64]*request
+	queuedBytes int
+}
+
+// New returns the Gateway of this node.
+func New(env platform.Env, control proxy.Control, detector Detector, logs steplog.Replicas) *Gateway {
+	g := &Gateway{
+		env:       env,
+		control:   control,
+		detector:  detector,
+		queues:    map[ident.TaskID][]*requestQueue{},
+		producers: map[producerKey]*requestQueue{},
+		sent:      map[uint64]*request{},
+	}
+	g.proxy = proxy.New(env, proxy.Config{
+		Control:   control,
+		Replicas:  logs,
+		Service:   platform.ServiceGateway,
+		OnMessage: g.handleMessage,
+		OnMove:    g.handleMove,
+	})
+	return g
+}
+
+// PreferredNode returns the node whose gateway clients should use for task, or "" if it has none. The standby is
+// preferred: it reads results from its own replica, and it is the owner after a failover, so clients need not move.
+func (g *Gateway) PreferredNode(task ident.TaskID) string {
+	record, found := g.control.State().Task(task)
+	switch {
+	case !found:
+		return ""
+	case record.Standby != "" && g.detector.Health(record.Standby) != detector.Failed:
+		return record.Standby
+	}
+	return record.Owner.Name
+}
+
+// sendRequest sends a request whose order among others does not matter.
+func (g *Gateway) sendRequest(task ident.TaskID, content *proxypb.Request, done func(*proxypb.Reply, error)) (cancel func()) {
+	queue := g.newRequestQueue(task, "")
+	queued := queue.add(content, done)
+	queue.advance()
+	return queued.cancel
+}
+
+// failLater passes err to done as an event of its own.
+func (g *Gateway) failLater(err error, done func(error)) (cancel func()) {
+	return g.env.Clock.AfterFunc(0, func() { done(err) }).Stop
+}
+
+func (g *Gateway) handleMessage(_ ident.Member, envelope *proxypb.Envelope) {
+	if reply := envelope.GetReply(); reply != nil && g.sent[reply.Id] != nil {
+		answered := g.sent[reply.Id]
+		answered.queue.handleReply(answered, reply)
+	}
+}
+
+func (g *Gateway) handleMove(task ident.TaskID) {
+	for _, queue := range slices.Clone(g.queues[task]) {
+		queue.advance()
+	}
+}
+
+func checkName(parameter, name string) error {
+	if name == "" || len(name) > maxNameBytes {
+		return errcode.New(errcode.InvalidArgument, "%s has %d bytes, expected 1 to %d", parameter, len(name), maxNameBytes)
+	}
+	return nil
+}

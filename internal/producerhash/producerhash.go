@@ -1,0 +1,27 @@
+// Package producerhash computes the running hash over the messages that one producer has sent to one partition.
+//
+// A task stores only the last sequence number and hash of each producer. The hash tells a repetition of the same
+// messages from a reuse of their sequence numbers. It detects mistakes, not forgery, and is part of the log format.
+package producerhash
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Extend returns the running hash after one more message. The hash before a producer's first message is 0.
+//
+// It is the XXH64, with seed 0, of previousHash and len(key) as little-endian 64-bit integers, key and payload.
+func Extend(previousHash uint64, key string, payload []byte) uint64 {
+	var header [16]byte
+	binary.LittleEndian.PutUint64(header[:], previousHash)
+	binary.LittleEndian.PutUint64(header[8:], uint64(len(key)))
+
+	var digest xxhash.Digest
+	digest.Reset()
+	_, _ = digest.Write(header[:]) // A Digest never returns an error.
+	_, _ = digest.WriteString(key)
+	_, _ = digest.Write(payload)
+	return digest.Sum64()
+}

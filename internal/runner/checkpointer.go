@@ -1,0 +1,135 @@
+package runner
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/steplog"
+	"furrow.example/furrow/internal/steplog/steplogpb"
+)
+
+const (
+	// A checkpoint is due after intervalFactor times its own size in inputs or log entries, and at least
+	// minIntervalBytes. A larger factor saves radio bytes, and lengthens the transfer of inputs in a failover.
+	intervalFactor   = 2
+	minIntervalBytes = 128 << 10
+	// A checkpoint is also due when replay would take minReplayTime plus replayTimePerMiB of checkpoint size.
+	minReplayTime    = 100 * time.Millisecond
+	replayTimePerMiB = time.Second
+	// retentionFactor is the multiple of the interval that an upstream log may retain for a task with few inputs.
+	retentionFactor = 8
+	// chunkBytes is the size of a snapshot's entries. A step waits for at most this much on each link.
+	chunkBytes = 32 << 10
+	// failoverRoundTrips is how long after a failover no checkpoint competes with the first outputs.
+	failoverRoundTrips = 8
+)
+
+// backlog describes the steps that a recovery would have to replay.
+type backlog struct {
+	stepCount   int
+	inputBytes  int64
+	handlerTime time.Duration
+	// hasOutdatedSteps means that the code of an earlier revision ran some of them.
+	hasOutdatedSteps bool
+}
+
+func (b *backlog) add(stepCount, inputBytes int, handlerTime time.Duration) {
+	b.stepCount += stepCount
+	b.inputBytes += int64(inputBytes)
+	b.handlerTime += handlerTime
+}
+
+func getIntervalBytes(checkpointBytes int64) int64 {
+	return max(minIntervalBytes, intervalFactor*checkpointBytes)
+}
+
+// checkpointer decides when a task needs a checkpoint, and writes its snapshot in paced chunks between later steps.
+type checkpointer struct {
+	task *ownedTask
+	// checkpointBytes is the size of the last checkpoint.
+	checkpointBytes  int64
+	earliestTime     time.Duration
+	uncommittedCount int
+
+	// These describe the checkpoint whose chunks are being appended.
+	index  uint64
+	inputs steplog.InputPositions
+	unsent []byte
+	// A chunk may follow when the previous one, at lastChunkIndex, has committed, or when it is covered by
+	// chunkCredit. Steps earn that credit, so a checkpoint ends before the next one is due at any message rate.
+	lastChunkIndex uint64
+	chunkCredit    int
+}
+
+func newCheckpointer(task *ownedTask, checkpointBytes int64) *checkpointer {
+	delay := failoverRoundTrips * task.env.Network.RoundTripTime("")
+	return &checkpointer{task: task, checkpointBytes: checkpointBytes, earliestTime: task.env.Clock.Now() + delay}
+}
+
+func (c *checkpointer) canStart() bool {
+	return c.uncommittedCount == 0 && c.task.isLogOpen && c.task.log.HasCheckpointCapacity()
+}
+
+func (c *checkpointer) hasUnsentChunks() bool { return len(c.unsent) > 0 }
+
+// isDue reports whether a checkpoint would save more than it costs.
+func (c *checkpointer) isDue(replay backlog) bool {
+	task := c.task
+	if task.env.Clock.Now() < c.earliestTime {
+		return false
+	}
+	interval := getIntervalBytes(c.checkpointBytes)
+	logBytes := task.writer.BytesSinceCheckpoint()
+	if logBytes >= interval || task.throttle.isBlocked && logBytes > 0 && task.outbox.NeedsCheckpointToTrim() {
+		return true
+	}
+	if replay.stepCount == 0 {
+		return false
+	}
+	demand := task.inbox.GetReleaseDemand()
+	return replay.inputBytes >= interval ||
+		replay.handlerTime >= minReplayTime+time.Duration(c.checkpointBytes)*(replayTimePerMiB>>20) ||
+		demand.IsBlocked ||
+		demand.IsDiskFilling && replay.inputBytes >= interval/intervalFactor ||
+		demand.RetainedBytes >= retentionFactor*interval
+}
+
+// start appends the first record of a checkpoint. With a step, that record holds the whole snapshot.
+func (c *checkpointer) start(step *steplogpb.Step, snapshot []byte, hasSnapshot bool) steplog.Record {
+	firstChunk := snapshot
+	if step == nil {
+		firstChunk = snapshot[:min(len(snapshot), chunkBytes)]
+	}
+	checkpoint := &steplogpb.Checkpoint{HasSnapshot: hasSnapshot, SnapshotBytes: uint64(len(snapshot)), Data: firstChunk}
+	record := c.task.writer.Append(&steplogpb.Record{Step: step, Checkpoint: checkpoint})
+
+	c.uncommittedCount++
+	c.index, c.inputs, c.unsent = record.Index, c.task.writer.State().CopyInputs(), snapshot[len(firstChunk):]
+	c.lastChunkIndex, c.chunkCredit = record.LastIndex, 0
+	c.checkpointBytes = int64(record.EncodedBytes) + int64(len(c.unsent))
+	c.finishIfComplete()
+	return record
+}
+
+func (c *checkpointer) addChunkCredit(stepBytes int) {
+	c.chunkCredit = min(c.chunkCredit+stepBytes, len(c.unsent))
+}
+
+func (c *checkpointer) appendChunks() {
+	log := c.task.log
+	for c.hasUnsentChunks() && log.HasCheckpointCapacity() && (log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes) {
+		size := min(len(c.unsent), chunkBytes)
+		chunk := &steplogpb.SnapshotChunk{CheckpointIndex: c.index, Data: c.unsent[:size]}
+		c.lastChunkIndex = c.task.writer.Append(&steplogpb.Record{SnapshotChunk: chunk}).LastIndex
+		c.unsent, c.chunkCredit = c.unsent[size:], max(0, c.chunkCredit-size)
+		c.finishIfComplete()
+	}
+}
+
+func (c *checkpointer) finishIfComplete() {
+	if c.hasUnsentChunks() {
+		return
+	}
+	c.unsent = nil
+	c.task.releaseAfterCommit(c.index, c.inputs)
+	c.task.writer.AfterCommit(func() { c.uncommittedCount-- })
+}

@@ -1,0 +1,184 @@
+package runner
+
+import (
+	"strings"
+	"time"
+
+	"furrow.example/furrow/internal/executor"
+	"furrow.example/furrow/internal/steplog/steplogpb"
+)
+
+const (
+	// maxBatchSteps and maxBatchBytes bound one call of the executor.
+	maxBatchSteps = 1024
+	maxBatchBytes = 1 << 20
+	// targetBatchTime is how long a batch should run. The output of its first step waits for its last step.
+	targetBatchTime = 10 * time.Millisecond
+	// maxErrorBytes bounds the logged text of a handler's error.
+	maxErrorBytes = 2 << 10
+)
+
+// processor runs new steps on an instance that has reached the end of the log, and appends them. One batch runs at a
+// time, while earlier ones commit. Between batches, the instance's state is exactly that of the log's last step.
+type processor struct {
+	task     *ownedTask
+	instance *instance
+	encoder  stepEncoder
+	inputs   *inputSelector
+	backlog  backlog
+	// batchSteps starts at 1, so that a slow handler's first output is not delayed by a large batch.
+	batchSteps int
+	isBusy     bool
+}
+
+func newProcessor(task *ownedTask, instance *instance, replayed backlog) *processor {
+	return &processor{
+		task:       task,
+		instance:   instance,
+		encoder:    newStepEncoder(task.id, task.pipeline.Spec, instance),
+		inputs:     newInputSelector(task, instance),
+		backlog:    replayed,
+		batchSteps: 1,
+	}
+}
+
+func (p *processor) close() { p.inputs.timers.alarm.Stop() }
+
+func (p *processor) advance() {
+	if p.isBusy {
+		return
+	}
+	task := p.task
+	isOutdated := p.instance.revision != task.pipeline.Revision
+	// A checkpoint between two revisions spares the new code from replaying the steps of the old code.
+	requiresCheckpoint := p.backlog.hasOutdatedSteps || isOutdated && p.backlog.stepCount > 0
+	batchBytes := task.throttle.getBatchBytes()
+	switch {
+	case task.checkpointer.canStart() && (requiresCheckpoint || task.checkpointer.isDue(p.backlog)):
+		p.takeSnapshot(func(snapshot []byte) { p.appendCheckpoint(nil, snapshot) })
+	case requiresCheckpoint:
+	case isOutdated:
+		task.supervisor.stop()
+	case !task.pipeline.IsPaused && batchBytes > 0:
+		p.startBatch(batchBytes)
+	}
+}
+
+func (p *processor) startBatch(maxBytes int) {
+	task := p.task
+	stage := task.getStage()
+	needsSnapshot := stage.CheckpointEveryStep && !p.instance.traits.IsStateless
+	if needsSnapshot {
+		if task.checkpointer.hasUnsentChunks() {
+			return
+		}
+		p.batchSteps = 1
+	}
+	batch := p.inputs.takeBatch(p.batchSteps, maxBytes)
+	if len(batch) == 0 {
+		return
+	}
+	if stage.DeadLetter && batch[0].attemptCount >= stage.MaxAttempts {
+		p.appendDeadLetter(batch[0])
+		return
+	}
+
+	steps := make([]executor.Step, len(batch))
+	wallTime := time.Unix(0, task.env.Clock.WallTime().UnixNano()).UTC() // As a replay will see it.
+	for index, pending := range batch {
+		steps[index] = executor.Step{Message: pending.message, Time: wallTime, Seed: task.env.Random.Uint64(), Epoch: task.epoch}
+	}
+	p.isBusy = true
+	startTime := task.env.Clock.Now()
+	p.instance.Process(steps, func(results []executor.Result, err error) {
+		p.isBusy = false
+		task.scheduleAdvance()
+		for index, result := range results {
+			p.encoder.encodeResult(batch[index].step, steps[index], result)
+		}
+		if needsSnapshot && err == nil {
+			p.takeSnapshot(func(snapshot []byte) { p.appendCheckpoint(batch[0].step, snapshot) })
+			return
+		}
+		p.appendBatch(batch[:len(results)], task.env.Clock.Now()-startTime)
+		if err != nil {
+			p.appendFailure(batch[len(results)], err)
+		}
+	})
+}
+
+func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration) {
+	if len(batch) == 0 {
+		return
+	}
+	inputBytes, loggedBytes := 0, 0
+	for _, pending := range batch {
+		inputBytes += getMessageSize(pending.message)
+		record := p.task.writer.Append(&steplogpb.Record{Step: pending.step})
+		p.inputs.markLogged(record)
+		loggedBytes += record.EncodedBytes
+	}
+
+	if p.instance.traits.IsStateless {
+		if inbox := p.task.inbox; inbox.HasUpstream() {
+			consumed := p.task.writer.State().CopyInputs()
+			p.task.writer.AfterCommit(func() { inbox.Release(consumed, false) })
+		}
+	} else {
+		p.backlog.add(len(batch), inputBytes, handlerTime)
+		p.task.checkpointer.addChunkCredit(max(inputBytes, loggedBytes))
+	}
+
+	stepCount := int64(len(batch))
+	limitByTime := stepCount * int64(targetBatchTime) / max(1, int64(handlerTime))
+	limitByBytes := stepCount * maxBatchBytes / int64(loggedBytes)
+	p.batchSteps = int(max(1, min(limitByTime, limitByBytes, 8*int64(p.batchSteps), maxBatchSteps)))
+}
+
+func (p *processor) appendDeadLetter(pending *pendingStep) {
+	p.task.env.Logger.Warn("dead letter", "task", p.task.id.String(), "message", pending.message.ID)
+	encodeDeadLetter(pending.step, pending.message)
+	p.appendBatch([]*pendingStep{pending}, 0)
+	p.task.scheduleAdvance()
+}
+
+// appendFailure logs an attempt only when its handler has failed, so the loss of a node uses no attempt.
+func (p *processor) appendFailure(pending *pendingStep, err error) {
+	text := err.Error()
+	failure := &steplogpb.Failure{
+		MessageId:    pending.message.ID,
+		AttemptCount: pending.attemptCount + 1,
+		Revision:     p.instance.revision,
+		Error:        strings.ToValidUTF8(text[:min(len(text), maxErrorBytes)], "?"),
+	}
+	p.task.writer.Append(&steplogpb.Record{Failure: failure})
+	p.task.supervisor.handleMessageFailure(failure)
+}
+
+// takeSnapshot passes the instance's state to done, unless that fails.
+func (p *processor) takeSnapshot(done func(snapshot []byte)) {
+	if p.instance.traits.IsStateless {
+		done(nil)
+		return
+	}
+	p.isBusy = true
+	p.instance.Snapshot(func(snapshot []byte, err error) {
+		p.isBusy = false
+		if err != nil {
+			p.task.supervisor.handleInstanceError("take a snapshot", err)
+			return
+		}
+		done(snapshot)
+	})
+}
+
+// appendCheckpoint starts a checkpoint. If step is not nil, snapshot follows it, and both commit together.
+func (p *processor) appendCheckpoint(step *steplogpb.Step, snapshot []byte) {
+	record := p.task.checkpointer.start(step, snapshot, !p.instance.traits.IsStateless)
+	if step != nil {
+		p.inputs.markLogged(record)
+	}
+	p.backlog = backlog{}
+	p.task.supervisor.errorCount = 0
+	p.task.scheduleAdvance()
+}

@@ -1,0 +1,130 @@
+// Package runner runs the tasks that this node owns, and prepares those for which it is the standby.
+//
+// Reading order: Service follows the control state and starts an ownedTask for each assignment. An ownedTask
+// recovers the task's log and connects the parts around it. Its supervisor launches the task's code: a
+// replayer brings the instance to the end of the log, then a processor runs new steps. The checkpointer bounds that
+// replay, and the requestServer answers gateways. A standby does in advance whatever needs no ownership.
+package runner
+
+import (
+	"maps"
+	"slices"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/executor"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/proxy"
+	"furrow.example/furrow/internal/proxy/proxypb"
+	"furrow.example/furrow/internal/replog"
+	"furrow.example/furrow/internal/steplog"
+)
+
+// Detector is the part of the failure detector that standbys use.
+type Detector interface {
+	Health(name string) detector.Health
+	Watch(listener func(name string, health detector.Health))
+}
+
+// dependencies is what all tasks and standbys of a node share.
+type dependencies struct {
+	env      platform.Env
+	control  proxy.Control
+	logs     *replog.Service
+	launcher executor.Launcher
+	proxy    *proxy.Proxy
+}
+
+// Service runs every task whose owner is this incarnation of this node.
+type Service struct {
+	*dependencies
+	// tasks keeps a fenced task until its record changes, so that no epoch is started twice.
+	tasks    map[ident.TaskID]*ownedTask
+	standbys *standbySet
+}
+
+// New starts the Service.
+func New(env platform.Env, control proxy.Control, detector Detector, logs *replog.Service, launcher executor.Launcher) *Service {
+	s := &Service{
+		dependencies: &dependencies{env: env, control: control, logs: logs, launcher: launcher},
+		tasks:        map[ident.TaskID]*ownedTask{},
+	}
+	s.proxy = proxy.New(env, proxy.Config{Control: control, Replicas: logs, Service: platform.ServiceDelivery, OnMessage: s.handleMessage})
+	s.standbys = newStandbySet(s.dependencies, detector)
+	control.Watch(s.handleChange)
+	env.Network.OnReconnect(func(name string) {
+		for _, task := range s.listOpenTasks() {
+			task.outbox.ProbeNode(name)
+		}
+	})
+	return s
+}
+
+// ListStatuses returns the status of each task that this node owns, sorted by task.
+func (s *Service) ListStatuses() []TaskStatus {
+	var statuses []TaskStatus
+	for _, task := range s.listOpenTasks() {
+		statuses = append(statuses, task.getStatus())
+	}
+	return statuses
+}
+
+func (s *Service) listOpenTasks() []*ownedTask {
+	var tasks []*ownedTask
+	for _, id := range slices.Sorted(maps.Keys(s.tasks)) {
+		if task := s.tasks[id]; !task.isClosed {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
+func (s *Service) handleChange(change controlstate.Change) {
+	for _, id := range change.Tasks {
+		s.reconcileTask(id)
+	}
+	if len(change.Pipelines) > 0 {
+		for _, task := range s.listOpenTasks() {
+			if pipeline, found := s.control.State().Pipeline(task.id.Pipeline()); found && pipeline != task.pipeline {
+				task.updatePipeline(pipeline)
+			}
+		}
+	}
+	s.standbys.handleChange(change)
+}
+
+func (s *Service) reconcileTask(id ident.TaskID) {
+	record, found := s.control.State().Task(id)
+	if task := s.tasks[id]; task != nil {
+		if found && record.Epoch == task.epoch {
+			return
+		}
+		task.close()
+		delete(s.tasks, id)
+	}
+	if found && record.Owner == s.env.Self {
+		pipeline, _ := s.control.State().Pipeline(id.Pipeline())
+		s.tasks[id] = startTask(s.dependencies, record, pipeline, s.standbys.promote(id))
+	}
+}
+
+func (s *Service) handleMessage(from ident.Member, envelope *proxypb.Envelope) {
+	id := ident.TaskID(envelope.Task)
+	task := s.tasks[id]
+	request, subscribe := envelope.GetRequest(), envelope.GetSubscribe()
+	switch {
+	case task != nil && !task.isClosed && task.epoch == envelope.Epoch:
+		if request != nil {
+			task.requests.handleRequest(from, request)
+		} else {
+			task.outbox.HandleMessage(from, envelope)
+		}
+	case s.proxy.Locate(id).Epoch <= envelope.Epoch:
+		// The sender knows at least as much as this node, and will repeat its message.
+	case request != nil:
+		s.proxy.Announce(id, from.Name, platform.ServiceGateway)
+	case subscribe != nil:
+		s.proxy.Announce(id, from.Name, proxy.SelectService(steplog.Edge(subscribe.Edge)))
+	}
+}

@@ -1,0 +1,148 @@
+package runner
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/proxy"
+	"furrow.example/furrow/internal/steplog"
+)
+
+const (
+	// maxOnDemandBytes is the largest checkpoint interval whose inputs are fetched only when the owner is suspected.
+	// A 20 Mbit/s link carries that much between the suspicion and the assignment.
+	maxOnDemandBytes = 768 << 10
+	// maxStandbyConnections bounds the connections that one standby holds open.
+	maxStandbyConnections = 16
+)
+
+// preparation is what a standby passes to the task when this node is assigned. Its fields may be nil.
+type preparation struct {
+	wasStandby bool
+	instance   *instance
+	inbox      *proxy.Inbox
+}
+
+// standby prepares the takeover of one task. It never restores or runs the task's code, so a false suspicion repeats
+// no work of the task.
+type standby struct {
+	*dependencies
+	preparation
+	id      ident.TaskID
+	replica steplog.LocalReplica
+
+	// isTakeoverLikely means that the owner is suspected, failed or draining.
+	isTakeoverLikely bool
+	cancelLoad       func()
+	// isCaching means that all inputs after the checkpoint at checkpointIndex are copied to this node's disk.
+	isCaching       bool
+	checkpointIndex uint64
+}
+
+func newStandby(shared *dependencies, id ident.TaskID) *standby {
+	return &standby{
+		dependencies: shared,
+		preparation:  preparation{wasStandby: true},
+		id:           id,
+		replica:      steplog.LocalReplica{Replicas: shared.logs, Task: id},
+		cancelLoad:   func() {},
+	}
+}
+
+// keepConnected holds connections to the owners of the task's upstream and downstream tasks.
+func (s *standby) keepConnected() {
+	state := s.control.State()
+	var nodes []string
+	for _, neighbor := range slices.Concat(state.UpstreamTasks(s.id), state.DownstreamTasks(s.id)) {
+		node := s.proxy.Locate(neighbor).Node
+		if node != "" && node != s.env.Self.Name && len(nodes) < maxStandbyConnections && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+			s.env.Network.KeepConnected(node)
+		}
+	}
+}
+
+// keepInstanceLaunched holds an instance of the current revision, if the stage asks for one.
+func (s *standby) keepInstanceLaunched(pipeline *controlstate.Pipeline) {
+	if s.instance != nil && (s.instance.revision != pipeline.Revision || s.instance.err != nil) {
+		s.closeInstance()
+	}
+	if s.instance == nil && pipeline.Spec.Stages[s.id.StageIndex()].Standby {
+		s.instance = launchInstance(s.launcher, s.id, pipeline)
+	}
+}
+
+// setTakeoverLikely starts or ends the subscriptions that the task would need. They fetch the inputs for its replay,
+// and then the new ones, up to the credit of the inbox.
+func (s *standby) setTakeoverLikely(isLikely bool) {
+	if isLikely == s.isTakeoverLikely {
+		return
+	}
+	s.isTakeoverLikely = isLikely
+	if isLikely {
+		s.logs.Prepare(s.id)
+		s.keepConnected()
+	}
+	switch {
+	case s.isCaching:
+	case !isLikely:
+		s.closeInbox()
+	case len(s.control.State().UpstreamTasks(s.id)) > 0:
+		s.cancelLoad = steplog.LoadHistory(s.env.Clock, s.replica, s.replica.CommitIndex(), nil, func(history *steplog.History, err error) {
+			s.cancelLoad = func() {} // Frees the loader and its history.
+			if err == nil {
+				s.seekInbox(history.FindReplayStart())
+			}
+		})
+	}
+}
+
+// followCheckpoints keeps the inputs since the last checkpoint on disk, if they are too many to fetch on demand.
+func (s *standby) followCheckpoints() {
+	if s.isTakeoverLikely {
+		return
+	}
+	if proxy.MustEvictCache(s.env.Store) {
+		s.closeInbox()
+		s.checkpointIndex = 0
+		return
+	}
+	index := s.replica.FindCheckpointIndex()
+	if index == s.checkpointIndex || !s.isCaching && !proxy.HasCacheRoom(s.env.Store) {
+		return
+	}
+	checkpoint, found := s.replica.ReadCheckpoint(index)
+	if found {
+		s.checkpointIndex = index
+	}
+	if !found || getIntervalBytes(int64(checkpoint.SnapshotBytes)) <= maxOnDemandBytes {
+		s.closeInbox()
+		return
+	}
+	s.seekInbox(checkpoint.Inputs)
+	s.inbox.EnableCache()
+	s.isCaching = true
+}
+
+func (s *standby) seekInbox(positions steplog.InputPositions) {
+	if s.inbox == nil {
+		s.inbox = s.proxy.NewInbox(s.id)
+	}
+	s.inbox.Seek(positions)
+}
+
+func (s *standby) closeInbox() {
+	s.cancelLoad()
+	if s.inbox != nil {
+		s.inbox.Close()
+	}
+	s.inbox, s.isCaching = nil, false
+}
+
+func (s *standby) closeInstance() {
+	if s.instance != nil {
+		s.instance.Close()
+	}
+	s.instance = nil
+}

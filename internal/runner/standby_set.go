@@ -1,0 +1,124 @@
+package runner
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/proxy"
+)
+
+const (
+	// standbyTickInterval is the period of the one timer that all standbys of a node share.
+	standbyTickInterval = 2 * time.Second
+	// ticksPerRenewal is the number of ticks after which connections are renewed, and failed launches repeated.
+	ticksPerRenewal = 15
+)
+
+// standbySet keeps a standby for each task whose record names this node as its standby.
+type standbySet struct {
+	*dependencies
+	detector  Detector
+	standbys  map[ident.TaskID]*standby
+	tickAlarm *platform.Alarm
+	tickCount int
+}
+
+func newStandbySet(shared *dependencies, failures Detector) *standbySet {
+	s := &standbySet{dependencies: shared, detector: failures, standbys: map[ident.TaskID]*standby{}}
+	s.tickAlarm = platform.NewAlarm(s.env.Clock, s.tick)
+	proxy.DeleteCache(s.env.Store)
+	failures.Watch(func(string, detector.Health) { s.checkOwners() })
+	s.handleChange(controlstate.Change{}) // A restarted node may still be named in its stored control state.
+	return s
+}
+
+// promote removes the standby of a task that this node now owns, and returns what it has prepared.
+func (s *standbySet) promote(id ident.TaskID) preparation {
+	promoted := s.standbys[id]
+	if promoted == nil {
+		return preparation{}
+	}
+	promoted.cancelLoad()
+	delete(s.standbys, id)
+	return promoted.preparation
+}
+
+func (s *standbySet) handleChange(change controlstate.Change) {
+	state := s.control.State()
+	for _, existing := range s.listStandbys() {
+		if record, found := state.Task(existing.id); !found || !s.isStandbyOf(record) {
+			existing.closeInbox()
+			existing.closeInstance()
+			delete(s.standbys, existing.id)
+		}
+	}
+	for _, record := range state.TasksWithStandby(s.env.Self.Name) {
+		if !s.isStandbyOf(record) {
+			continue
+		}
+		isNew := s.standbys[record.ID] == nil
+		if isNew {
+			s.standbys[record.ID] = newStandby(s.dependencies, record.ID)
+			s.tickAlarm.FireWithin(standbyTickInterval)
+		}
+		if isNew || affectsPipeline(change, record.ID.Pipeline()) {
+			s.renew(s.standbys[record.ID])
+		}
+	}
+	s.checkOwners()
+}
+
+func (s *standbySet) isStandbyOf(record *controlstate.Task) bool {
+	return record.Standby == s.env.Self.Name && record.Owner != s.env.Self
+}
+
+func affectsPipeline(change controlstate.Change, pipeline ident.PipelineID) bool {
+	index, _ := slices.BinarySearch(change.Tasks, ident.NewTaskID(pipeline, 0, 0))
+	return index < len(change.Tasks) && change.Tasks[index].Pipeline() == pipeline || slices.Contains(change.Pipelines, pipeline)
+}
+
+func (s *standbySet) checkOwners() {
+	state := s.control.State()
+	for _, existing := range s.listStandbys() {
+		record, found := state.Task(existing.id)
+		if !found || !s.isStandbyOf(record) {
+			continue // The detector has seen a change that handleChange is about to see.
+		}
+		owner, found := state.Node(record.Owner.Name)
+		isHealthy := found && owner.Member == record.Owner && owner.Status == controlstate.NodeUp &&
+			s.detector.Health(owner.Member.Name) == detector.Alive
+		existing.setTakeoverLikely(!isHealthy)
+	}
+}
+
+func (s *standbySet) tick() {
+	s.tickCount++
+	for _, existing := range s.listStandbys() {
+		existing.followCheckpoints()
+		if s.tickCount%ticksPerRenewal == 0 {
+			s.renew(existing)
+		}
+	}
+	if len(s.standbys) > 0 {
+		s.tickAlarm.Reset(standbyTickInterval)
+	}
+}
+
+func (s *standbySet) renew(existing *standby) {
+	pipeline, _ := s.control.State().Pipeline(existing.id.Pipeline())
+	existing.keepInstanceLaunched(pipeline)
+	existing.keepConnected()
+}
+
+func (s *standbySet) listStandbys() []*standby {
+	standbys := make([]*standby, 0, len(s.standbys))
+	for _, id := range slices.Sorted(maps.Keys(s.standbys)) {
+		standbys = append(standbys, s.standbys[id])
+	}
+	return standbys
+}

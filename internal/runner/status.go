@@ -1,0 +1,115 @@
+package runner
+
+import (
+	"cmp"
+	"fmt"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/replog"
+	"furrow.example/furrow/internal/steplog"
+)
+
+// The values of TaskStatus.State.
+const (
+	StateRecovering      = "recovering"
+	StateRunning         = "running"
+	StatePaused          = "paused"
+	StateBlocked         = "blocked"
+	StateDataUnavailable = "data_unavailable"
+	StateFailed          = "failed"
+	StateReplayDiverged  = "replay_diverged"
+)
+
+// TaskStatus describes a task that this node owns.
+type TaskStatus struct {
+	Task  ident.TaskID
+	Epoch uint64
+	// Reason says why State is not StateRunning.
+	State, Reason string
+	// Replicas names the nodes that store new entries, owner first.
+	Replicas          []string
+	IsUnderReplicated bool
+	// InputCount and OutputCount count the logged messages of all epochs. BacklogCount counts those that wait.
+	InputCount, OutputCount, BacklogCount uint64
+	RetainedBytes                         int64
+}
+
+func (t *ownedTask) getStatus() TaskStatus {
+	log := t.log.Status()
+	status := TaskStatus{
+		Task:              t.id,
+		Epoch:             t.epoch,
+		Replicas:          log.Replicas,
+		IsUnderReplicated: log.IsUnderReplicated,
+		BacklogCount:      t.inbox.CountBacklog() + uint64(len(t.requests.publishes.messages)),
+		RetainedBytes:     t.log.RetainedBytes(),
+	}
+	status.State, status.Reason = t.describeState(log)
+	if t.writer != nil {
+		status.InputCount, status.OutputCount = t.writer.State().InputCount(), t.writer.State().OutputCount()
+	}
+	return status
+}
+
+func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
+	supervisor, inputError := t.supervisor, t.inbox.Err()
+	switch {
+	case supervisor.isHalted:
+		return supervisor.state, supervisor.reason
+	case log.Code == errcode.DataUnavailable:
+		return StateDataUnavailable, log.Reason
+	case inputError != nil && t.writer != nil:
+		return StateDataUnavailable, inputError.Error()
+	case log.Code != "":
+		return StateBlocked, log.Reason
+	case supervisor.state != "":
+		return supervisor.state, supervisor.reason
+	case !t.isLogOpen || t.writer == nil:
+		return StateRecovering, "the log is in phase " + log.Phase
+	case supervisor.instance == nil || !supervisor.instance.isReady:
+		return StateRecovering, "the task's code is starting"
+	case supervisor.replayer != nil && supervisor.replayer.awaitedUpstream != 0:
+		return StateRecovering, "replay waits for inputs from " + t.describeTask(supervisor.replayer.awaitedUpstream)
+	case supervisor.replayer != nil:
+		return StateRecovering, fmt.Sprintf("%d steps are replayed", supervisor.replayer.backlog.stepCount)
+	case t.pipeline.IsPaused:
+		return StatePaused, "the pipeline is paused"
+	case t.throttle.isBlocked:
+		return StateBlocked, fmt.Sprintf("a disk is nearly full, and the log retains %d bytes %s", t.log.RetainedBytes(), t.describeRetention())
+	}
+	return StateRunning, ""
+}
+
+func (t *ownedTask) describeRetention() string {
+	edge, found := t.outbox.FindSlowestEdge()
+	switch {
+	case !found:
+		return "until its next checkpoint"
+	case edge == steplog.ResultEdge:
+		return "until every consumer has acknowledged its results"
+	case edge == steplog.DeadLetterEdge:
+		return "until every consumer has acknowledged its dead letters"
+	}
+	return "until " + t.describeTask(edge.Consumer(t.id.Pipeline())) + " has processed its outputs"
+}
+
+func (t *ownedTask) describeTask(id ident.TaskID) string {
+	return fmt.Sprintf("partition %d of stage %q", id.Partition(), t.pipeline.Spec.Stages[id.StageIndex()].Name)
+}
+
+// explainStall returns why requests cannot complete, or nil if they only have to wait their turn or a recovery.
+func (t *ownedTask) explainStall() error {
+	log := t.log.Status()
+	state, reason := t.describeState(log)
+	code := cmp.Or(log.Code, errcode.Backpressure)
+	switch {
+	case state == StateRunning || state == StateRecovering:
+		return nil
+	case state == StateDataUnavailable:
+		code = errcode.DataUnavailable
+	case code == errcode.NoQuorum:
+		code = errcode.Unavailable // NoQuorum would promise that the request never takes effect.
+	}
+	return errcode.New(code, "%s is %s: %s", t.describeTask(t.id), state, reason)
+}
