@@ -71,7 +71,8 @@ func (l *Log) noteBlocked(isBlocked *bool, hasCapacity bool) {
 }
 
 func (l *Log) isWithinWindow() bool {
-	return l.isAdopted() && l.uncommittedBytes < l.capacity.window.limitBytes()
+	exceedsDiskWindow := func(usage platform.DiskUsage) bool { return l.uncommittedBytes > computeDiskWindow(usage) }
+	return l.isAdopted() && l.uncommittedBytes < l.capacity.window.limitBytes() && l.findDisk(exceedsDiskWindow) == ""
 }
 
 func (l *Log) exceedsQuota(usage platform.DiskUsage) bool {

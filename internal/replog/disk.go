@@ -32,6 +32,13 @@ func computeQuota(usage platform.DiskUsage) int64 {
 	return max(computeFreeBytes(usage, sharedPercent)*factor, computeFreeBytes(usage, checkpointPercent)/factor)
 }
 
+// computeDiskWindow returns how many uncommitted bytes one log may have on a disk. Owners learn of each other's writes
+// one round trip late, so the windows of all logs together must fit in the free space.
+func computeDiskWindow(usage platform.DiskUsage) int64 {
+	const concurrentWindowCount = 128
+	return max(computeFreeBytes(usage, checkpointPercent)/concurrentWindowCount, 0)
+}
+
 // isPressured reports whether a log that retains retainedBytes should free space before it blocks.
 func isPressured(usage platform.DiskUsage, retainedBytes int64) bool {
 	const largeShareDivisor = 32

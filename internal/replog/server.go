@@ -141,7 +141,8 @@ func (s *server) serveFenceWitness(origin request) {
 
 func (s *server) serveStoreManifest(origin request, store *replogpb.StoreManifest) {
 	written, isValid := manifest.Decode(store.GetManifest())
-	if !isValid || written.Version.Epoch > origin.epoch || s.rejectIfDeleted(origin) {
+	isValid = isValid && written.Version.Epoch <= origin.epoch && store.SizeVT() <= MaxEntryBytes
+	if !isValid || s.rejectIfDeleted(origin) {
 		return
 	}
 	if !s.witnesses.Put(origin.task, origin.epoch, store.Generation, written) {

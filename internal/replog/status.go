@@ -23,7 +23,11 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 	if l.phase == phaseFencing && round != nil {
 		return errcode.DataUnavailable, "the manifest cannot be read: " + describeRound(round)
 	}
-	if l.phase == phaseAdopting && l.failover.fenceRequest.isOverdue() {
+	if index, found := l.fetcher.findUnavailable(); found {
+		replicas, _ := l.layout.FindSegment(index)
+		return errcode.DataUnavailable, fmt.Sprintf("no reachable node has entry %d, which was stored on %s", index, joinNames(replicas[:]))
+	}
+	if l.phase == phaseAdopting && l.isWaitingForReplica() {
 		replicas := l.layout.LastSegment().Replicas
 		return errcode.DataUnavailable, fmt.Sprintf(
 			"the entries after index %d are stored on %s; one that has not restarted, or all three, must be reachable",
@@ -31,10 +35,6 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 	}
 	if !l.isAdopted() {
 		return "", ""
-	}
-	if index, found := l.fetcher.findUnavailable(); found {
-		replicas, _ := l.layout.FindSegment(index)
-		return errcode.DataUnavailable, fmt.Sprintf("no reachable node has entry %d, which was stored on %s", index, joinNames(replicas[:]))
 	}
 	if l.vacancyCount > 0 {
 		return errcode.InsufficientReplicas, fmt.Sprintf(
@@ -51,6 +51,11 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 			"the disk of node %s is too full for this log, which retains %d bytes", name, l.RetainedBytes())
 	}
 	return "", ""
+}
+
+func (l *Log) isWaitingForReplica() bool {
+	_, isKnown := l.findRequiredIndex()
+	return !isKnown && l.failover.fenceRequest.isOverdue()
 }
 
 func (l *Log) formatPhase() string {

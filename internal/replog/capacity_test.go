@@ -1,0 +1,107 @@
+package replog
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/errcode"
+)
+
+const smallDiskBytes = 32 << 20
+
+func limitDisks(c *cluster, capacityBytes int64) {
+	for _, host := range c.Hosts() {
+		host.DiskCapacity = capacityBytes
+	}
+}
+
+func runWithinCapacity(c *cluster, duration time.Duration) {
+	isExceeded := c.RunUntil(duration, func() bool {
+		for _, node := range c.nodes {
+			if usage := node.env.Store.Usage(); usage.LiveBytes > usage.CapacityBytes {
+				return true
+			}
+		}
+		return false
+	})
+	require.False(c.t, isExceeded)
+}
+
+func TestFullDisksBlockLargeLogsAndKeepRoomForCheckpoints(t *testing.T) {
+	c := newCluster(t, 1, 3, 25)
+	limitDisks(c, smallDiskBytes)
+	var owners []*testOwner
+	for position, h := range c.histories {
+		owners = append(owners, h.openOn(c.Hosts()[position%3].Name, ""))
+	}
+	small, stalled := owners[0], owners[1:]
+	for _, owner := range stalled {
+		owner.appendWhileWritable(math.MaxUint64, 4096)
+	}
+	runWithinCapacity(c, 5*time.Second)
+
+	for range 50 {
+		require.True(t, small.log.HasCapacity())
+		small.commitEntries(10, 4096)
+		small.trim(small.commitIndex + 1)
+	}
+	require.Zero(t, small.pressureCount)
+
+	for _, owner := range stalled {
+		require.False(t, owner.log.HasCapacity())
+		require.Positive(t, owner.pressureCount)
+		require.Equal(t, errcode.Backpressure, owner.log.Status().Code)
+	}
+	for _, owner := range stalled {
+		require.True(t, owner.log.HasCheckpointCapacity())
+		owner.commitEntries(1, MaxEntryBytes)
+		checkpointIndex := owner.commitIndex
+		owner.trim(checkpointIndex)
+		runWithinCapacity(c, time.Second)
+		require.Greater(t, owner.commitIndex, checkpointIndex)
+	}
+}
+
+func TestFullFollowerIsReplacedByNodeWithRoom(t *testing.T) {
+	c, owner := startLog(t, 5, 0)
+	c.Host("n1").DiskCapacity = 4 << 20
+	owner.appendWhileWritable(500, 16<<10)
+	c.waitUntil(time.Minute, "the log blocks", func() bool { return owner.log.Status().Code == errcode.Backpressure })
+	runWithinCapacity(c, 3*time.Second)
+	require.EqualValues(t, 500, owner.commitIndex)
+
+	segment := owner.log.segmentVersion
+	c.RunFor(2 * observationLifetime)
+	require.Equal(t, segment, owner.log.segmentVersion)
+	require.Zero(t, c.countEntries("n1"))
+}
+
+func TestLogResumesWhenFileSystemHasSpaceAgain(t *testing.T) {
+	for _, name := range []string{"n0", "n1"} {
+		t.Run(name, func(t *testing.T) {
+			c, owner := startLog(t, 3, 5)
+			c.Host(name).DiskCapacity = 0
+			owner.appendWhileWritable(1000, 4096)
+			c.RunFor(10 * time.Second)
+			require.Equal(t, errcode.Backpressure, owner.log.Status().Code)
+			require.Equal(t, 5, c.countEntries(name))
+
+			c.Host(name).DiskCapacity = smallDiskBytes
+			c.RunFor(2 * time.Second)
+			require.EqualValues(t, 1000, owner.commitIndex)
+		})
+	}
+}
+
+func TestIdleOwnerLearnsOfPressureOnFollower(t *testing.T) {
+	c, owner := startLog(t, 3, 0)
+	owner.commitEntries(10, 100<<10)
+	c.RunFor(10 * time.Second)
+	require.Zero(t, owner.pressureCount)
+	c.Host("n1").DiskCapacity = 1500 << 10
+	c.RunFor(2 * sweepInterval)
+	require.Equal(t, 1, owner.pressureCount)
+}

@@ -1,0 +1,87 @@
+package witness
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/replog/manifest"
+	"furrow.example/furrow/internal/sim"
+)
+
+func TestQuorums(t *testing.T) {
+	// Each letter is one member: u replied unrestarted, r replied restarted, w replied from a wiped disk, x was removed,
+	// and - is silent.
+	for _, test := range []struct {
+		members                        string
+		hasFenceQuorum, hasWriteQuorum bool
+	}{
+		{"uuuuuu-----", true, true},
+		{"uuuuu------", false, false},
+		{"uuuuur-----", false, false},
+		{"uuuuurr----", false, false},
+		{"rrrrrrrr---", true, true},
+		{"rrrrrrrww--", false, false},
+		{"rrrrrrwwxxx", true, true},
+		{"uuuuuxxxxxx", false, false},
+		{"rrrr-", false, false},
+		{"rrrrx", true, true},
+		{"uu--", false, false},
+		{"uuxw", true, false},
+		{"uu-", true, false},
+		{"uur", true, true},
+		{"uuw", true, false},
+		{"ur-", false, false},
+		{"ux-", false, false},
+		{"uxw", true, false},
+		{"www", false, false},
+	} {
+		members := make([]ident.Member, len(test.members))
+		for position := range members {
+			members[position] = ident.Member{Name: strconv.Itoa(position), Disk: uint64(test.members[position])}
+		}
+		tally := NewTally(members)
+		for _, from := range append(members, members...) {
+			switch from.Disk {
+			case 'r':
+				from.Incarnation++
+			case 'w':
+				from.Disk++
+			case 'x', '-':
+				continue
+			}
+			tally.Record(from)
+		}
+		isLost := func(member ident.Member) bool { return member.Disk == 'w' || member.Disk == 'x' }
+		require.Equal(t, test.hasFenceQuorum, tally.HasFenceQuorum(isLost), "fence quorum of %s", test.members)
+		require.Equal(t, test.hasWriteQuorum, tally.HasWriteQuorum(isLost), "write quorum of %s", test.members)
+	}
+}
+
+func newManifest(epoch, counter uint64) *manifest.Manifest {
+	return &manifest.Manifest{Version: manifest.Version{Epoch: epoch, Counter: counter}}
+}
+
+func TestStoreKeepsHighestManifestAndFenceEpoch(t *testing.T) {
+	const task = ident.TaskID(9)
+	host := sim.NewWorld(1).AddHost("n0", func(platform.Env) {})
+	host.Start()
+	store := Load(host.Env().Store)
+	require.True(t, store.Put(task, 2, 4, newManifest(2, 7)))
+	require.True(t, store.Put(task, 2, 3, newManifest(2, 6)))
+
+	store = Load(host.Env().Store)
+	store.Release(task, 4)
+	stored, isAccepted := store.Fence(task, 3)
+	require.True(t, isAccepted)
+	require.EqualValues(t, 7, stored.GetVersion().GetCounter())
+
+	store.Release(task, 5)
+	require.Empty(t, store.ListTasksWithManifest())
+	require.False(t, store.Put(task, 2, 6, newManifest(2, 8)))
+	_, isAccepted = store.Fence(task, 2)
+	require.False(t, isAccepted)
+}
