@@ -86,6 +86,8 @@ func (c *Checker) Observe(record Record) {
 		c.flow.acknowledge(event.Message)
 	case *ProducerStopped:
 		c.flow.stopProducer(event)
+	case *ClientFailed:
+		c.findings.report(Liveness, "%s failed: %s", event.Client, event.Detail)
 	case *Delivered:
 		c.flow.deliverResult(event)
 		c.quorum.observeResult(event.Pipeline)

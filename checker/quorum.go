@@ -2,16 +2,12 @@ package checker
 
 import "time"
 
-// listingRetention is how long a listed probe is remembered while its submission may still be refused.
-const listingRetention = 5 * time.Minute
-
 // quorumChecks checks the behavior without a quorum: P5.
 type quorumChecks struct {
 	*findings
 	maxStall time.Duration
 	// refused grows by a few names for each second without a quorum, because they must never appear.
 	refused   map[string]bool
-	listedAt  map[string]time.Duration
 	pipelines []pipelineProgress
 }
 
@@ -27,7 +23,6 @@ func newQuorumChecks(findings *findings, maxStall time.Duration) *quorumChecks {
 		findings:  findings,
 		maxStall:  maxStall,
 		refused:   map[string]bool{},
-		listedAt:  map[string]time.Duration{},
 		pipelines: make([]pipelineProgress, len(findings.topology.Pipelines)),
 	}
 }
@@ -35,7 +30,6 @@ func newQuorumChecks(findings *findings, maxStall time.Duration) *quorumChecks {
 func (q *quorumChecks) observeSubmission(node string, event *Submitted) {
 	if event.Outcome == OutcomeRefused {
 		q.refused[event.Pipeline] = true
-		q.checkRefusal(event.Pipeline)
 	}
 	if !event.LackedQuorum {
 		return
@@ -51,21 +45,10 @@ func (q *quorumChecks) observeSubmission(node string, event *Submitted) {
 }
 
 func (q *quorumChecks) observeListing(names []string) {
-	for name, listedAt := range q.listedAt {
-		if q.now-listedAt > listingRetention {
-			delete(q.listedAt, name)
-		}
-	}
 	for _, name := range names {
-		q.listedAt[name] = q.now
-		q.checkRefusal(name)
-	}
-}
-
-func (q *quorumChecks) checkRefusal(name string) {
-	if _, isListed := q.listedAt[name]; isListed && q.refused[name] {
-		delete(q.refused, name)
-		q.report(QuorumLoss, "pipeline %s exists although its submission was refused", name)
+		if q.refused[name] {
+			q.report(QuorumLoss, "pipeline %s exists although its submission was refused", name)
+		}
 	}
 }
 

@@ -44,12 +44,15 @@ type Published struct {
 // Acknowledged is recorded when the client library reports a published message as durable.
 type Acknowledged struct{ Message Message }
 
-// ProducerStopped is a producer's last record, apart from acknowledgements.
+// ProducerStopped is recorded at the end of a producer's schedule. Only probes are published afterwards.
 type ProducerStopped struct {
 	Producer EndpointID
 	// UnpublishedCount is the number of scheduled messages that were still waiting behind a blocked publish.
 	UnpublishedCount int
 }
+
+// ClientFailed is recorded when the client library gives up on a producer or a consumer.
+type ClientFailed struct{ Client, Detail string }
 
 // Delivered is recorded when a consumer receives a result.
 type Delivered struct {
@@ -139,7 +142,7 @@ type Submitted struct {
 	LackedQuorum bool
 }
 
-// Listed is recorded when probe pipelines are found to exist.
+// Listed is recorded with the names of the pipelines that exist, after the last Submitted.
 type Listed struct{ Pipelines []string }
 
 // Unaffected names the pipelines that must keep delivering although there is no quorum. It replaces the earlier set.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/goccy/go-yaml"
+	"go.yaml.in/yaml/v3"
 )
 
 // The kinds of Distribution.
@@ -43,17 +43,22 @@ type (
 )
 
 // UnmarshalYAML accepts a scalar or a mapping.
-func (d *Distribution[T]) UnmarshalYAML(source []byte) error {
+func (d *Distribution[T]) UnmarshalYAML(node *yaml.Node) error {
 	var target any = &d.Constant
-	if yaml.Unmarshal(source, new(map[string]any)) == nil {
+	if node.Kind == yaml.MappingNode {
 		target = (*distributionFields[T])(d)
+		for pair := range slices.Chunk(node.Content, 2) { // Node.Decode ignores unknown keys.
+			if key := pair[0]; !slices.Contains([]string{"distribution", "mean", "min", "max", "median", "sigma"}, key.Value) {
+				return fmt.Errorf("line %d: distribution has unknown key %q", key.Line, key.Value)
+			}
+		}
 	}
-	if err := decodeStrictly(source, target); err != nil {
+	if err := ignoreZeroDurations(node.Decode(target)); err != nil {
 		return err
 	}
 	if !d.isValid() {
-		return fmt.Errorf("distribution %s is invalid: expected a constant >= 0, exponential with mean > 0, "+
-			"uniform with 0 <= min <= max and max > 0, or lognormal with median > 0 and sigma >= 0", source)
+		return fmt.Errorf("line %d: distribution is invalid: expected a constant >= 0, exponential with mean > 0, "+
+			"uniform with 0 <= min <= max and max > 0, or lognormal with median > 0 and sigma >= 0", node.Line)
 	}
 	return nil
 }

@@ -2,11 +2,14 @@
 package scenario
 
 import (
-	"fmt"
-	"os"
+	"bytes"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
 	"time"
 
-	"github.com/goccy/go-yaml"
+	"go.yaml.in/yaml/v3"
 )
 
 // Scenario is a fleet, its load and its faults.
@@ -32,6 +35,21 @@ type NodeClass struct {
 	DiskLimit  Size            `yaml:"disk_limit"`
 	FsyncDelay time.Duration   `yaml:"fsync_delay"`
 	Uptime     *RandomDuration `yaml:"uptime"`
+}
+
+// CountNodes returns the number of nodes at the start.
+func (s *Scenario) CountNodes() (count int) {
+	for _, class := range s.Nodes {
+		count += class.Count
+	}
+	return count
+}
+
+var invalidNameCharacters = regexp.MustCompile(`[^a-z0-9]+`)
+
+// FormatNamePrefix returns Class in a form that is valid at the start of a node name.
+func (c *NodeClass) FormatNamePrefix() string {
+	return invalidNameCharacters.ReplaceAllString(strings.ToLower(c.Class), "-")
 }
 
 // Network is the emulated link. A nil field is a perfect link in a Scenario, and unchanged in a Fault.
@@ -89,23 +107,12 @@ const (
 	defaultMessageSize = 1 << 10
 )
 
-// Load reads and validates the scenario file at path.
-func Load(path string) (*Scenario, error) {
-	source, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	parsed, err := Parse(source)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return parsed, nil
-}
-
 // Parse decodes a scenario, fills in its defaults and validates it. Unknown keys are errors.
 func Parse(source []byte) (*Scenario, error) {
 	var parsed Scenario
-	if err := decodeStrictly(source, &parsed); err != nil {
+	decoder := yaml.NewDecoder(bytes.NewReader(source))
+	decoder.KnownFields(true)
+	if err := ignoreZeroDurations(decoder.Decode(&parsed)); err != nil {
 		return nil, err
 	}
 	parsed.setDefaults()
@@ -115,8 +122,17 @@ func Parse(source []byte) (*Scenario, error) {
 	return &parsed, nil
 }
 
-func decodeStrictly(source []byte, target any) error {
-	return yaml.UnmarshalWithOptions(source, target, yaml.Strict(), yaml.CustomUnmarshaler(decodeDuration))
+// ignoreZeroDurations removes the errors for a duration that is written as 0 without a unit. The field is then zero.
+func ignoreZeroDurations(err error) error {
+	if typeErr, ok := errors.AsType[*yaml.TypeError](err); ok {
+		typeErr.Errors = slices.DeleteFunc(typeErr.Errors, func(text string) bool {
+			return strings.HasSuffix(text, "`0` into time.Duration")
+		})
+		if len(typeErr.Errors) == 0 {
+			return nil
+		}
+	}
+	return err
 }
 
 func (s *Scenario) setDefaults() {

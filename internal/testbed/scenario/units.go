@@ -4,21 +4,19 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/goccy/go-yaml"
+	"go.yaml.in/yaml/v3"
 )
 
 // Size is a number of bytes, written like 100, 4KiB or 2GB.
 type Size int64
 
-// UnmarshalYAML implements yaml.BytesUnmarshaler.
-func (s *Size) UnmarshalYAML(source []byte) error {
-	text := decodeScalar(source)
-	byteCount, err := humanize.ParseBytes(text)
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (s *Size) UnmarshalYAML(node *yaml.Node) error {
+	byteCount, err := humanize.ParseBytes(node.Value)
 	if err != nil || byteCount > math.MaxInt64 {
-		return fmt.Errorf("size %q is invalid: expected a value such as 4KiB", text)
+		return fmt.Errorf("line %d: size %q is invalid: expected a value such as 4KiB", node.Line, node.Value)
 	}
 	*s = Size(byteCount)
 	return nil
@@ -27,32 +25,13 @@ func (s *Size) UnmarshalYAML(source []byte) error {
 // Bandwidth is a number of bits per second, written like 20Mbit.
 type Bandwidth int64
 
-// UnmarshalYAML implements yaml.BytesUnmarshaler.
-func (b *Bandwidth) UnmarshalYAML(source []byte) error {
-	text := decodeScalar(source)
-	number, hasUnit := strings.CutSuffix(strings.TrimSuffix(text, "/s"), "bit")
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (b *Bandwidth) UnmarshalYAML(node *yaml.Node) error {
+	number, hasUnit := strings.CutSuffix(strings.TrimSuffix(node.Value, "/s"), "bit")
 	bitCount, err := humanize.ParseBytes(number) // The prefixes of bits are those of bytes.
 	if err != nil || !hasUnit || bitCount > math.MaxInt64 {
-		return fmt.Errorf("bandwidth %q is invalid: expected a value such as 20Mbit", text)
+		return fmt.Errorf("line %d: bandwidth %q is invalid: expected a value such as 20Mbit", node.Line, node.Value)
 	}
 	*b = Bandwidth(bitCount)
 	return nil
-}
-
-// decodeDuration accepts a plain 0, which the YAML library's own decoder refuses.
-func decodeDuration(duration *time.Duration, source []byte) (err error) {
-	text := decodeScalar(source)
-	if *duration, err = time.ParseDuration(text); err != nil {
-		return fmt.Errorf("duration %q is invalid: expected a value such as 1m30s", text)
-	}
-	return nil
-}
-
-// decodeScalar returns a scalar without its quotes and comment, and anything else verbatim.
-func decodeScalar(source []byte) string {
-	var text string
-	if yaml.Unmarshal(source, &text) != nil {
-		return string(source)
-	}
-	return text
 }

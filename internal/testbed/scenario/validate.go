@@ -162,7 +162,7 @@ func (v *validator) validateSelector(path string, selector Selector) {
 	case Selector{Zones: selector.Zones}:
 		requireRange("zones", selector.Zones, 1, v.scenario.Zones)
 	case Selector{Random: selector.Random}:
-		requireRange("random", selector.Random, 1, v.nodeCount)
+		v.require(selector.Random > 0, "%s.random %d must be positive", path, selector.Random)
 	case Selector{Class: selector.Class, Random: selector.Random}:
 		v.require(v.classSizes[selector.Class] > 0, "%s.class %q has no nodes", path, selector.Class)
 		requireRange("random", selector.Random, 0, v.classSizes[selector.Class])

@@ -1,0 +1,84 @@
+package measure
+
+import (
+	"fmt"
+	"time"
+
+	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/testbed/history"
+	"furrow.example/furrow/internal/testbed/report"
+)
+
+// resourceTracker sums radio bytes and CPU time over the measured period, and finds the peaks of the whole run.
+type resourceTracker struct {
+	*run
+	zones                       map[string]string
+	bytesByPurpose, bytesByZone map[string]int64
+	cpuTime                     time.Duration
+	fadeCount, controlMessages  int64
+	peakRSSBytes, peakDiskBytes int64
+	hosts                       map[int]hostCPU
+}
+
+type hostCPU struct {
+	busyTime, totalTime time.Duration
+	peak                float64
+}
+
+func newResourceTracker(shared *run) *resourceTracker {
+	return &resourceTracker{
+		run: shared, zones: map[string]string{"": "clients"}, hosts: map[int]hostCPU{},
+		bytesByPurpose: map[string]int64{}, bytesByZone: map[string]int64{},
+	}
+}
+
+func (t *resourceTracker) observe(record checker.Record) {
+	switch event := record.Event.(type) {
+	case *NodeAdded:
+		t.zones[record.Node] = event.Zone
+	case *checker.DiskUsed:
+		t.peakDiskBytes = max(t.peakDiskBytes, event.Bytes)
+	case *history.Usage:
+		if t.peakRSSBytes = max(t.peakRSSBytes, event.PeakRSSBytes); event.IsMeasured {
+			t.addUsage(t.zones[record.Node], event)
+		}
+	case *history.HostUsage:
+		if host := t.hosts[event.Machine]; t.isMeasured() {
+			t.hosts[event.Machine] = hostCPU{host.busyTime + event.BusyTime, host.totalTime + event.TotalTime, max(host.peak, computeCPUShare(event))}
+		}
+	}
+}
+
+func computeCPUShare(usage *history.HostUsage) float64 {
+	return computeRatio(int64(usage.BusyTime), int64(usage.TotalTime))
+}
+
+func (t *resourceTracker) addUsage(zone string, usage *history.Usage) {
+	t.cpuTime += usage.CPUTime
+	t.fadeCount += usage.FadeCount
+	t.controlMessages += usage.ControlMessages
+	for purpose, byteCount := range usage.SentBytes {
+		t.bytesByPurpose[purpose] += byteCount
+		t.bytesByZone[zone] += byteCount
+	}
+}
+
+func (t *resourceTracker) finish(result *report.Report) {
+	result.Radio.ByPurpose, result.Radio.ByZone = t.bytesByPurpose, t.bytesByZone
+	for _, byteCount := range t.bytesByZone {
+		result.Radio.Sent += byteCount
+	}
+	if result.Radio.Payload > 0 {
+		result.RadioAmplification = computeRatio(result.Radio.Sent, result.Radio.Payload)
+	}
+	result.PeakRSSBytes, result.PeakDiskBytes, result.CPUSeconds = t.peakRSSBytes, t.peakDiskBytes, t.cpuTime.Seconds()
+	result.Fades, result.Control.Messages = t.fadeCount, t.controlMessages
+	for index := range result.Machines {
+		machine, host := &result.Machines[index], t.hosts[index]
+		machine.MeanCPU, machine.PeakCPU = computeRatio(int64(host.busyTime), int64(host.totalTime)), host.peak
+		if machine.MeanCPU > report.MaxHostCPU {
+			result.Notes = append(result.Notes, fmt.Sprintf(
+				"machine %d used %.0f%% of its CPU, so the timings measure the host: use more machines", index, 100*machine.MeanCPU))
+		}
+	}
+}

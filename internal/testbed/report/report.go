@@ -1,0 +1,202 @@
+// Package report defines the result of a testbed run, and writes it as JSON, as an HTML page and as a summary.
+// docs/testbed.md defines each field. Fields that end in _s are instants, in seconds since the end of warmup.
+package report
+
+import (
+	"encoding/json"
+	"io"
+
+	"furrow.example/furrow/checker"
+)
+
+// MaxHostCPU is the fraction of a machine's CPU above which timings measure the machine.
+const MaxHostCPU = 0.85
+
+// Report is the result of one run.
+type Report struct {
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"`
+	// Notes say where the run departs from the scenario file, and what else limits its figures.
+	Notes      []string            `json:"notes"`
+	Violations []checker.Violation `json:"violations"`
+
+	Failover           Distribution `json:"failover_ms"`
+	UnavailableTasks   int          `json:"unavailable_tasks"`
+	UnrecoveredTasks   int          `json:"unrecovered_tasks"`
+	NodeLosses         int          `json:"node_losses"`
+	Latency            Distribution `json:"latency_ms"`
+	CatchUp            Distribution `json:"catch_up_ms"`
+	Repair             Distribution `json:"repair_ms"`
+	FalseFailovers     int          `json:"false_failovers"`
+	FalseFailoverRatio float64      `json:"false_failover_ratio"`
+	Fades              int64        `json:"fades"`
+	RadioAmplification float64      `json:"radio_amplification"`
+	Radio              Radio        `json:"radio_bytes"`
+	Messages           Messages     `json:"messages"`
+	WarmupMessages     Messages     `json:"warmup_messages"`
+	ProbeMessages      int64        `json:"probe_messages"`
+	PeakRSSBytes       int64        `json:"peak_rss_bytes"`
+	PeakDiskBytes      int64        `json:"peak_disk_bytes"`
+	CPUSeconds         float64      `json:"cpu_seconds"`
+	MeasuredSeconds    float64      `json:"measured_seconds"`
+	Control            Control      `json:"control"`
+	Faults             []Fault      `json:"faults"`
+
+	Machines        []Machine        `json:"machines"`
+	Startup         Startup          `json:"startup"`
+	Checked         checker.Coverage `json:"checked"`
+	FailoverDetails FailoverDetails  `json:"failover_details"`
+	// UnrecoveredDetails describes the first of the UnrecoveredTasks.
+	UnrecoveredDetails []string      `json:"unrecovered_details,omitempty"`
+	FaultLog           []LoggedFault `json:"fault_log"`
+	Timeline           []Second      `json:"timeline"`
+}
+
+// Distribution summarizes durations in milliseconds.
+type Distribution struct {
+	Count int64   `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	Max   float64 `json:"max"`
+}
+
+// Messages counts published messages and their results.
+type Messages struct {
+	Scheduled    int64 `json:"scheduled"`
+	Acknowledged int64 `json:"acknowledged"`
+	Results      int64 `json:"results"`
+}
+
+// Radio holds the numerator and the denominator of the radio amplification.
+type Radio struct {
+	Sent      int64            `json:"sent"`
+	Payload   int64            `json:"payload"`
+	ByPurpose map[string]int64 `json:"by_purpose"`
+	ByZone    map[string]int64 `json:"by_zone"`
+}
+
+// Control describes the control plane.
+type Control struct {
+	WithoutQuorumMS      float64      `json:"time_without_quorum_ms"`
+	JoinCommit           Distribution `json:"join_commit_ms"`
+	LeaveCommit          Distribution `json:"leave_commit_ms"`
+	Messages             int64        `json:"messages"`
+	MovedTasks           int          `json:"moved_tasks"`
+	MessagesPerMovedTask float64      `json:"messages_per_moved_task"`
+	// Submissions counts the probe submissions by outcome, and Submit times the accepted ones.
+	Submissions map[checker.Outcome]int `json:"submissions"`
+	Submit      Distribution            `json:"submit_ms"`
+	StateSizes  []StateSize             `json:"state_size"`
+}
+
+// StateSize is the encoded size of the control state.
+type StateSize struct {
+	At    float64 `json:"at_s"`
+	Bytes int     `json:"bytes"`
+}
+
+// Fault holds the figures of one scheduled fault. A nil time means that the event did not occur.
+type Fault struct {
+	LoggedFault
+	Failover            Distribution `json:"failover_ms"`
+	CatchUp             Distribution `json:"catch_up_ms"`
+	UnavailableTasks    int          `json:"unavailable_tasks"`
+	RefuseSubmissionsMS *float64     `json:"refuse_submissions_ms"`
+	ResumeSubmissionsMS *float64     `json:"resume_submissions_ms"`
+	ResumeDeliveryMS    *float64     `json:"resume_delivery_ms"`
+}
+
+// LoggedFault is a scheduled fault or a leave.
+type LoggedFault struct {
+	Action      string   `json:"action"`
+	Return      string   `json:"return"`
+	IsScheduled bool     `json:"scheduled"`
+	At          float64  `json:"at_s"`
+	End         float64  `json:"end_s"`
+	Nodes       []string `json:"nodes"`
+}
+
+// Machine describes one host. CPU use is a fraction of all its cores, by all its programs, in the measured period.
+type Machine struct {
+	CoreCount    int     `json:"cores"`
+	NodeCount    int     `json:"nodes"`
+	Storage      string  `json:"storage"`
+	MeanCPU      float64 `json:"host_cpu_mean"`
+	PeakCPU      float64 `json:"host_cpu_peak"`
+	ClockErrorMS float64 `json:"clock_error_ms"`
+}
+
+// Startup holds the durations of the steps before warmup.
+type Startup struct {
+	JoinSeconds   float64 `json:"join_nodes_seconds"`
+	SubmitSeconds float64 `json:"submit_pipelines_seconds"`
+	RunSeconds    float64 `json:"start_tasks_seconds"`
+}
+
+// FailoverDetails explains Report.Failover, and accounts for every lost task that is not a sample of it.
+type FailoverDetails struct {
+	Phases  []Phase          `json:"phases"`
+	Slowest []FailoverSample `json:"slowest"`
+	// LostStandby lists the samples whose task lost its owner and its standby within one startup_time.
+	LostStandby []FailoverSample `json:"lost_owner_and_standby"`
+	// WaitedForOldNode and Unfinished count samples. An unfinished one has the time until the end of the run.
+	WaitedForOldNode int `json:"waited_for_old_node"`
+	Unfinished       int `json:"unfinished"`
+	// ResumedWithinOneSecond and Unavailable are not samples.
+	ResumedWithinOneSecond int               `json:"resumed_within_1s"`
+	Unavailable            []UnavailableTask `json:"unavailable"`
+	False                  []FalseFailover   `json:"false"`
+}
+
+// Phase is one step of a failover. The durations of the phases of a sample add up to the sample.
+type Phase struct {
+	Name     string       `json:"name"`
+	Duration Distribution `json:"duration_ms"`
+	// End counts from the fault. It includes time in which the phase overlapped earlier ones.
+	End Distribution `json:"end_ms"`
+}
+
+// FailoverSample is one sample of Report.Failover.
+type FailoverSample struct {
+	Task       string  `json:"task"`
+	DurationMS float64 `json:"duration_ms"`
+	At         float64 `json:"at_s"`
+	Action     string  `json:"action"`
+	From       string  `json:"from"`
+	To         string  `json:"to"`
+	// PhaseEnds counts from the fault, and omits the phases that were not observed.
+	PhaseEnds    map[string]float64 `json:"phase_end_ms"`
+	NearbyFaults []string           `json:"nearby_faults"`
+}
+
+// UnavailableTask is a task that was left out of Report.Failover.
+type UnavailableTask struct {
+	Task   string  `json:"task"`
+	Reason string  `json:"reason"`
+	At     float64 `json:"at_s"`
+	// DurationMS is what the sample would have been.
+	DurationMS float64 `json:"duration_ms"`
+}
+
+// FalseFailover is one occasion on which the tasks of a node without a fault were failed over.
+type FalseFailover struct {
+	Node string  `json:"node"`
+	At   float64 `json:"at_s"`
+}
+
+// Second holds the figures of one second of the run. Disk use and RSS are those of the largest node.
+type Second struct {
+	At           float64      `json:"at_s"`
+	Acknowledged int          `json:"acknowledged"`
+	Latency      Distribution `json:"latency_ms"`
+	DiskBytes    int64        `json:"disk_bytes"`
+	RSSBytes     int64        `json:"rss_bytes"`
+	HostCPU      float64      `json:"host_cpu"`
+}
+
+// WriteJSON writes the whole report.
+func (r *Report) WriteJSON(w io.Writer) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(r)
+}

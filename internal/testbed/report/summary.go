@@ -1,0 +1,76 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+const maxSummaryViolations = 8
+
+func (d Distribution) String() string {
+	if d.Count == 0 {
+		return "no samples"
+	}
+	return fmt.Sprintf("p50 %.0f  p99 %.0f  max %.0f  count %d", d.P50, d.P99, d.Max, d.Count)
+}
+
+// figure is one line of the summary.
+type figure struct{ Name, Value string }
+
+func (r *Report) listFigures() []figure {
+	var phases []string
+	for _, phase := range r.FailoverDetails.Phases {
+		phases = append(phases, fmt.Sprintf("%s %.0f", phase.Name, phase.Duration.P50))
+	}
+	var busiest Machine
+	for _, machine := range r.Machines {
+		if machine.MeanCPU >= busiest.MeanCPU {
+			busiest = machine
+		}
+	}
+	return []figure{
+		{"failover_ms", r.Failover.String()},
+		{"phases, p50", strings.Join(phases, ", ")},
+		{"latency_ms", r.Latency.String()},
+		{"catch_up_ms", r.CatchUp.String()},
+		{"repair_ms", r.Repair.String()},
+		{"node_losses", fmt.Sprintf("%d  (unavailable_tasks %d, unrecovered_tasks %d, %.0f ms without a quorum)",
+			r.NodeLosses, r.UnavailableTasks, r.UnrecoveredTasks, r.Control.WithoutQuorumMS)},
+		{"false_failovers", fmt.Sprintf("%d  (%d fades)", r.FalseFailovers, r.Fades)},
+		{"radio_amplification", fmt.Sprintf("%.2f", r.RadioAmplification)},
+		{"messages", fmt.Sprintf("scheduled %d, acknowledged %d, results %d",
+			r.Messages.Scheduled, r.Messages.Acknowledged, r.Messages.Results)},
+		{"largest node", fmt.Sprintf("RSS %s, disk %s",
+			humanize.IBytes(uint64(r.PeakRSSBytes)), humanize.IBytes(uint64(r.PeakDiskBytes)))},
+		{"cpu_seconds", fmt.Sprintf("%.1f in %.1f s  (busiest host: %.0f%% of %d cores)",
+			r.CPUSeconds, r.MeasuredSeconds, 100*busiest.MeanCPU, busiest.CoreCount)},
+	}
+}
+
+// FormatVerdict returns the last line of the summary.
+func (r *Report) FormatVerdict() string {
+	if len(r.Violations) > 0 {
+		return fmt.Sprintf("FAIL: %s, seed %d: %d violations invalidate the figures", r.Scenario, r.Seed, len(r.Violations))
+	}
+	return fmt.Sprintf("PASS: %s, seed %d: no promise was broken", r.Scenario, r.Seed)
+}
+
+// WriteSummary writes the first violations, the notes, the main figures and the verdict.
+func (r *Report) WriteSummary(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, violation := range r.Violations[:min(len(r.Violations), maxSummaryViolations)] {
+		fmt.Fprintf(table, "violation of %s: %s\n", violation.Promise, violation.Detail)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintf(table, "note: %s\n", note)
+	}
+	for _, line := range r.listFigures() {
+		fmt.Fprintf(table, "%s\t%s\n", line.Name, line.Value)
+	}
+	fmt.Fprintln(table, r.FormatVerdict())
+	return table.Flush()
+}
