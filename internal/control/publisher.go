@@ -49,6 +49,19 @@ func (p *publisher) renewChild(name string) {
 	p.childDeadlines[name] = p.env.Clock.Now() + 2*silenceTicks*p.getReplyTimeout()
 }
 
+// listChildren drops the expired subscriptions, and returns the others, sorted.
+func (p *publisher) listChildren() []string {
+	now := p.env.Clock.Now()
+	maps.DeleteFunc(p.childDeadlines, func(_ string, deadline time.Duration) bool { return now >= deadline })
+	return slices.Sorted(maps.Keys(p.childDeadlines))
+}
+
+// isFullFor reports whether the named node is, or would be, a child beyond maxChildCount.
+func (p *publisher) isFullFor(name string) bool {
+	children := p.listChildren()
+	return len(children) >= maxChildCount && !slices.Contains(children[:maxChildCount], name)
+}
+
 func (p *publisher) scheduleBroadcast() { p.broadcastAlarm.FireWithin(0) }
 
 func (p *publisher) broadcast() {
@@ -56,9 +69,7 @@ func (p *publisher) broadcast() {
 	if entries == nil {
 		return
 	}
-	now := p.env.Clock.Now()
-	maps.DeleteFunc(p.childDeadlines, func(_ string, deadline time.Duration) bool { return now >= deadline })
-	for _, child := range slices.Sorted(maps.Keys(p.childDeadlines)) {
+	for _, child := range p.listChildren() {
 		p.sendEntries(child, entries)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"furrow.example/furrow/internal/control/controlpb"
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/epaxos"
+	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -147,13 +148,18 @@ func (r *requester) sendRequest(c *call) {
 		r.batcher.enqueue(c.proposal)
 		return
 	}
-	voters := slices.DeleteFunc(r.listOtherVoters(), r.isDown)
-	if len(voters) == 0 {
-		voters = r.listOtherVoters()
-	}
-	for _, c.voter = range c.voterRotation.takeNext(voters, 1) {
+	for _, c.voter = range c.voterRotation.takeNext(r.listUsableVoters(), 1) {
 		r.sendUrgent(c.voter, &controlpb.Envelope{Body: &controlpb.Envelope_Forward{Forward: &controlpb.Forward{Request: c.encoded}}})
 	}
+}
+
+// listUsableVoters returns the live voters. After a power loss no voter has joined yet, and then it returns all.
+func (r *requester) listUsableVoters() []string {
+	live := slices.DeleteFunc(slices.Clone(r.state.Voters()), func(voter ident.Member) bool { return !r.state.IsLive(voter) })
+	if len(live) == 0 {
+		return r.listOtherVoters()
+	}
+	return listNames(live)
 }
 
 // redirectCalls resends at once each request whose receiver has stopped voting.

@@ -58,7 +58,7 @@ func New(env platform.Env, config Config) *Service {
 	s.addresses = newAddressBook(s.local, config)
 	s.fetcher = newFetcher(s.local)
 	s.publisher = newPublisher(s.local)
-	s.uplink = newUplink(s.local, s.addresses, s.fetcher)
+	s.uplink = newUplink(s.local, s.addresses, s.fetcher, s.publisher)
 	s.pusher = newPusher(s.local)
 	s.batcher = newBatcher(s.local, s.group, s.pusher)
 	s.prober = newProber(s.local)
@@ -86,6 +86,10 @@ func (s *Service) IsVoter() bool { return s.batcher.canPropose() }
 // IsMember reports whether this incarnation is Up or Draining in the view. Incarnations are random, so such a view
 // has caught up with a command that was committed after this process started.
 func (s *Service) IsMember() bool { return s.state.IsLive(s.env.Self) }
+
+// IsConnected reports whether this node is a member whose view recently had a path to a majority of the voters.
+// A partitioned node stays a member in its own view, but not connected. It is a hint, which sends no message.
+func (s *Service) IsConnected() bool { return s.IsMember() && s.uplink.isConnected() }
 
 // Propose executes operations through consensus, at most once per requestID; 0 draws a new id. done, which may be
 // nil, runs when the view reflects them, with the result of each. Otherwise err is OUTCOME_UNKNOWN if they may still
@@ -129,9 +133,6 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *controlpb.Envelope
 	}
 	switch body := envelope.GetBody().(type) {
 	case *controlpb.Envelope_Poll:
-		if body.Poll.GetIsChild() {
-			s.publisher.renewChild(from.Name)
-		}
 		s.uplink.handlePoll(from, body.Poll)
 	case *controlpb.Envelope_PollReply:
 		s.uplink.handlePollReply(from, body.PollReply)

@@ -10,8 +10,12 @@ import (
 	"furrow.example/furrow/internal/ident"
 )
 
-// fanout is the mean number of children of an inner node. With 15 voters, two levels hold 1,080 learners.
-const fanout = 8
+const (
+	// fanout is the mean number of children of an inner node. With 15 voters, two levels hold 1,080 learners.
+	fanout = 8
+	// maxChildCount keeps a long-lived node from collecting the children of all those that leave.
+	maxChildCount = 2 * fanout
+)
 
 // computeLevel returns the depth of member in the dissemination tree. Voters have level 0, and each further
 // level is fanout times larger. A hash of the name stands in for its rank, so that the level needs no agreement and

@@ -31,7 +31,7 @@ const (
 	linkDetached
 	// linkConnected has such a path.
 	linkConnected
-	// linkIdeal has such a path, and is one level above this node.
+	// linkIdeal has such a path, is one level above this node, and has room for it.
 	linkIdeal
 )
 
@@ -42,6 +42,7 @@ type uplink struct {
 	local
 	addresses *addressBook
 	fetcher   *fetcher
+	publisher *publisher
 
 	// tickCount is the number of the running tick, or between ticks that of the next one.
 	tickCount     int
@@ -54,10 +55,10 @@ type uplink struct {
 	idealRotation, voterRotation, joinRotation, memberRotation, fencedRotation rotation
 }
 
-func newUplink(shared local, addresses *addressBook, fetcher *fetcher) *uplink {
+func newUplink(shared local, addresses *addressBook, fetcher *fetcher, publisher *publisher) *uplink {
 	offset := rotation(shared.env.Random.Uint32())
 	return &uplink{
-		local: shared, addresses: addresses, fetcher: fetcher, voterTicks: map[ident.Member]int{},
+		local: shared, addresses: addresses, fetcher: fetcher, publisher: publisher, voterTicks: map[ident.Member]int{},
 		idealRotation: offset, voterRotation: offset + 1, joinRotation: offset, memberRotation: offset,
 	}
 }
@@ -167,8 +168,12 @@ func (u *uplink) handlePoll(from ident.Member, poll *controlpb.Poll) {
 	if !u.view.HasCluster() {
 		return
 	}
+	if poll.GetIsChild() {
+		u.publisher.renewChild(from.Name)
+	}
 	reply := &controlpb.PollReply{
-		Position: u.view.Position().Encode(), Address: u.addresses.ownAddress, IsConnected: u.isConnected(),
+		Position: u.view.Position().Encode(), Address: u.addresses.ownAddress,
+		IsConnected: u.isConnected(), IsFull: u.publisher.isFullFor(from.Name),
 	}
 	class := platform.ClassHeartbeat
 	if poll.GetIsSearch() {
@@ -186,7 +191,7 @@ func (u *uplink) handlePollReply(from ident.Member, reply *controlpb.PollReply) 
 
 	isNewParent := false
 	if u.findVoterIndex() < 0 {
-		isNewParent = u.considerParent(from, reply.GetIsConnected())
+		isNewParent = u.considerParent(from, reply)
 	} else if slices.Contains(u.state.Voters(), from) {
 		u.voterTicks[from] = u.tickCount - 1
 	}
@@ -198,11 +203,11 @@ func (u *uplink) handlePollReply(from ident.Member, reply *controlpb.PollReply) 
 	}
 }
 
-func (u *uplink) considerParent(candidate ident.Member, isConnected bool) (isNewParent bool) {
+func (u *uplink) considerParent(candidate ident.Member, reply *controlpb.PollReply) (isNewParent bool) {
 	quality := linkDetached
-	if isConnected {
+	if reply.GetIsConnected() {
 		quality = linkConnected
-		if u.measureHeight(candidate) == 1 {
+		if u.measureHeight(candidate) == 1 && !reply.GetIsFull() {
 			quality = linkIdeal
 		}
 	}

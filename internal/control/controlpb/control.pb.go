@@ -579,7 +579,9 @@ type PollReply struct {
 	// The sender's chain of parents ends at a voter that hears a majority.
 	IsConnected bool `protobuf:"varint,3,opt,name=is_connected,json=isConnected,proto3" json:"is_connected,omitempty"`
 	// The voters that told the sender another address than the one in their record.
-	MovedVoters   []*PollReply_Address `protobuf:"bytes,4,rep,name=moved_voters,json=movedVoters,proto3" json:"moved_voters,omitempty"`
+	MovedVoters []*PollReply_Address `protobuf:"bytes,4,rep,name=moved_voters,json=movedVoters,proto3" json:"moved_voters,omitempty"`
+	// The sender serves the receiver, but has too many children, so the receiver should find another parent.
+	IsFull        bool `protobuf:"varint,5,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +642,13 @@ func (x *PollReply) GetMovedVoters() []*PollReply_Address {
 		return x.MovedVoters
 	}
 	return nil
+}
+
+func (x *PollReply) GetIsFull() bool {
+	if x != nil {
+		return x.IsFull
+	}
+	return false
 }
 
 // Fetch asks for everything after position. The reply is Entries, or the first Chunk of a snapshot.
@@ -1250,12 +1259,13 @@ const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.control.v1.PositionR\bposition\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
 	"\bis_child\x18\x03 \x01(\bR\aisChild\x12\x1b\n" +
-	"\tis_search\x18\x04 \x01(\bR\bisSearch\"\x83\x02\n" +
+	"\tis_search\x18\x04 \x01(\bR\bisSearch\"\x9c\x02\n" +
 	"\tPollReply\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.control.v1.PositionR\bposition\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
 	"\fis_connected\x18\x03 \x01(\bR\visConnected\x12G\n" +
-	"\fmoved_voters\x18\x04 \x03(\v2$.furrow.control.v1.PollReply.AddressR\vmovedVoters\x1a7\n" +
+	"\fmoved_voters\x18\x04 \x03(\v2$.furrow.control.v1.PollReply.AddressR\vmovedVoters\x12\x17\n" +
+	"\ais_full\x18\x05 \x01(\bR\x06isFull\x1a7\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"@\n" +

@@ -94,7 +94,7 @@ type Service struct {
 	watchers     []func(controlstate.Change)
 }
 
-// SetConnected(false) freezes this view and keeps its proposals from executing, until SetConnected(true).
+// SetConnected freezes this view, and keeps its proposals from executing, while isConnected is false.
 func (s *Service) SetConnected(isConnected bool) {
 	s.isConnected = isConnected
 	s.env.Clock.AfterFunc(s.authority.ViewDelay, s.catchUp)
