@@ -73,9 +73,9 @@ func TestSubmissionOutcome(t *testing.T) {
 	}
 }
 
-func TestCallPrefersMemberToJoiningNode(t *testing.T) {
+func TestCallPrefersNodeWithQuorum(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		cluster.nodes[0].isJoining = true
+		cluster.nodes[0].isDetached.Store(true)
 		address, err := cluster.newClient().FindLiveNode(cluster.ctx)
 		require.NoError(t, err)
 		require.NotEqual(t, cluster.nodes[0].address, address)

@@ -17,14 +17,14 @@ const (
 )
 
 type probeResult struct {
-	address  string
-	isMember bool
-	err      error
+	address     string
+	isConnected bool
+	err         error
 }
 
 // FindLiveNode returns the address of a node that has just answered. It probes the known nodes in order of
-// preference, and doubles the number of new probes at each hedgeDelay. It settles for a node that is not a member,
-// which can at least explain the failure, only if no member answers.
+// preference, and doubles the number of new probes at each hedgeDelay. It returns a node without contact to the
+// majority of the voters only if no other answers.
 func (c *Client) FindLiveNode(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -58,7 +58,7 @@ func (c *Client) FindLiveNode(ctx context.Context) (string, error) {
 			runningCount--
 			_, isUnanswered := errors.AsType[unansweredError](result.err)
 			switch {
-			case result.isMember:
+			case result.isConnected:
 				c.endpoints.preferAddress(result.address)
 				return result.address, nil
 			case result.err != nil && !isUnanswered && errcode.Of(result.err) != errcode.Unavailable:
@@ -94,5 +94,5 @@ func (c *Client) probeNode(ctx context.Context, address string) probeResult {
 	if len(response.Msg.GetAddresses()) >= discoveryCount {
 		c.endpoints.recordDiscovery()
 	}
-	return probeResult{address: address, isMember: response.Msg.GetIsMember()}
+	return probeResult{address: address, isConnected: !response.Msg.GetIsDetached()}
 }

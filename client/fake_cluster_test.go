@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -55,7 +56,7 @@ type fakeNode struct {
 	address string
 	radio   *radio.Radio
 
-	isJoining   bool
+	isDetached  atomic.Bool
 	streamCount int
 	onSubmit    func(*furrowv1.SubmitPipelineRequest) error
 }
@@ -123,7 +124,7 @@ func (n *fakeNode) Discover(
 	context.Context, *connect.Request[furrowv1.DiscoverRequest],
 ) (*connect.Response[furrowv1.DiscoverResponse], error) {
 	addresses := []string{n.nodes[0].address, n.nodes[1].address, n.nodes[2].address}
-	return connect.NewResponse(&furrowv1.DiscoverResponse{IsMember: !n.isJoining, Addresses: addresses}), nil
+	return connect.NewResponse(&furrowv1.DiscoverResponse{IsDetached: n.isDetached.Load(), Addresses: addresses}), nil
 }
 
 func (n *fakeNode) SubmitPipeline(
@@ -253,6 +254,7 @@ func serveFakeStream[Request, Response any, ResponsePointer interface {
 			var route *furrowv1.Route
 			if !time.Now().Before(keepaliveTime) {
 				route = &furrowv1.Route{PreferredAddress: n.nodes[n.preferredNode].address, FallbackAddress: n.nodes[2].address}
+				route.IsDetached = n.isDetached.Load()
 				keepaliveTime = time.Now().Add(wire.KeepaliveInterval)
 			}
 			response = takeResponse(route)

@@ -28,6 +28,9 @@ type streamSupervisor struct {
 	route     *furrowv1.Route
 	current   *streamAttempt
 	candidate *streamAttempt
+	// Without a quorum every node is detached, and all clients search. The delay keeps their handshakes rare.
+	searchDelay time.Duration
+	nextSearch  time.Time
 }
 
 // streamAttempt is one stream to one node.
@@ -80,11 +83,11 @@ func (s *streamSupervisor) runUntilFailure(ctx context.Context) error {
 	}
 	for {
 		var recheck <-chan time.Time
-		if preferred := s.route.GetPreferredAddress(); preferred != "" && preferred != s.current.endpoint.address && s.candidate == nil {
-			if s.client.endpoints.isExcluded(preferred) {
+		if address := s.findBetterAddress(); address != "" && s.candidate == nil {
+			if s.client.endpoints.isExcluded(address) || time.Now().Before(s.nextSearch) {
 				recheck = time.After(minExclusion)
 			} else {
-				s.candidate = s.startAttempt(ctx, preferred)
+				s.candidate = s.startAttempt(ctx, address)
 			}
 		}
 		select {
@@ -106,9 +109,8 @@ func (s *streamSupervisor) handleEvent(event streamEvent) error {
 		return event.err
 	case event.attempt == s.current:
 		s.setRoute(event.route)
-	case event.attempt == s.candidate && event.err != nil:
-		s.client.endpoints.recordFailure(s.candidate.endpoint)
-		s.candidate = nil
+	case event.attempt == s.candidate && (event.err != nil || event.route.GetIsDetached()):
+		s.rejectCandidate()
 	case event.attempt == s.candidate:
 		if event.route.GetPreferredAddress() == s.current.endpoint.address {
 			// The two nodes refer to each other until the view of one catches up.
@@ -121,7 +123,34 @@ func (s *streamSupervisor) handleEvent(event streamEvent) error {
 	return nil
 }
 
+// findBetterAddress returns "" if the stream should stay where it is.
+func (s *streamSupervisor) findBetterAddress() string {
+	addresses := []string{s.route.GetPreferredAddress()}
+	if s.route.GetIsDetached() {
+		addresses = s.client.endpoints.listAddresses()
+	}
+	for _, address := range addresses {
+		if address != s.current.endpoint.address {
+			return address
+		}
+	}
+	return ""
+}
+
+func (s *streamSupervisor) rejectCandidate() {
+	s.client.endpoints.recordFailure(s.candidate.endpoint)
+	s.candidate.cancel(nil)
+	s.candidate = nil
+	if s.route.GetIsDetached() {
+		s.searchDelay = min(max(2*s.searchDelay, minExclusion/2), maxExclusion)
+		s.nextSearch = time.Now().Add(s.searchDelay)
+	}
+}
+
 func (s *streamSupervisor) setRoute(route *furrowv1.Route) {
+	if !route.GetIsDetached() {
+		s.searchDelay, s.nextSearch = 0, time.Time{}
+	}
 	if !s.client.config.DisableDiscovery {
 		s.route = route
 		s.client.learnAddresses(route.GetPreferredAddress(), route.GetFallbackAddress())

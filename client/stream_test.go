@@ -114,6 +114,16 @@ func TestStreamsFollowRouteWithoutPause(t *testing.T) {
 	})
 }
 
+func TestStreamsLeaveMinorityPartition(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		measureLongestPause(t, cluster, func() {
+			cluster.nodes[0].isDetached.Store(true)
+			cluster.nodes[2].isDetached.Store(true)
+		})
+		cluster.runLocked(func() { require.Equal(t, 2*partitionCount, cluster.nodes[1].streamCount) })
+	})
+}
+
 func TestStreamsOutlastFade(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		measureLongestPause(t, cluster, func() {

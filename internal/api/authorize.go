@@ -15,10 +15,9 @@ import (
 	rpc "furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
 
-const (
-	anyRole         pki.Role = ""
-	maxCachedTokens          = 256
-)
+const anyRole pki.Role = ""
+
+const maxCachedTokens = 256
 
 // requiredRoles lists the procedures that need less than pki.RoleAdmin. A new procedure is restricted by default.
 var requiredRoles = map[string]pki.Role{

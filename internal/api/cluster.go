@@ -22,7 +22,7 @@ func (s *server) Discover(
 ) (*connect.Response[furrowv1.DiscoverResponse], error) {
 	response := &furrowv1.DiscoverResponse{Node: s.node.Env.Self.Name}
 	var nodes []*controlstate.Node
-	err := s.loop.Call(ctx, func() { response.IsMember, nodes = s.node.Control.IsMember(), s.node.Control.State().Nodes() })
+	err := s.loop.Call(ctx, func() { response.IsDetached, nodes = !s.node.Control.IsConnected(), s.node.Control.State().Nodes() })
 	if err != nil {
 		return nil, err
 	}

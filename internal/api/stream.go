@@ -135,7 +135,7 @@ func (s *session) findRoute() *furrowv1.Route {
 		}
 		return ""
 	}
-	route := &furrowv1.Route{PreferredAddress: getAddress(s.node.Gateway.PreferredNode(s.task))}
+	route := &furrowv1.Route{PreferredAddress: getAddress(s.node.Gateway.PreferredNode(s.task)), IsDetached: !s.node.Control.IsConnected()}
 	if task, found := state.Task(s.task); found {
 		route.FallbackAddress = getAddress(task.Owner.Name)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -38,7 +39,7 @@ func applyFlagFile(flags *pflag.FlagSet, path string) error {
 	if err != nil {
 		return err
 	}
-	var settings map[string]any
+	var settings map[string]yaml.Node
 	if err := yaml.Unmarshal(content, &settings); err != nil {
 		return err
 	}
@@ -60,19 +61,18 @@ func applyFlagFile(flags *pflag.FlagSet, path string) error {
 }
 
 // listFlagValues converts a YAML list or map to the values of a repeated flag.
-func listFlagValues(setting any) (values []string) {
-	switch setting := setting.(type) {
-	case nil:
-	case []any:
-		for _, element := range setting {
-			values = append(values, fmt.Sprint(element))
+func listFlagValues(setting yaml.Node) (values []string) {
+	switch setting.Kind {
+	case yaml.SequenceNode:
+		for _, element := range setting.Content {
+			values = append(values, element.Value)
 		}
-	case map[string]any:
-		for key, value := range setting {
-			values = append(values, fmt.Sprintf("%s=%v", key, value))
+	case yaml.MappingNode:
+		for pair := range slices.Chunk(setting.Content, 2) {
+			values = append(values, pair[0].Value+"="+pair[1].Value)
 		}
 	default:
-		values = append(values, fmt.Sprint(setting))
+		values = append(values, setting.Value)
 	}
 	return values
 }

@@ -69,8 +69,8 @@ func (x *DiscoverRequest) GetAddressCount() uint32 {
 type DiscoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The node has joined the cluster and caught up with its control state.
-	IsMember bool `protobuf:"varint,2,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
+	// The node is not a member, or has lost contact with the majority of the voters. Prefer another one.
+	IsDetached bool `protobuf:"varint,2,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	// The API addresses of a random sample of the live members.
 	Addresses     []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -114,9 +114,9 @@ func (x *DiscoverResponse) GetNode() string {
 	return ""
 }
 
-func (x *DiscoverResponse) GetIsMember() bool {
+func (x *DiscoverResponse) GetIsDetached() bool {
 	if x != nil {
-		return x.IsMember
+		return x.IsDetached
 	}
 	return false
 }
@@ -925,10 +925,11 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\n" +
 	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1cfurrow/v1/pipeline_api.proto\"6\n" +
 	"\x0fDiscoverRequest\x12#\n" +
-	"\raddress_count\x18\x01 \x01(\rR\faddressCount\"a\n" +
+	"\raddress_count\x18\x01 \x01(\rR\faddressCount\"e\n" +
 	"\x10DiscoverResponse\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
-	"\tis_member\x18\x02 \x01(\bR\bisMember\x12\x1c\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
+	"\vis_detached\x18\x02 \x01(\bR\n" +
+	"isDetached\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\"\x12\n" +
 	"\x10BootstrapRequest\"\x13\n" +
 	"\x11BootstrapResponse\"8\n" +

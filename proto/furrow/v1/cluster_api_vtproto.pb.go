@@ -95,9 +95,9 @@ func (m *DiscoverResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1a
 		}
 	}
-	if m.IsMember {
+	if m.IsDetached {
 		i--
-		if m.IsMember {
+		if m.IsDetached {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -871,7 +871,7 @@ func (m *DiscoverResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsMember {
+	if m.IsDetached {
 		n += 2
 	}
 	if len(m.Addresses) > 0 {
@@ -1303,7 +1303,7 @@ func (m *DiscoverResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsMember", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDetached", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1320,7 +1320,7 @@ func (m *DiscoverResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsMember = bool(v != 0)
+			m.IsDetached = bool(v != 0)
 		case 3:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Addresses", wireType)

@@ -974,8 +974,10 @@ type Route struct {
 	PreferredAddress string `protobuf:"bytes,1,opt,name=preferred_address,json=preferredAddress,proto3" json:"preferred_address,omitempty"`
 	// The API address to try first if the preferred node fails.
 	FallbackAddress string `protobuf:"bytes,2,opt,name=fallback_address,json=fallbackAddress,proto3" json:"fallback_address,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node that sends this has lost contact with the majority of the voters, so another one may serve better.
+	IsDetached    bool `protobuf:"varint,3,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1020,6 +1022,13 @@ func (x *Route) GetFallbackAddress() string {
 		return x.FallbackAddress
 	}
 	return ""
+}
+
+func (x *Route) GetIsDetached() bool {
+	if x != nil {
+		return x.IsDetached
+	}
+	return false
 }
 
 // TaskReference names one partition of one submission of a pipeline.
@@ -1434,10 +1443,12 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
 	"\fdead_letters\x18\x03 \x01(\bR\vdeadLetters\"\x18\n" +
-	"\x16DeleteConsumerResponse\"_\n" +
+	"\x16DeleteConsumerResponse\"\x80\x01\n" +
 	"\x05Route\x12+\n" +
 	"\x11preferred_address\x18\x01 \x01(\tR\x10preferredAddress\x12)\n" +
-	"\x10fallback_address\x18\x02 \x01(\tR\x0ffallbackAddress\"d\n" +
+	"\x10fallback_address\x18\x02 \x01(\tR\x0ffallbackAddress\x12\x1f\n" +
+	"\vis_detached\x18\x03 \x01(\bR\n" +
+	"isDetached\"d\n" +
 	"\rTaskReference\x12\x1f\n" +
 	"\vpipeline_id\x18\x01 \x01(\x04R\n" +
 	"pipelineId\x12\x14\n" +
