@@ -147,6 +147,7 @@ func (r *recovery) buildReport() RecoveryReport {
 		fmt.Sprintf("Submissions, updates, deletions and revocations that none of the %d reachable nodes has seen are undone. "+
 			"The stored messages of a pipeline whose submission is undone are deleted.", len(report.ReachableNodes)),
 		"A task whose last witness change is undone may resume from an older log, without its latest acknowledged messages.",
+		"Task logs are not recovered: a task that has lost all its replicas, or most of its witnesses, stays data_unavailable.",
 		fmt.Sprintf("If the missing voters %v are still running in another partition, "+
 			"whatever that partition has accepted is discarded when it reconnects.", report.MissingVoters),
 	}

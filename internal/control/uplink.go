@@ -19,6 +19,8 @@ const (
 	// slowSearchTicks is the interval between searches that may need a handshake, while any peer answers. Without a
 	// quorum the whole fleet searches, and that must not take the CPU from running tasks.
 	slowSearchTicks = 8
+	// fencingRoundCount is about how many slow searches it takes to poll every fenced address.
+	fencingRoundCount = 16
 )
 
 // linkQuality ranks the sources of a view.
@@ -84,9 +86,10 @@ func (u *uplink) pollVoters() {
 			u.pollPeer(name)
 		}
 	}
-	// Voters that a forced recovery replaced may return with a quorum of their own, and would then search for nothing.
+	// Nodes that missed a forced recovery may have a quorum of their own, and then do not search.
 	if u.findVoterIndex() == 0 && u.tickCount%slowSearchTicks == 0 {
-		u.pollAddresses(u.fencedRotation.takeNext(u.state.FencedAddresses(), 2))
+		fenced := u.state.FencedAddresses()
+		u.pollAddresses(u.fencedRotation.takeNext(fenced, max(2, len(fenced)/fencingRoundCount)))
 	}
 }
 

@@ -24,7 +24,8 @@ func GenerationOf(epoch uint64) uint64 { return epoch >> generationShift }
 // Voters returns the voters of the consensus configuration, in the configuration's order.
 func (s *State) Voters() []ident.Member { return s.voters }
 
-// FencedAddresses returns the addresses of the voters that the last forced recovery replaced.
+// FencedAddresses returns the addresses of the nodes that missed a forced recovery and have not joined since. They
+// may be running in another generation.
 func (s *State) FencedAddresses() []string { return s.fencedAddresses }
 
 // Bootstrap turns an empty state into that of a new cluster whose only member and voter is founder.
@@ -40,7 +41,15 @@ func (s *State) Reconfigure(voters []ident.Member) {
 	s.voters = slices.Clip(slices.Clone(voters))
 	s.proposals.closeEpoch()
 	s.submissions.closeEpoch()
+	s.pruneFencedAddresses()
 	s.change.Voters = true
+}
+
+// pruneFencedAddresses reads all node records, which only a barrier may do.
+func (s *State) pruneFencedAddresses() {
+	s.fencedAddresses = slices.DeleteFunc(slices.Clone(s.fencedAddresses), func(address string) bool {
+		return slices.ContainsFunc(s.Nodes(), func(node *Node) bool { return node.Address == address && node.Status != NodeDown })
+	})
 }
 
 // StartGeneration abandons the current configuration, and makes survivor the only voter of a higher generation.
@@ -49,12 +58,13 @@ func (s *State) Reconfigure(voters []ident.Member) {
 func (s *State) StartGeneration(generation uint64, survivor Node) {
 	// The commands behind the overlays will never arrive, so the overlays become the replicated records.
 	clear(s.shadowedTasks)
-	s.fencedAddresses = nil
-	for _, voter := range s.voters {
-		if node, found := s.Node(voter.Name); found && voter.Name != survivor.Member.Name {
-			s.fencedAddresses = append(s.fencedAddresses, node.Address)
+	addresses := slices.Clone(s.fencedAddresses)
+	for _, node := range s.Nodes() {
+		if node.Status == NodeDown {
+			addresses = append(addresses, node.Address)
 		}
 	}
+	s.fencedAddresses = sortUnique(addresses)
 	s.configEpoch = generation << generationShift
 	s.Reconfigure([]ident.Member{survivor.Member})
 	Join{Node: survivor}.apply(s)
