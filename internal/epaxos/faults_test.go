@@ -28,11 +28,21 @@ func startFaults(c *cluster, size simulationSize) *faultInjector {
 		diskImages: map[int][]sim.DiskImage{}, lossByKind: map[epaxospb.Kind]float64{},
 	}
 	world.Link.Jitter = drawElement(world, []time.Duration{0, 5 * time.Millisecond, 30 * time.Millisecond})
-	// This fault needs a healthy configuration, which the others soon destroy.
+	c.filterMessages(func(_, _ int, envelope *epaxospb.Envelope) bool {
+		return !world.DrawChance(f.lossByKind[envelope.GetInstance().GetKind()])
+	})
+	f.copyDisks()
+
+	// These two faults need a healthy configuration, which the others soon destroy.
 	for range 4 {
 		f.splitVotes()
 		world.RunFor(4 * time.Second)
 	}
+	if world.DrawChance(0.5) {
+		f.crashAfterCommit()
+		world.RunFor(2 * time.Second)
+	}
+
 	world.Link.Loss = drawElement(world, []float64{0, 0.01, 0.05, 0.2})
 	world.Link.Duplication = drawElement(world, []float64{0, 0.1})
 	world.Link.Reordering = drawElement(world, []float64{0, 0.02, 0.2})
@@ -40,11 +50,6 @@ func startFaults(c *cluster, size simulationSize) *faultInjector {
 	for _, host := range c.hosts {
 		host.SyncDelay = world.DrawDuration(3 * syncDelay)
 	}
-	c.filterMessages(func(_, _ int, envelope *epaxospb.Envelope) bool {
-		return !world.DrawChance(f.lossByKind[envelope.GetInstance().GetKind()])
-	})
-
-	f.copyDisks()
 	f.repeatAction(time.Second, f.copyDisks)
 	f.repeatAction(drawElement(world, []time.Duration{30, 150, 1000})*time.Millisecond, f.proposeOperation)
 	faults := []func(){
@@ -213,8 +218,8 @@ func (f *faultInjector) interruptProposals() {
 	f.scheduleAction(2*time.Second, f.world.Heal)
 }
 
-// splitVotes sends one command to a majority and a conflicting one to the other voters. It then leaves only a bare
-// quorum connected, mostly from the minority, so that recovery cannot rule out a fast commit by counting votes.
+// splitVotes sends one command to a majority and a conflicting one to the other voters. It then gives both
+// sides, or only the minority, a bare quorum, so that recovery cannot rule out a fast commit by counting votes.
 func (f *faultInjector) splitVotes() {
 	voters := f.drawProposers(MaxVoters)
 	if len(voters) < 5 {
@@ -225,6 +230,17 @@ func (f *faultInjector) splitVotes() {
 	f.blockLinks(minority, majority)
 	f.proposeWrite(majority[0], 0)
 	f.proposeWrite(minority[0], 0)
+	if f.world.DrawChance(0.4) {
+		f.scheduleAction(roundTripTime, func() {
+			f.world.Heal()
+			f.world.Isolate(f.hosts[majority[0]].Name)
+			f.world.Isolate(f.hosts[minority[0]].Name)
+			f.blockLinks(majority[3:], minority[2:])
+			f.blockLinks(minority[2:], majority[3:])
+			f.scheduleAction(3*time.Second, f.world.Heal)
+		})
+		return
+	}
 	f.scheduleAction(4*roundTripTime, func() {
 		f.world.Heal()
 		for _, index := range slices.Concat(minority[:1], majority[:len(minority)-1]) {
@@ -237,16 +253,21 @@ func (f *faultInjector) splitVotes() {
 // crashAfterCommit lets a voter commit without telling the others, and then destroys as much evidence as the fault
 // model allows.
 func (f *faultInjector) crashAfterCommit() {
-	for _, index := range f.drawProposers(1) {
-		if f.world.DrawChance(0.3) {
-			f.proposeRandomVoters(index)
-		}
+	voters := f.drawProposers(MaxVoters)
+	if len(voters) == 0 {
+		return
+	}
+	f.blockLinks(voters[:1], voters[1:][:f.world.Random.IntN(len(voters)/4+1)])
+	if f.world.DrawChance(0.3) {
+		f.proposeRandomVoters(voters[0])
+	} else {
+		f.proposeWrite(voters[0], 0)
 	}
 	f.lossByKind[epaxospb.Kind_KIND_COMMIT] = 1
-	f.interruptProposals()
-	f.scheduleAction(5*roundTripTime, func() {
+	f.scheduleAction(4*roundTripTime, func() {
 		delete(f.lossByKind, epaxospb.Kind_KIND_COMMIT)
+		f.world.Heal()
 		f.rollBackDisk()
-		f.crashHosts(f.world.Random.Float64())
+		f.crashHosts(drawElement(f.world, []float64{0.3, 1}))
 	})
 }

@@ -2,8 +2,13 @@ package epaxos
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"furrow.example/furrow/internal/epaxos/epaxospb"
 	"furrow.example/furrow/internal/platform"
@@ -54,12 +59,52 @@ func runFuzzScenario(observe func(world *sim.World, receiver *Group, packet sim.
 	world.RunFor(2 * time.Second)
 }
 
+// mutateFields calls visit with each field of message, at any depth, cleared and then at its largest value.
+func mutateFields(message protoreflect.Message, visit func()) {
+	largestValues := map[protoreflect.Kind]protoreflect.Value{
+		protoreflect.BoolKind:   protoreflect.ValueOfBool(true),
+		protoreflect.EnumKind:   protoreflect.ValueOfEnum(math.MaxInt32),
+		protoreflect.Uint32Kind: protoreflect.ValueOfUint32(math.MaxUint32),
+		protoreflect.Uint64Kind: protoreflect.ValueOfUint64(math.MaxUint64),
+	}
+	fields := message.Descriptor().Fields()
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		original := proto.Clone(message.Interface()).ProtoReflect()
+		if original.Has(field) && field.Message() != nil && !field.IsList() {
+			mutateFields(message.Mutable(field).Message(), visit)
+		}
+		if original.Has(field) {
+			message.Clear(field)
+			visit()
+		}
+		if largest, found := largestValues[field.Kind()]; found {
+			if !field.IsList() {
+				message.Set(field, largest)
+			}
+			for field.IsList() && message.Get(field).List().Len() < original.Get(field).List().Len() {
+				message.Mutable(field).List().Append(largest)
+			}
+			visit()
+		}
+		message.Clear(field)
+		if original.Has(field) {
+			message.Set(field, original.Get(field))
+		}
+	}
+}
+
 // FuzzHandleEnvelope delivers a forged message just before a real one, from the same sender, so that it meets the
 // state that awaits the real one. No message may cause a panic or an unbounded loop.
 func FuzzHandleEnvelope(f *testing.F) {
-	messageCount := uint16(0)
+	messageCount, countByType := uint16(0), map[string]int{}
 	runFuzzScenario(func(_ *sim.World, _ *Group, packet sim.Packet) {
-		f.Add(messageCount, packet.Payload)
+		var envelope epaxospb.Envelope
+		require.NoError(f, envelope.UnmarshalVT(packet.Payload))
+		messageType := fmt.Sprintf("%T %v", envelope.GetBody(), envelope.GetInstance().GetKind())
+		if countByType[messageType]++; countByType[messageType] <= 3 {
+			mutateFields(envelope.ProtoReflect(), func() { f.Add(messageCount, platform.Encode(&envelope)) })
+		}
 		messageCount++
 	})
 	f.Fuzz(func(_ *testing.T, messageIndex uint16, payload []byte) {

@@ -86,6 +86,19 @@ func TestFastCommitSurvivesTwoRollbacks(t *testing.T) {
 	}
 }
 
+// Only voter 8, which is absent during the restart, has seen the instance of voter 0's first incarnation.
+func TestRestartedCoordinatorReusesNoIndex(t *testing.T) {
+	c, survivors := newCluster(t, 1, 9, 9), listRange(0, 8)
+	image := c.hosts[0].CopyDisk()
+	c.proposeAmong([]int{0, 8}, epaxospb.Kind_KIND_UNSPECIFIED)
+	c.hosts[8].Crash()
+	c.hosts[0].RestoreDisk(image)
+	c.healNetwork()
+	c.restartNodes(survivors...)
+	c.waitForVoters(5*time.Second, survivors...)
+	require.True(t, c.history.commits[globalID{1, InstanceID{0, 1}}].isNop)
+}
+
 func TestRestartedVoterDoesNotVoteWhileMajorityExists(t *testing.T) {
 	c := newCluster(t, 1, 5, 5)
 	image := c.hosts[4].CopyDisk()
