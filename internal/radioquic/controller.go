@@ -14,18 +14,12 @@ const (
 	guaranteedBytes           = 6 * MaxPacketBytes
 	guaranteedBackgroundBytes = 2 * MaxPacketBytes
 
-	// minTargetDelay is the queueing delay that the uplink window aims for on short paths.
-	minTargetDelay = 25 * time.Millisecond
 	// pathDelayMargin keeps path windows from reacting to a queue that the uplink window controls.
 	pathDelayMargin = 15 * time.Millisecond
 	// minRoundDuration gives a round enough samples on a loopback or wired path.
 	minRoundDuration = 10 * time.Millisecond
 
-	unloadedRebasePeriod      = 10 * time.Second
-	minimumWindowRebasePeriod = time.Second
-	minRebaseRoundCount       = 4
-
-	pacingGain       = 1.5
+	pacingGain       = 1.25
 	pacingBurstBytes = 64 << 10
 )
 
@@ -39,6 +33,9 @@ type uplink struct {
 	// queueDelay is the least queueing delay of the last round if the window was full, and otherwise zero.
 	queueDelay, roundQueueDelay time.Duration
 }
+
+// foregroundLimit is above the window, at which background traffic stops. So that traffic yields to all other.
+func (u *uplink) foregroundLimit() byteCount { return u.window.size * 5 / 4 }
 
 func (u *uplink) recordAck(now monotime.Time, roundDuration, queueDelay time.Duration, delayRatio float64, ackedBytes byteCount) {
 	wasLimited := u.window.isLimited
@@ -63,12 +60,9 @@ type controller struct {
 	onStall func()
 
 	// stats may be used only within calls from the connection.
-	stats  congestion.RTTStatsProvider
-	window window
-	// baseRTT is the round-trip time without queueing.
-	baseRTT, periodMinRTT time.Duration
-	periodStart           monotime.Time
-	periodRoundCount      int
+	stats    congestion.RTTStatsProvider
+	window   window
+	baseline baseline
 
 	bytesInFlight byteCount
 	// chargedBytes is this connection's share of uplink.bytesInFlight.
@@ -96,8 +90,7 @@ func (c *controller) CanSend(bytesInFlight byteCount) bool {
 		c.window.isLimited = true
 		return c.isProbeAllowed
 	}
-	// Background traffic stops below the limit of other traffic, and so gives way to it.
-	guaranteed, limit := byteCount(guaranteedBytes), c.uplink.window.size*5/4
+	guaranteed, limit := byteCount(guaranteedBytes), c.uplink.foregroundLimit()
 	if c.isBackground {
 		guaranteed, limit = guaranteedBackgroundBytes, c.uplink.window.size
 	}
@@ -151,39 +144,37 @@ func (c *controller) OnPacketAcked(_ congestion.PacketNumber, size, _ byteCount,
 	c.progressTime = now
 
 	sample := max(c.stats.LatestRTT(), time.Microsecond)
-	if c.baseRTT == 0 {
+	if c.baseline.minRTT == 0 {
 		// A connection that starts behind a full uplink must not take that queue for a part of its path.
-		c.baseRTT = max(c.stats.MinRTT()-c.uplink.queueDelay, c.stats.MinRTT()/2)
-		c.periodStart, c.periodMinRTT = now, sample
+		c.baseline.minRTT = max(c.stats.MinRTT()-c.uplink.queueDelay, c.stats.MinRTT()/2)
 	}
-	c.baseRTT, c.periodMinRTT = min(c.baseRTT, sample), min(c.periodMinRTT, sample)
-	// Jitter grows with the length of a path, and in a dense packet train it delays nearly every packet.
-	target := c.baseRTT + max(minTargetDelay, c.baseRTT/3)
+	c.baseline.recordSample(sample)
+	target, roundLoad := c.baseline.computeTargetRTT(), c.classifyLoad(now)
 	roundDuration := max(c.stats.SmoothedRTT(), minRoundDuration)
 
-	wasLimited := c.window.isLimited
-	c.uplink.recordAck(now, roundDuration, sample-c.baseRTT, float64(target)/float64(sample), size)
-	if c.window.recordAck(now, roundDuration, float64(target+pathDelayMargin)/float64(sample), size) {
-		c.detectLongerPath(now, wasLimited)
+	c.uplink.recordAck(now, roundDuration, sample-c.baseline.minRTT, float64(target)/float64(sample), size)
+	hasRoundEnded := c.window.recordAck(now, roundDuration, float64(target+pathDelayMargin)/float64(sample), size)
+	// While the uplink window limits the connection, the path shows no queue, and its window would grow without bound.
+	c.window.size = min(c.window.size, max(initialWindow, c.uplink.foregroundLimit()))
+	if hasRoundEnded && c.baseline.finishRound(now, sample, roundLoad) {
+		// The windows have shrunk for a queue that did not exist.
+		c.window.size, c.uplink.window.size = initialWindow, max(c.uplink.window.size, initialWindow)
 	}
 }
 
-// detectLongerPath replaces baseRTT after a period in which this node's own packets cannot have filled a queue:
-// a long one in which no window was full, or a short one at the minimum window. It runs once per round.
-func (c *controller) detectLongerPath(now monotime.Time, wasLimited bool) {
-	isAtMinimum := c.window.isAtMinimum() || c.uplink.window.isAtMinimum() && c.uplink.bytesInFlight <= 4*minWindow
-	period := unloadedRebasePeriod
-	if isAtMinimum {
-		period = minimumWindowRebasePeriod
+func (c *controller) classifyLoad(now monotime.Time) load {
+	switch {
+	case c.window.hasOverflowedRecently(now):
+		return loadFull
+	case c.window.size == minWindow:
+		return loadMinimum
+	case min(c.window.size, c.uplink.window.size) <= 2*minWindow:
+		return loadNearMinimum
+	case c.window.isLimited, c.uplink.queueDelay > 0:
+		return loadFull
+	default:
+		return loadLight
 	}
-	if isAtMinimum || !wasLimited && c.uplink.queueDelay == 0 {
-		if now.Sub(c.periodStart) < period || c.periodRoundCount < minRebaseRoundCount {
-			c.periodRoundCount++
-			return
-		}
-		c.baseRTT = c.periodMinRTT
-	}
-	c.periodStart, c.periodMinRTT, c.periodRoundCount = now, c.stats.LatestRTT(), 0
 }
 
 func (c *controller) OnCongestionEvent(_ congestion.PacketNumber, lostBytes, _ byteCount) {
@@ -199,7 +190,7 @@ func (c *controller) OnCongestionEvent(_ congestion.PacketNumber, lostBytes, _ b
 // The pacer uses only state that the connection's goroutine writes, so it needs no lock.
 
 func (c *controller) computePacingDelay(size byteCount) time.Duration {
-	return time.Duration(float64(c.baseRTT) * float64(size) / (pacingGain * float64(c.window.size)))
+	return time.Duration(float64(c.baseline.minRTT) * float64(size) / (pacingGain * float64(c.window.size)))
 }
 
 func (c *controller) HasPacingBudget(now monotime.Time) bool {

@@ -51,7 +51,7 @@ type Endpoint struct {
 	pendingHandshakeCount atomic.Int32
 }
 
-// NewEndpoint returns an endpoint that reads from socket after its first Listen or Dial. It never closes socket.
+// NewEndpoint returns an endpoint that is the only reader of socket, and never closes it.
 func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
 	e := &Endpoint{socket: socket, uplink: uplink{window: newWindow()}}
 	e.transport = &quic.Transport{
@@ -75,6 +75,11 @@ func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
 		DisablePathMTUDiscovery:        true,
 		DisablePathManager:             true, // A migration would replace the congestion controller.
 		EnableDatagrams:                true, // for probes
+	}
+	if udpConn, ok := socket.(*net.UDPConn); ok {
+		// quic-go sets the don't-fragment bit on its first use of the socket. An empty write without an address is one.
+		_, _ = e.transport.WriteTo(nil, (*net.UDPAddr)(nil))
+		allowFragmentation(udpConn)
 	}
 	return e
 }

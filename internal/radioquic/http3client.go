@@ -38,6 +38,15 @@ type clientConnection struct {
 	err    error
 }
 
+func (c *clientConnection) hasEnded() bool {
+	select {
+	case <-c.dialed:
+		return c.err != nil || c.client.Context().Err() != nil
+	default:
+		return false
+	}
+}
+
 // NewHTTP3Transport returns a transport that dials from socket. It never closes socket.
 func NewHTTP3Transport(socket net.PacketConn, tlsConfig *tls.Config) *HTTP3Transport {
 	t := &HTTP3Transport{
@@ -69,7 +78,7 @@ func (t *HTTP3Transport) waitForClient(ctx context.Context, address string) (*ht
 		return nil, net.ErrClosed
 	}
 	connection := t.connections[address]
-	if connection == nil {
+	if connection == nil || connection.hasEnded() {
 		connectionCtx, cancel := context.WithCancel(t.ctx)
 		connection = &clientConnection{cancel: cancel, dialed: make(chan struct{})}
 		t.connections[address] = connection

@@ -1,7 +1,10 @@
 package radioquic
 
 import (
+	"errors"
 	"net"
+	"slices"
+	"syscall"
 
 	"golang.org/x/net/ipv4"
 )
@@ -13,7 +16,7 @@ func isDatagram(packet []byte) bool { return len(packet) > 0 && packet[0] < 0x40
 // ReadNonQUICPacket costs a goroutine switch per packet, and drops all but 32 packets of a burst.
 func divertDatagrams(socket net.PacketConn, handle func(packet []byte, source net.Addr)) net.PacketConn {
 	if handle == nil {
-		return socket
+		handle = func([]byte, net.Addr) {}
 	}
 	if udpConn, ok := socket.(*net.UDPConn); ok {
 		return &batchSocket{UDPConn: udpConn, reader: ipv4.NewPacketConn(udpConn), handle: handle}
@@ -66,4 +69,19 @@ func (s *batchSocket) ReadBatch(messages []ipv4.Message, flags int) (int, error)
 		}
 	}
 	return keptCount, nil
+}
+
+// WriteMsgUDP writes the packets one by one if the kernel refuses to segment them because they exceed the path's MTU.
+// A single packet is fragmented instead.
+func (s *batchSocket) WriteMsgUDP(packets, control []byte, address *net.UDPAddr) (length, controlLength int, err error) {
+	length, controlLength, err = s.UDPConn.WriteMsgUDP(packets, control, address)
+	if !errors.Is(err, syscall.EMSGSIZE) && !errors.Is(err, syscall.EINVAL) {
+		return length, controlLength, err
+	}
+	for packet := range slices.Chunk(packets, MaxPacketBytes) {
+		if _, err := s.WriteToUDP(packet, address); err != nil {
+			return 0, 0, err
+		}
+	}
+	return len(packets), len(control), nil
 }

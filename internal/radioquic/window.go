@@ -39,6 +39,7 @@ type window struct {
 	isLimited bool
 
 	ackedBytes, lostBytes byteCount
+	overflowTime          monotime.Time
 }
 
 func newWindow() window {
@@ -56,6 +57,7 @@ func (w *window) recordAck(now monotime.Time, roundTripTime time.Duration, delay
 	switch lossFraction := w.takeLossFraction(); {
 	case lossFraction > heavyLossFraction:
 		w.scale(1 - lossFraction)
+		w.overflowTime = now
 	case !w.isLimited:
 		// What the window has measured becomes obsolete within about a second.
 		w.size += byteCount(float64(initialWindow-w.size) * min(1, elapsed.Seconds()))
@@ -91,4 +93,6 @@ func (w *window) scale(factor float64) {
 	w.size = min(max(byteCount(float64(w.size)*factor), minWindow), maxWindow)
 }
 
-func (w *window) isAtMinimum() bool { return w.size == minWindow }
+func (w *window) hasOverflowedRecently(now monotime.Time) bool {
+	return !w.overflowTime.IsZero() && now.Sub(w.overflowTime) < 3*time.Second
+}

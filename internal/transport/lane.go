@@ -105,6 +105,15 @@ func (p *peer) enqueueFrame(id laneID, service platform.Service, message platfor
 	return true
 }
 
+func (p *peer) hasCongestedLane() bool {
+	for id := range laneCount {
+		if p.lanes[id].queuedBytes > laneSettings[id].maxQueuedBytes*3/4 {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *peer) addQueuedBytes(l *lane, delta int) {
 	l.queuedBytes += delta
 	p.queuedBytes += delta

@@ -25,7 +25,7 @@ func (t *Transport) handlePacket(packet []byte, source net.Addr) {
 	s := t.sessions[sessionID(packet[1:sessionIDEnd])]
 	switch {
 	case packet[0] == packetSealed && s == nil:
-		// The answer is smaller than any sealed packet and is never answered, so it amplifies nothing.
+		// The answer is no larger than the packet and is never answered, so it amplifies nothing.
 		packet[0] = packetUnknownSession
 		t.writePacket(packet[:sessionIDEnd], source)
 	case packet[0] == packetSealed:

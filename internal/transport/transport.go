@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -78,8 +79,7 @@ func New(config Config) (*Transport, error) {
 		HandleDatagram: t.handlePacket,
 	})
 	if err := t.endpoint.Listen(t.buildTLSConfig("")); err != nil {
-		t.cancel()
-		return nil, err
+		return nil, errors.Join(err, t.Close())
 	}
 	t.goroutines.Go(t.acceptConnections)
 	t.goroutines.Go(t.runMaintenance)

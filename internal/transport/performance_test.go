@@ -1,0 +1,134 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/testbed/radio"
+)
+
+func TestHeartbeatsAndSmallMessagesPassSaturatedLinks(t *testing.T) {
+	slowLink := fieldLink
+	slowLink.BitsPerSecond = 2e6
+	for name, test := range map[string]struct {
+		link           radio.Conditions
+		flowCount      int
+		isInbound      bool
+		minUtilization float64
+	}{
+		"one flow":             {fieldLink, 1, false, 0.85},
+		"one flow, slow":       {slowLink, 1, false, 0.75},
+		"one flow, degraded":   {degradedLink, 1, false, 0.55},
+		"15 outbound":          {fieldLink, 15, false, 0.8},
+		"15 inbound":           {fieldLink, 15, true, 0.8},
+		"15 outbound degraded": {degradedLink, 15, false, 0.7},
+		"15 inbound degraded":  {degradedLink, 15, true, 0.7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, test.link, func(t *testing.T, cluster *testCluster) {
+				flows := cluster.startStar(test.flowCount, test.isInbound)
+				t.Log("first 3 s:", saturateFlows(flows, 3*time.Second))
+				result := saturateFlows(flows, 10*time.Second)
+				t.Log("next 10 s:", result)
+				require.Greater(t, result.megabitsPerSecond*1e6, test.minUtilization*float64(test.link.BitsPerSecond))
+				// The jitter of the degraded link spans its whole queue, so there only heavy loss limits many flows.
+				require.Less(t, result.amplification, 1.1+6*test.link.Loss)
+				require.Less(t, result.heartbeatLoss, 0.06+2*test.link.Loss)
+				pathDelay := test.link.RoundTripTime/2 + test.link.Jitter
+				require.Less(t, result.heartbeats.computeQuantile(0.5), pathDelay+radio.MaxQueueDelay*3/4)
+				require.Less(t, result.small.computeQuantile(0.5), 2*pathDelay+radio.MaxQueueDelay)
+			})
+		})
+	}
+}
+
+func TestThroughputRecoversWhenThePathGetsLonger(t *testing.T) {
+	runInVirtualTime(t, fieldLink, func(t *testing.T, cluster *testCluster) {
+		flows := cluster.startStar(1, false)
+		saturateFlows(flows, 2*time.Second)
+		flows[0].to.radio.SetConditions(degradedLink)
+		t.Log("first 8 s:", saturateFlows(flows, 8*time.Second))
+		result := saturateFlows(flows, 5*time.Second)
+		t.Log("next 5 s:", result)
+		require.Greater(t, result.megabitsPerSecond, 10.0)
+	})
+}
+
+func TestThroughputRecoversWhenThePathGetsSlightlyLonger(t *testing.T) {
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		flows := cluster.startStar(1, false)
+		saturateFlows(flows, time.Second)
+		flows[0].to.radio.SetConditions(radio.Conditions{RoundTripTime: 85 * time.Millisecond})
+		saturateFlows(flows, 16*time.Second)
+		require.Greater(t, saturateFlows(flows, 2*time.Second).megabitsPerSecond, 15.0)
+	})
+}
+
+func TestJitterIsNotTakenForAQueue(t *testing.T) {
+	runInVirtualTime(t, degradedLink, func(t *testing.T, cluster *testCluster) {
+		a, b := cluster.startPair()
+		for range 300 { // Sparse packets find a round-trip time that no packet of a dense train reaches.
+			a.deliverMessage(t, b, platform.ClassData, 1000)
+		}
+		result := saturateFlows([]flow{{a, b}}, 10*time.Second)
+		t.Log("after sparse traffic:", result)
+		require.Greater(t, result.megabitsPerSecond, 10.0)
+	})
+}
+
+func TestFreshAndIdleConnectionsNeedNoSlowStart(t *testing.T) {
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		a, b := cluster.startPair()
+		// 256 KiB occupy the link for 110 ms. The handshake takes 40 ms, and the path 20 ms.
+		fresh := a.deliverMessage(t, b, platform.ClassData, 256<<10).latency
+		time.Sleep(10 * time.Second)
+		idle := a.deliverMessage(t, b, platform.ClassData, 256<<10).latency
+		t.Log("fresh:", fresh, "idle:", idle)
+		require.Less(t, fresh, 190*time.Millisecond)
+		require.Less(t, idle, 145*time.Millisecond)
+	})
+}
+
+func TestLatencyTailUnderLoss(t *testing.T) {
+	limits := map[platform.Class]time.Duration{platform.ClassUrgent: 45 * time.Millisecond, platform.ClassData: 160 * time.Millisecond}
+	runForReliableClasses(t, fieldLink, func(t *testing.T, cluster *testCluster, class platform.Class) {
+		result := measureLatency(cluster, class, 3000)
+		t.Log(result)
+		require.Len(t, result, 3000)
+		require.Less(t, result.computeQuantile(0.99), limits[class])
+	})
+}
+
+func TestDeliveryResumesRightAfterAFade(t *testing.T) {
+	// One probe interval and the path; for a stream also the round trip of the probe.
+	limits := map[platform.Class]time.Duration{platform.ClassUrgent: 65 * time.Millisecond, platform.ClassData: 110 * time.Millisecond}
+	runForReliableClasses(t, cleanLink, func(t *testing.T, cluster *testCluster, class platform.Class) {
+		result := measureResume(cluster, class, 100)
+		t.Log(result)
+		require.Less(t, result.computeQuantile(1), limits[class])
+	})
+}
+
+func TestSilentPeersDoNotSlowTheOthers(t *testing.T) {
+	runInVirtualTime(t, fieldLink, func(t *testing.T, cluster *testCluster) {
+		flows := cluster.startStar(8, false)
+		saturateFlows(flows, 2*time.Second)
+		for _, f := range flows[1:] {
+			f.to.radio.SetConnected(false)
+		}
+		result := saturateFlows(flows, 3*time.Second)
+		t.Log(result)
+		require.Greater(t, result.megabitsPerSecond, 14.0)
+	})
+}
+
+func runForReliableClasses(t *testing.T, link radio.Conditions, test func(*testing.T, *testCluster, platform.Class)) {
+	for name, class := range reliableClasses {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, link, func(t *testing.T, cluster *testCluster) { test(t, cluster, class) })
+		})
+	}
+}
