@@ -44,7 +44,21 @@ type cluster struct {
 type testNode struct {
 	env     platform.Env
 	control *controltest.Service
+	policy  *testPolicy
 	service *Service
+}
+
+// testPolicy is the real placement, unless a test sets witnesses.
+type testPolicy struct {
+	*placement.Policy
+	witnesses []ident.Member
+}
+
+func (p *testPolicy) ChooseWitnesses() []ident.Member {
+	if p.witnesses != nil {
+		return p.witnesses
+	}
+	return p.Policy.ChooseWitnesses()
 }
 
 // viewDetector reports exactly the nodes as failed that its view does not show as running.
@@ -105,7 +119,8 @@ func (c *cluster) addNode() string {
 	c.AddHost(name, func(env platform.Env) {
 		control := c.authority.Join(env, controlstate.Node{Zone: zone})
 		health := viewDetector{control}
-		node := &testNode{env: env, control: control, service: New(env, control, health, placement.New(env, control, health))}
+		policy := &testPolicy{Policy: placement.New(env, control, health)}
+		node := &testNode{env: env, control: control, policy: policy, service: New(env, control, health, policy)}
 		control.Watch(func(change controlstate.Change) {
 			for _, id := range change.Tasks {
 				if task, found := control.State().Task(id); found && task.Owner == env.Self {
@@ -141,6 +156,16 @@ func (c *cluster) rejoinNode(name string) {
 	if self := c.nodes[name].env.Self; !c.authority.State().IsLive(self) {
 		c.apply(controlstate.Join{Node: controlstate.Node{Member: self, Address: name}})
 	}
+}
+
+// preferWitnesses makes the named owner move its logs to the named witnesses. No names restore the real placement.
+func (c *cluster) preferWitnesses(owner string, names ...string) {
+	node := c.nodes[owner]
+	node.policy.witnesses = nil
+	for _, name := range names {
+		node.policy.witnesses = append(node.policy.witnesses, c.nodes[name].env.Self)
+	}
+	node.service.reviewAlarm.FireWithin(0)
 }
 
 func (c *cluster) failNodes(names ...string) {
@@ -202,6 +227,7 @@ func (c *cluster) interceptMessages(isDelivered func(sim.Packet, *replogpb.Messa
 func (c *cluster) deliverPacket(packet sim.Packet) {
 	var batch replogpb.Batch
 	if batch.UnmarshalVT(packet.Payload) == nil && c.Host(packet.To).IsRunning() {
-		c.nodes[packet.To].service.handleBatch(packet.From, &batch)
+		receiver := c.nodes[packet.To]
+		receiver.env.Clock.AfterFunc(0, func() { receiver.service.handleBatch(packet.From, &batch) })
 	}
 }

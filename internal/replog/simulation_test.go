@@ -3,12 +3,15 @@ package replog
 import (
 	"fmt"
 	"os"
+	"reflect"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/replog/replogpb"
 	"furrow.example/furrow/internal/sim"
 )
 
@@ -50,11 +53,22 @@ func readSetting(t *testing.T, name string, defaultValue uint64) uint64 {
 type simulation struct {
 	*cluster
 	images map[string][]sim.DiskImage
+	// releaseTimes says until when messages are withheld.
+	releaseTimes map[messageSource]time.Duration
+}
+
+type messageSource struct {
+	sender   string
+	bodyType reflect.Type
 }
 
 func simulate(t *testing.T, seed uint64) sim.Traffic {
 	nodeCounts := []int{3, 4, 5, 5, 6, 8, 15}
-	s := &simulation{cluster: newCluster(t, seed, nodeCounts[seed%uint64(len(nodeCounts))], 2), images: map[string][]sim.DiskImage{}}
+	s := &simulation{
+		cluster:      newCluster(t, seed, nodeCounts[seed%uint64(len(nodeCounts))], 2),
+		images:       map[string][]sim.DiskImage{},
+		releaseTimes: map[messageSource]time.Duration{},
+	}
 	for _, h := range s.histories {
 		h.assign("n0", "n1")
 	}
@@ -80,6 +94,15 @@ func (s *simulation) runFaults() {
 		RetransmitFor: pick(s, 0, 3*time.Second),
 	}
 	s.authority.CommitDelay = pick(s, 5*time.Millisecond, 60*time.Millisecond, 700*time.Millisecond)
+	// Without rejections a replaced owner keeps trying, so that only the fences stop it.
+	deliversRejections := s.DrawChance(0.3)
+	s.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		delay := s.releaseTimes[messageSource{packet.From.Name, reflect.TypeOf(message.Body)}] - s.Now()
+		if delay > 0 {
+			s.After(delay+s.DrawDuration(time.Second), func() { s.deliverPacket(packet) })
+		}
+		return delay <= 0 && (deliversRejections || message.GetRejection() == nil)
+	})
 	faults := []func(*sim.Host){s.restoreHost, s.restoreHost, s.restoreHost, s.reassignTask}
 	for _, fault := range s.listFaults() {
 		if s.DrawChance(0.5) {
@@ -108,6 +131,12 @@ func (s *simulation) listFaults() []func(*sim.Host) {
 		(*sim.Host).Pause,
 		s.reassignTask,
 		s.damageHost,
+		s.changeStandby,
+		s.changeStandby,
+		s.withholdMessages,
+		s.withholdMessages,
+		func(*sim.Host) { s.changeWitnesses() },
+		func(*sim.Host) { s.changeWitnesses() },
 		func(host *sim.Host) { s.failNodes(host.Name) },
 		func(host *sim.Host) { s.markDown(host.Name) },
 		func(host *sim.Host) { s.Isolate(host.Name) },
@@ -156,6 +185,31 @@ func (s *simulation) reassignTask(host *sim.Host) {
 	}
 	h.assign(host.Name, pick(s, s.listOtherNodes(host.Name)...))
 	s.nodes[host.Name].control.SetConnected(true)
+}
+
+func (s *simulation) changeStandby(host *sim.Host) {
+	record := pick(s, s.histories...).getRecord()
+	s.authority.Apply(controlstate.SetStandby{Task: record.ID, Epoch: record.Epoch, Standby: host.Name})
+}
+
+func (s *simulation) changeWitnesses() {
+	names := s.listOtherNodes()
+	s.Random.Shuffle(len(names), reflect.Swapper(names))
+	s.preferWitnesses(pick(s, s.histories...).getRecord().Owner.Name, names[:min(len(names), pick(s, 3, 3, 5))]...)
+}
+
+// withholdMessages delays one step of the protocol on one node, while the other steps go on.
+func (s *simulation) withholdMessages(host *sim.Host) {
+	owner := pick(s, s.histories...).getRecord().Owner.Name
+	source := pick(s,
+		messageSource{owner, reflect.TypeFor[*replogpb.Message_StoreManifest]()},
+		messageSource{owner, reflect.TypeFor[*replogpb.Message_Write]()},
+		messageSource{owner, reflect.TypeFor[*replogpb.Message_Release]()},
+		messageSource{host.Name, reflect.TypeFor[*replogpb.Message_StoreManifestReply]()},
+		messageSource{host.Name, reflect.TypeFor[*replogpb.Message_WriteReply]()},
+		messageSource{host.Name, reflect.TypeFor[*replogpb.Message_FenceReplicaReply]()},
+	)
+	s.releaseTimes[source] = s.Now() + s.DrawDuration(3*time.Second)
 }
 
 func (s *simulation) damageHost(host *sim.Host) {
@@ -208,11 +262,12 @@ func (s *simulation) restoreHost(host *sim.Host) {
 }
 
 func (s *simulation) endFaults() {
-	s.Link = sim.Link{Delay: testRoundTrip / 2}
+	s.Link, s.Intercept = sim.Link{Delay: testRoundTrip / 2}, nil
 	s.authority.HasQuorum, s.authority.CommitDelay = true, 60*time.Millisecond
 	for _, host := range s.Hosts() {
 		host.SyncDelay = testSyncDelay
 		s.restoreHost(host)
+		s.preferWitnesses(host.Name)
 	}
 }
 
