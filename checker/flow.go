@@ -134,7 +134,7 @@ func (f *flow) deliverResult(event *Delivered) {
 	f.consume(consumer, message)
 }
 
-// receive accepts a message that reached any instance of reader, even a fenced or replaying one.
+// receive accepts an output that reached any instance of reader, even a fenced or replaying one.
 func (f *flow) receive(reader EndpointID, message Message) {
 	if message.IsDamaged {
 		f.report(Delivery, "%v received a changed key or payload of %d bytes", f.formatReader(reader), message.Size)
@@ -148,6 +148,9 @@ func (f *flow) receive(reader EndpointID, message Message) {
 				f.formatReader(reader), message.Sequence, message.Sender, message.Epoch)
 		}
 		return
+	}
+	if f.topology.Endpoints[message.Sender].IsProducer {
+		return // A task receives a published message before it is logged. Its acknowledgement accepts it.
 	}
 	if received.slot != nil || f.fixHistory(message.Sender, received.position) {
 		f.accept(received)
