@@ -170,6 +170,11 @@ func (i *injector) endFault(ended *fault) {
 	}
 	i.clients.reconcile(at, ended.logged.Pipelines)
 	i.reconcile(at, ended)
+	for _, n := range ended.nodes {
+		if n.isRetired {
+			i.enqueueCall(&n.calls, n.machine, "RetireNode", n.name)
+		}
+	}
 	if ended.onEnd != nil {
 		ended.onEnd()
 	}

@@ -58,7 +58,9 @@ func (t *faultTracker) addReaction(fault *faultState) {
 		refusingNodes: map[string]bool{}, silentPipelines: map[int]bool{},
 	}
 	for _, pipeline := range t.listAffectedPipelines(fault.Fault) {
-		added.silentPipelines[pipeline] = true
+		if t.plan.Pipelines[pipeline].Rate > 0 {
+			added.silentPipelines[pipeline] = true
+		}
 	}
 	t.reactions = append(t.reactions, added)
 }

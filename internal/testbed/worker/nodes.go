@@ -96,6 +96,14 @@ func (s *Service) StopNode(stop NodeStop, _ *Empty) error {
 	})
 }
 
+// RetireNode deletes the disk of a node that never runs again, so that a long run does not fill the machine.
+func (s *Service) RetireNode(name string, _ *Empty) error {
+	return s.changeNode(name, func(node *hostedNode) error {
+		node.killProcess()
+		return node.prepareDisk(scenario.EmptyDisk, 0)
+	})
+}
+
 func (s *Service) changeNode(name string, change func(*hostedNode) error) error {
 	s.mutex.Lock()
 	node := s.nodes[name]
