@@ -52,7 +52,7 @@ func TestDegradedRadioMeetsDetectionAndFalseVerdictLimits(t *testing.T) {
 
 func TestDetectionCurve(t *testing.T) {
 	if *curveFaultCount == 0 {
-		t.Skip("a measurement: run with -v -curve-faults 2000")
+		t.Skip("a measurement: run with -v -curve-faults 600")
 	}
 	for _, series := range []struct {
 		name       string

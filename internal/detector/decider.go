@@ -207,10 +207,14 @@ func (d *decider) announceHealth(current *investigation, health Health) {
 	envelope := &detectorpb.Envelope{Message: &detectorpb.Envelope_Notice{Notice: notice}}
 	dependents := listDependents(d.state, suspect.Member.Name, current.phase == phaseDecided)
 	slices.Sort(dependents)
-	// Each decider sends its own copy, which makes up for loss.
+	// Every decider announces a suspicion, which makes up for loss. Normally only the first announces the verdict.
+	class := platform.ClassHeartbeat
+	if health == Failed {
+		class = platform.ClassUrgent
+	}
 	for _, name := range slices.Compact(dependents) {
 		if name != suspect.Member.Name && name != d.env.Self.Name && d.health.getHealth(name) != Failed {
-			sendDatagram(d.env, envelope, name)
+			d.env.Network.Send(name, platform.ServiceDetector, class, envelope)
 		}
 	}
 	d.health.handleNotice(notice)

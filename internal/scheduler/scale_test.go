@@ -36,7 +36,7 @@ func TestFaultCase19RepeatedDropoutsKeepProposalsAndQueuesBounded(t *testing.T) 
 		movedCount, startTime, startMessageCount := len(waiting), fleet.Now(), fleet.Traffic().MessageCount
 		fleet.proposals = nil
 		fleet.Disconnect(names...)
-		delays := []time.Duration{0}
+		var delays []time.Duration
 		fleet.waitUntil(1500*time.Millisecond, func() bool {
 			waiting = slices.DeleteFunc(waiting, func(task *controlstate.Task) bool {
 				hasMoved := !slices.Contains(names, fleet.getTask(task.ID).Owner.Name)
@@ -54,9 +54,13 @@ func TestFaultCase19RepeatedDropoutsKeepProposalsAndQueuesBounded(t *testing.T) 
 		fleet.Reconnect(names...)
 		fleet.RunFor(3 * time.Second)
 
-		t.Logf("round %d: %d tasks assigned at p50 %v, p99 %v; %d proposals, %d Assign operations, %d messages per node and second",
-			round, movedCount, fleettest.ComputePercentile(delays, 50), fleettest.ComputePercentile(delays, 99),
-			len(fleet.proposals), fleet.countProposedAssigns(), messageRate)
+		t.Logf("round %d: %d tasks moved by %d proposals with %d Assign operations; %d messages per node and second",
+			round, movedCount, len(fleet.proposals), fleet.countProposedAssigns(), messageRate)
+		if round == 1 {
+			require.Zero(t, movedCount, "a node that returns takes no task back")
+		} else {
+			t.Logf("assigned at p50 %v, p99 %v", fleettest.ComputePercentile(delays, 50), fleettest.ComputePercentile(delays, 99))
+		}
 		require.LessOrEqual(t, len(fleet.proposals), 4*len(names))
 		require.LessOrEqual(t, fleet.countProposedAssigns(), movedCount*3/2+20)
 		require.Less(t, messageRate, int64(80))
