@@ -24,8 +24,6 @@ const (
 	stallTimeout = 3 * time.Second
 	// producerIdleTimeout is how long an idle queue remembers what its producer was acknowledged.
 	producerIdleTimeout = time.Minute
-	// replicaCount is the number of nodes that a log needs.
-	replicaCount = 3
 )
 
 // request is one message to a task's owner, and its outcome.
@@ -183,17 +181,13 @@ func (q *requestQueue) handleTimeout() {
 
 // checkPlacement returns an error if the task does not exist, or has had no owner for too long.
 func (q *requestQueue) checkPlacement() error {
-	state := q.gateway.control.State()
-	if _, found := state.Task(q.task); !found {
+	if _, found := q.gateway.control.State().Task(q.task); !found {
 		return proxy.NewNotFoundError(q.task)
 	}
-	switch nodeCount := len(state.Nodes()); {
-	case q.location.Node != "" || !q.isStalled():
-		return nil
-	case nodeCount < replicaCount:
-		return errcode.New(errcode.InsufficientReplicas, "the cluster has %d nodes, expected at least %d", nodeCount, replicaCount)
+	if q.location.Node == "" && q.isStalled() {
+		return errcode.New(errcode.Unavailable, "task %s is not placed on any node", q.task)
 	}
-	return errcode.New(errcode.Unavailable, "task %s is not placed on any node", q.task)
+	return nil
 }
 
 func (q *requestQueue) isStalled() bool {

@@ -53,6 +53,9 @@ func (f *feed) offer(message steplog.Message, credit uint64) {
 }
 
 func (f *feed) push(message steplog.Message) {
+	if message.Sequence > f.sequence+1 {
+		f.trimmedSequence = message.Sequence - 1
+	}
 	f.queue = append(f.queue, message)
 	f.queuedBytes += uint64(message.Size())
 	f.sequence = message.Sequence
@@ -75,6 +78,9 @@ func (f *feed) fill(credit uint64) {
 	log := f.outbox.log
 	needsRead := !f.isVerified && f.verifyWithoutRead()
 	if f.isVerified && f.hasMore() {
+		if f.edge.id == steplog.DeadLetterEdge && f.fillFromState() {
+			return
+		}
 		if f.edge.end.Index < log.FirstIndex() {
 			f.sequence, f.trimmedSequence = f.edge.end.Sequence, f.edge.end.Sequence
 			return
@@ -90,6 +96,20 @@ func (f *feed) fill(credit uint64) {
 			f.onRead()
 		})
 	}
+}
+
+// fillFromState queues the committed dead letters of which the task's state has copies, and reports whether it has any
+// after sequence. Their entries may be trimmed.
+func (f *feed) fillFromState() (hasCopies bool) {
+	for _, message := range f.outbox.state.ListDeadLetters() {
+		if message.Sequence > f.sequence {
+			hasCopies = true
+			if f.outbox.isCommitted && message.Sequence <= f.edge.end.Sequence {
+				f.push(message)
+			}
+		}
+	}
+	return hasCopies
 }
 
 // verifyWithoutRead compares after with the end of the edge, and reports whether only its entry can decide.
@@ -130,13 +150,9 @@ func (f *feed) addEntries(entries []replog.Entry) error {
 			return err
 		}
 		for edge, message := range record.Messages {
-			if edge != f.edge.id || message.Sequence <= f.sequence {
-				continue
+			if edge == f.edge.id && message.Sequence > f.sequence {
+				f.push(message)
 			}
-			if message.Sequence > f.sequence+1 {
-				f.trimmedSequence = message.Sequence - 1
-			}
-			f.push(message)
 		}
 	}
 	return nil

@@ -134,6 +134,12 @@ func (b *Inbox) TakeFrom(upstream ident.TaskID) (Input, bool) {
 	return Input{Message: message, Upstream: upstream, ID: in.idPrefix.FormatID(message.Sequence)}, true
 }
 
+// IsExhausted reports whether every message that an upstream task is known to have committed was taken.
+func (b *Inbox) IsExhausted(upstream ident.TaskID) bool {
+	in := b.byUpstream[upstream]
+	return in != nil && in.subscription != nil && in.subscription.isEndKnown && in.position.Sequence == in.subscription.EndSequence()
+}
+
 // TakeAny removes the next message. Upstream tasks that have one take turns.
 func (b *Inbox) TakeAny() (Input, bool) {
 	for len(b.ready) > 0 {
@@ -183,7 +189,7 @@ func (b *Inbox) GetReleaseDemand() ReleaseDemand {
 			continue
 		}
 		demand.IsDiskFilling = demand.IsDiskFilling || in.retention.Pressure != proxypb.Pressure_PRESSURE_UNSPECIFIED
-		if in.position.Sequence == in.subscription.EndSequence() {
+		if b.IsExhausted(in.upstream) {
 			demand.IsBlocked = demand.IsBlocked || in.retention.Pressure == proxypb.Pressure_PRESSURE_BLOCKED
 			demand.RetainedBytes = max(demand.RetainedBytes, in.retention.RetainedBytes)
 		}

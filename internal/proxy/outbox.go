@@ -31,9 +31,10 @@ type Outbox struct {
 	// onDataLoss runs when a subscriber has received a message that the log lacks.
 	onDataLoss func(error)
 
-	// isOpen means that the ends of the edges are known; isCommitted that they are committed.
-	isOpen, isCommitted bool
-	edges               map[steplog.Edge]*outgoingEdge
+	// state is nil before Open. isCommitted means that the adopted entries have committed.
+	state       *steplog.State
+	isCommitted bool
+	edges       map[steplog.Edge]*outgoingEdge
 	// sessions is in order of creation.
 	sessions []*session
 	// scheduled holds the sessions that may have something to send.
@@ -53,7 +54,7 @@ func (p *Proxy) NewOutbox(task ident.TaskID, epoch uint64, log Log, onDataLoss f
 
 // Open starts to serve the committed entries of an adopted log whose records result in state.
 func (o *Outbox) Open(state *steplog.State) {
-	o.isOpen = true
+	o.state = state
 	for edge, position := range state.CopyOutputs() {
 		o.getEdge(edge).end = position
 	}
@@ -102,10 +103,11 @@ func (o *Outbox) HandleMessage(from ident.Member, envelope *proxypb.Envelope) {
 	}
 }
 
-// ProbeNode checks at once whether the subscribers on the named node have missed a delivery.
+// ProbeNode checks at once whether the subscribers on a node that is reachable again have missed a delivery.
 func (o *Outbox) ProbeNode(name string) {
 	for _, session := range o.sessions {
 		if session.subscriber.Name == name && session.probeAlarm.IsPending() {
+			session.resume()
 			session.needsProgress = true
 			o.schedule(session)
 		}
@@ -196,7 +198,7 @@ func (o *Outbox) flush() {
 	o.scheduled = nil
 	for _, session := range scheduled {
 		session.isScheduled = false
-		if o.isOpen && !session.isClosed {
+		if o.state != nil && !session.isClosed {
 			session.advance()
 		}
 	}

@@ -18,8 +18,11 @@ const (
 	// minProbeTimeout is the floor of the idle time after which unacknowledged deliveries are probed. It can be long,
 	// because the next delivery also exposes a loss, and because the network reports when it has dropped messages.
 	minProbeTimeout = time.Second
-	// maxProbeCount is the number of unanswered probes after which the session of a failed node ends.
+	// maxProbeCount is the number of unanswered probes after which the session of a failed node is suspended.
 	maxProbeCount = 3
+	// suspensionTimeout is the time after which a suspended session ends. Ending it at once would strand a subscriber
+	// that has failed only in this node's outdated control state.
+	suspensionTimeout = time.Hour
 )
 
 // session is the owner's side of one generation of a Subscription. It never resends: the subscriber detects a missing
@@ -45,9 +48,9 @@ type session struct {
 	needsConfirmation, needsProgress bool
 	retention                        *proxypb.Retention
 
-	probeAlarm            *platform.Alarm
-	probeCount            int
-	isScheduled, isClosed bool
+	probeAlarm                         *platform.Alarm
+	probeCount                         int
+	isScheduled, isSuspended, isClosed bool
 }
 
 func newSession(outbox *Outbox, subscriber ident.Member, subscribe *proxypb.Subscribe) *session {
@@ -69,13 +72,26 @@ func (s *session) close() {
 	s.probeAlarm.Stop()
 }
 
-func (s *session) getCredit() uint64 { return s.creditLimit - min(s.creditLimit, s.sentBytes) }
+func (s *session) getCredit() uint64 {
+	if s.isSuspended {
+		return 0
+	}
+	return s.creditLimit - min(s.creditLimit, s.sentBytes)
+}
+
+// resume records a sign that the subscriber is reachable.
+func (s *session) resume() {
+	if s.isSuspended {
+		s.probeAlarm.Stop()
+	}
+	s.probeCount, s.isSuspended = 0, false
+}
 
 func (s *session) handleProgress(progress *proxypb.Progress) {
 	if progress.Generation != s.generation {
 		return
 	}
-	s.probeCount = 0
+	s.resume()
 	s.creditLimit = max(s.creditLimit, progress.CreditLimit)
 	s.acknowledgedCount = max(s.acknowledgedCount, progress.DeliveryCount)
 	if progress.Released.GetSequence() > s.released.Sequence {
@@ -90,6 +106,9 @@ func (s *session) handleProgress(progress *proxypb.Progress) {
 
 // advance sends what the credit allows, and reads the log for more.
 func (s *session) advance() {
+	if s.isSuspended {
+		return
+	}
 	s.feed.fill(s.getCredit())
 	if s.feed.err != nil {
 		s.send(&proxypb.Delivery{Error: EncodeError(s.feed.err)})
@@ -122,12 +141,16 @@ func (s *session) advance() {
 
 func (s *session) probe() {
 	s.probeCount++
-	if s.probeCount > maxProbeCount && !s.outbox.proxy.config.Control.State().IsLive(s.subscriber) {
+	switch {
+	case s.isSuspended:
 		s.outbox.removeSession(s)
-		return
+	case s.probeCount > maxProbeCount && !s.outbox.proxy.config.Control.State().IsLive(s.subscriber):
+		s.isSuspended = true
+		s.probeAlarm.Reset(suspensionTimeout)
+	default:
+		s.needsProgress = true
+		s.advance()
 	}
-	s.needsProgress = true
-	s.advance()
 }
 
 func (s *session) hasSendableMessage() bool { return len(s.feed.queue) > 0 && s.getCredit() > 0 }
@@ -136,7 +159,7 @@ func (s *session) buildDelivery() *proxypb.Delivery {
 	delivery := &proxypb.Delivery{TrimmedSequence: s.feed.trimmedSequence, NeedsProgress: s.needsProgress, Retention: s.retention}
 	s.feed.trimmedSequence, s.needsConfirmation, s.needsProgress, s.retention = 0, false, false, nil
 	if s.outbox.isCommitted {
-		delivery.EndSequence = s.edge.end.Sequence
+		delivery.EndSequence = new(s.edge.end.Sequence)
 	}
 	for start := s.sentBytes; s.hasSendableMessage() && s.sentBytes-start < deliveryBytes; {
 		delivery.Parts = append(delivery.Parts, s.takePart())

@@ -53,6 +53,7 @@ type Subscription struct {
 	// assembler holds the last message that was passed to Receive.
 	assembler       assembler
 	endSequence     uint64
+	isEndKnown      bool
 	unconsumedBytes int
 	// payloadIndex is the last record that this node was wrongly assumed to hold.
 	payloadIndex uint64
@@ -188,7 +189,7 @@ func (s *Subscription) handleDelivery(delivery *proxypb.Delivery) {
 
 func (s *Subscription) acceptDelivery(delivery *proxypb.Delivery) {
 	batch := Batch{Retention: delivery.Retention, Err: DecodeError(delivery.Error)}
-	s.endSequence = max(s.endSequence, delivery.EndSequence)
+	s.endSequence, s.isEndKnown = max(s.endSequence, delivery.GetEndSequence()), delivery.EndSequence != nil
 	if delivery.TrimmedSequence > s.assembler.position.Sequence {
 		batch.TrimmedSequence = delivery.TrimmedSequence
 		s.assembler.position = steplog.Position{Sequence: delivery.TrimmedSequence}

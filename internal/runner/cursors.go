@@ -72,11 +72,11 @@ func checkConsumer(c *call, edge steplog.Edge, consumer string) bool {
 
 func appendCursor(task *ownedTask, cursor *steplogpb.Cursor) {
 	task.writer.Append(&steplogpb.Record{Cursor: cursor})
-	releaseAcknowledged(task, steplog.Edge(cursor.Edge))
+	releaseClientEdge(task, steplog.Edge(cursor.Edge))
 }
 
-// releaseAcknowledged lets the log be trimmed behind the cursors of edge, once they have committed.
-func releaseAcknowledged(task *ownedTask, edge steplog.Edge) {
-	acknowledged := task.writer.State().Acknowledged(edge)
-	task.writer.AfterCommit(func() { task.outbox.Release(edge, acknowledged) })
+// releaseClientEdge lets the log be trimmed as far as a client edge allows, once the last record has committed.
+func releaseClientEdge(task *ownedTask, edge steplog.Edge) {
+	released := task.writer.State().FindReleased(edge)
+	task.writer.AfterCommit(func() { task.outbox.Release(edge, released) })
 }

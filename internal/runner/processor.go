@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/executor"
+	"furrow.example/furrow/internal/steplog"
 	"furrow.example/furrow/internal/steplog/steplogpb"
 )
 
@@ -139,6 +140,7 @@ func (p *processor) appendDeadLetter(pending *pendingStep) {
 	p.task.env.Logger.Warn("dead letter", "task", p.task.id.String(), "message", pending.message.ID)
 	encodeDeadLetter(pending.step, pending.message)
 	p.appendBatch([]*pendingStep{pending}, 0)
+	releaseClientEdge(p.task, steplog.DeadLetterEdge)
 	p.task.scheduleAdvance()
 }
 

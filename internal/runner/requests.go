@@ -50,8 +50,8 @@ func newRequestServer(task *ownedTask) *requestServer {
 
 // start runs when the task's log has been read.
 func (s *requestServer) start() {
-	releaseAcknowledged(s.task, steplog.ResultEdge)
-	releaseAcknowledged(s.task, steplog.DeadLetterEdge)
+	releaseClientEdge(s.task, steplog.ResultEdge)
+	releaseClientEdge(s.task, steplog.DeadLetterEdge)
 	for _, early := range s.early {
 		s.execute(early)
 	}

@@ -53,11 +53,7 @@ func New(env platform.Env, control proxy.Control, detector Detector, logs *replo
 	s.proxy = proxy.New(env, proxy.Config{Control: control, Replicas: logs, Service: platform.ServiceDelivery, OnMessage: s.handleMessage})
 	s.standbys = newStandbySet(s.dependencies, detector)
 	control.Watch(s.handleChange)
-	env.Network.OnReconnect(func(name string) {
-		for _, task := range s.listOpenTasks() {
-			task.outbox.ProbeNode(name)
-		}
-	})
+	env.Network.OnReconnect(s.probeNode)
 	return s
 }
 
@@ -91,7 +87,18 @@ func (s *Service) handleChange(change controlstate.Change) {
 			}
 		}
 	}
+	for _, name := range change.Nodes {
+		if node, found := s.control.State().Node(name); found && node.Status != controlstate.NodeDown {
+			s.probeNode(name)
+		}
+	}
 	s.standbys.handleChange(change)
+}
+
+func (s *Service) probeNode(name string) {
+	for _, task := range s.listOpenTasks() {
+		task.outbox.ProbeNode(name)
+	}
 }
 
 func (s *Service) reconcileTask(id ident.TaskID) {

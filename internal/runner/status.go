@@ -61,7 +61,7 @@ func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 		return StateDataUnavailable, log.Reason
 	case inputError != nil && t.writer != nil:
 		return StateDataUnavailable, inputError.Error()
-	case log.Code != "":
+	case log.Code != "" && log.Code != errcode.Backpressure:
 		return StateBlocked, log.Reason
 	case supervisor.state != "":
 		return supervisor.state, supervisor.reason
@@ -69,16 +69,25 @@ func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 		return StateRecovering, "the log is in phase " + log.Phase
 	case supervisor.instance == nil || !supervisor.instance.isReady:
 		return StateRecovering, "the task's code is starting"
-	case supervisor.replayer != nil && supervisor.replayer.awaitedUpstream != 0:
-		return StateRecovering, "replay waits for inputs from " + t.describeTask(supervisor.replayer.awaitedUpstream)
 	case supervisor.replayer != nil:
-		return StateRecovering, fmt.Sprintf("%d steps are replayed", supervisor.replayer.backlog.stepCount)
+		return t.describeReplay(supervisor.replayer)
 	case t.pipeline.IsPaused:
 		return StatePaused, "the pipeline is paused"
-	case t.throttle.isBlocked:
-		return StateBlocked, fmt.Sprintf("a disk is nearly full, and the log retains %d bytes %s", t.log.RetainedBytes(), t.describeRetention())
+	case t.throttle.isBlocked && log.Code == errcode.Backpressure:
+		return StateBlocked, log.Reason + " " + t.describeRetention()
 	}
 	return StateRunning, ""
+}
+
+func (t *ownedTask) describeReplay(replay *replayer) (state, reason string) {
+	switch upstream := replay.awaitedUpstream; {
+	case upstream == 0:
+		return StateRecovering, fmt.Sprintf("%d steps have been replayed", replay.backlog.stepCount)
+	case t.inbox.IsExhausted(upstream):
+		return StateDataUnavailable, "the log of " + t.describeTask(upstream) + " ends before an input that replay needs"
+	default:
+		return StateRecovering, "replay waits for inputs from " + t.describeTask(upstream)
+	}
 }
 
 func (t *ownedTask) describeRetention() string {

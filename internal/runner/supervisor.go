@@ -135,7 +135,7 @@ func (s *supervisor) haltIfAttemptsExhausted() {
 	stage := s.task.getStage()
 	for _, failure := range s.task.writer.State().ListFailures(s.task.pipeline.Revision) {
 		if failure.AttemptCount >= stage.MaxAttempts && !stage.DeadLetter {
-			s.halt(StateFailed, fmt.Sprintf("message %s failed %d attempts: %s; update the pipeline with corrected code or with dead_letter: true",
+			s.halt(StateFailed, fmt.Sprintf("message %s failed %d attempts: %s; update the pipeline with corrected code or with on_failure: dead_letter",
 				failure.MessageId, failure.AttemptCount, failure.Error))
 		}
 	}

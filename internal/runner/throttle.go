@@ -16,9 +16,9 @@ const (
 // throttle stops a task whose log has no room. Its unconsumed inputs then stop the upstream tasks in the same way,
 // and finally the publishers.
 //
-// A large log stops as soon as a disk is under pressure, which leaves the rest of that disk to other pipelines. A
-// small log of a consuming task continues even on a full disk, because consuming is the only way to free the upstream
-// logs that may have filled it. The last blocked task of a chain can therefore always be drained, and then runs.
+// A consuming task whose log holds little more than its checkpoint continues even beyond its quota, because consuming
+// is the only way to free the upstream logs that may have filled the disk. The last blocked task of a chain therefore
+// runs as soon as its outputs are consumed, and then frees the one before it.
 type throttle struct {
 	task *ownedTask
 	// isBlocked means that disk space, and not the window of uncommitted entries, stopped the last batch.
@@ -43,16 +43,15 @@ func (t *throttle) getBatchBytes() int {
 	checkpointBytes := t.task.checkpointer.checkpointBytes
 	// The eighth covers what the log adds to each entry of the checkpoint.
 	excessBytes := log.RetainedBytes() - checkpointBytes - checkpointBytes/8
-	isLarge := log.IsDiskPressured() && excessBytes >= getIntervalBytes(checkpointBytes)
 	isIdle := t.task.isLogOpen && log.UncommittedBytes() == 0
 
 	t.isBlocked = false
 	switch {
-	case log.HasCapacity() && !isLarge:
+	case log.HasCapacity():
 		return maxBatchBytes
 	case isIdle && excessBytes < reserveBytes && t.task.inbox.HasUpstream() && log.HasCheckpointCapacity():
 		return reserveBytes / 2
-	case isIdle || isLarge:
+	case isIdle:
 		t.isBlocked = true
 		t.alarm.FireWithin(blockedInterval)
 	}

@@ -73,9 +73,7 @@ func (h *History) addEntry(entry replog.Entry) error {
 	default:
 		h.bytesSinceCheckpoint += int64(record.EncodedBytes)
 		if record.Step.GetNeedsReplay() {
-			if err := h.addStep(record); err != nil {
-				return err
-			}
+			return h.addStep(record)
 		}
 	}
 	h.State.apply(record)
@@ -100,6 +98,7 @@ func (h *History) addStep(record Record) error {
 		}
 		published.Payload = step.Outputs[published.PayloadOutput-1].Payload
 	}
+	h.State.apply(record)
 	for _, output := range step.Outputs {
 		output.Payload = nil
 	}

@@ -26,6 +26,7 @@ type State struct {
 	// acknowledged is, for each client edge, the highest position that all its consumers have ever reached together.
 	acknowledged map[Edge]Position
 	failures     map[string]*steplogpb.Failure
+	deadLetters  deadLetterCopies
 
 	hasStarted              bool
 	inputCount, outputCount uint64
@@ -129,7 +130,11 @@ func (s *State) applyStep(record Record) {
 	s.outputCount += uint64(len(step.Outputs))
 	for _, output := range step.Outputs {
 		for _, route := range output.Routes {
-			s.outputs[Edge(route.Edge)] = Position{Sequence: route.Sequence, Index: record.Index, Epoch: record.Epoch}
+			position := Position{Sequence: route.Sequence, Index: record.Index, Epoch: record.Epoch}
+			s.outputs[Edge(route.Edge)] = position
+			if Edge(route.Edge) == DeadLetterEdge && route.Sequence == s.FindReleased(DeadLetterEdge).Sequence+1 {
+				s.deadLetters.add(Message{Position: position, Key: string(output.Key), Payload: output.Payload})
+			}
 		}
 	}
 	for _, change := range step.TimerChanges {
@@ -164,6 +169,7 @@ func (s *State) applyCursor(cursor *steplogpb.Cursor) {
 	}
 	if lowest.Sequence > s.acknowledged[edge].Sequence {
 		s.acknowledged[edge] = lowest
+		s.deadLetters.removeUpTo(s.acknowledged[DeadLetterEdge].Sequence)
 	}
 }
 

@@ -28,6 +28,10 @@ func (s *State) encode() *steplogpb.State {
 		cursor := &steplogpb.Cursor{Edge: uint32(key.edge), Consumer: key.consumer, Position: s.cursors[key].Encode()}
 		encoded.Cursors = append(encoded.Cursors, cursor)
 	}
+	for _, message := range s.deadLetters.messages {
+		deadLetter := &steplogpb.DeadLetter{Position: message.Encode(), Key: []byte(message.Key), Payload: message.Payload}
+		encoded.DeadLetters = append(encoded.DeadLetters, deadLetter)
+	}
 	return encoded
 }
 
@@ -51,6 +55,9 @@ func decodeState(encoded *steplogpb.State) *State {
 	}
 	for _, cursor := range encoded.GetCursors() {
 		state.cursors[cursorKey{Edge(cursor.Edge), cursor.Consumer}] = DecodePosition(cursor.Position)
+	}
+	for _, deadLetter := range encoded.GetDeadLetters() {
+		state.deadLetters.add(Message{Position: DecodePosition(deadLetter.Position), Key: string(deadLetter.Key), Payload: deadLetter.Payload})
 	}
 	return state
 }

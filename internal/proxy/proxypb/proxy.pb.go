@@ -522,8 +522,8 @@ type Delivery struct {
 	// The number of earlier deliveries of this generation.
 	Ordinal uint64  `protobuf:"varint,3,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
 	Parts   []*Part `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
-	// The last committed sequence number of the edge, or 0 if it is not known yet.
-	EndSequence uint64 `protobuf:"varint,5,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	// The last committed sequence number of the edge. It is absent until the owner has completed its failover.
+	EndSequence *uint64 `protobuf:"varint,5,opt,name=end_sequence,json=endSequence,proto3,oneof" json:"end_sequence,omitempty"`
 	// If not 0, the messages up to this sequence number were trimmed, and parts continues after them.
 	TrimmedSequence uint64     `protobuf:"varint,6,opt,name=trimmed_sequence,json=trimmedSequence,proto3" json:"trimmed_sequence,omitempty"`
 	NeedsProgress   bool       `protobuf:"varint,7,opt,name=needs_progress,json=needsProgress,proto3" json:"needs_progress,omitempty"`
@@ -593,8 +593,8 @@ func (x *Delivery) GetParts() []*Part {
 }
 
 func (x *Delivery) GetEndSequence() uint64 {
-	if x != nil {
-		return x.EndSequence
+	if x != nil && x.EndSequence != nil {
+		return *x.EndSequence
 	}
 	return 0
 }
@@ -1284,19 +1284,20 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\breleased\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.PositionR\breleased\x12%\n" +
 	"\x0econsumer_epoch\x18\x06 \x01(\x04R\rconsumerEpoch\"1\n" +
 	"\vUnsubscribe\x12\"\n" +
-	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\"\xf2\x02\n" +
+	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\"\x88\x03\n" +
 	"\bDelivery\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
 	"\aordinal\x18\x03 \x01(\x04R\aordinal\x12+\n" +
-	"\x05parts\x18\x04 \x03(\v2\x15.furrow.proxy.v1.PartR\x05parts\x12!\n" +
-	"\fend_sequence\x18\x05 \x01(\x04R\vendSequence\x12)\n" +
+	"\x05parts\x18\x04 \x03(\v2\x15.furrow.proxy.v1.PartR\x05parts\x12&\n" +
+	"\fend_sequence\x18\x05 \x01(\x04H\x00R\vendSequence\x88\x01\x01\x12)\n" +
 	"\x10trimmed_sequence\x18\x06 \x01(\x04R\x0ftrimmedSequence\x12%\n" +
 	"\x0eneeds_progress\x18\a \x01(\bR\rneedsProgress\x128\n" +
 	"\tretention\x18\b \x01(\v2\x1a.furrow.proxy.v1.RetentionR\tretention\x12,\n" +
-	"\x05error\x18\t \x01(\v2\x16.furrow.ident.v1.ErrorR\x05error\"\xe7\x01\n" +
+	"\x05error\x18\t \x01(\v2\x16.furrow.ident.v1.ErrorR\x05errorB\x0f\n" +
+	"\r_end_sequence\"\xe7\x01\n" +
 	"\x04Part\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -1433,6 +1434,7 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Envelope_Request)(nil),
 		(*Envelope_Reply)(nil),
 	}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[4].OneofWrappers = []any{}
 	file_furrow_proxy_v1_proxy_proto_msgTypes[8].OneofWrappers = []any{
 		(*Request_Publish)(nil),
 		(*Request_GetProducer)(nil),

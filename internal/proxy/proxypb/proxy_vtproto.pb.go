@@ -480,8 +480,8 @@ func (m *Delivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.EndSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndSequence))
+	if m.EndSequence != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EndSequence))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1323,8 +1323,8 @@ func (m *Delivery) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.EndSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndSequence))
+	if m.EndSequence != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.EndSequence))
 	}
 	if m.TrimmedSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrimmedSequence))
@@ -2506,7 +2506,7 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EndSequence", wireType)
 			}
-			m.EndSequence = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2516,11 +2516,12 @@ func (m *Delivery) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EndSequence |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.EndSequence = &v
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TrimmedSequence", wireType)

@@ -1295,6 +1295,67 @@ func (x *EdgePosition) GetPosition() *Position {
 	return nil
 }
 
+// DeadLetter is a copy of an unacknowledged dead letter.
+type DeadLetter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Payload       []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadLetter) Reset() {
+	*x = DeadLetter{}
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadLetter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadLetter) ProtoMessage() {}
+
+func (x *DeadLetter) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadLetter.ProtoReflect.Descriptor instead.
+func (*DeadLetter) Descriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DeadLetter) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *DeadLetter) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *DeadLetter) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
 // State is the encoding of steplog.State.
 type State struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -1309,13 +1370,14 @@ type State struct {
 	InputCount         uint64                 `protobuf:"varint,9,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
 	OutputCount        uint64                 `protobuf:"varint,10,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
 	ForgottenProducers []string               `protobuf:"bytes,11,rep,name=forgotten_producers,json=forgottenProducers,proto3" json:"forgotten_producers,omitempty"`
+	DeadLetters        []*DeadLetter          `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1389,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1402,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *State) GetInputs() []*Input {
@@ -1416,6 +1478,13 @@ func (x *State) GetOutputCount() uint64 {
 func (x *State) GetForgottenProducers() []string {
 	if x != nil {
 		return x.ForgottenProducers
+	}
+	return nil
+}
+
+func (x *State) GetDeadLetters() []*DeadLetter {
+	if x != nil {
+		return x.DeadLetters
 	}
 	return nil
 }
@@ -1517,7 +1586,12 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"[\n" +
 	"\fEdgePosition\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x127\n" +
-	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\"\xa9\x04\n" +
+	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\"q\n" +
+	"\n" +
+	"DeadLetter\x127\n" +
+	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xeb\x04\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -1532,7 +1606,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"inputCount\x12!\n" +
 	"\foutput_count\x18\n" +
 	" \x01(\x04R\voutputCount\x12/\n" +
-	"\x13forgotten_producers\x18\v \x03(\tR\x12forgottenProducersB2Z0furrow.example/furrow/internal/steplog/steplogpbb\x06proto3"
+	"\x13forgotten_producers\x18\v \x03(\tR\x12forgottenProducers\x12@\n" +
+	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLettersB2Z0furrow.example/furrow/internal/steplog/steplogpbb\x06proto3"
 
 var (
 	file_furrow_steplog_v1_steplog_proto_rawDescOnce sync.Once
@@ -1546,7 +1621,7 @@ func file_furrow_steplog_v1_steplog_proto_rawDescGZIP() []byte {
 	return file_furrow_steplog_v1_steplog_proto_rawDescData
 }
 
-var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(*Entry)(nil),         // 0: furrow.steplog.v1.Entry
 	(*Fragment)(nil),      // 1: furrow.steplog.v1.Fragment
@@ -1566,7 +1641,8 @@ var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(*Checkpoint)(nil),    // 15: furrow.steplog.v1.Checkpoint
 	(*SnapshotChunk)(nil), // 16: furrow.steplog.v1.SnapshotChunk
 	(*EdgePosition)(nil),  // 17: furrow.steplog.v1.EdgePosition
-	(*State)(nil),         // 18: furrow.steplog.v1.State
+	(*DeadLetter)(nil),    // 18: furrow.steplog.v1.DeadLetter
+	(*State)(nil),         // 19: furrow.steplog.v1.State
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	2,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
@@ -1586,20 +1662,22 @@ var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	6,  // 14: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
 	10, // 15: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
 	3,  // 16: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	18, // 17: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	19, // 17: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
 	3,  // 18: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	5,  // 19: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	17, // 20: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	6,  // 21: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	12, // 22: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	13, // 23: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	17, // 24: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	14, // 25: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	3,  // 19: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	5,  // 20: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	17, // 21: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	6,  // 22: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	12, // 23: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	13, // 24: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	17, // 25: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	14, // 26: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	18, // 27: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -1622,7 +1700,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_steplog_v1_steplog_proto_rawDesc), len(file_furrow_steplog_v1_steplog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

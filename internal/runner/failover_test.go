@@ -1,0 +1,134 @@
+package runner_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/gateway"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/proxy/proxypb"
+	"furrow.example/furrow/internal/runner"
+	"furrow.example/furrow/internal/sim"
+	"furrow.example/furrow/task"
+)
+
+// After the assignment, one round fences the log and another commits the first output with the manifest.
+func TestFirstOutputCommitsWithinTwoRoundsOfTheAssignment(t *testing.T) {
+	var durations []time.Duration
+	for seed := range uint64(9) {
+		f := startChain(t, seed, "handler: number, config: {state_bytes: 250000}")
+		f.publish(120, 4000)
+		f.requireResults()
+
+		eventTimes := map[string]time.Duration{}
+		standby := f.GetTask(f.middle).Standby
+		f.OnEvent(func(host, message string) {
+			if host == standby && eventTimes[message] == 0 {
+				eventTimes[message] = f.World.Now()
+			}
+		})
+		f.getOwner(f.middle).Crash()
+		f.publish(1, 4000)
+		f.requireResults()
+		require.Contains(t, eventTimes, "first output committed")
+		durations = append(durations, eventTimes["first output committed"]-eventTimes["task acquired"])
+	}
+	slices.Sort(durations)
+	t.Log("virtual time from assignment to first committed output:", durations)
+	require.Less(t, durations[len(durations)/2], 150*time.Millisecond)
+}
+
+func TestReplayNeedsNoDeliveryAfterTheAssignment(t *testing.T) {
+	// The smaller state is prefetched at the suspicion, and the larger one continuously.
+	for _, stateBytes := range []int{250_000, 2_000_000} {
+		f := startChain(t, 1, fmt.Sprintf("handler: number, standby: true, config: {state_bytes: %d}", stateBytes))
+		f.publish(40, 4000)
+		f.publish(100, stateBytes/60)
+		f.requireResults()
+		f.World.RunFor(10 * time.Second)
+		record := f.GetTask(f.middle)
+		standbyStore := f.World.Host(record.Standby).Env().Store
+		require.Equal(t, stateBytes > 1<<20, len(standbyStore.ListStreams(platform.SpaceCache)) > 0)
+
+		f.interceptEnvelopes(func(_ sim.Packet, envelope *proxypb.Envelope) bool {
+			return envelope.GetDelivery() == nil || f.GetTask(f.middle).Epoch == record.Epoch
+		})
+		f.onProcess = func(task.Context, task.Config, task.Message) error {
+			require.Greater(t, f.GetTask(f.middle).Epoch, record.Epoch, "task code ran before the assignment")
+			return nil
+		}
+		f.failOver(f.middle)
+		f.waitForState(f.middle, runner.StateRunning)
+		require.GreaterOrEqual(t, f.replayCount, 100)
+		require.Empty(t, standbyStore.ListStreams(platform.SpaceCache))
+
+		f.World.Intercept = nil
+		f.publish(1, 0)
+		f.requireResults()
+	}
+}
+
+// rollBackReplicas runs action, and then restarts all replicas of a task with the disks that they had before it.
+func (f *fixture) rollBackReplicas(id ident.TaskID, action func()) {
+	replicas := f.GetTaskStatus(id).Replicas
+	var images []sim.DiskImage
+	for _, name := range replicas {
+		images = append(images, f.World.Host(name).CopyDisk())
+	}
+	action()
+	require.ElementsMatch(f.t, replicas, f.GetTaskStatus(id).Replicas)
+	for index, name := range replicas {
+		f.World.Host(name).RestoreDisk(images[index])
+		f.World.Host(name).Start()
+	}
+}
+
+// findGatewayOutside returns the gateway of a node that is no replica of the task.
+func (f *fixture) findGatewayOutside(id ident.TaskID) *gateway.Gateway {
+	for _, candidate := range f.ListActiveNodes() {
+		if !slices.Contains(f.GetTaskStatus(id).Replicas, candidate.Env.Self.Name) {
+			return candidate.Gateway
+		}
+	}
+	return nil
+}
+
+func TestProducerExposesLostEntries(t *testing.T) {
+	f := startChain(t, 2, "handler: number")
+	f.World.RunFor(10 * time.Second)
+	survivor := f.findGatewayOutside(f.source)
+	publish := func(sequence uint64) error {
+		return f.Await(func(done func(error)) { survivor.Publish(f.source, "p", sequence, nil, []gateway.Message{{}}, done) })
+	}
+	require.NoError(t, publish(1))
+	f.rollBackReplicas(f.source, func() { require.NoError(t, publish(2)) })
+	require.NoError(t, f.WaitUntilHealthy())
+	require.Equal(t, errcode.DataUnavailable, errcode.Of(publish(3)))
+	require.Contains(t, f.waitForState(f.source, runner.StateDataUnavailable).Reason, "acknowledged sequence 2")
+}
+
+func TestSubscriberExposesReplacedEntries(t *testing.T) {
+	f := startChainWithoutConsumer(t, 3, "handler: number")
+	f.World.RunFor(10 * time.Second)
+	var received []gateway.Result
+	var lastError error
+	f.findGatewayOutside(f.sink).Consume(f.sink, gateway.OutputResults, "c", nil, func(results []gateway.Result, _ uint64, err error) {
+		received, lastError = append(received, results...), err
+	})
+	f.World.RunFor(time.Second)
+	f.rollBackReplicas(f.sink, func() {
+		f.publish(3, 0)
+		f.waitUntil("the results arrive", func() bool { return len(received) == 3 })
+	})
+	f.publish(10, 0)
+	f.waitUntil("the subscription fails", func() bool { return lastError != nil })
+	require.Equal(t, errcode.DataUnavailable, errcode.Of(lastError))
+	require.Len(t, received, 3)
+	f.waitForState(f.sink, runner.StateDataUnavailable)
+}

@@ -1,0 +1,52 @@
+package runner_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/runner"
+	"furrow.example/furrow/task"
+)
+
+func TestIdlePartitionsDoNotPreventTrim(t *testing.T) {
+	const parallelism = 4
+	f := startChain(t, 1, fmt.Sprint("handler: number, parallelism: ", parallelism))
+	rareKey := "rare"
+	for task.SelectPartition(rareKey, parallelism) == task.SelectPartition("key", parallelism) {
+		rareKey += "r"
+	}
+	f.producer.Publish(rareKey, nil) // One partition receives one message, and two receive none.
+	f.publish(500, 8000)
+	f.waitUntil("all results arrive", func() bool { return len(f.consumer.Results) == 501 })
+	for _, id := range []ident.TaskID{f.source, f.sink} {
+		f.waitUntil("the log is trimmed", func() bool { return f.GetTaskStatus(id).RetainedBytes < 400_000 })
+	}
+}
+
+func TestFullDisksBlockThePublisherAndDrain(t *testing.T) {
+	const diskBytes = 4 << 20
+	for seed := range uint64(4) {
+		f := startChainWithoutConsumer(t, seed, "handler: number, config: {state_bytes: 200000}")
+		for _, host := range f.World.Hosts() {
+			host.DiskCapacity = diskBytes
+		}
+		for errcode.Of(f.producer.LastError) != errcode.Backpressure {
+			require.Less(t, len(f.published), 2000, "the publisher was never blocked")
+			f.publish(5, 20_000)
+			f.World.RunFor(100 * time.Millisecond)
+		}
+		f.World.RunFor(20 * time.Second)
+		require.Contains(t, f.waitForState(f.sink, runner.StateBlocked).Reason, "acknowledged its results")
+		for _, host := range f.World.Hosts() {
+			require.LessOrEqual(t, host.Env().Store.Usage().LiveBytes, int64(diskBytes))
+		}
+
+		f.startConsumer()
+		f.requireResults()
+	}
+}
