@@ -109,7 +109,7 @@ func (exchangeRouter) Do(request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-// monitoredBody counts every received byte as a sign of life, because one large message can take many seconds.
+// monitoredBody counts every received byte as a response, because one large message can take many seconds.
 type monitoredBody struct {
 	io.ReadCloser
 	exchange *exchange

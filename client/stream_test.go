@@ -187,7 +187,7 @@ func TestProducerDetectsLateCommitOfEarlierRun(t *testing.T) {
 	})
 }
 
-func TestProducerWaitsOutBackpressure(t *testing.T) {
+func TestProducerRetriesAfterBackpressure(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.publishError = errcode.New(errcode.Backpressure, "disk is full")
 		producer, err := cluster.newClient().NewProducer(cluster.ctx, client.ProducerConfig{WindowBytes: 64 << 10})

@@ -32,7 +32,7 @@ func (s *server) findPipeline(ctx context.Context, name string) (*controlstate.P
 	}
 }
 
-// findPipelineByID returns NOT_FOUND, which ends a client's stream for good, only if consensus confirms the deletion.
+// findPipelineByID returns NOT_FOUND, which ends a client's stream permanently, only if consensus confirms the deletion.
 func (s *server) findPipelineByID(ctx context.Context, id ident.PipelineID) (*controlstate.Pipeline, error) {
 	pipeline, err := s.readPipeline(ctx, id)
 	if pipeline != nil || err != nil {

@@ -76,16 +76,15 @@ func (s *server) summarizeCluster() *furrowv1.ClusterStatus {
 		NodeCount:     uint32(len(state.Nodes())),
 		PipelineCount: uint32(len(state.Pipelines())),
 	}
-	upCount := 0
 	for _, node := range state.Nodes() {
 		if node.Status != controlstate.NodeDown {
 			status.LiveNodeCount++
 		}
-		if node.Status == controlstate.NodeUp {
-			upCount++
+		if node.Status == controlstate.NodeDraining {
+			status.DrainingNodes = append(status.DrainingNodes, node.Member.Name)
 		}
 	}
-	status.TargetVoterCount = uint32(scheduler.CountVoters(upCount))
+	status.TargetVoterCount = uint32(scheduler.CountVoters(int(status.GetLiveNodeCount()) - len(status.GetDrainingNodes())))
 	for _, voter := range slices.SortedFunc(slices.Values(state.Voters()), ident.Member.Compare) {
 		status.Voters = append(status.Voters, voter.Name)
 		if !state.IsLive(voter) {
@@ -101,10 +100,13 @@ func (s *server) summarizeCluster() *furrowv1.ClusterStatus {
 }
 
 func (s *server) addUnhealthyTasks(ctx context.Context, status *furrowv1.ClusterStatus, pipelines []*controlstate.Pipeline) error {
-	tasks, err := s.describeTasks(ctx, pipelines, &querypb.Request{UnhealthyTasks: true})
+	tasks, err := s.describeTasks(ctx, pipelines, &querypb.Request{UnhealthyTasks: true, ReplicaNodes: status.GetDrainingNodes()})
 	for _, task := range tasks {
 		if query.IsWaiting(task.GetState()) {
 			status.WaitingTasks = append(status.WaitingTasks, task)
+		}
+		if query.HasReplicaOn(task.GetReplicas(), status.GetDrainingNodes()) {
+			status.DrainingTasks = append(status.DrainingTasks, task)
 		}
 		if task.GetIsUnderReplicated() {
 			status.UnderReplicatedTasks = append(status.UnderReplicatedTasks, task)

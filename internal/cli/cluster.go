@@ -54,6 +54,7 @@ func printClusterStatus(command *cobra.Command, status *furrowv1.ClusterStatus) 
 		status.GetTaskCount(), len(status.GetWaitingTasks()), len(status.GetUnderReplicatedTasks()))
 	printUnhealthyTasks(command, "Waiting tasks", status.GetWaitingTasks())
 	printUnhealthyTasks(command, "Under-replicated tasks", status.GetUnderReplicatedTasks())
+	printUnhealthyTasks(command, "Tasks with data on draining nodes", status.GetDrainingTasks())
 }
 
 func printUnhealthyTasks(command *cobra.Command, title string, tasks []*furrowv1.TaskStatus) {

@@ -14,7 +14,8 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-const drainPollInterval = 250 * time.Millisecond
+// drainPollInterval is long because each poll queries every task owner.
+const drainPollInterval = time.Second
 
 func newNodeCommand(connector *connector) *cobra.Command {
 	return newGroupCommand("node", "Enroll, list, drain and revoke nodes",
@@ -63,28 +64,38 @@ func formatNode(node *furrowv1.Node) table.Row {
 func newDrainCommand(connector *connector) *cobra.Command {
 	var isDetached bool
 	command := &cobra.Command{
-		Use: "drain NAME", Short: "Move all work off a node, and wait until it has left the cluster", Args: requireArguments(1),
+		Use: "drain NAME", Short: "Move all work off a node, and wait until it can be switched off", Args: requireArguments(1),
 		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
 			name := in.arguments[0]
 			if err := in.client.DrainNode(ctx, name); err != nil || isDetached {
 				return in.printOnSuccess(err, "Node %s is draining.", name)
 			}
-			return in.printOnSuccess(waitForDeparture(ctx, in, name), "Node %s has left the cluster, and can be switched off.", name)
+			return in.printOnSuccess(waitUntilDrained(ctx, in, name), "Node %s is drained, and can be switched off.", name)
 		}),
 	}
 	command.Flags().BoolVar(&isDetached, "detach", false, "return as soon as the drain has started")
 	return command
 }
 
-func waitForDeparture(ctx context.Context, in *invocation, name string) error {
+func waitUntilDrained(ctx context.Context, in *invocation, name string) error {
 	for {
-		nodes, err := in.client.ListMembers(ctx)
+		status, err := in.client.GetClusterStatus(ctx)
 		if ctx.Err() != nil {
-			return fmt.Errorf("node %s is still draining (%w); see `furrow node list` and `furrow cluster status`", name, ctx.Err())
+			return fmt.Errorf("node %s is still draining (%w); see `furrow cluster status`", name, ctx.Err())
 		}
-		if err != nil || !slices.ContainsFunc(nodes, func(node *furrowv1.Node) bool { return node.GetName() == name }) {
+		if err != nil || isDrained(status, name) {
 			return err
 		}
 		time.Sleep(drainPollInterval)
 	}
+}
+
+// isDrained reports whether nothing depends on the named node. A task that is under-replicated, or whose owner did not
+// report its replicas, may still need the node's copy.
+func isDrained(status *furrowv1.ClusterStatus, name string) bool {
+	mayUseNode := func(task *furrowv1.TaskStatus) bool {
+		return slices.Contains(task.GetReplicas(), name) || task.GetNode() != "" && len(task.GetReplicas()) == 0
+	}
+	return !slices.Contains(status.GetVoters(), name) && len(status.GetUnderReplicatedTasks()) == 0 &&
+		!slices.ContainsFunc(slices.Concat(status.GetDrainingTasks(), status.GetWaitingTasks()), mayUseNode)
 }

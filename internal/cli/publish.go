@@ -95,7 +95,7 @@ func (p *publisher) run(ctx context.Context, in *invocation) error {
 	return p.producer.Close(ctx)
 }
 
-// waitWhileProgressing runs wait, and repeats it after a timeout unless the command should give up.
+// waitWhileProgressing runs wait, and repeats it after a timeout while acknowledgements are still expected.
 func (p *publisher) waitWhileProgressing(ctx context.Context, wait func(context.Context) error) error {
 	for {
 		initialCount := p.acknowledgedCount.Load()

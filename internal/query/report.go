@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"strings"
 
 	"furrow.example/furrow/internal/ident"
@@ -22,6 +23,7 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 	for _, status := range s.runner.ListStatuses() {
 		switch {
 		case status.Task.Pipeline() == ident.PipelineID(request.GetPipeline()),
+			HasReplicaOn(status.Replicas, request.GetReplicaNodes()),
 			request.GetUnhealthyTasks() && (IsWaiting(status.State) || status.IsUnderReplicated):
 			report.Tasks = append(report.Tasks, encodeStatus(status))
 		case request.GetUnhealthyTasks():
@@ -38,6 +40,11 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 
 // IsWaiting reports whether a task in state makes no progress although the user expects it to.
 func IsWaiting(state string) bool { return state != runner.StateRunning && state != runner.StatePaused }
+
+// HasReplicaOn reports whether any of replicas is one of nodes.
+func HasReplicaOn(replicas, nodes []string) bool {
+	return slices.ContainsFunc(replicas, func(name string) bool { return slices.Contains(nodes, name) })
+}
 
 func encodeStatus(status runner.TaskStatus) *querypb.TaskStatus {
 	return &querypb.TaskStatus{

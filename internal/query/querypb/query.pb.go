@@ -120,8 +120,10 @@ type Request struct {
 	Pipeline uint64 `protobuf:"varint,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
 	// Selects the tasks that need attention, and lists the ids of the others.
 	UnhealthyTasks bool `protobuf:"varint,2,opt,name=unhealthy_tasks,json=unhealthyTasks,proto3" json:"unhealthy_tasks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Selects the tasks with a replica on one of these nodes.
+	ReplicaNodes  []string `protobuf:"bytes,3,rep,name=replica_nodes,json=replicaNodes,proto3" json:"replica_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -166,6 +168,13 @@ func (x *Request) GetUnhealthyTasks() bool {
 		return x.UnhealthyTasks
 	}
 	return false
+}
+
+func (x *Request) GetReplicaNodes() []string {
+	if x != nil {
+		return x.ReplicaNodes
+	}
+	return nil
 }
 
 // Report is what a node says about itself.
@@ -364,10 +373,11 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"N\n" +
+	"\x04body\"s\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
-	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\"\xb8\x01\n" +
+	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
+	"\rreplica_nodes\x18\x03 \x03(\tR\freplicaNodes\"\xb8\x01\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +

@@ -135,6 +135,15 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReplicaNodes) > 0 {
+		for iNdEx := len(m.ReplicaNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReplicaNodes[iNdEx])
+			copy(dAtA[i:], m.ReplicaNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplicaNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.UnhealthyTasks {
 		i--
 		if m.UnhealthyTasks {
@@ -365,6 +374,12 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.UnhealthyTasks {
 		n += 2
+	}
+	if len(m.ReplicaNodes) > 0 {
+		for _, s := range m.ReplicaNodes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -651,6 +666,38 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnhealthyTasks = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplicaNodes = append(m.ReplicaNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

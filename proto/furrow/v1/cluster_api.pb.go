@@ -202,7 +202,7 @@ func (*BootstrapResponse) Descriptor() ([]byte, []int) {
 
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Do not ask the task owners: leave waiting_tasks and under_replicated_tasks empty.
+	// Do not ask the task owners: leave the lists of tasks empty.
 	SkipTasks     bool `protobuf:"varint,1,opt,name=skip_tasks,json=skipTasks,proto3" json:"skip_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -268,6 +268,9 @@ type ClusterStatus struct {
 	UnderReplicatedTasks []*TaskStatus `protobuf:"bytes,11,rep,name=under_replicated_tasks,json=underReplicatedTasks,proto3" json:"under_replicated_tasks,omitempty"`
 	// The voters that are down, removed or restarted, and not yet replaced.
 	AbsentVoters  []string `protobuf:"bytes,12,rep,name=absent_voters,json=absentVoters,proto3" json:"absent_voters,omitempty"`
+	DrainingNodes []string `protobuf:"bytes,13,rep,name=draining_nodes,json=drainingNodes,proto3" json:"draining_nodes,omitempty"`
+	// The tasks that still have a replica on one of draining_nodes.
+	DrainingTasks []*TaskStatus `protobuf:"bytes,14,rep,name=draining_tasks,json=drainingTasks,proto3" json:"draining_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +385,20 @@ func (x *ClusterStatus) GetUnderReplicatedTasks() []*TaskStatus {
 func (x *ClusterStatus) GetAbsentVoters() []string {
 	if x != nil {
 		return x.AbsentVoters
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetDrainingNodes() []string {
+	if x != nil {
+		return x.DrainingNodes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetDrainingTasks() []*TaskStatus {
+	if x != nil {
+		return x.DrainingTasks
 	}
 	return nil
 }
@@ -935,7 +952,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
-	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xe0\x03\n" +
+	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xc5\x04\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tis_member\x18\x02 \x01(\bR\bisMember\x12\x1d\n" +
@@ -952,7 +969,9 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\rwaiting_tasks\x18\n" +
 	" \x03(\v2\x15.furrow.v1.TaskStatusR\fwaitingTasks\x12K\n" +
 	"\x16under_replicated_tasks\x18\v \x03(\v2\x15.furrow.v1.TaskStatusR\x14underReplicatedTasks\x12#\n" +
-	"\rabsent_voters\x18\f \x03(\tR\fabsentVoters\"5\n" +
+	"\rabsent_voters\x18\f \x03(\tR\fabsentVoters\x12%\n" +
+	"\x0edraining_nodes\x18\r \x03(\tR\rdrainingNodes\x12<\n" +
+	"\x0edraining_tasks\x18\x0e \x03(\v2\x15.furrow.v1.TaskStatusR\rdrainingTasks\"5\n" +
 	"\x15RecoverClusterRequest\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x01 \x01(\bR\bisDryRun\"\xfd\x01\n" +
@@ -1035,13 +1054,14 @@ var file_furrow_v1_cluster_api_proto_goTypes = []any{
 var file_furrow_v1_cluster_api_proto_depIdxs = []int32{
 	16, // 0: furrow.v1.ClusterStatus.waiting_tasks:type_name -> furrow.v1.TaskStatus
 	16, // 1: furrow.v1.ClusterStatus.under_replicated_tasks:type_name -> furrow.v1.TaskStatus
-	10, // 2: furrow.v1.ListNodesResponse.nodes:type_name -> furrow.v1.Node
-	15, // 3: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
-	4,  // [4:4] is the sub-list for method output_type
-	4,  // [4:4] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	16, // 2: furrow.v1.ClusterStatus.draining_tasks:type_name -> furrow.v1.TaskStatus
+	10, // 3: furrow.v1.ListNodesResponse.nodes:type_name -> furrow.v1.Node
+	15, // 4: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_cluster_api_proto_init() }
