@@ -36,19 +36,24 @@ var errViolation = errors.New("a promise was broken")
 
 // Main runs the command line, and returns the exit code.
 func Main(arguments []string, stdout, stderr io.Writer) int {
+	var profiler nodeproc.Profiler
 	root := &cobra.Command{
 		Use:           "furrow-testbed",
 		Short:         "Run a fleet of Furrow nodes under load and faults, and check its promises",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: func(*cobra.Command, []string) error { return profiler.SetEnabled(true) },
 	}
+	root.PersistentFlags().StringVar(&profiler.PathPrefix, "profile-self", "",
+		"write CPU and heap profiles of this process, which runs the clients and the checker, to files with this `prefix`")
 	root.AddCommand(newRunCommand(), newValidateCommand(), newWorkerCommand(), &cobra.Command{
 		Use: nodeproc.Subcommand, Hidden: true, RunE: func(*cobra.Command, []string) error { return nodeproc.RunChild() },
 	})
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	switch err := root.Execute(); {
+	switch err := errors.Join(root.Execute(), profiler.SetEnabled(false)); {
 	case errors.Is(err, errViolation):
 		return ExitViolation
 	case err != nil:

@@ -28,7 +28,7 @@ type child struct {
 	disk        *faultfs.FS
 	clockOffset atomic.Int64
 	meter       *usageMeter
-	profiler    profiler
+	profiler    Profiler
 
 	stopDaemon    context.CancelFunc
 	daemonStopped chan struct{}
@@ -73,7 +73,7 @@ func (c *child) wrapSystem() (err error) {
 	}
 	c.radio = radio.New(c.config.Seed, c.config.Conditions.Radio)
 	c.meter = &usageMeter{recorder: c.ring, radio: c.radio, disk: c.disk, diskLimit: c.config.DiskLimit}
-	c.profiler.pathPrefix = c.config.ProfilePathPrefix
+	c.profiler.PathPrefix = c.config.ProfilePathPrefix
 	go c.meter.recordPeriodically()
 	return c.applyConditions(c.config.Conditions)
 }
@@ -139,7 +139,7 @@ func (c *child) applyConditions(conditions Conditions) error {
 	c.radio.SetConditions(conditions.Radio)
 	c.clockOffset.Store(int64(conditions.ClockOffset))
 	c.meter.setMeasured(conditions.IsMeasured)
-	return errors.Join(c.disk.SetConditions(conditions.Disk), c.profiler.setEnabled(conditions.IsMeasured))
+	return errors.Join(c.disk.SetConditions(conditions.Disk), c.profiler.SetEnabled(conditions.IsMeasured))
 }
 
 // stop leaves the node unable to send or write. The parent then kills the process.
@@ -156,5 +156,5 @@ func (c *child) stop(mode StopMode) error {
 	} else {
 		diskErr = c.disk.CrashProcess()
 	}
-	return errors.Join(diskErr, c.profiler.setEnabled(false))
+	return errors.Join(diskErr, c.profiler.SetEnabled(false))
 }

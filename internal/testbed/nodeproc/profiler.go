@@ -6,19 +6,20 @@ import (
 	"runtime/pprof"
 )
 
-// profiler writes a CPU profile of the period in which it is enabled, and a heap profile at the end of that period.
-// With an empty pathPrefix it does nothing.
-type profiler struct {
-	pathPrefix string
+// Profiler writes a CPU profile of the period in which it is enabled, and a heap profile at the end of that period.
+// With an empty PathPrefix it does nothing.
+type Profiler struct {
+	PathPrefix string
 	cpuProfile *os.File
 }
 
-func (p *profiler) setEnabled(isEnabled bool) (err error) {
-	if p.pathPrefix == "" || isEnabled == (p.cpuProfile != nil) {
+// SetEnabled starts or ends the period.
+func (p *Profiler) SetEnabled(isEnabled bool) (err error) {
+	if p.PathPrefix == "" || isEnabled == (p.cpuProfile != nil) {
 		return nil
 	}
 	if isEnabled {
-		if p.cpuProfile, err = os.Create(p.pathPrefix + ".cpu.pprof"); err != nil {
+		if p.cpuProfile, err = os.Create(p.PathPrefix + ".cpu.pprof"); err != nil {
 			return err
 		}
 		return pprof.StartCPUProfile(p.cpuProfile)
@@ -26,7 +27,7 @@ func (p *profiler) setEnabled(isEnabled bool) (err error) {
 	pprof.StopCPUProfile()
 	closeErr := p.cpuProfile.Close()
 	p.cpuProfile = nil
-	heapProfile, err := os.Create(p.pathPrefix + ".heap.pprof")
+	heapProfile, err := os.Create(p.PathPrefix + ".heap.pprof")
 	if err != nil {
 		return err
 	}
