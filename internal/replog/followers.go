@@ -13,7 +13,7 @@ import (
 const (
 	followerCount = manifest.ReplicaCount - 1
 	// recoveryUrgentBytes is follower.urgentBytes after a failure.
-	recoveryUrgentBytes = 48 << 10
+	recoveryUrgentBytes = 32 << 10
 
 	// slowLinkBytesPerSecond and maxTransferAllowance extend a timeout by the time that queued bytes may take.
 	slowLinkBytesPerSecond = 512 << 10

@@ -1,0 +1,42 @@
+# Replicated log: quorums with restarted and lost nodes
+
+## Problem
+
+With three witnesses and majority quorums, two destroyed nodes block the failover forever, although the third node has
+every entry. A quorum that grows "up to the whole set" for restarted members also never completes once one member is wiped.
+
+## Options
+
+1. Write to three, and always fence one of three. Rejected on paper: if that one witness rolls back after the fence, the
+   old owner completes a manifest write on all three and commits entries that the new owner does not adopt. One fault loses data.
+2. Count a wiped witness as a restarted one that answers with nothing. Rejected: three of those in a quorum of 8 from 11
+   leave no guarantee, and nothing reports it.
+3. Write to a majority and at least three. Fence a majority. Stop waiting only for members that are known to be lost,
+   and never go below the size that intersects every write quorum.
+
+Option 3 is implemented. It differs from majorities only for sets of three, and for fences of even sets with lost members. Its cost: a set
+of three with one lost member cannot take a write, so the owner moves the manifest to other witnesses first, in the middle of
+a failover if necessary.
+
+## Not built: observer marks
+
+The starting design lets a restarted node count normally once its observers confirm its WAL position. Instead, a lost
+replica counts as empty if another replies. Until an absent node is removed, after 2 minutes, a log whose other replicas
+have restarted waits. In the whole-node simulator, 10 of seeds 1-500 missed their liveness bound this way. With removal after 25 s
+all ten logs resumed. Not waiting would lose data after two rollbacks while the intact replica is merely out of range.
+
+## What the tests can detect
+
+The random simulation found no violation in the implementation: 540 seeds in its first form, and 1,650 in its present one.
+To see what that is worth, 15 rules were broken one at a time.
+
+| Broken rule | First form, 28 seeds | Present form, 40 seeds | Directed test |
+| --- | --- | --- | --- |
+| Manifest before the tail copy; commit before the witnesses; commit on two replicas; no replica fence; manifest before the repair; release by old evidence; trust a restarted replica; count a follower's earlier replies | caught | not rerun | not run |
+| Release on a manifest that is only sent; abandon a proposed witness set | missed | caught | caught |
+| Trust a restarted witness | not run | caught | caught |
+| No witness fence; no joint quorum; count replies of another generation; a restarted replica accepts writes | missed | missed | caught |
+
+The wrong guess was that crashes, partitions and loss would exercise the witness rules. Successive witness sets overlapped
+almost completely, and a replaced owner stopped at the first rejection. The simulation now picks random sets, drops rejections
+and withholds single message types. Four rules are still covered only by `rules_test.go`.
