@@ -1,0 +1,55 @@
+# How a client leaves a failed node
+
+## Problem
+
+A lost node is silent, and a stopped one answers later. Clients use a task's standby as their gateway, so some losses
+take the client's node too, and the client's reaction adds to the failover that a user sees. Also, `NO_QUORUM` must mean
+that a submission never takes effect.
+
+## Calls
+
+| Option | Assessment |
+| --- | --- |
+| Hedge the request itself | Rejected on paper. Confirming that there is no quorum takes seconds, so every such submission would be hedged to a silent node, and end as `OUTCOME_UNKNOWN`. A slow status request would repeat its query of all owners. |
+| One timeout per request | Rejected on paper. It must exceed the slowest request, and a forced recovery takes over 5 s. |
+| Hedge a cheap probe, send the request to the node that answered, and keep probing it | Chosen. It costs one round trip per call. |
+
+A delayed attempt on a stopped node can execute much later, so deletions carry the pipeline's id and updates its revision.
+
+## Streams
+
+A node sends an empty response after 250 ms without another one. The timeout is 600 ms plus twice the least of the last
+three response times: a keepalive interval, a 300 ms fade and a retransmission. Every received byte counts, because a
+16 MiB message takes 7 s at 20 Mbit/s. Consumers grant explicit credit, so a stalled application keeps reading keepalives.
+To follow a route, the client opens the new stream before it closes the old one.
+
+Measured in virtual time, on the real HTTP/3 stack with fake nodes, at 40 ms round trip and without loss, with a message
+every 10 ms (`go test -v -run Streams ./client`):
+
+| Event | Longest time between results |
+| --- | --- |
+| The route changes | 15 ms |
+| A 300 ms fade | 357 ms; no message is sent twice |
+| The node of both clients vanishes | 756 ms |
+
+The last figure is above the 700 ms target for the median failover. Shorter keepalives would reduce it and cost packets
+on each of 2,000 streams; that was not measured.
+
+## Wrong guesses
+
+- I assumed that a useless node is a silent one. A revoked or partitioned node keeps answering, and stays a member in
+  its own view. Nodes now say when they have lost the quorum, and clients try others, with a backoff, because without any
+  quorum all clients search at once.
+- The first search probed only the addresses known when it began, so it settled for a joining node that had just named
+  better ones. A test found that.
+- `node drain` first waited for the member's record to disappear, and never returned: a drained node stays a member until
+  it stops. It now waits until the node has no vote and no replica, and no task is under-replicated.
+- Deleting an anonymous producer's position when it finishes looked harmless. A stopped gateway can deliver its first
+  message again afterwards. Tasks therefore keep the positions of the last 1,024 finished producers.
+
+## Repeated producers
+
+A task stores only a producer's last sequence number and running hash, so a repetition can be verified only at that
+point. The client holds back the acknowledgements of repeated messages until then. A shorter repetition is
+`PRODUCER_MISMATCH`, even if it is a true prefix: accepting it could drop new messages silently. `Close` reads the
+positions again, because messages of an interrupted run may commit after the next run has started.
