@@ -121,7 +121,7 @@ func (r *run) applyLoad() error {
 	warmupStart := r.now()
 	start := warmupStart + r.scenario.Warmup
 	end := start + r.scenario.Duration
-	if err := r.callAllMachines("StartLoad", worker.LoadPeriod{Start: warmupStart, End: end}); err != nil {
+	if err := r.callAllMachines("StartLoad", worker.LoadPeriod{Start: warmupStart, RampTime: r.scenario.Warmup / 3, End: end}); err != nil {
 		return err
 	}
 	r.loop.Post(func() {

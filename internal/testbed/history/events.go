@@ -76,6 +76,8 @@ type Usage struct {
 	SentBytes       map[string]int64
 	ControlMessages int64
 	FadeCount       int64
+	// RingWaitTime is the time for which the node was blocked because the testbed read its records too slowly.
+	RingWaitTime time.Duration
 
 	// These are present values, not increments.
 	RSSBytes, PeakRSSBytes, DiskBytes int64

@@ -14,6 +14,8 @@ import (
 // ringDataBytes is small because the ring counts toward the node's RSS. It holds about 2,000 steps.
 const ringDataBytes = 256 << 10
 
+const fullRingWait = time.Millisecond
+
 // Ring is a queue of records in shared memory, from a node process to its worker.
 //
 // Writing a record needs no system call, and once written it survives SIGKILL and can be read during SIGSTOP. So the
@@ -25,6 +27,8 @@ type Ring struct {
 	shared  *ringMemory
 	// partial is the record that is being written, or the part of one that has been read.
 	partial []byte
+	// waitCount is the number of sleeps of Record since the last call of TakeWaitTime.
+	waitCount atomic.Int64
 }
 
 // ringMemory is the layout of the shared file. Its counters are byte positions that never wrap.
@@ -67,7 +71,8 @@ func (r *Ring) Record(event any) {
 	for rest := r.partial; len(rest) > 0; {
 		freeBytes := int(ringDataBytes - (written - r.shared.read.Load()))
 		if freeBytes == 0 {
-			time.Sleep(time.Millisecond)
+			r.waitCount.Add(1)
+			time.Sleep(fullRingWait)
 		}
 		count := copy(r.shared.data[written%ringDataBytes:], rest[:min(len(rest), freeBytes)])
 		rest, written = rest[count:], written+uint64(count)
@@ -75,6 +80,9 @@ func (r *Ring) Record(event any) {
 	}
 	r.shared.completed.Store(written)
 }
+
+// TakeWaitTime returns a lower bound of the time for which a full ring has blocked Record since the previous call.
+func (r *Ring) TakeWaitTime() time.Duration { return time.Duration(r.waitCount.Swap(0)) * fullRingWait }
 
 // appendUnread appends the whole records that have not been read yet to buffer.
 func (r *Ring) appendUnread(buffer []byte) []byte {

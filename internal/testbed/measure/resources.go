@@ -14,7 +14,7 @@ type resourceTracker struct {
 	*run
 	zones                       map[string]string
 	bytesByPurpose, bytesByZone map[string]int64
-	cpuTime                     time.Duration
+	cpuTime, ringWaitTime       time.Duration
 	fadeCount, controlMessages  int64
 	peakRSSBytes, peakDiskBytes int64
 	hosts                       map[int]hostCPU
@@ -55,6 +55,7 @@ func computeCPUShare(usage *history.HostUsage) float64 {
 
 func (t *resourceTracker) addUsage(zone string, usage *history.Usage) {
 	t.cpuTime += usage.CPUTime
+	t.ringWaitTime += usage.RingWaitTime
 	t.fadeCount += usage.FadeCount
 	t.controlMessages += usage.ControlMessages
 	for purpose, byteCount := range usage.SentBytes {
@@ -73,6 +74,9 @@ func (t *resourceTracker) finish(result *report.Report) {
 	}
 	result.PeakRSSBytes, result.PeakDiskBytes, result.CPUSeconds = t.peakRSSBytes, t.peakDiskBytes, t.cpuTime.Seconds()
 	result.Fades, result.Control.Messages = t.fadeCount, t.controlMessages
+	if t.ringWaitTime > 0 {
+		result.Notes = append(result.Notes, fmt.Sprintf("the testbed read records too slowly, which blocked nodes for at least %v in total", t.ringWaitTime))
+	}
 	for index := range result.Machines {
 		machine, host := &result.Machines[index], t.hosts[index]
 		machine.MeanCPU, machine.PeakCPU = computeRatio(int64(host.busyTime), int64(host.totalTime)), host.peak

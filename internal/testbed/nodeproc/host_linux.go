@@ -17,8 +17,10 @@ import (
 // timerSlack lets the kernel combine the wakeups of a node with ReducesWakeups.
 const timerSlack = 2 * time.Millisecond
 
+const lowPriorityNiceness = 5
+
 // parentThread runs functions on one thread that never exits. The kernel sends Pdeathsig when the parent thread ends,
-// and a child inherits that thread's affinity and timer slack.
+// and a child inherits that thread's priority, affinity and timer slack.
 var parentThread = sync.OnceValue(func() chan<- func() {
 	functions := make(chan func())
 	go func() {
@@ -34,14 +36,19 @@ func startChild(child *exec.Cmd, options Options) error {
 	// In a process group of its own, the child does not receive the terminal's SIGINT before its parent has reacted.
 	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	result := make(chan error)
-	parentThread() <- func() {
-		if options.ReducesWakeups {
-			result <- startPinnedChild(child, options.CoreIndex)
-		} else {
-			result <- child.Start()
-		}
-	}
+	parentThread() <- func() { result <- startOnParentThread(child, options) }
 	return <-result
+}
+
+func startOnParentThread(child *exec.Cmd, options Options) error {
+	if options.HasLowPriority {
+		// This fails only if the thread's priority is lower already.
+		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), lowPriorityNiceness)
+	}
+	if options.ReducesWakeups {
+		return startPinnedChild(child, options.CoreIndex)
+	}
+	return child.Start()
 }
 
 func startPinnedChild(child *exec.Cmd, coreIndex int) error {

@@ -27,6 +27,9 @@ type Options struct {
 	LogPath string
 	// IsSingleThreaded sets GOMAXPROCS=1.
 	IsSingleThreaded bool
+	// HasLowPriority lets the parent run first, on Linux. The parent stands in for hundreds of client devices, and
+	// would otherwise get no larger share of the CPU than a few nodes.
+	HasLowPriority bool
 	// ReducesWakeups pins the node to the core with index CoreIndex modulo the core count, and sets a timer slack.
 	ReducesWakeups bool
 	CoreIndex      int

@@ -13,7 +13,6 @@ import (
 	"furrow.example/furrow/internal/testbed/faultfs"
 	"furrow.example/furrow/internal/testbed/history"
 	"furrow.example/furrow/internal/testbed/radio"
-	"furrow.example/furrow/internal/testbed/workload"
 	"furrow.example/furrow/internal/transport"
 )
 
@@ -32,7 +31,7 @@ var servicePurposes = map[platform.Service]string{
 
 // usageMeter records a node's history.Usage once a second, and at both ends of the measured period.
 type usageMeter struct {
-	recorder  workload.Recorder
+	recorder  *history.Ring
 	radio     *radio.Radio
 	disk      *faultfs.FS
 	diskLimit int64
@@ -70,6 +69,7 @@ func (m *usageMeter) recordUsage() {
 		SentBytes:       map[string]int64{},
 		ControlMessages: totals.ControlMessages - m.recorded.ControlMessages,
 		FadeCount:       totals.FadeCount - m.recorded.FadeCount,
+		RingWaitTime:    m.recorder.TakeWaitTime(),
 	}
 	for purpose, total := range totals.SentBytes {
 		if increment := total - m.recorded.SentBytes[purpose]; increment != 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,10 +16,9 @@ import (
 
 const (
 	// initialAddressCount is the number of nodes that a client knows at first, as if from a configuration file.
-	initialAddressCount  = 5
-	maxConcurrentConnect = 64
-	connectTimeout       = time.Minute
-	consumerName         = "testbed"
+	initialAddressCount = 5
+	connectTimeout      = time.Minute
+	consumerName        = "testbed"
 )
 
 // load is the producers and consumers of one machine. Each has its own client and radio, like a separate device.
@@ -44,7 +44,7 @@ func newLoad(lifetime context.Context, plan *workload.Plan, seed uint64, clock *
 
 func (l *load) connect(access Access, isHosted func(pipeline int) bool) error {
 	group, groupContext := errgroup.WithContext(l.lifetime)
-	group.SetLimit(maxConcurrentConnect)
+	group.SetLimit(runtime.NumCPU())
 	connectClient := func(name string, clientIndex int, open func(context.Context, *client.Client) error) {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(groupContext, connectTimeout)
@@ -86,7 +86,9 @@ func (l *load) dial(access Access, clientIndex int) (*client.Client, error) {
 
 func (l *load) start(period LoadPeriod) {
 	for id, started := range l.producers {
-		go l.runClient(l.plan.Topology.FormatEndpoint(id), func() error { return started.run(period) })
+		own := period
+		own.Start += period.RampTime * time.Duration(id) / time.Duration(len(l.plan.Topology.Endpoints))
+		go l.runClient(l.plan.Topology.FormatEndpoint(id), func() error { return started.run(own) })
 	}
 	for index, started := range l.consumers {
 		go l.runClient("the consumer of "+l.plan.Pipelines[index].Name, started.run)

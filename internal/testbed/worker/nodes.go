@@ -17,6 +17,8 @@ import (
 	"furrow.example/furrow/internal/testbed/scenario"
 )
 
+const maxNormalPriorityNodesPerCore = 4
+
 var errShutDown = errors.New("the worker has shut down")
 
 // hostedNode is the disk, the ports and the successive processes of one node.
@@ -67,6 +69,7 @@ func (s *Service) AddNode(definition NodeDefinition, addresses *NodeAddresses) e
 		Executable:       s.config.Executable,
 		LogPath:          filepath.Join(s.directories.work, name+".log"),
 		IsSingleThreaded: s.setup.NodeCount > runtime.NumCPU(),
+		HasLowPriority:   s.setup.NodeCount > maxNormalPriorityNodesPerCore*runtime.NumCPU(),
 		ReducesWakeups:   s.setup.ReducesWakeups,
 		CoreIndex:        len(s.nodes),
 	}

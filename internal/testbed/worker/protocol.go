@@ -77,8 +77,9 @@ type Access struct {
 	Radio            radio.Conditions
 }
 
-// LoadPeriod is the time in which producers schedule messages.
-type LoadPeriod struct{ Start, End time.Duration }
+// LoadPeriod is the time in which producers schedule messages. Their starts are spread evenly over RampTime, because
+// the handshakes of clients that share a process would otherwise delay each other.
+type LoadPeriod struct{ Start, RampTime, End time.Duration }
 
 // LoadConditions changes the clients of one pipeline, from At on.
 type LoadConditions struct {
