@@ -69,6 +69,7 @@ func (t *trial) run(seed uint64) (err error) {
 		return err
 	}
 	t.faults = newFaultInjector(t.cluster, t.counts)
+	t.cluster.OnEvent(func(_, message string) { t.counts[message]++ })
 	t.startClients()
 
 	for round := range roundCount {
