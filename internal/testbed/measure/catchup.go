@@ -67,6 +67,10 @@ func (c *catchUp) release(backlogEnd time.Duration) {
 	c.backlogEnd = max(c.backlogEnd, backlogEnd)
 }
 
+func (c *catchUp) isBacklog(scheduledAt time.Duration) bool {
+	return c.holdCount > 0 || scheduledAt <= c.backlogEnd
+}
+
 // findWindowStart returns the start of the earliest window that the results so far allow.
 func (c *catchUp) findWindowStart() time.Duration {
 	if c.firstTimely == never {
@@ -79,7 +83,10 @@ func (t *catchUpTracker) observe(record checker.Record) {
 	switch event := record.Event.(type) {
 	case *checker.Delivered:
 		for _, sample := range t.samples[event.Pipeline] {
-			t.observeResult(sample, event.Message.ScheduledAt)
+			// Without load, the only results after the backlog are those of the probes of later faults.
+			if t.plan.Pipelines[event.Pipeline].Rate > 0 || sample.isBacklog(event.Message.ScheduledAt) {
+				t.observeResult(sample, event.Message.ScheduledAt)
+			}
 		}
 	case *FaultStarted:
 		if action := event.Fault.Action; !action.SilencesNode() && !action.IsPartition() && action != scenario.Drain {
@@ -96,9 +103,8 @@ func (t *catchUpTracker) observe(record checker.Record) {
 }
 
 func (t *catchUpTracker) observeResult(sample *catchUp, scheduledAt time.Duration) {
-	isBacklog := sample.holdCount > 0 || scheduledAt <= sample.backlogEnd
 	isInWindow := sample.firstTimely == never || t.now <= sample.findWindowStart()+catchUpWindow
-	if isBacklog || isInWindow && t.now-scheduledAt >= t.maxLatency {
+	if sample.isBacklog(scheduledAt) || isInWindow && t.now-scheduledAt >= t.maxLatency {
 		sample.lastLate, sample.firstTimely = t.now, never
 	} else {
 		sample.firstTimely = min(sample.firstTimely, t.now)

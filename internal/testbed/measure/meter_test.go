@@ -31,7 +31,7 @@ const testWarmup = 10 * time.Second
 func toInstant(at int) time.Duration { return testWarmup + time.Duration(at)*time.Millisecond }
 
 func newTestRun() *testRun {
-	plan := workload.NewPlan([]scenario.Pipeline{{Name: "p", Count: 1, Producers: 1, Stages: []scenario.Stage{
+	plan := workload.NewPlan([]scenario.Pipeline{{Name: "p", Count: 1, InputRate: 5, Producers: 1, Stages: []scenario.Stage{
 		{Name: "source", Parallelism: 1, OutputsPerInput: new(1.0)},
 		{Name: "sink", Parallelism: 1, OutputsPerInput: new(1.0), Inputs: []string{"source"}, StartupTime: 20 * time.Second},
 	}}}, 1)

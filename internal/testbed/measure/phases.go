@@ -59,14 +59,14 @@ type failoverResults struct {
 func (r *failoverResults) add(closed *outage, end time.Duration) {
 	duration := end - closed.loss.at
 	switch {
+	case closed.isResumed() && duration <= minSampledWait:
+		r.details.ResumedWithinOneSecond++
 	case closed.unavailableReason != "":
 		closed.loss.cause.unavailableCount++
 		r.details.Unavailable = append(r.details.Unavailable, report.UnavailableTask{
 			Task: r.plan.Topology.FormatEndpoint(closed.task), Reason: closed.unavailableReason,
 			At: r.convertInstant(closed.loss.at), DurationMS: ConvertToMilliseconds(duration),
 		})
-	case closed.isResumed() && duration <= minSampledWait:
-		r.details.ResumedWithinOneSecond++
 	default:
 		r.addSample(closed, end)
 	}

@@ -50,11 +50,20 @@ type Process struct {
 // Start starts a node, which ends at the latest with this process. All of its records go to records, followed by
 // checker.Exited.
 func Start(config Config, options Options, records *history.Buffer) (*Process, error) {
-	log, logErr := os.OpenFile(options.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	log, err := os.OpenFile(options.LogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
 	defer log.Close()
-	ringFile, ringErr := history.CreateRingFile()
+	ringFile, err := history.CreateRingFile()
+	if err != nil {
+		return nil, err
+	}
 	defer ringFile.Close()
-	confirmations, childConfirmations, pipeErr := os.Pipe()
+	confirmations, childConfirmations, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
 	defer childConfirmations.Close()
 
 	child := exec.Command(options.Executable, Subcommand)
@@ -64,7 +73,7 @@ func Start(config Config, options Options, records *history.Buffer) (*Process, e
 	}
 	commands, commandsErr := child.StdinPipe()
 	ring, mapErr := history.MapRing(ringFile)
-	if err := errors.Join(logErr, ringErr, pipeErr, commandsErr, mapErr); err != nil {
+	if err := errors.Join(commandsErr, mapErr); err != nil {
 		return nil, errors.Join(err, confirmations.Close())
 	}
 	if err := startChild(child, options); err != nil {
