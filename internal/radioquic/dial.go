@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/apernet/quic-go"
@@ -15,6 +16,10 @@ const (
 	HedgeInterval = 150 * time.Millisecond
 	// HedgeCount attempts, with their retransmissions, cover the usual fades.
 	HedgeCount = 4
+
+	defaultDialSlotCount = 4
+	// dialSlotTimeout is how long an attempt keeps its slot, so that dials to dead nodes cannot starve the others.
+	dialSlotTimeout = 500 * time.Millisecond
 )
 
 type dialResult struct {
@@ -22,8 +27,11 @@ type dialResult struct {
 	err  error
 }
 
-// Dial makes one attempt for each of addresses, which may repeat and must not be empty. It starts the next attempt
-// after hedgeInterval or after a failure, and returns the first connection, or the first error if all attempts fail.
+// Dial makes up to one attempt for each of addresses, which may repeat and must not be empty. It starts the next
+// attempt after a failure or after hedgeInterval, and returns the first connection, or the first error if all fail.
+//
+// A slow handshake may mean that a processor is overloaded, and more handshakes would keep it so. An attempt therefore
+// waits for one of the endpoint's dial slots, and hedges back off while half of them are in use.
 func (e *Endpoint) Dial(ctx context.Context, addresses []string, hedgeInterval time.Duration, tlsConfig *tls.Config) (*Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -32,8 +40,12 @@ func (e *Endpoint) Dial(ctx context.Context, addresses []string, hedgeInterval t
 	for startedCount, failedCount := 0, 0; failedCount < len(addresses); {
 		var hedge <-chan time.Time
 		if startedCount < len(addresses) {
-			go e.attemptDial(ctx, addresses[startedCount], tlsConfig, results)
-			startedCount++
+			if isHedge := startedCount > failedCount; !isHedge || len(e.dialSlots) < cap(e.dialSlots)/2 {
+				go e.attemptDial(ctx, addresses[startedCount], tlsConfig, results)
+				startedCount++
+			} else {
+				hedgeInterval *= 2
+			}
 			hedge = time.After(hedgeInterval)
 		}
 		select {
@@ -52,11 +64,7 @@ func (e *Endpoint) Dial(ctx context.Context, addresses []string, hedgeInterval t
 }
 
 func (e *Endpoint) attemptDial(ctx context.Context, address string, tlsConfig *tls.Config, results chan<- dialResult) {
-	var conn *quic.Conn
-	resolved, err := net.ResolveUDPAddr("udp", address)
-	if err == nil {
-		conn, err = e.transport.Dial(ctx, resolved, tlsConfig, e.config)
-	}
+	conn, err := e.runHandshake(ctx, address, tlsConfig)
 	select {
 	case results <- dialResult{conn, err}:
 	case <-ctx.Done():
@@ -64,4 +72,20 @@ func (e *Endpoint) attemptDial(ctx context.Context, address string, tlsConfig *t
 			_ = conn.CloseWithError(0, "dial canceled")
 		}
 	}
+}
+
+func (e *Endpoint) runHandshake(ctx context.Context, address string, tlsConfig *tls.Config) (*quic.Conn, error) {
+	resolved, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case e.dialSlots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	releaseSlot := sync.OnceFunc(func() { <-e.dialSlots })
+	defer releaseSlot()
+	defer time.AfterFunc(dialSlotTimeout, releaseSlot).Stop()
+	return e.transport.Dial(ctx, resolved, tlsConfig, e.config)
 }

@@ -6,6 +6,7 @@
 package radioquic
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -35,6 +36,8 @@ type Options struct {
 	ResetKey *[32]byte
 	// KeepAlivePeriod, if positive, keeps idle connections open.
 	KeepAlivePeriod time.Duration
+	// DialSlotCount bounds the concurrent outbound handshakes. The default suits a client of one node.
+	DialSlotCount int
 	// HandleDatagram receives the packets that are not QUIC: those whose first byte is below 0x40. It runs on the
 	// goroutine that reads the socket. It may modify packet, and must neither block nor retain it.
 	HandleDatagram func(packet []byte, source net.Addr)
@@ -46,6 +49,8 @@ type Endpoint struct {
 	transport *quic.Transport
 	config    *quic.Config
 	uplink    uplink
+	// dialSlots is a semaphore for outbound handshakes.
+	dialSlots chan struct{}
 
 	listener              *quic.Listener
 	pendingHandshakeCount atomic.Int32
@@ -54,6 +59,7 @@ type Endpoint struct {
 // NewEndpoint returns an endpoint that is the only reader of socket, and never closes it.
 func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
 	e := &Endpoint{socket: socket, uplink: uplink{window: newWindow()}}
+	e.dialSlots = make(chan struct{}, cmp.Or(options.DialSlotCount, defaultDialSlotCount))
 	e.transport = &quic.Transport{
 		Conn:                divertDatagrams(socket, options.HandleDatagram),
 		StatelessResetKey:   (*quic.StatelessResetKey)(options.ResetKey),

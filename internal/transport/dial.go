@@ -20,6 +20,8 @@ const (
 	maxDialBackoff        = 2 * time.Second
 	maxRefusedDialBackoff = 30 * time.Second
 
+	// dialSlotCount exceeds the number of peers that a node loses with one zone.
+	dialSlotCount = 32
 	// handshakeSpacing is the mean time between the handshakes at a node to which the whole cluster authenticates,
 	// as it does to a new voter.
 	handshakeSpacing = 5 * time.Millisecond

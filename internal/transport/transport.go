@@ -76,6 +76,7 @@ func New(config Config) (*Transport, error) {
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.endpoint = radioquic.NewEndpoint(config.Conn, radioquic.Options{
 		ResetKey:       new(config.Credentials.DeriveSecret("furrow node stateless reset")),
+		DialSlotCount:  dialSlotCount,
 		HandleDatagram: t.handlePacket,
 	})
 	if err := t.endpoint.Listen(t.buildTLSConfig("")); err != nil {
