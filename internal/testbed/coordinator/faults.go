@@ -36,12 +36,16 @@ type injector struct {
 	active []*fault
 	// isStopped means that the load has ended, so that no further fault starts.
 	isStopped bool
+	// maxLateness is the longest time by which an overloaded host has delayed the start or the end of a fault.
+	maxLateness time.Duration
 }
 
 // runAt runs event at the given time, unless the load has ended by then.
 func (i *injector) runAt(at time.Duration, event func()) {
-	i.loop.AfterFunc(max(0, at-i.now()), func() {
+	at = max(at, i.now())
+	i.loop.AfterFunc(at-i.now(), func() {
 		if !i.isStopped {
+			i.maxLateness = max(i.maxLateness, i.now()-at)
 			event()
 		}
 	})

@@ -219,6 +219,9 @@ func (r *run) completeReport() {
 	if slices.ContainsFunc(r.machines, func(m *machine) bool { return m.Storage == worker.StorageTmpfs }) {
 		r.addNote("data directories were on tmpfs, with fsync_delay standing in for flash")
 	}
+	if lateness := r.injector.maxLateness; lateness > injectionMargin {
+		r.addNote("the testbed was overloaded, and started or ended faults up to %v late", lateness.Round(time.Millisecond))
+	}
 	result.Scenario, result.Seed, result.Notes = r.scenario.Name, r.scenario.Seed, r.notes
 	r.evaluation.finish(result)
 

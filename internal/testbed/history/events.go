@@ -76,6 +76,9 @@ type Usage struct {
 	SentBytes       map[string]int64
 	ControlMessages int64
 	FadeCount       int64
+	ReceivedBytes   int64
+	// OverflowPackets counts the packets that met a full queue of the node's link.
+	OverflowPackets int64
 	// RingWaitTime is the time for which the node was blocked because the testbed read its records too slowly.
 	RingWaitTime time.Duration
 

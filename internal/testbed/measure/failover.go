@@ -38,9 +38,9 @@ type outage struct {
 	task  checker.EndpointID
 	epoch uint64
 	loss  *loss
-	// replacement is the newest owner. It is empty while the task is unplaced, even if isReplaced.
-	isReplaced  bool
-	replacement string
+	// replacement is the newest owner. It is empty while the task is unplaced.
+	replacement     string
+	assignmentCount int
 	// firstNewSequence is the first output that the old instance computed after the loss, or 0. resumedAt is when a
 	// reader first received such an output after the node's return.
 	firstNewSequence uint64
@@ -73,7 +73,7 @@ func (t *failoverTracker) observe(record checker.Record) {
 		t.observeLoss(t.losses[record.Node], event.ProbedTasks)
 	case *NodeReturned:
 		for _, open := range t.listOutages() {
-			if open.loss.node == record.Node && !open.isReplaced {
+			if open.loss.node == record.Node && !open.isReplaced() {
 				t.publishProbe(open.task)
 			}
 		}
@@ -94,7 +94,8 @@ func (t *failoverTracker) observe(record checker.Record) {
 	}
 }
 
-func (o *outage) isResumed() bool { return !o.isReplaced && o.resumedAt != never }
+func (o *outage) isReplaced() bool { return o.assignmentCount > 0 }
+func (o *outage) isResumed() bool  { return !o.isReplaced() && o.resumedAt != never }
 
 func (t *failoverTracker) listOutages() []*outage {
 	var all []*outage
@@ -179,7 +180,8 @@ func (t *failoverTracker) explainUnavailability(id checker.EndpointID) string {
 func (t *failoverTracker) observeMove(id checker.EndpointID) {
 	owner := t.tasks.Get(id).Owner
 	for _, open := range t.outages[id] {
-		open.isReplaced, open.replacement = true, owner
+		open.assignmentCount++
+		open.replacement = owner
 		open.phaseEnds.clearFrom(history.TaskAssigned)
 		t.replaceConsumedProbe(open)
 	}
@@ -190,7 +192,7 @@ func (t *failoverTracker) observeMove(id checker.EndpointID) {
 }
 
 func (t *failoverTracker) replaceConsumedProbe(open *outage) {
-	if open.isReplaced && open.needsProbe {
+	if open.isReplaced() && open.needsProbe {
 		open.needsProbe = false
 		t.publishProbe(open.task)
 	}

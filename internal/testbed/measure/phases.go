@@ -13,6 +13,7 @@ import (
 
 const (
 	slowestSampleCount = 20
+	maxNearbyFaults    = 10
 	// nearbyFaultTime is how long before a sample's fault the start or the end of another one counts as near it.
 	nearbyFaultTime = 3 * time.Second
 )
@@ -82,7 +83,7 @@ func (r *failoverResults) addSample(closed *outage, end time.Duration) {
 	sample := report.FailoverSample{
 		Task: r.plan.Topology.FormatEndpoint(closed.task), DurationMS: ConvertToMilliseconds(end - lost.at),
 		At: r.convertInstant(lost.at), Action: string(lost.cause.Action), From: lost.node, To: closed.replacement,
-		PhaseEnds: r.addPhases(closed, end), NearbyFaults: r.describeNearbyFaults(lost, end),
+		AssignmentCount: closed.assignmentCount, PhaseEnds: r.addPhases(closed, end), NearbyFaults: r.describeNearbyFaults(lost, end),
 	}
 	if closed.hasLostStandby {
 		r.details.LostStandby = append(r.details.LostStandby, sample)
@@ -129,7 +130,7 @@ func (r *failoverResults) describeNearbyFaults(lost *loss, end time.Duration) []
 		describe(fault, "started", fault.at)
 		describe(fault, "ended", fault.end)
 	}
-	return descriptions
+	return descriptions[:min(len(descriptions), maxNearbyFaults)]
 }
 
 func (r *failoverResults) write(result *report.Report) {

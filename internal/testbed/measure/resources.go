@@ -1,7 +1,9 @@
 package measure
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"furrow.example/furrow/checker"
@@ -17,6 +19,7 @@ type resourceTracker struct {
 	cpuTime, ringWaitTime       time.Duration
 	fadeCount, controlMessages  int64
 	peakRSSBytes, peakDiskBytes int64
+	links                       map[string]*report.Link
 	hosts                       map[int]hostCPU
 }
 
@@ -28,7 +31,7 @@ type hostCPU struct {
 func newResourceTracker(shared *run) *resourceTracker {
 	return &resourceTracker{
 		run: shared, zones: map[string]string{"": "clients"}, hosts: map[int]hostCPU{},
-		bytesByPurpose: map[string]int64{}, bytesByZone: map[string]int64{},
+		bytesByPurpose: map[string]int64{}, bytesByZone: map[string]int64{}, links: map[string]*report.Link{},
 	}
 }
 
@@ -36,11 +39,12 @@ func (t *resourceTracker) observe(record checker.Record) {
 	switch event := record.Event.(type) {
 	case *NodeAdded:
 		t.zones[record.Node] = event.Zone
+		t.links[record.Node] = &report.Link{Node: record.Node, ByPurpose: map[string]int64{}}
 	case *checker.DiskUsed:
 		t.peakDiskBytes = max(t.peakDiskBytes, event.Bytes)
 	case *history.Usage:
 		if t.peakRSSBytes = max(t.peakRSSBytes, event.PeakRSSBytes); event.IsMeasured {
-			t.addUsage(t.zones[record.Node], event)
+			t.addUsage(record.Node, event)
 		}
 	case *history.HostUsage:
 		if host := t.hosts[event.Machine]; t.isMeasured() {
@@ -53,14 +57,22 @@ func computeCPUShare(usage *history.HostUsage) float64 {
 	return computeRatio(int64(usage.BusyTime), int64(usage.TotalTime))
 }
 
-func (t *resourceTracker) addUsage(zone string, usage *history.Usage) {
+func (t *resourceTracker) addUsage(node string, usage *history.Usage) {
 	t.cpuTime += usage.CPUTime
 	t.ringWaitTime += usage.RingWaitTime
 	t.fadeCount += usage.FadeCount
 	t.controlMessages += usage.ControlMessages
 	for purpose, byteCount := range usage.SentBytes {
 		t.bytesByPurpose[purpose] += byteCount
-		t.bytesByZone[zone] += byteCount
+		t.bytesByZone[t.zones[node]] += byteCount
+	}
+	if link := t.links[node]; link != nil {
+		link.Received += usage.ReceivedBytes
+		link.OverflowPackets += usage.OverflowPackets
+		for purpose, byteCount := range usage.SentBytes {
+			link.Sent += byteCount
+			link.ByPurpose[purpose] += byteCount
+		}
 	}
 }
 
@@ -69,6 +81,10 @@ func (t *resourceTracker) finish(result *report.Report) {
 	for _, byteCount := range t.bytesByZone {
 		result.Radio.Sent += byteCount
 	}
+	for _, link := range t.links {
+		result.Radio.ByNode = append(result.Radio.ByNode, *link)
+	}
+	slices.SortFunc(result.Radio.ByNode, func(a, b report.Link) int { return cmp.Compare(b.Sent, a.Sent) })
 	if result.Radio.Payload > 0 {
 		result.RadioAmplification = computeRatio(result.Radio.Sent, result.Radio.Payload)
 	}

@@ -69,6 +69,8 @@ func (m *usageMeter) recordUsage() {
 		SentBytes:       map[string]int64{},
 		ControlMessages: totals.ControlMessages - m.recorded.ControlMessages,
 		FadeCount:       totals.FadeCount - m.recorded.FadeCount,
+		ReceivedBytes:   totals.ReceivedBytes - m.recorded.ReceivedBytes,
+		OverflowPackets: totals.OverflowPackets - m.recorded.OverflowPackets,
 		RingWaitTime:    m.recorder.TakeWaitTime(),
 	}
 	for purpose, total := range totals.SentBytes {
@@ -93,7 +95,7 @@ func (m *usageMeter) readTotals() history.Usage {
 	totals := history.Usage{
 		CPUTime:   time.Duration(resources.Utime.Nano() + resources.Stime.Nano()),
 		SentBytes: map[string]int64{apiPurpose: apiBytes, overheadPurpose: int64(link.SentBytes) - apiBytes},
-		FadeCount: int64(link.FadeCount),
+		FadeCount: int64(link.FadeCount), ReceivedBytes: int64(link.ReceivedBytes), OverflowPackets: int64(link.OverflowPackets),
 	}
 	for service, classes := range messages.Sent {
 		for class, counter := range classes {

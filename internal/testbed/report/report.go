@@ -73,6 +73,17 @@ type Radio struct {
 	Payload   int64            `json:"payload"`
 	ByPurpose map[string]int64 `json:"by_purpose"`
 	ByZone    map[string]int64 `json:"by_zone"`
+	// ByNode is sorted by Sent, highest first. It shows which links limit the fleet.
+	ByNode []Link `json:"by_node"`
+}
+
+// Link is the traffic of one node.
+type Link struct {
+	Node            string           `json:"node"`
+	Sent            int64            `json:"sent"`
+	Received        int64            `json:"received"`
+	OverflowPackets int64            `json:"overflow_packets"`
+	ByPurpose       map[string]int64 `json:"by_purpose"`
 }
 
 // Control describes the control plane.
@@ -164,6 +175,8 @@ type FailoverSample struct {
 	Action     string  `json:"action"`
 	From       string  `json:"from"`
 	To         string  `json:"to"`
+	// AssignmentCount exceeds 1 if a replacement was itself replaced. The phases from consensus on are those of the last.
+	AssignmentCount int `json:"assignments"`
 	// PhaseEnds counts from the fault, and omits the phases that were not observed.
 	PhaseEnds    map[string]float64 `json:"phase_end_ms"`
 	NearbyFaults []string           `json:"nearby_faults"`
