@@ -52,3 +52,9 @@ func (c *Client) RevokeNode(ctx context.Context, name string) error {
 	_, err := callMutation(ctx, c, c.rpc.RevokeNode, &furrowv1.RevokeNodeRequest{Name: name, RequestId: rand.Text()})
 	return err
 }
+
+// RevokeToken invalidates the API token with the given id permanently. A token is "furrow1.ROLE.ID.SIGNATURE".
+func (c *Client) RevokeToken(ctx context.Context, id string) error {
+	_, err := callMutation(ctx, c, c.rpc.RevokeToken, &furrowv1.RevokeTokenRequest{TokenId: id, RequestId: rand.Text()})
+	return err
+}

@@ -2,10 +2,8 @@ package api
 
 import (
 	"context"
-	"crypto/sha256"
 	"net/http"
 	"strings"
-	"sync"
 
 	"connectrpc.com/connect"
 
@@ -16,8 +14,6 @@ import (
 )
 
 const anyRole pki.Role = ""
-
-const maxCachedTokens = 256
 
 // requiredRoles lists the procedures that need less than pki.RoleAdmin. A new procedure is restricted by default.
 var requiredRoles = map[string]pki.Role{
@@ -32,6 +28,9 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceGetProducerProcedure:    pki.RolePublish,
 	rpc.FurrowServiceForgetProducerProcedure: pki.RolePublish,
 
+	metricsPath: pki.RoleRead,
+
+	rpc.FurrowServiceGetOverviewProcedure:       pki.RoleRead,
 	rpc.FurrowServiceGetClusterStatusProcedure:  pki.RoleRead,
 	rpc.FurrowServiceListNodesProcedure:         pki.RoleRead,
 	rpc.FurrowServiceListPipelinesProcedure:     pki.RoleRead,
@@ -42,74 +41,52 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceConsumeStreamProcedure:     pki.RoleRead,
 }
 
-type roleKey struct{}
+type claimsKey struct{}
 
-// authorizer checks a request's token before any of its body is read.
+// authorizer checks a request's token before any of its body is read, and ends the request if the token is revoked.
 type authorizer struct {
-	trust       *pki.Trust
+	tokens      *tokenVerifier
 	errorWriter *connect.ErrorWriter
-
-	mutex sync.Mutex
-	// verified saves a signature check per request. Its keys are hashes, so that lookup times reveal no token.
-	verified map[[sha256.Size]byte]pki.Role
 }
 
-func newAuthorizer(trust *pki.Trust) *authorizer {
-	return &authorizer{trust: trust, errorWriter: connect.NewErrorWriter(), verified: map[[sha256.Size]byte]pki.Role{}}
-}
-
-func (a *authorizer) wrapHandler(next http.Handler) http.Handler {
+func (a authorizer) wrapHandler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		role, err := a.authorizeRequest(request)
+		token, err := a.authorizeRequest(request)
 		if err != nil {
 			_ = a.errorWriter.Write(writer, request, wire.EncodeError(err))
 			return
 		}
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), roleKey{}, role)))
+		ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), claimsKey{}, token.Claims))
+		defer cancel(nil)
+		defer context.AfterFunc(token.validity, func() { cancel(context.Cause(token.validity)) })()
+		next.ServeHTTP(writer, request.WithContext(ctx))
 	})
 }
 
-func (a *authorizer) authorizeRequest(request *http.Request) (pki.Role, error) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") || token == "" {
-		return "", errcode.New(errcode.Unauthenticated, `request has no token; expected the header "Authorization: Bearer TOKEN"`)
+func (a authorizer) authorizeRequest(request *http.Request) (*verifiedToken, error) {
+	scheme, text, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || text == "" {
+		return nil, errcode.New(errcode.Unauthenticated, `request has no token; expected the header "Authorization: Bearer TOKEN"`)
 	}
-	role, err := a.verifyToken(token)
+	token, err := a.tokens.verifyToken(request.Context(), text)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	required, found := requiredRoles[request.URL.Path]
 	if !found {
 		required = pki.RoleAdmin
 	}
-	if required != anyRole && !role.Allows(required) {
-		return "", errcode.New(errcode.PermissionDenied, "%q needs the role %q; the token has the role %q", request.URL.Path, required, role)
+	if required != anyRole && !token.Role.Allows(required) {
+		return nil, errcode.New(errcode.PermissionDenied, "%q needs the role %q; the token has the role %q", request.URL.Path, required, token.Role)
 	}
-	return role, nil
+	return token, nil
 }
 
-func (a *authorizer) verifyToken(token string) (pki.Role, error) {
-	hash := sha256.Sum256([]byte(token))
-	a.mutex.Lock()
-	role, found := a.verified[hash]
-	a.mutex.Unlock()
-	if found {
-		return role, nil
-	}
-	role, err := a.trust.VerifyToken(token)
-	if err != nil {
-		return "", err
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if len(a.verified) >= maxCachedTokens {
-		clear(a.verified)
-	}
-	a.verified[hash] = role
-	return role, nil
+func getClaims(ctx context.Context) pki.Claims {
+	claims, _ := ctx.Value(claimsKey{}).(pki.Claims)
+	return claims
 }
 
 func hasRole(ctx context.Context, required pki.Role) bool {
-	role, found := ctx.Value(roleKey{}).(pki.Role)
-	return found && role.Allows(required)
+	return getClaims(ctx).Role.Allows(required)
 }

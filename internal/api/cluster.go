@@ -3,13 +3,13 @@ package api
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 
 	"connectrpc.com/connect"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/control"
 	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/overview"
 	"furrow.example/furrow/internal/pki"
 	"furrow.example/furrow/internal/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -65,29 +65,11 @@ func (s *server) RecoverCluster(
 func (s *server) ListNodes(
 	ctx context.Context, request *connect.Request[furrowv1.ListNodesRequest],
 ) (*connect.Response[furrowv1.ListNodesResponse], error) {
-	nodes, err := readState(ctx, s, func(state *controlstate.State) ([]*furrowv1.Node, error) { return describeNodes(state), nil })
+	nodes, err := readState(ctx, s, func(state *controlstate.State) ([]*furrowv1.Node, error) { return overview.DescribeNodes(state), nil })
 	if err == nil && !request.Msg.GetSkipUsage() {
 		err = s.addDiskUsage(ctx, nodes)
 	}
 	return respond(&furrowv1.ListNodesResponse{Nodes: nodes}, err)
-}
-
-func describeNodes(state *controlstate.State) []*furrowv1.Node {
-	nodes := make([]*furrowv1.Node, 0, len(state.Nodes()))
-	for _, node := range state.Nodes() {
-		nodes = append(nodes, &furrowv1.Node{
-			Name:         node.Member.Name,
-			Status:       node.Status.String(),
-			Zone:         node.Zone,
-			Labels:       node.Labels,
-			IsVoter:      slices.Contains(state.Voters(), node.Member),
-			Address:      node.Address,
-			ApiAddress:   node.APIAddress,
-			TaskCount:    uint32(len(state.TasksOwnedBy(node.Member.Name))),
-			StandbyCount: uint32(len(state.TasksWithStandby(node.Member.Name))),
-		})
-	}
-	return nodes
 }
 
 func (s *server) addDiskUsage(ctx context.Context, nodes []*furrowv1.Node) error {
@@ -99,9 +81,7 @@ func (s *server) addDiskUsage(ctx context.Context, nodes []*furrowv1.Node) error
 	}
 	reports, err := s.collectReports(ctx, liveNames, &querypb.Request{})
 	for _, node := range nodes {
-		if report, found := reports[node.GetName()]; found {
-			node.HasUsage, node.DiskUsedBytes, node.DiskCapacityBytes = true, report.GetDiskUsedBytes(), report.GetDiskCapacityBytes()
-		}
+		overview.ApplyUsage(node, reports[node.GetName()])
 	}
 	return err
 }
@@ -134,4 +114,19 @@ func (s *server) RevokeNode(
 	}
 	err := s.submitOperation(ctx, hashRequestID("revoke "+name, request.Msg.GetRequestId()), controlstate.Revoke{Name: name})
 	return respondToMutation(&furrowv1.RevokeNodeResponse{}, err)
+}
+
+func (s *server) RevokeToken(
+	ctx context.Context, request *connect.Request[furrowv1.RevokeTokenRequest],
+) (*connect.Response[furrowv1.RevokeTokenResponse], error) {
+	id, err := pki.ParseTokenID(request.Msg.GetTokenId())
+	if err != nil {
+		return nil, err
+	}
+	if id == getClaims(ctx).ID {
+		return nil, errcode.New(errcode.InvalidArgument,
+			"token %s cannot revoke itself; use another from `furrow token create --role admin`", id)
+	}
+	err = s.submitOperation(ctx, hashRequestID("revoke token "+id, request.Msg.GetRequestId()), controlstate.RevokeToken{ID: id})
+	return respondToMutation(&furrowv1.RevokeTokenResponse{}, err)
 }

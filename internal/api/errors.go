@@ -16,18 +16,26 @@ type errorEncoder struct{}
 func (errorEncoder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		response, err := next(ctx, request)
-		return response, wire.EncodeError(err)
+		return response, encodeError(ctx, err)
 	}
 }
 
 func (errorEncoder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return wire.EncodeError(next(ctx, conn))
+		return encodeError(ctx, next(ctx, conn))
 	}
 }
 
 func (errorEncoder) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
 	return next
+}
+
+// encodeError reports the revocation of the request's token in place of the cancellation that it caused.
+func encodeError(ctx context.Context, err error) error {
+	if err != nil && errcode.Of(context.Cause(ctx)) == errcode.Unauthenticated {
+		err = context.Cause(ctx)
+	}
+	return wire.EncodeError(err)
 }
 
 // notMemberError refuses a request that a stale view could answer wrongly.

@@ -15,10 +15,16 @@ import (
 
 	"furrow.example/furrow/internal/api/wire"
 	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/dashboard"
 	"furrow.example/furrow/internal/eventloop"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/pki"
 	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
+)
+
+const (
+	metricsPath             = "/metrics"
+	maxOverviewRequestBytes = 4 << 10
 )
 
 // Config connects the API to a node.
@@ -27,6 +33,7 @@ type Config struct {
 	Node        *node.Node
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
+	Metrics     http.Handler
 }
 
 // server implements furrowv1connect.FurrowServiceHandler.
@@ -36,20 +43,27 @@ type server struct {
 	logger *slog.Logger
 }
 
-// NewHandler returns the handler of the API, of gRPC reflection and of /healthz. Only /healthz needs no token.
+// NewHandler returns the handler of the API, gRPC reflection, /metrics, /healthz and the dashboard. Only /healthz
+// and the dashboard's static files need no token.
 func NewHandler(config Config) http.Handler {
 	s := &server{loop: config.Loop, node: config.Node, logger: config.Logger}
-	authorizer := newAuthorizer(config.Credentials.Trust())
+	authorizer := authorizer{tokens: newTokenVerifier(config), errorWriter: connect.NewErrorWriter()}
 	mux := http.NewServeMux()
 	handleProtected := func(pattern string, handler http.Handler) { mux.Handle(pattern, authorizer.wrapHandler(handler)) }
 
 	// Payloads are mostly compressed already, and gzip would limit a node's throughput.
 	handleProtected(furrowv1connect.NewFurrowServiceHandler(s, connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
+	// An overview is polled over the radio and is very repetitive, so it has a handler that allows gzip.
+	handleProtected(furrowv1connect.FurrowServiceGetOverviewProcedure, connect.NewUnaryHandler(
+		furrowv1connect.FurrowServiceGetOverviewProcedure, s.GetOverview,
+		connect.WithReadMaxBytes(maxOverviewRequestBytes), connect.WithInterceptors(errorEncoder{})))
 	reflector := grpcreflect.NewStaticReflector(furrowv1connect.FurrowServiceName)
 	handleProtected(grpcreflect.NewHandlerV1(reflector))
 	handleProtected(grpcreflect.NewHandlerV1Alpha(reflector))
+	handleProtected("GET "+metricsPath, config.Metrics)
 	mux.HandleFunc("GET /healthz", s.serveHealth)
+	dashboard.RegisterRoutes(mux)
 	return mux
 }
 

@@ -74,6 +74,6 @@ func (s *server) submitOperation(ctx context.Context, requestID uint64, operatio
 		})
 		return nil
 	})
-	s.logger.Info("user request finished", "operation", operation.String(), "error", err)
+	s.logger.Info("user request finished", "operation", operation.String(), "token_id", getClaims(ctx).ID, "error", err)
 	return err
 }

@@ -11,17 +11,12 @@ import (
 
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/overview"
 	"furrow.example/furrow/internal/query"
 	"furrow.example/furrow/internal/query/querypb"
 	"furrow.example/furrow/internal/runner"
 	"furrow.example/furrow/internal/scheduler"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
-)
-
-// The states of tasks that no owner reports.
-const (
-	stateUnplaced    = "unplaced"
-	stateUnreachable = "unreachable"
 )
 
 // taskTable joins the records of tasks with the reports of their owners.
@@ -65,6 +60,16 @@ func (s *server) GetClusterStatus(
 		group.Go(func() error { return s.addUnhealthyTasks(ctx, status, pipelines) })
 	}
 	return respond(status, group.Wait())
+}
+
+// GetOverview also answers on a node that is not a member.
+func (s *server) GetOverview(
+	ctx context.Context, request *connect.Request[furrowv1.GetOverviewRequest],
+) (*connect.Response[furrowv1.Overview], error) {
+	return respond(awaitResult(ctx, s, func(done func(*furrowv1.Overview, error)) func() {
+		s.node.Overview.DescribeCluster(request.Msg, func(result *furrowv1.Overview) { done(result, nil) })
+		return nil
+	}))
 }
 
 // summarizeCluster runs on the event loop.
@@ -140,16 +145,10 @@ func (s *server) addTaskRecords(table *taskTable, pipelines []*controlstate.Pipe
 	for _, pipeline := range pipelines {
 		for _, task := range state.TasksOfPipeline(pipeline.ID) {
 			owner := task.Owner.Name
-			row := &furrowv1.TaskStatus{
-				Pipeline: pipeline.Spec.GetName(), Stage: getStageName(pipeline, task.ID), Partition: uint32(task.ID.Partition()),
-				Id: task.ID.String(), Node: owner, Epoch: task.Epoch, Standby: task.Standby,
-			}
+			row, hasLiveOwner := overview.DescribeTask(state, s.node.Scheduler, task)
 			table.rows = append(table.rows, row)
 			switch {
-			case task.Owner.IsZero():
-				row.State, row.Reason = stateUnplaced, s.node.Scheduler.ExplainUnplaced(task.ID)
-			case !state.IsLive(task.Owner):
-				row.State, row.Reason = stateUnreachable, fmt.Sprintf("owner %q has failed; waiting for a new owner", owner)
+			case !hasLiveOwner:
 			case table.byOwner[owner] == nil:
 				table.byOwner[owner] = map[ident.TaskID]*furrowv1.TaskStatus{task.ID: row}
 			default:
@@ -168,16 +167,13 @@ func applyReport(rows map[ident.TaskID]*furrowv1.TaskStatus, owner string, repor
 	}
 	for _, task := range report.GetTasks() {
 		if row, found := rows[ident.TaskID(task.GetTask())]; found && task.GetEpoch() >= row.GetEpoch() {
-			row.Epoch, row.State, row.Reason = task.GetEpoch(), task.GetState(), task.GetReason()
-			row.Replicas, row.IsUnderReplicated = task.GetReplicas(), task.GetIsUnderReplicated()
-			row.InputCount, row.OutputCount = task.GetInputCount(), task.GetOutputCount()
-			row.BacklogCount, row.RetainedBytes = task.GetBacklogCount(), task.GetRetainedBytes()
+			overview.ApplyStatus(row, task)
 		}
 	}
 	for _, row := range rows {
 		switch {
 		case report == nil:
-			row.State, row.Reason = stateUnreachable, fmt.Sprintf("owner %q did not answer", owner)
+			overview.MarkUnanswered(row)
 		case row.GetState() == "":
 			row.State, row.Reason = runner.StateRecovering, fmt.Sprintf("owner %q has not started epoch %d", owner, row.GetEpoch())
 		}

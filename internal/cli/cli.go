@@ -44,7 +44,7 @@ func NewCommand(handlers task.Registry) *cobra.Command {
 	connector := &connector{}
 	connector.registerFlags(root.PersistentFlags())
 	root.AddCommand(
-		newInitCommand(), newTokenCommand(), newAgentCommand(handlers), newDevCommand(),
+		newInitCommand(), newTokenCommand(connector), newAgentCommand(handlers), newDevCommand(),
 		newClusterCommand(connector), newNodeCommand(connector), newPipelineCommand(connector), newTaskCommand(connector),
 		newPublishCommand(connector), newConsumeCommand(connector), newConsumerCommand(connector), newVersionCommand(),
 	)

@@ -94,28 +94,3 @@ func newEnrollCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&hosts, "host", nil, "DNS name or IP address under which curl or a browser reaches the node; repeatable")
 	return addDirectoryFlag(command, &directory)
 }
-
-func newTokenCommand() *cobra.Command {
-	var directory, roleName string
-	create := &cobra.Command{
-		Use: "create", Short: "Print a new API token, offline", Args: requireArguments(0),
-		RunE: func(command *cobra.Command, _ []string) error {
-			role, err := pki.ParseRole(roleName)
-			if err != nil {
-				return err
-			}
-			authority, err := pki.LoadAuthority(filepath.Join(directory, devcluster.AuthorityFile))
-			if err != nil {
-				return err
-			}
-			token, err := authority.IssueToken(role)
-			if err != nil {
-				return err
-			}
-			command.Println(token)
-			return nil
-		},
-	}
-	create.Flags().StringVar(&roleName, "role", string(pki.RoleRead), "admin, publish or read")
-	return newGroupCommand("token", "Issue API tokens", addDirectoryFlag(create, &directory))
-}

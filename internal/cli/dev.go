@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"net/url"
 	"time"
 
 	"github.com/jedib0t/go-pretty/v6/table"
@@ -46,6 +47,7 @@ func newDevCommand() *cobra.Command {
 func runDev(command *cobra.Command, config devcluster.Config) error {
 	ctx, cancel := context.WithTimeout(command.Context(), devStartTimeout)
 	defer cancel()
+	command.PrintErrf("Starting the nodes in %s ...\n", config.Directory)
 	cluster, err := devcluster.Start(ctx, config)
 	if err != nil {
 		return err
@@ -54,6 +56,8 @@ func runDev(command *cobra.Command, config devcluster.Config) error {
 		return table.Row{node.Name, node.PID, node.Zone, node.APIAddress, node.LogPath}
 	})
 	command.Printf("\nThe cluster is ready. In another shell:\n  export %s=%q\n", configVariable, cluster.ClientConfigPath())
+	command.Printf("Dashboard (the browser warns until it trusts %s):\n  %s\n",
+		devcluster.TrustFile, &url.URL{Scheme: "file", Path: cluster.DashboardPath()})
 	<-command.Context().Done()
 	return cluster.Stop()
 }

@@ -86,6 +86,7 @@ func (k *ConflictKeys) addWrite(key uint64) { k.Writes = append(k.Writes, key) }
 const allPipelineNamesKey = 1
 
 func hashNode(name string) uint64             { return xxhash.Sum64String("n" + name) }
+func hashToken(id string) uint64              { return xxhash.Sum64String("k" + id) }
 func hashPipelineName(name string) uint64     { return xxhash.Sum64String("m" + name) }
 func hashPipeline(id ident.PipelineID) uint64 { return hashNumber('p', uint64(id)) }
 func hashRequest(id uint64) uint64            { return hashNumber('r', id) }

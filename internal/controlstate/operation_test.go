@@ -58,7 +58,7 @@ func requireEqualStates(t require.TestingT, expected, actual *State) {
 func TestFailedPreconditionChangesNothing(t *testing.T) {
 	for code, operations := range map[errcode.Code][]Operation{
 		errcode.InvalidArgument: {
-			Join{}, Revoke{}, CreatePipeline{ID: 2}, CreatePipeline{1 << 60, newSpec("q", 1)},
+			Join{}, Revoke{}, RevokeToken{}, CreatePipeline{ID: 2}, CreatePipeline{1 << 60, newSpec("q", 1)},
 			CreatePipeline{2, newSpec("q", ident.MaxParallelism+1)}, setWitness(sourceTask, 1, 0, upMember),
 		},
 		errcode.PermissionDenied: {Join{Node{Member: ident.Member{Name: "stolen"}}}},
@@ -133,7 +133,7 @@ func TestOverlayIsVisibleOnlyToReaders(t *testing.T) {
 
 func TestReplaceReportsExactlyTheDifferences(t *testing.T) {
 	state, newer := newExampleState(t), newExampleState(t)
-	expected := mustApply(t, newer, Remove{downMember, 1}, Revoke{"c"}, CreatePipeline{2, newSpec("q", 1)}, SetStandby{sourceTask, 1, "c"})
+	expected := mustApply(t, newer, Remove{downMember, 1}, Revoke{"c"}, RevokeToken{"A"}, CreatePipeline{2, newSpec("q", 1)}, SetStandby{sourceTask, 1, "c"})
 	state.Replace(newer)
 	require.Equal(t, expected, state.TakeChange())
 }
@@ -151,4 +151,13 @@ func TestRequestHistoryIsBoundedAndKeepsSubmissions(t *testing.T) {
 		require.LessOrEqual(t, len(state.proposals.verdicts), RetainedRequestCount+2*epochRequestCount)
 	}
 	require.True(t, state.HasExecuted(1))
+}
+
+func TestTokenRevocationSurvivesSnapshot(t *testing.T) {
+	state := newExampleState(t)
+	mustApply(t, state, RevokeToken{"A"})
+	restored, err := DecodeState(state.Encode())
+	require.NoError(t, err)
+	require.True(t, restored.IsTokenRevoked("A"))
+	require.False(t, restored.IsTokenRevoked("B") || restored.IsRevoked("A"))
 }

@@ -14,7 +14,7 @@ import (
 
 // listOperations returns every kind of operation over a domain small enough that most pairs share an argument.
 func listOperations() []Operation {
-	var operations []Operation
+	operations := []Operation{RevokeToken{"A"}, RevokeToken{"B"}}
 	for _, member := range []ident.Member{upMember, restarted, downMember} {
 		operations = append(operations,
 			Join{Node{Member: member, Zone: "z"}}, MarkDown{member, 1}, Drain{member}, Remove{member, 1}, Revoke{member.Name})

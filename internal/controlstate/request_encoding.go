@@ -41,6 +41,8 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return Remove{Member: ident.DecodeMember(kind.Remove.GetMember()), JoinCount: kind.Remove.GetJoinCount()}
 	case *controlstatepb.Operation_Revoke:
 		return Revoke{Name: kind.Revoke}
+	case *controlstatepb.Operation_RevokeToken:
+		return RevokeToken{ID: kind.RevokeToken}
 	case *controlstatepb.Operation_CreatePipeline:
 		pipeline := decodePipeline(kind.CreatePipeline)
 		return CreatePipeline{ID: pipeline.ID, Spec: pipeline.Spec}
@@ -103,6 +105,10 @@ func (o Remove) encode() *controlstatepb.Operation {
 
 func (o Revoke) encode() *controlstatepb.Operation {
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_Revoke{Revoke: o.Name}}
+}
+
+func (o RevokeToken) encode() *controlstatepb.Operation {
+	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_RevokeToken{RevokeToken: o.ID}}
 }
 
 func (o CreatePipeline) encode() *controlstatepb.Operation {

@@ -18,6 +18,7 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 		Voters:          ident.EncodeMembers(s.voters),
 		FencedAddresses: s.fencedAddresses,
 		RevokedNames:    slices.Clone(s.revokedNames.keys),
+		RevokedTokens:   slices.Clone(s.revokedTokens.keys),
 		Tasks:           EncodeTasks(s.listReplicatedTasks()),
 		Proposals:       s.proposals.encode(),
 		Submissions:     s.submissions.encode(),
@@ -53,6 +54,9 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	}
 	for _, name := range snapshot.GetRevokedNames() {
 		state.revokedNames.put(name, struct{}{})
+	}
+	for _, id := range snapshot.GetRevokedTokens() {
+		state.revokedTokens.put(id, struct{}{})
 	}
 	if err := cmp.Or(
 		state.decodePipelines(snapshot),
@@ -136,6 +140,8 @@ func (s *State) Replace(newer *State) {
 	change := s.change
 	change.Voters = change.Voters || s.configEpoch != newer.configEpoch
 	change.Nodes = appendDifferences(change.Nodes, &s.revokedNames, &newer.revokedNames,
+		func(_, _ struct{}) bool { return true })
+	change.Tokens = appendDifferences(change.Tokens, &s.revokedTokens, &newer.revokedTokens,
 		func(_, _ struct{}) bool { return true })
 	// A node's version starts again after its removal.
 	change.Nodes = appendDifferences(change.Nodes, &s.nodes, &newer.nodes, func(a, b *Node) bool {

@@ -14,6 +14,7 @@ type State struct {
 
 	nodes           table[string, *Node]
 	revokedNames    table[string, struct{}]
+	revokedTokens   table[string, struct{}]
 	pipelines       table[ident.PipelineID, *Pipeline]
 	pipelinesByName table[string, *Pipeline]
 	tasksByPipeline taskIndex[ident.PipelineID]
@@ -89,6 +90,7 @@ func (s *State) TakeChange() Change {
 		Nodes:     sortUnique(change.Nodes),
 		Pipelines: sortUnique(change.Pipelines),
 		Tasks:     sortUnique(change.Tasks),
+		Tokens:    sortUnique(change.Tokens),
 		Voters:    change.Voters,
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/api"
+	"furrow.example/furrow/internal/metrics"
 	"furrow.example/furrow/internal/radioquic"
 )
 
@@ -41,7 +42,10 @@ func (d *Daemon) openSockets() (err error) {
 // startAPI serves one handler over HTTP/1.1 and HTTP/2 for general tools, and over HTTP/3 for clients on the radio.
 func (d *Daemon) startAPI() error {
 	logger := d.config.Logger
-	handler := api.NewHandler(api.Config{Loop: d.Loop, Node: d.Node, Credentials: d.credentials, Logger: logger})
+	handler := api.NewHandler(api.Config{
+		Loop: d.Loop, Node: d.Node, Credentials: d.credentials, Logger: logger,
+		Metrics: metrics.NewHandler(d.Loop, d.Node, d.Transport),
+	})
 	udpServer, err := radioquic.ServeHTTP3(d.sockets.apiUDP, d.credentials.APIServerTLS(), handler)
 	if err != nil {
 		return err

@@ -123,6 +123,9 @@ func (c *Cluster) startCluster(ctx context.Context) error {
 	if err := renameio.WriteFile(c.ClientConfigPath(), clientConfig, 0o600); err != nil {
 		return err
 	}
+	if err := c.writeDashboardFile(); err != nil {
+		return err
+	}
 	return c.writeJSON(ClusterFile, map[string][]Node{"nodes": c.Nodes()})
 }
 
@@ -192,6 +195,9 @@ func (c *Cluster) ClientConfig() client.Config {
 
 // ClientConfigPath returns the file to which Start wrote ClientConfig.
 func (c *Cluster) ClientConfigPath() string { return c.getPath(ClientConfigFile) }
+
+// DashboardPath returns the path of DashboardFile.
+func (c *Cluster) DashboardPath() string { return c.getPath(DashboardFile) }
 
 // Stop ends all nodes and waits for them. The directory can be resumed afterwards. Further calls do nothing.
 func (c *Cluster) Stop() error {

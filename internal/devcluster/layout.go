@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"furrow.example/furrow/internal/dashboard"
 	"furrow.example/furrow/internal/pki"
 )
 
@@ -23,6 +24,8 @@ const (
 	ClientConfigFile = "client.yaml"
 	// ClusterFile exists only while the cluster runs, and appears when it is ready.
 	ClusterFile = "cluster.json"
+	// DashboardFile opens the dashboard in a browser, with a token of the read role.
+	DashboardFile = "dashboard.html"
 
 	layoutFile = "layout.json"
 )
@@ -137,6 +140,14 @@ func (c *Cluster) describeNode(index int) Node {
 	}
 	node.Argv = append(node.Argv, c.config.AgentArguments...)
 	return node
+}
+
+func (c *Cluster) writeDashboardFile() error {
+	token, err := c.authority.IssueToken(pki.RoleRead)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(c.DashboardPath(), dashboard.EncodeLinkFile(c.layout.Nodes[0].APIAddress, token), 0o600)
 }
 
 // writeJSON replaces a file atomically, because other programs poll for it.

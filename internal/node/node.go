@@ -6,6 +6,7 @@ import (
 	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/executor"
 	"furrow.example/furrow/internal/gateway"
+	"furrow.example/furrow/internal/overview"
 	"furrow.example/furrow/internal/placement"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/query"
@@ -31,6 +32,7 @@ type Node struct {
 	Runner    *runner.Service
 	Gateway   *gateway.Gateway
 	Query     *query.Service
+	Overview  *overview.Service
 }
 
 // New starts the state machines on env.
@@ -44,5 +46,6 @@ func New(env platform.Env, config Config) *Node {
 	n.Runner = runner.New(env, n.Control, n.Detector, n.Logs, config.Launcher)
 	n.Gateway = gateway.New(env, n.Control, n.Detector, n.Logs)
 	n.Query = query.New(env, n.Runner)
+	n.Overview = overview.New(env, n.Control, n.Query, n.Scheduler)
 	return n
 }

@@ -92,8 +92,9 @@ func TestTokenCarriesOnlyItsOwnRole(t *testing.T) {
 	authority := generateAuthority(t)
 	token, err := authority.IssueToken(RoleRead)
 	require.NoError(t, err)
-	role, err := authority.Trust().VerifyToken(token)
+	claims, err := authority.Trust().VerifyToken(token)
 	require.NoError(t, err)
+	role := claims.Role
 	require.True(t, role.Allows(RoleRead) && RoleAdmin.Allows(RolePublish))
 	require.False(t, role.Allows(RolePublish) || role.Allows(RoleAdmin))
 

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"furrow.example/furrow/errcode"
@@ -14,7 +15,32 @@ import (
 
 // A token is "furrow1.ROLE.ID.SIGNATURE". The signature covers the first three fields. The prefix is the format
 // version, and separates tokens from certificates, which the same key signs.
-const tokenPrefix = "furrow1"
+const (
+	tokenPrefix   = "furrow1"
+	tokenIDLength = 12
+)
+
+var tokenIDPattern = regexp.MustCompile(fmt.Sprintf(`^[A-Z2-7]{%d}$`, tokenIDLength))
+
+// Claims is what the authority has signed in a token.
+type Claims struct {
+	Role Role
+	// ID names the token in revocations and logs. It is not secret.
+	ID string
+}
+
+// ParseTokenID returns the id in text, which is an id or a whole token. Its errors do not quote text.
+func ParseTokenID(text string) (string, error) {
+	id := strings.TrimSpace(text)
+	if fields := strings.Split(id, "."); len(fields) >= 3 && fields[0] == tokenPrefix {
+		id = fields[2]
+	}
+	if !tokenIDPattern.MatchString(id) {
+		return "", errcode.New(errcode.InvalidArgument, "token id of %d bytes is not the %d capital letters and digits of ID in %s.ROLE.ID.SIGNATURE",
+			len(id), tokenIDLength, tokenPrefix)
+	}
+	return id, nil
+}
 
 // Role is the set of API requests that a token allows.
 type Role string
@@ -46,7 +72,7 @@ func (a *Authority) IssueToken(role Role) (string, error) {
 	if _, err := ParseRole(string(role)); err != nil {
 		return "", err
 	}
-	claims := strings.Join([]string{tokenPrefix, string(role), rand.Text()[:12]}, ".")
+	claims := strings.Join([]string{tokenPrefix, string(role), rand.Text()[:tokenIDLength]}, ".")
 	digest := sha256.Sum256([]byte(claims))
 	signature, err := ecdsa.SignASN1(rand.Reader, a.key, digest[:])
 	if err != nil {
@@ -55,16 +81,17 @@ func (a *Authority) IssueToken(role Role) (string, error) {
 	return claims + "." + base64.RawURLEncoding.EncodeToString(signature), nil
 }
 
-// VerifyToken returns the role of a token that the cluster's authority issued. Its errors do not quote the token.
-func (t *Trust) VerifyToken(token string) (Role, error) {
+// VerifyToken returns the claims of a token that the cluster's authority issued. Its errors do not quote the token.
+func (t *Trust) VerifyToken(token string) (Claims, error) {
 	fields := strings.SplitN(token, ".", 4)
 	if len(fields) != 4 || fields[0] != tokenPrefix {
-		return "", errcode.New(errcode.Unauthenticated, "token does not have the format %s.ROLE.ID.SIGNATURE", tokenPrefix)
+		return Claims{}, errcode.New(errcode.Unauthenticated, "token does not have the format %s.ROLE.ID.SIGNATURE", tokenPrefix)
 	}
 	claims := strings.Join(fields[:3], ".")
 	signature, err := base64.RawURLEncoding.Strict().DecodeString(fields[3])
 	if err != nil || t.certificate.CheckSignature(x509.ECDSAWithSHA256, []byte(claims), signature) != nil {
-		return "", errcode.New(errcode.Unauthenticated, "token was not issued by the authority of cluster %s", t.ClusterID())
+		return Claims{}, errcode.New(errcode.Unauthenticated, "token was not issued by the authority of cluster %s", t.ClusterID())
 	}
-	return ParseRole(fields[1])
+	role, err := ParseRole(fields[1])
+	return Claims{Role: role, ID: fields[2]}, err
 }

@@ -22,7 +22,7 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 	report := &querypb.Report{DiskUsedBytes: usage.LiveBytes, DiskCapacityBytes: usage.CapacityBytes}
 	for _, status := range s.runner.ListStatuses() {
 		switch {
-		case status.Task.Pipeline() == ident.PipelineID(request.GetPipeline()),
+		case request.GetAllTasks(), status.Task.Pipeline() == ident.PipelineID(request.GetPipeline()),
 			HasReplicaOn(status.Replicas, request.GetReplicaNodes()),
 			request.GetUnhealthyTasks() && (IsWaiting(status.State) || status.IsUnderReplicated):
 			report.Tasks = append(report.Tasks, encodeStatus(status))
@@ -59,5 +59,7 @@ func encodeStatus(status runner.TaskStatus) *querypb.TaskStatus {
 		OutputCount:       status.OutputCount,
 		BacklogCount:      status.BacklogCount,
 		RetainedBytes:     status.RetainedBytes,
+		HasCounts:         status.HasCounts,
+		RecoveryMs:        uint64(status.RecoveryTime.Milliseconds()),
 	}
 }

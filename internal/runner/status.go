@@ -3,6 +3,7 @@ package runner
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/ident"
@@ -32,7 +33,11 @@ type TaskStatus struct {
 	IsUnderReplicated bool
 	// InputCount and OutputCount count the logged messages of all epochs. BacklogCount counts those that wait.
 	InputCount, OutputCount, BacklogCount uint64
-	RetainedBytes                         int64
+	// HasCounts is false, and InputCount and OutputCount are zero, until the log has been read.
+	HasCounts     bool
+	RetainedBytes int64
+	// RecoveryTime is how long this epoch took to become able to commit new steps, or zero until it has.
+	RecoveryTime time.Duration
 }
 
 func (t *ownedTask) getStatus() TaskStatus {
@@ -44,6 +49,8 @@ func (t *ownedTask) getStatus() TaskStatus {
 		IsUnderReplicated: log.IsUnderReplicated,
 		BacklogCount:      t.inbox.CountBacklog() + uint64(len(t.requests.publishes.messages)),
 		RetainedBytes:     t.log.RetainedBytes(),
+		HasCounts:         t.writer != nil,
+		RecoveryTime:      t.recoveryTime,
 	}
 	status.State, status.Reason = t.describeState(log)
 	if t.writer != nil {

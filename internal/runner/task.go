@@ -2,6 +2,7 @@ package runner
 
 import (
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
@@ -34,6 +35,8 @@ type ownedTask struct {
 	cancelLoad   func()
 	advanceAlarm *platform.Alarm
 
+	acquisitionTime, recoveryTime time.Duration
+
 	isLogOpen, hasCommittedOutput, isClosed bool
 }
 
@@ -42,6 +45,7 @@ type ownedTask struct {
 func startTask(shared *dependencies, record *controlstate.Task, pipeline *controlstate.Pipeline, prepared preparation) *ownedTask {
 	t := &ownedTask{dependencies: shared, id: record.ID, epoch: record.Epoch, pipeline: pipeline, inbox: prepared.inbox}
 	t.trace("task acquired", "pipeline", pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
+	t.acquisitionTime = t.env.Clock.Now()
 	t.advanceAlarm = platform.NewAlarm(t.env.Clock, t.advance)
 	t.log = t.logs.Open(record, t)
 	t.outbox = t.proxy.NewOutbox(t.id, t.epoch, t.log, t.reportDataLoss)
@@ -166,6 +170,9 @@ func (t *ownedTask) scheduleAdvance() {
 // advance starts whatever work is possible now.
 func (t *ownedTask) advance() {
 	t.supervisor.advance()
+	if t.recoveryTime == 0 && t.isLogOpen && t.supervisor.processor != nil {
+		t.recoveryTime = max(time.Millisecond, t.env.Clock.Now()-t.acquisitionTime)
+	}
 	if t.checkpointer != nil {
 		t.checkpointer.appendChunks()
 	}

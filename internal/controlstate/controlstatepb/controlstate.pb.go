@@ -147,6 +147,7 @@ type Operation struct {
 	//	*Operation_Assign
 	//	*Operation_SetStandby
 	//	*Operation_SetWitnesses
+	//	*Operation_RevokeToken
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -306,6 +307,15 @@ func (x *Operation) GetSetWitnesses() *SetWitnesses {
 	return nil
 }
 
+func (x *Operation) GetRevokeToken() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_RevokeToken); ok {
+			return x.RevokeToken
+		}
+	}
+	return ""
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -362,6 +372,10 @@ type Operation_SetWitnesses struct {
 	SetWitnesses *SetWitnesses `protobuf:"bytes,13,opt,name=set_witnesses,json=setWitnesses,proto3,oneof"`
 }
 
+type Operation_RevokeToken struct {
+	RevokeToken string `protobuf:"bytes,14,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
+}
+
 func (*Operation_Join) isOperation_Kind() {}
 
 func (*Operation_MarkDown) isOperation_Kind() {}
@@ -387,6 +401,8 @@ func (*Operation_Assign) isOperation_Kind() {}
 func (*Operation_SetStandby) isOperation_Kind() {}
 
 func (*Operation_SetWitnesses) isOperation_Kind() {}
+
+func (*Operation_RevokeToken) isOperation_Kind() {}
 
 // Admission names one join of one member.
 type Admission struct {
@@ -901,6 +917,7 @@ type Snapshot struct {
 	Proposals       []*ExecutedRequests    `protobuf:"bytes,8,rep,name=proposals,proto3" json:"proposals,omitempty"`
 	Submissions     []*ExecutedRequests    `protobuf:"bytes,9,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	FencedAddresses []string               `protobuf:"bytes,10,rep,name=fenced_addresses,json=fencedAddresses,proto3" json:"fenced_addresses,omitempty"`
+	RevokedTokens   []string               `protobuf:"bytes,11,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1001,6 +1018,13 @@ func (x *Snapshot) GetSubmissions() []*ExecutedRequests {
 func (x *Snapshot) GetFencedAddresses() []string {
 	if x != nil {
 		return x.FencedAddresses
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRevokedTokens() []string {
+	if x != nil {
+		return x.RevokedTokens
 	}
 	return nil
 }
@@ -1213,7 +1237,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\x92\x06\n" +
+	"operations\"\xb7\x06\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -1230,7 +1254,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x06assign\x18\v \x01(\v2\".furrow.controlstate.v1.AssignmentH\x00R\x06assign\x12E\n" +
 	"\vset_standby\x18\f \x01(\v2\".furrow.controlstate.v1.AssignmentH\x00R\n" +
 	"setStandby\x12K\n" +
-	"\rset_witnesses\x18\r \x01(\v2$.furrow.controlstate.v1.SetWitnessesH\x00R\fsetWitnessesB\x06\n" +
+	"\rset_witnesses\x18\r \x01(\v2$.furrow.controlstate.v1.SetWitnessesH\x00R\fsetWitnesses\x12#\n" +
+	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeTokenB\x06\n" +
 	"\x04kind\"[\n" +
 	"\tAdmission\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
@@ -1295,7 +1320,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\aversion\x18\a \x01(\x04R\aversion\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
-	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\x8d\x04\n" +
+	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xb4\x04\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1308,7 +1333,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\tproposals\x18\b \x03(\v2(.furrow.controlstate.v1.ExecutedRequestsR\tproposals\x12J\n" +
 	"\vsubmissions\x18\t \x03(\v2(.furrow.controlstate.v1.ExecutedRequestsR\vsubmissions\x12)\n" +
 	"\x10fenced_addresses\x18\n" +
-	" \x03(\tR\x0ffencedAddressesB<Z:furrow.example/furrow/internal/controlstate/controlstatepbb\x06proto3"
+	" \x03(\tR\x0ffencedAddresses\x12%\n" +
+	"\x0erevoked_tokens\x18\v \x03(\tR\rrevokedTokensB<Z:furrow.example/furrow/internal/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once
@@ -1397,6 +1423,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_Assign)(nil),
 		(*Operation_SetStandby)(nil),
 		(*Operation_SetWitnesses)(nil),
+		(*Operation_RevokeToken)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -121,7 +121,9 @@ type Request struct {
 	// Selects the tasks that need attention, and lists the ids of the others.
 	UnhealthyTasks bool `protobuf:"varint,2,opt,name=unhealthy_tasks,json=unhealthyTasks,proto3" json:"unhealthy_tasks,omitempty"`
 	// Selects the tasks with a replica on one of these nodes.
-	ReplicaNodes  []string `protobuf:"bytes,3,rep,name=replica_nodes,json=replicaNodes,proto3" json:"replica_nodes,omitempty"`
+	ReplicaNodes []string `protobuf:"bytes,3,rep,name=replica_nodes,json=replicaNodes,proto3" json:"replica_nodes,omitempty"`
+	// Selects every task.
+	AllTasks      bool `protobuf:"varint,4,opt,name=all_tasks,json=allTasks,proto3" json:"all_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *Request) GetReplicaNodes() []string {
 		return x.ReplicaNodes
 	}
 	return nil
+}
+
+func (x *Request) GetAllTasks() bool {
+	if x != nil {
+		return x.AllTasks
+	}
+	return false
 }
 
 // Report is what a node says about itself.
@@ -259,6 +268,8 @@ type TaskStatus struct {
 	OutputCount       uint64                 `protobuf:"varint,8,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
 	BacklogCount      uint64                 `protobuf:"varint,9,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
 	RetainedBytes     int64                  `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	HasCounts         bool                   `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
+	RecoveryMs        uint64                 `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -363,6 +374,20 @@ func (x *TaskStatus) GetRetainedBytes() int64 {
 	return 0
 }
 
+func (x *TaskStatus) GetHasCounts() bool {
+	if x != nil {
+		return x.HasCounts
+	}
+	return false
+}
+
+func (x *TaskStatus) GetRecoveryMs() uint64 {
+	if x != nil {
+		return x.RecoveryMs
+	}
+	return 0
+}
+
 var File_furrow_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_furrow_query_v1_query_proto_rawDesc = "" +
@@ -373,16 +398,17 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"s\n" +
+	"\x04body\"\x90\x01\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
-	"\rreplica_nodes\x18\x03 \x03(\tR\freplicaNodes\"\xb8\x01\n" +
+	"\rreplica_nodes\x18\x03 \x03(\tR\freplicaNodes\x12\x1b\n" +
+	"\tall_tasks\x18\x04 \x01(\bR\ballTasks\"\xb8\x01\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x1b.furrow.query.v1.TaskStatusR\x05tasks\x12#\n" +
-	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\"\xc0\x02\n" +
+	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\"\x80\x03\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -396,7 +422,11 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\foutput_count\x18\b \x01(\x04R\voutputCount\x12#\n" +
 	"\rbacklog_count\x18\t \x01(\x04R\fbacklogCount\x12%\n" +
 	"\x0eretained_bytes\x18\n" +
-	" \x01(\x03R\rretainedBytesB.Z,furrow.example/furrow/internal/query/querypbb\x06proto3"
+	" \x01(\x03R\rretainedBytes\x12\x1d\n" +
+	"\n" +
+	"has_counts\x18\v \x01(\bR\thasCounts\x12\x1f\n" +
+	"\vrecovery_ms\x18\f \x01(\x04R\n" +
+	"recoveryMsB.Z,furrow.example/furrow/internal/query/querypbb\x06proto3"
 
 var (
 	file_furrow_query_v1_query_proto_rawDescOnce sync.Once

@@ -135,6 +135,16 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllTasks {
+		i--
+		if m.AllTasks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.ReplicaNodes) > 0 {
 		for iNdEx := len(m.ReplicaNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ReplicaNodes[iNdEx])
@@ -255,6 +265,21 @@ func (m *TaskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryMs))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.HasCounts {
+		i--
+		if m.HasCounts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.RetainedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedBytes))
@@ -381,6 +406,9 @@ func (m *Request) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AllTasks {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -450,6 +478,12 @@ func (m *TaskStatus) SizeVT() (n int) {
 	}
 	if m.RetainedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedBytes))
+	}
+	if m.HasCounts {
+		n += 2
+	}
+	if m.RecoveryMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -698,6 +732,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplicaNodes = append(m.ReplicaNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllTasks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllTasks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1141,6 +1195,45 @@ func (m *TaskStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetainedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasCounts = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryMs", wireType)
+			}
+			m.RecoveryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -24,7 +24,7 @@ var File_furrow_v1_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto2\x92\x0e\n" +
+	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto2\xa3\x0f\n" +
 	"\rFurrowService\x12C\n" +
 	"\bDiscover\x12\x1a.furrow.v1.DiscoverRequest\x1a\x1b.furrow.v1.DiscoverResponse\x12F\n" +
 	"\tBootstrap\x12\x1b.furrow.v1.BootstrapRequest\x1a\x1c.furrow.v1.BootstrapResponse\x12P\n" +
@@ -33,7 +33,9 @@ const file_furrow_v1_api_proto_rawDesc = "" +
 	"\tListNodes\x12\x1b.furrow.v1.ListNodesRequest\x1a\x1c.furrow.v1.ListNodesResponse\x12F\n" +
 	"\tDrainNode\x12\x1b.furrow.v1.DrainNodeRequest\x1a\x1c.furrow.v1.DrainNodeResponse\x12I\n" +
 	"\n" +
-	"RevokeNode\x12\x1c.furrow.v1.RevokeNodeRequest\x1a\x1d.furrow.v1.RevokeNodeResponse\x12G\n" +
+	"RevokeNode\x12\x1c.furrow.v1.RevokeNodeRequest\x1a\x1d.furrow.v1.RevokeNodeResponse\x12L\n" +
+	"\vRevokeToken\x12\x1d.furrow.v1.RevokeTokenRequest\x1a\x1e.furrow.v1.RevokeTokenResponse\x12A\n" +
+	"\vGetOverview\x12\x1d.furrow.v1.GetOverviewRequest\x1a\x13.furrow.v1.Overview\x12G\n" +
 	"\x0eSubmitPipeline\x12 .furrow.v1.SubmitPipelineRequest\x1a\x13.furrow.v1.Pipeline\x12G\n" +
 	"\x0eUpdatePipeline\x12 .furrow.v1.UpdatePipelineRequest\x1a\x13.furrow.v1.Pipeline\x12A\n" +
 	"\vGetPipeline\x12\x1d.furrow.v1.GetPipelineRequest\x1a\x13.furrow.v1.Pipeline\x12R\n" +
@@ -59,43 +61,47 @@ var file_furrow_v1_api_proto_goTypes = []any{
 	(*ListNodesRequest)(nil),          // 4: furrow.v1.ListNodesRequest
 	(*DrainNodeRequest)(nil),          // 5: furrow.v1.DrainNodeRequest
 	(*RevokeNodeRequest)(nil),         // 6: furrow.v1.RevokeNodeRequest
-	(*SubmitPipelineRequest)(nil),     // 7: furrow.v1.SubmitPipelineRequest
-	(*UpdatePipelineRequest)(nil),     // 8: furrow.v1.UpdatePipelineRequest
-	(*GetPipelineRequest)(nil),        // 9: furrow.v1.GetPipelineRequest
-	(*ListPipelinesRequest)(nil),      // 10: furrow.v1.ListPipelinesRequest
-	(*GetPipelineStatusRequest)(nil),  // 11: furrow.v1.GetPipelineStatusRequest
-	(*SetPipelinePausedRequest)(nil),  // 12: furrow.v1.SetPipelinePausedRequest
-	(*DeletePipelineRequest)(nil),     // 13: furrow.v1.DeletePipelineRequest
-	(*MoveTaskRequest)(nil),           // 14: furrow.v1.MoveTaskRequest
-	(*PublishRequest)(nil),            // 15: furrow.v1.PublishRequest
-	(*GetProducerRequest)(nil),        // 16: furrow.v1.GetProducerRequest
-	(*ForgetProducerRequest)(nil),     // 17: furrow.v1.ForgetProducerRequest
-	(*FetchRequest)(nil),              // 18: furrow.v1.FetchRequest
-	(*AcknowledgeRequest)(nil),        // 19: furrow.v1.AcknowledgeRequest
-	(*DeleteConsumerRequest)(nil),     // 20: furrow.v1.DeleteConsumerRequest
-	(*PublishStreamRequest)(nil),      // 21: furrow.v1.PublishStreamRequest
-	(*ConsumeStreamRequest)(nil),      // 22: furrow.v1.ConsumeStreamRequest
-	(*DiscoverResponse)(nil),          // 23: furrow.v1.DiscoverResponse
-	(*BootstrapResponse)(nil),         // 24: furrow.v1.BootstrapResponse
-	(*ClusterStatus)(nil),             // 25: furrow.v1.ClusterStatus
-	(*RecoverClusterResponse)(nil),    // 26: furrow.v1.RecoverClusterResponse
-	(*ListNodesResponse)(nil),         // 27: furrow.v1.ListNodesResponse
-	(*DrainNodeResponse)(nil),         // 28: furrow.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),        // 29: furrow.v1.RevokeNodeResponse
-	(*Pipeline)(nil),                  // 30: furrow.v1.Pipeline
-	(*ListPipelinesResponse)(nil),     // 31: furrow.v1.ListPipelinesResponse
-	(*PipelineStatus)(nil),            // 32: furrow.v1.PipelineStatus
-	(*SetPipelinePausedResponse)(nil), // 33: furrow.v1.SetPipelinePausedResponse
-	(*DeletePipelineResponse)(nil),    // 34: furrow.v1.DeletePipelineResponse
-	(*MoveTaskResponse)(nil),          // 35: furrow.v1.MoveTaskResponse
-	(*PublishResponse)(nil),           // 36: furrow.v1.PublishResponse
-	(*GetProducerResponse)(nil),       // 37: furrow.v1.GetProducerResponse
-	(*ForgetProducerResponse)(nil),    // 38: furrow.v1.ForgetProducerResponse
-	(*FetchResponse)(nil),             // 39: furrow.v1.FetchResponse
-	(*AcknowledgeResponse)(nil),       // 40: furrow.v1.AcknowledgeResponse
-	(*DeleteConsumerResponse)(nil),    // 41: furrow.v1.DeleteConsumerResponse
-	(*PublishStreamResponse)(nil),     // 42: furrow.v1.PublishStreamResponse
-	(*ConsumeStreamResponse)(nil),     // 43: furrow.v1.ConsumeStreamResponse
+	(*RevokeTokenRequest)(nil),        // 7: furrow.v1.RevokeTokenRequest
+	(*GetOverviewRequest)(nil),        // 8: furrow.v1.GetOverviewRequest
+	(*SubmitPipelineRequest)(nil),     // 9: furrow.v1.SubmitPipelineRequest
+	(*UpdatePipelineRequest)(nil),     // 10: furrow.v1.UpdatePipelineRequest
+	(*GetPipelineRequest)(nil),        // 11: furrow.v1.GetPipelineRequest
+	(*ListPipelinesRequest)(nil),      // 12: furrow.v1.ListPipelinesRequest
+	(*GetPipelineStatusRequest)(nil),  // 13: furrow.v1.GetPipelineStatusRequest
+	(*SetPipelinePausedRequest)(nil),  // 14: furrow.v1.SetPipelinePausedRequest
+	(*DeletePipelineRequest)(nil),     // 15: furrow.v1.DeletePipelineRequest
+	(*MoveTaskRequest)(nil),           // 16: furrow.v1.MoveTaskRequest
+	(*PublishRequest)(nil),            // 17: furrow.v1.PublishRequest
+	(*GetProducerRequest)(nil),        // 18: furrow.v1.GetProducerRequest
+	(*ForgetProducerRequest)(nil),     // 19: furrow.v1.ForgetProducerRequest
+	(*FetchRequest)(nil),              // 20: furrow.v1.FetchRequest
+	(*AcknowledgeRequest)(nil),        // 21: furrow.v1.AcknowledgeRequest
+	(*DeleteConsumerRequest)(nil),     // 22: furrow.v1.DeleteConsumerRequest
+	(*PublishStreamRequest)(nil),      // 23: furrow.v1.PublishStreamRequest
+	(*ConsumeStreamRequest)(nil),      // 24: furrow.v1.ConsumeStreamRequest
+	(*DiscoverResponse)(nil),          // 25: furrow.v1.DiscoverResponse
+	(*BootstrapResponse)(nil),         // 26: furrow.v1.BootstrapResponse
+	(*ClusterStatus)(nil),             // 27: furrow.v1.ClusterStatus
+	(*RecoverClusterResponse)(nil),    // 28: furrow.v1.RecoverClusterResponse
+	(*ListNodesResponse)(nil),         // 29: furrow.v1.ListNodesResponse
+	(*DrainNodeResponse)(nil),         // 30: furrow.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),        // 31: furrow.v1.RevokeNodeResponse
+	(*RevokeTokenResponse)(nil),       // 32: furrow.v1.RevokeTokenResponse
+	(*Overview)(nil),                  // 33: furrow.v1.Overview
+	(*Pipeline)(nil),                  // 34: furrow.v1.Pipeline
+	(*ListPipelinesResponse)(nil),     // 35: furrow.v1.ListPipelinesResponse
+	(*PipelineStatus)(nil),            // 36: furrow.v1.PipelineStatus
+	(*SetPipelinePausedResponse)(nil), // 37: furrow.v1.SetPipelinePausedResponse
+	(*DeletePipelineResponse)(nil),    // 38: furrow.v1.DeletePipelineResponse
+	(*MoveTaskResponse)(nil),          // 39: furrow.v1.MoveTaskResponse
+	(*PublishResponse)(nil),           // 40: furrow.v1.PublishResponse
+	(*GetProducerResponse)(nil),       // 41: furrow.v1.GetProducerResponse
+	(*ForgetProducerResponse)(nil),    // 42: furrow.v1.ForgetProducerResponse
+	(*FetchResponse)(nil),             // 43: furrow.v1.FetchResponse
+	(*AcknowledgeResponse)(nil),       // 44: furrow.v1.AcknowledgeResponse
+	(*DeleteConsumerResponse)(nil),    // 45: furrow.v1.DeleteConsumerResponse
+	(*PublishStreamResponse)(nil),     // 46: furrow.v1.PublishStreamResponse
+	(*ConsumeStreamResponse)(nil),     // 47: furrow.v1.ConsumeStreamResponse
 }
 var file_furrow_v1_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.FurrowService.Discover:input_type -> furrow.v1.DiscoverRequest
@@ -105,47 +111,51 @@ var file_furrow_v1_api_proto_depIdxs = []int32{
 	4,  // 4: furrow.v1.FurrowService.ListNodes:input_type -> furrow.v1.ListNodesRequest
 	5,  // 5: furrow.v1.FurrowService.DrainNode:input_type -> furrow.v1.DrainNodeRequest
 	6,  // 6: furrow.v1.FurrowService.RevokeNode:input_type -> furrow.v1.RevokeNodeRequest
-	7,  // 7: furrow.v1.FurrowService.SubmitPipeline:input_type -> furrow.v1.SubmitPipelineRequest
-	8,  // 8: furrow.v1.FurrowService.UpdatePipeline:input_type -> furrow.v1.UpdatePipelineRequest
-	9,  // 9: furrow.v1.FurrowService.GetPipeline:input_type -> furrow.v1.GetPipelineRequest
-	10, // 10: furrow.v1.FurrowService.ListPipelines:input_type -> furrow.v1.ListPipelinesRequest
-	11, // 11: furrow.v1.FurrowService.GetPipelineStatus:input_type -> furrow.v1.GetPipelineStatusRequest
-	12, // 12: furrow.v1.FurrowService.SetPipelinePaused:input_type -> furrow.v1.SetPipelinePausedRequest
-	13, // 13: furrow.v1.FurrowService.DeletePipeline:input_type -> furrow.v1.DeletePipelineRequest
-	14, // 14: furrow.v1.FurrowService.MoveTask:input_type -> furrow.v1.MoveTaskRequest
-	15, // 15: furrow.v1.FurrowService.Publish:input_type -> furrow.v1.PublishRequest
-	16, // 16: furrow.v1.FurrowService.GetProducer:input_type -> furrow.v1.GetProducerRequest
-	17, // 17: furrow.v1.FurrowService.ForgetProducer:input_type -> furrow.v1.ForgetProducerRequest
-	18, // 18: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
-	19, // 19: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
-	20, // 20: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
-	21, // 21: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
-	22, // 22: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
-	23, // 23: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
-	24, // 24: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
-	25, // 25: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
-	26, // 26: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
-	27, // 27: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
-	28, // 28: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
-	29, // 29: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
-	30, // 30: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
-	30, // 31: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
-	30, // 32: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
-	31, // 33: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
-	32, // 34: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
-	33, // 35: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
-	34, // 36: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
-	35, // 37: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
-	36, // 38: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
-	37, // 39: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
-	38, // 40: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
-	39, // 41: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
-	40, // 42: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
-	41, // 43: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
-	42, // 44: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
-	43, // 45: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
-	23, // [23:46] is the sub-list for method output_type
-	0,  // [0:23] is the sub-list for method input_type
+	7,  // 7: furrow.v1.FurrowService.RevokeToken:input_type -> furrow.v1.RevokeTokenRequest
+	8,  // 8: furrow.v1.FurrowService.GetOverview:input_type -> furrow.v1.GetOverviewRequest
+	9,  // 9: furrow.v1.FurrowService.SubmitPipeline:input_type -> furrow.v1.SubmitPipelineRequest
+	10, // 10: furrow.v1.FurrowService.UpdatePipeline:input_type -> furrow.v1.UpdatePipelineRequest
+	11, // 11: furrow.v1.FurrowService.GetPipeline:input_type -> furrow.v1.GetPipelineRequest
+	12, // 12: furrow.v1.FurrowService.ListPipelines:input_type -> furrow.v1.ListPipelinesRequest
+	13, // 13: furrow.v1.FurrowService.GetPipelineStatus:input_type -> furrow.v1.GetPipelineStatusRequest
+	14, // 14: furrow.v1.FurrowService.SetPipelinePaused:input_type -> furrow.v1.SetPipelinePausedRequest
+	15, // 15: furrow.v1.FurrowService.DeletePipeline:input_type -> furrow.v1.DeletePipelineRequest
+	16, // 16: furrow.v1.FurrowService.MoveTask:input_type -> furrow.v1.MoveTaskRequest
+	17, // 17: furrow.v1.FurrowService.Publish:input_type -> furrow.v1.PublishRequest
+	18, // 18: furrow.v1.FurrowService.GetProducer:input_type -> furrow.v1.GetProducerRequest
+	19, // 19: furrow.v1.FurrowService.ForgetProducer:input_type -> furrow.v1.ForgetProducerRequest
+	20, // 20: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
+	21, // 21: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
+	22, // 22: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
+	23, // 23: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
+	24, // 24: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
+	25, // 25: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
+	26, // 26: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
+	27, // 27: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
+	28, // 28: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
+	29, // 29: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
+	30, // 30: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
+	31, // 31: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
+	32, // 32: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
+	33, // 33: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
+	34, // 34: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
+	34, // 35: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
+	34, // 36: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
+	35, // 37: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
+	36, // 38: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
+	37, // 39: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
+	38, // 40: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
+	39, // 41: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
+	40, // 42: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
+	41, // 43: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
+	42, // 44: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
+	43, // 45: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
+	44, // 46: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
+	45, // 47: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
+	46, // 48: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
+	47, // 49: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
+	25, // [25:50] is the sub-list for method output_type
+	0,  // [0:25] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -158,6 +168,7 @@ func file_furrow_v1_api_proto_init() {
 	}
 	file_furrow_v1_cluster_api_proto_init()
 	file_furrow_v1_message_api_proto_init()
+	file_furrow_v1_overview_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -936,6 +936,95 @@ func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
 	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{14}
 }
 
+type RevokeTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The third field of "furrow1.ROLE.ID.SIGNATURE".
+	TokenId       string `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenRequest) Reset() {
+	*x = RevokeTokenRequest{}
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenRequest) ProtoMessage() {}
+
+func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
+func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RevokeTokenRequest) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *RevokeTokenRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type RevokeTokenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeTokenResponse) Reset() {
+	*x = RevokeTokenResponse{}
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenResponse) ProtoMessage() {}
+
+func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
+func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{16}
+}
+
 var File_furrow_v1_cluster_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_cluster_api_proto_rawDesc = "" +
@@ -1017,7 +1106,12 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x14\n" +
-	"\x12RevokeNodeResponseB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"\x12RevokeNodeResponse\"N\n" +
+	"\x12RevokeTokenRequest\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x15\n" +
+	"\x13RevokeTokenResponseB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_cluster_api_proto_rawDescOnce sync.Once
@@ -1031,7 +1125,7 @@ func file_furrow_v1_cluster_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_cluster_api_proto_rawDescData
 }
 
-var file_furrow_v1_cluster_api_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_furrow_v1_cluster_api_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_furrow_v1_cluster_api_proto_goTypes = []any{
 	(*DiscoverRequest)(nil),         // 0: furrow.v1.DiscoverRequest
 	(*DiscoverResponse)(nil),        // 1: furrow.v1.DiscoverResponse
@@ -1048,15 +1142,17 @@ var file_furrow_v1_cluster_api_proto_goTypes = []any{
 	(*DrainNodeResponse)(nil),       // 12: furrow.v1.DrainNodeResponse
 	(*RevokeNodeRequest)(nil),       // 13: furrow.v1.RevokeNodeRequest
 	(*RevokeNodeResponse)(nil),      // 14: furrow.v1.RevokeNodeResponse
-	nil,                             // 15: furrow.v1.Node.LabelsEntry
-	(*TaskStatus)(nil),              // 16: furrow.v1.TaskStatus
+	(*RevokeTokenRequest)(nil),      // 15: furrow.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),     // 16: furrow.v1.RevokeTokenResponse
+	nil,                             // 17: furrow.v1.Node.LabelsEntry
+	(*TaskStatus)(nil),              // 18: furrow.v1.TaskStatus
 }
 var file_furrow_v1_cluster_api_proto_depIdxs = []int32{
-	16, // 0: furrow.v1.ClusterStatus.waiting_tasks:type_name -> furrow.v1.TaskStatus
-	16, // 1: furrow.v1.ClusterStatus.under_replicated_tasks:type_name -> furrow.v1.TaskStatus
-	16, // 2: furrow.v1.ClusterStatus.draining_tasks:type_name -> furrow.v1.TaskStatus
+	18, // 0: furrow.v1.ClusterStatus.waiting_tasks:type_name -> furrow.v1.TaskStatus
+	18, // 1: furrow.v1.ClusterStatus.under_replicated_tasks:type_name -> furrow.v1.TaskStatus
+	18, // 2: furrow.v1.ClusterStatus.draining_tasks:type_name -> furrow.v1.TaskStatus
 	10, // 3: furrow.v1.ListNodesResponse.nodes:type_name -> furrow.v1.Node
-	15, // 4: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
+	17, // 4: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -1076,7 +1172,7 @@ func file_furrow_v1_cluster_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_cluster_api_proto_rawDesc), len(file_furrow_v1_cluster_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,6 +50,12 @@ const (
 	// FurrowServiceRevokeNodeProcedure is the fully-qualified name of the FurrowService's RevokeNode
 	// RPC.
 	FurrowServiceRevokeNodeProcedure = "/furrow.v1.FurrowService/RevokeNode"
+	// FurrowServiceRevokeTokenProcedure is the fully-qualified name of the FurrowService's RevokeToken
+	// RPC.
+	FurrowServiceRevokeTokenProcedure = "/furrow.v1.FurrowService/RevokeToken"
+	// FurrowServiceGetOverviewProcedure is the fully-qualified name of the FurrowService's GetOverview
+	// RPC.
+	FurrowServiceGetOverviewProcedure = "/furrow.v1.FurrowService/GetOverview"
 	// FurrowServiceSubmitPipelineProcedure is the fully-qualified name of the FurrowService's
 	// SubmitPipeline RPC.
 	FurrowServiceSubmitPipelineProcedure = "/furrow.v1.FurrowService/SubmitPipeline"
@@ -113,6 +119,10 @@ type FurrowServiceClient interface {
 	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.DrainNodeResponse], error)
 	// RevokeNode locks a node's credentials out of the cluster permanently.
 	RevokeNode(context.Context, *connect.Request[v1.RevokeNodeRequest]) (*connect.Response[v1.RevokeNodeResponse], error)
+	// RevokeToken invalidates an API token permanently, and ends its requests in progress.
+	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
+	// GetOverview summarizes nodes, pipelines and recent events from samples. It is cheap enough to poll on any cluster.
+	GetOverview(context.Context, *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.Overview], error)
 	// SubmitPipeline creates a pipeline.
 	SubmitPipeline(context.Context, *connect.Request[v1.SubmitPipelineRequest]) (*connect.Response[v1.Pipeline], error)
 	// UpdatePipeline replaces the definition of the pipeline of the same name.
@@ -198,6 +208,18 @@ func NewFurrowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+FurrowServiceRevokeNodeProcedure,
 			connect.WithSchema(furrowServiceMethods.ByName("RevokeNode")),
+			connect.WithClientOptions(opts...),
+		),
+		revokeToken: connect.NewClient[v1.RevokeTokenRequest, v1.RevokeTokenResponse](
+			httpClient,
+			baseURL+FurrowServiceRevokeTokenProcedure,
+			connect.WithSchema(furrowServiceMethods.ByName("RevokeToken")),
+			connect.WithClientOptions(opts...),
+		),
+		getOverview: connect.NewClient[v1.GetOverviewRequest, v1.Overview](
+			httpClient,
+			baseURL+FurrowServiceGetOverviewProcedure,
+			connect.WithSchema(furrowServiceMethods.ByName("GetOverview")),
 			connect.WithClientOptions(opts...),
 		),
 		submitPipeline: connect.NewClient[v1.SubmitPipelineRequest, v1.Pipeline](
@@ -308,6 +330,8 @@ type furrowServiceClient struct {
 	listNodes         *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
 	drainNode         *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
 	revokeNode        *connect.Client[v1.RevokeNodeRequest, v1.RevokeNodeResponse]
+	revokeToken       *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	getOverview       *connect.Client[v1.GetOverviewRequest, v1.Overview]
 	submitPipeline    *connect.Client[v1.SubmitPipelineRequest, v1.Pipeline]
 	updatePipeline    *connect.Client[v1.UpdatePipelineRequest, v1.Pipeline]
 	getPipeline       *connect.Client[v1.GetPipelineRequest, v1.Pipeline]
@@ -359,6 +383,16 @@ func (c *furrowServiceClient) DrainNode(ctx context.Context, req *connect.Reques
 // RevokeNode calls furrow.v1.FurrowService.RevokeNode.
 func (c *furrowServiceClient) RevokeNode(ctx context.Context, req *connect.Request[v1.RevokeNodeRequest]) (*connect.Response[v1.RevokeNodeResponse], error) {
 	return c.revokeNode.CallUnary(ctx, req)
+}
+
+// RevokeToken calls furrow.v1.FurrowService.RevokeToken.
+func (c *furrowServiceClient) RevokeToken(ctx context.Context, req *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error) {
+	return c.revokeToken.CallUnary(ctx, req)
+}
+
+// GetOverview calls furrow.v1.FurrowService.GetOverview.
+func (c *furrowServiceClient) GetOverview(ctx context.Context, req *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.Overview], error) {
+	return c.getOverview.CallUnary(ctx, req)
 }
 
 // SubmitPipeline calls furrow.v1.FurrowService.SubmitPipeline.
@@ -457,6 +491,10 @@ type FurrowServiceHandler interface {
 	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.DrainNodeResponse], error)
 	// RevokeNode locks a node's credentials out of the cluster permanently.
 	RevokeNode(context.Context, *connect.Request[v1.RevokeNodeRequest]) (*connect.Response[v1.RevokeNodeResponse], error)
+	// RevokeToken invalidates an API token permanently, and ends its requests in progress.
+	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
+	// GetOverview summarizes nodes, pipelines and recent events from samples. It is cheap enough to poll on any cluster.
+	GetOverview(context.Context, *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.Overview], error)
 	// SubmitPipeline creates a pipeline.
 	SubmitPipeline(context.Context, *connect.Request[v1.SubmitPipelineRequest]) (*connect.Response[v1.Pipeline], error)
 	// UpdatePipeline replaces the definition of the pipeline of the same name.
@@ -538,6 +576,18 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 		FurrowServiceRevokeNodeProcedure,
 		svc.RevokeNode,
 		connect.WithSchema(furrowServiceMethods.ByName("RevokeNode")),
+		connect.WithHandlerOptions(opts...),
+	)
+	furrowServiceRevokeTokenHandler := connect.NewUnaryHandler(
+		FurrowServiceRevokeTokenProcedure,
+		svc.RevokeToken,
+		connect.WithSchema(furrowServiceMethods.ByName("RevokeToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	furrowServiceGetOverviewHandler := connect.NewUnaryHandler(
+		FurrowServiceGetOverviewProcedure,
+		svc.GetOverview,
+		connect.WithSchema(furrowServiceMethods.ByName("GetOverview")),
 		connect.WithHandlerOptions(opts...),
 	)
 	furrowServiceSubmitPipelineHandler := connect.NewUnaryHandler(
@@ -652,6 +702,10 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 			furrowServiceDrainNodeHandler.ServeHTTP(w, r)
 		case FurrowServiceRevokeNodeProcedure:
 			furrowServiceRevokeNodeHandler.ServeHTTP(w, r)
+		case FurrowServiceRevokeTokenProcedure:
+			furrowServiceRevokeTokenHandler.ServeHTTP(w, r)
+		case FurrowServiceGetOverviewProcedure:
+			furrowServiceGetOverviewHandler.ServeHTTP(w, r)
 		case FurrowServiceSubmitPipelineProcedure:
 			furrowServiceSubmitPipelineHandler.ServeHTTP(w, r)
 		case FurrowServiceUpdatePipelineProcedure:
@@ -719,6 +773,14 @@ func (UnimplementedFurrowServiceHandler) DrainNode(context.Context, *connect.Req
 
 func (UnimplementedFurrowServiceHandler) RevokeNode(context.Context, *connect.Request[v1.RevokeNodeRequest]) (*connect.Response[v1.RevokeNodeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.RevokeNode is not implemented"))
+}
+
+func (UnimplementedFurrowServiceHandler) RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.RevokeToken is not implemented"))
+}
+
+func (UnimplementedFurrowServiceHandler) GetOverview(context.Context, *connect.Request[v1.GetOverviewRequest]) (*connect.Response[v1.Overview], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.GetOverview is not implemented"))
 }
 
 func (UnimplementedFurrowServiceHandler) SubmitPipeline(context.Context, *connect.Request[v1.SubmitPipelineRequest]) (*connect.Response[v1.Pipeline], error) {

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"furrow.example/furrow/internal/devcluster"
+	"furrow.example/furrow/internal/pki"
+)
+
+func newTokenCommand(connector *connector) *cobra.Command {
+	return newGroupCommand("token", "Issue and revoke API tokens",
+		newCreateTokenCommand(),
+		&cobra.Command{
+			Use:   "revoke ID",
+			Short: "Invalidate an API token permanently",
+			Long: "Invalidate an API token permanently, and end its requests in progress.\n\n" +
+				"ID is the third field of the token, furrow1.ROLE.ID.SIGNATURE. The whole token is accepted too.",
+			Args: requireArguments(1),
+			RunE: connector.withClient(revokeToken),
+		})
+}
+
+func newCreateTokenCommand() *cobra.Command {
+	var directory, role string
+	command := &cobra.Command{
+		Use: "create", Short: "Print a new API token, offline", Args: requireArguments(0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			authority, err := pki.LoadAuthority(filepath.Join(directory, devcluster.AuthorityFile))
+			if err != nil {
+				return err
+			}
+			token, err := authority.IssueToken(pki.Role(role))
+			if err != nil {
+				return err
+			}
+			id, err := pki.ParseTokenID(token)
+			command.Println(token)
+			command.PrintErrf("Record who holds this token. To invalidate it: furrow token revoke %s\n", id)
+			return err
+		},
+	}
+	command.Flags().StringVar(&role, "role", string(pki.RoleRead), "admin, publish or read")
+	return addDirectoryFlag(command, &directory)
+}
+
+func revokeToken(ctx context.Context, in *invocation) error {
+	id, err := pki.ParseTokenID(in.arguments[0])
+	if err != nil {
+		return err
+	}
+	return in.printOnSuccess(in.client.RevokeToken(ctx, id), "Revoked token %s.", id)
+}
