@@ -136,7 +136,7 @@ func (t *timeline) recordTask(id ident.TaskID) {
 	cause := t.findCause(previous.Owner.Name, isFailover)
 	cause.movedTaskCount++
 	cause.unrecovered = append(cause.unrecovered, task)
-	if len(cause.newOwners) < maxNewOwnerCount && !slices.Contains(cause.newOwners, task.Owner.Name) {
+	if !slices.Contains(cause.newOwners, task.Owner.Name) {
 		cause.newOwners = append(cause.newOwners, task.Owner.Name)
 	}
 }
@@ -173,7 +173,8 @@ func (t *timeline) describeEvents(samples *sampler) (descriptions []*furrowv1.Ev
 	now := t.env.Clock.Now()
 	for _, e := range slices.Backward(t.events) {
 		description := &furrowv1.Event{
-			AgeMs: uint64((now - e.time).Milliseconds()), Kind: e.kind, Node: e.node, MovedTaskCount: e.movedTaskCount, NewOwners: e.newOwners,
+			AgeMs: uint64((now - e.time).Milliseconds()), Kind: e.kind, Node: e.node, MovedTaskCount: e.movedTaskCount,
+			NewOwners: e.newOwners[:min(len(e.newOwners), maxNewOwnerCount)], HasMoreOwners: len(e.newOwners) > maxNewOwnerCount,
 		}
 		if e.collectRecoveryTimes(samples); e.movedTaskCount > 0 && len(e.unrecovered) == 0 {
 			description.RecoveryMs = new(e.recoveryMs)

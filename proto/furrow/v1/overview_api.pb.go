@@ -505,7 +505,8 @@ type Event struct {
 	Node           string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	MovedTaskCount uint32 `protobuf:"varint,4,opt,name=moved_task_count,json=movedTaskCount,proto3" json:"moved_task_count,omitempty"`
 	// At most three of the new owners.
-	NewOwners []string `protobuf:"bytes,5,rep,name=new_owners,json=newOwners,proto3" json:"new_owners,omitempty"`
+	NewOwners     []string `protobuf:"bytes,5,rep,name=new_owners,json=newOwners,proto3" json:"new_owners,omitempty"`
+	HasMoreOwners bool     `protobuf:"varint,7,opt,name=has_more_owners,json=hasMoreOwners,proto3" json:"has_more_owners,omitempty"`
 	// The longest time that a moved task took from reaching its new owner to processing again. It excludes failure
 	// detection and consensus. Absent until every moved task has been sampled in that state.
 	RecoveryMs    *uint64 `protobuf:"varint,6,opt,name=recovery_ms,json=recoveryMs,proto3,oneof" json:"recovery_ms,omitempty"`
@@ -578,6 +579,13 @@ func (x *Event) GetNewOwners() []string {
 	return nil
 }
 
+func (x *Event) GetHasMoreOwners() bool {
+	if x != nil {
+		return x.HasMoreOwners
+	}
+	return false
+}
+
 func (x *Event) GetRecoveryMs() uint64 {
 	if x != nil && x.RecoveryMs != nil {
 		return *x.RecoveryMs
@@ -634,14 +642,15 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12 \n" +
 	"\vparallelism\x18\x03 \x01(\rR\vparallelism\x12/\n" +
-	"\bactivity\x18\x04 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\"\xc5\x01\n" +
+	"\bactivity\x18\x04 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\"\xed\x01\n" +
 	"\x05Event\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12(\n" +
 	"\x10moved_task_count\x18\x04 \x01(\rR\x0emovedTaskCount\x12\x1d\n" +
 	"\n" +
-	"new_owners\x18\x05 \x03(\tR\tnewOwners\x12$\n" +
+	"new_owners\x18\x05 \x03(\tR\tnewOwners\x12&\n" +
+	"\x0fhas_more_owners\x18\a \x01(\bR\rhasMoreOwners\x12$\n" +
 	"\vrecovery_ms\x18\x06 \x01(\x04H\x00R\n" +
 	"recoveryMs\x88\x01\x01B\x0e\n" +
 	"\f_recovery_msB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"

@@ -493,6 +493,16 @@ func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasMoreOwners {
+		i--
+		if m.HasMoreOwners {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RecoveryMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RecoveryMs))
 		i--
@@ -745,6 +755,9 @@ func (m *Event) SizeVT() (n int) {
 	}
 	if m.RecoveryMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RecoveryMs))
+	}
+	if m.HasMoreOwners {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2123,6 +2136,26 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RecoveryMs = &v
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMoreOwners", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMoreOwners = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

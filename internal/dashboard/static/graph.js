@@ -1,0 +1,88 @@
+// Draws a pipeline as a layered graph, from left to right.
+
+import { createSVGElement } from "./dom.js";
+import { classifyState, findWorstState, formatBacklog, formatRate } from "./format.js";
+
+const BOX_WIDTH = 190;
+const BOX_HEIGHT = 88;
+const COLUMN_GAP = 70;
+const ROW_GAP = 14;
+const PADDING = 14;
+const MAX_NAME_LENGTH = 16;
+
+/** Returns the column of each stage by name: the length of the longest path to it. */
+function assignColumns(stages) {
+  const inputsByName = new Map(stages.map((stage) => [stage.name, stage.inputs ?? []]));
+  const columns = new Map();
+  const findColumn = (name) => {
+    if (!columns.has(name)) columns.set(name, Math.max(-1, ...inputsByName.get(name).map(findColumn)) + 1);
+    return columns.get(name);
+  };
+  stages.forEach((stage) => findColumn(stage.name));
+  return columns;
+}
+
+/**
+ * Returns, for each column, the vertical center of each slot by stage name. A stage has a box in its own column, and
+ * an empty slot in each column that its edges cross, so that no edge passes behind a box.
+ */
+function computeLayout(stages, columns) {
+  const slots = Array.from({ length: Math.max(...columns.values()) + 1 }, () => new Map());
+  for (const { name, inputs = [] } of stages) {
+    slots[columns.get(name)].set(name, BOX_HEIGHT + ROW_GAP);
+    for (const input of inputs) {
+      slots.slice(columns.get(input) + 1, columns.get(name)).forEach((column) => column.set(input, ROW_GAP));
+    }
+  }
+  const heights = slots.map((column) => [...column.values()].reduce((sum, height) => sum + height));
+  const height = Math.max(...heights);
+  const centers = slots.map((column, index) => {
+    let bottom = (height - heights[index]) / 2;
+    return new Map([...column].map(([name, slotHeight]) => [name, (bottom += slotHeight) - slotHeight / 2]));
+  });
+  return { centers, height, width: getLeft(slots.length) - COLUMN_GAP + 1 };
+}
+
+const getLeft = (column) => 1 + column * (BOX_WIDTH + COLUMN_GAP);
+
+export function renderGraph(stages) {
+  const columns = assignColumns(stages);
+  const { centers, width, height } = computeLayout(stages, columns);
+  const stagesByName = new Map(stages.map((stage) => [stage.name, stage]));
+  return createSVGElement("svg", { width, height, role: "img", "aria-label": "Pipeline graph" },
+    stages.map((stage) => stage.inputs?.map((input) => renderEdge(stagesByName.get(input), stage, columns, centers))),
+    stages.map((stage) => {
+      const column = columns.get(stage.name);
+      return renderStage(stage, getLeft(column), centers[column].get(stage.name) - BOX_HEIGHT / 2);
+    }));
+}
+
+function renderEdge(source, target, columns, centers) {
+  const [first, last] = [columns.get(source.name), columns.get(target.name)];
+  let y = centers[first].get(source.name);
+  let path = `M${getLeft(first) + BOX_WIDTH} ${y}`;
+  for (let column = first + 1; column <= last; column++) {
+    const left = getLeft(column);
+    const nextY = centers[column].get(column === last ? target.name : source.name);
+    path += `H${left - COLUMN_GAP}C${left - COLUMN_GAP / 2} ${y} ${left - COLUMN_GAP / 2} ${nextY} ${left - 8} ${nextY}`;
+    y = nextY;
+  }
+  return createSVGElement("g", { class: source.activity.outputRate && target.activity.inputRate ? "edge good" : "edge idle" },
+    createSVGElement("path", { class: "line", d: path }),
+    createSVGElement("path", { d: `M${getLeft(last)} ${y}l-9 -5v10z` }));
+}
+
+function renderStage({ name, parallelism, activity }, left, top) {
+  const state = findWorstState(activity);
+  const right = { x: BOX_WIDTH - PADDING, "text-anchor": "end" };
+  const progress = state === "running"
+    ? [formatRate(activity.inputRate), createSVGElement("tspan", { class: "note" }, ` in · ${formatRate(activity.outputRate)} out`)]
+    : createSVGElement("tspan", { class: "state" }, parallelism > 1 && `${activity.taskCounts[state]} `, state);
+  return createSVGElement("g", { class: `stage ${classifyState(state)}`, transform: `translate(${left} ${top})` },
+    createSVGElement("title", {}, `${name}: ${formatRate(activity.inputRate)} in, ${formatRate(activity.outputRate)} out`),
+    createSVGElement("rect", { width: BOX_WIDTH, height: BOX_HEIGHT, rx: 9 }),
+    createSVGElement("text", { class: "name", x: PADDING, y: 24 }, name.length > MAX_NAME_LENGTH ? `${name.slice(0, MAX_NAME_LENGTH - 1)}…` : name),
+    createSVGElement("text", { class: "note", ...right, y: 24 }, parallelism > 1 && `×${parallelism}`),
+    createSVGElement("text", { class: "rate", x: PADDING, y: 51 }, progress),
+    createSVGElement("text", { class: "note", x: PADDING, y: 73 }, formatBacklog(activity)));
+}

@@ -1,0 +1,115 @@
+// Holds the token, polls GetOverview and passes each response to the views.
+
+import { updateContent } from "./dom.js";
+import { formatDuration } from "./format.js";
+import { renderNodes } from "./nodes.js";
+import { renderPipelineDetail, renderPipelineList } from "./pipelines.js";
+import { renderSummary } from "./summary.js";
+import { renderTimeline } from "./timeline.js";
+
+const TOKEN_KEY = "furrow-token";
+const REQUEST_TIMEOUT_MS = 15_000;
+const MIN_POLL_INTERVAL_MS = 2000;
+// A response grows with the number of nodes, and the browser may be on the radio too.
+const POLL_INTERVAL_PER_NODE_MS = 8;
+const MAX_POLL_INTERVAL_MS = 5000;
+const FILTER_DELAY_MS = 250;
+
+const getElement = (id) => document.getElementById(id);
+const getFragmentParameter = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
+
+let selectedPipeline = "";
+let pollTimer;
+let pollController = new AbortController();
+
+/** Replaces the pending or running poll. A hidden tab polls nothing. */
+function schedulePoll(delayMs) {
+  clearTimeout(pollTimer);
+  pollController.abort();
+  pollController = new AbortController();
+  const isSignedIn = sessionStorage.getItem(TOKEN_KEY) !== null;
+  getElement("sign-in").hidden = isSignedIn;
+  getElement("sign-out").hidden = !isSignedIn;
+  if (isSignedIn && !document.hidden) pollTimer = setTimeout(pollOverview, delayMs, pollController.signal);
+}
+
+async function pollOverview(signal) {
+  let overview;
+  try {
+    overview = await fetchOverview(signal);
+  } catch (error) {
+    if (!signal.aborted) handlePollError(error);
+    return;
+  }
+  const intervalMs = (overview.nodes?.length ?? 0) * POLL_INTERVAL_PER_NODE_MS;
+  schedulePoll(Math.min(MAX_POLL_INTERVAL_MS, Math.max(MIN_POLL_INTERVAL_MS, intervalMs)));
+  showOverview(overview);
+}
+
+async function fetchOverview(signal) {
+  const response = await fetch("/furrow.v1.FurrowService/GetOverview", {
+    method: "POST",
+    headers: { "Content-Type": "application/json", Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    body: JSON.stringify({ pipeline: selectedPipeline, filter: getElement("filter").value.trim() }),
+    signal: AbortSignal.any([signal, AbortSignal.timeout(REQUEST_TIMEOUT_MS)]),
+  });
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.message, { cause: body.code });
+  return body;
+}
+
+function handlePollError(error) {
+  if (["unauthenticated", "permission_denied"].includes(error.cause)) return signOut(error.message);
+  showProblem(`${location.host} does not answer (${error.message}). Retrying; every other node serves this page too.`);
+  getElement("overview").classList.add("stale");
+  schedulePoll(MAX_POLL_INTERVAL_MS);
+}
+
+function showOverview(overview) {
+  selectedPipeline ||= overview.detail?.name ?? "";
+  const sampleAge = overview.maxSampleAgeMs > MIN_POLL_INTERVAL_MS && ` · samples up to ${formatDuration(overview.maxSampleAgeMs)} old`;
+  showProblem(overview.isDetached ? `Node ${overview.node} has no contact with a quorum of voters, so this view may be stale.` : "");
+  updateContent(getElement("source"), `as seen by ${overview.node}`, sampleAge);
+  updateContent(getElement("summary"), renderSummary(overview));
+  updateContent(getElement("pipeline-list"), renderPipelineList(overview));
+  updateContent(getElement("pipeline-detail"), renderPipelineDetail(overview.detail, selectedPipeline));
+  updateContent(getElement("nodes"), renderNodes(overview));
+  updateContent(getElement("timeline"), renderTimeline(overview));
+  getElement("overview").hidden = false;
+  getElement("overview").classList.remove("stale");
+}
+
+function showProblem(text) {
+  getElement("problem").textContent = text;
+  getElement("problem").hidden = !text;
+}
+
+function signOut(reason) {
+  sessionStorage.removeItem(TOKEN_KEY);
+  getElement("overview").hidden = true;
+  updateContent(getElement("source"));
+  showProblem(reason);
+  schedulePoll(0);
+}
+
+/** Reads #pipeline=NAME, or #token=TOKEN, which it removes from the address bar at once. */
+function applyFragment() {
+  selectedPipeline = getFragmentParameter("pipeline") ?? "";
+  if (getFragmentParameter("token")) {
+    sessionStorage.setItem(TOKEN_KEY, getFragmentParameter("token"));
+    history.replaceState(null, "", location.pathname);
+  }
+  schedulePoll(0);
+}
+
+getElement("sign-in").addEventListener("submit", (event) => {
+  event.preventDefault();
+  sessionStorage.setItem(TOKEN_KEY, getElement("token").value.trim());
+  event.target.reset();
+  schedulePoll(0);
+});
+getElement("sign-out").addEventListener("click", () => signOut(""));
+getElement("filter").addEventListener("input", () => schedulePoll(FILTER_DELAY_MS));
+document.addEventListener("visibilitychange", () => schedulePoll(0));
+window.addEventListener("hashchange", applyFragment);
+applyFragment();

@@ -1,0 +1,53 @@
+// Membership changes and failovers: a chart of the tasks that each event moved, and a list.
+
+import { createElement, createSVGElement } from "./dom.js";
+import { formatDuration, formatQuantity } from "./format.js";
+
+const MINUTE_MS = 60_000;
+const AXIS_Y = 44;
+const MIN_BAR_HEIGHT = 8;
+const MAX_BAR_HEIGHT = 40;
+
+const severities = { failed: "error", restarted: "warning", joined: "good", rejoined: "good" };
+const classifyEvent = (event) => severities[event.kind] ?? "accent";
+
+export function renderTimeline({ events = [], node }) {
+  return [
+    createElement("h2", {}, "Failovers and membership"),
+    events.length === 0
+      ? createElement("p", { class: "empty" }, `No node or task has moved since ${node} joined.`)
+      : [renderChart(events), createElement("ol", {}, events.map(renderEvent))],
+  ];
+}
+
+function renderChart(events) {
+  const spanMs = (Math.floor((events.at(-1).ageMs ?? 0) / MINUTE_MS) + 1) * MINUTE_MS;
+  const maxTaskCount = Math.max(1, ...events.map((event) => event.movedTaskCount ?? 0));
+  const renderBar = (event) => {
+    const x = `${99 - (98 * (event.ageMs ?? 0)) / spanMs}%`;
+    const height = MIN_BAR_HEIGHT + ((MAX_BAR_HEIGHT - MIN_BAR_HEIGHT) * (event.movedTaskCount ?? 0)) / maxTaskCount;
+    return createSVGElement("line", { class: `bar ${classifyEvent(event)}`, x1: x, x2: x, y1: AXIS_Y, y2: AXIS_Y - height },
+      createSVGElement("title", {}, describeCause(event)));
+  };
+  return createSVGElement("svg", { width: "100%", height: AXIS_Y + 22, role: "img", "aria-label": "Moved tasks over time" },
+    events.map(renderBar),
+    createSVGElement("line", { class: "axis", x1: 0, x2: "100%", y1: AXIS_Y, y2: AXIS_Y }),
+    createSVGElement("text", { class: "note", y: AXIS_Y + 16 }, `${formatDuration(spanMs)} ago`),
+    createSVGElement("text", { class: "note", y: AXIS_Y + 16, x: "100%", "text-anchor": "end" }, "now"));
+}
+
+const describeCause = ({ kind, node }) => (kind === "moved" ? `Planned move from ${node}` : `${node} ${kind}`);
+
+function describeMoves({ movedTaskCount, newOwners, hasMoreOwners, recoveryMs }) {
+  const recovery = recoveryMs ? `; running ${formatDuration(recoveryMs)} after assignment` : "";
+  return `${formatQuantity(movedTaskCount, "task")} moved to ${newOwners.join(", ")}${hasMoreOwners ? " and others" : ""}${recovery}`;
+}
+
+function renderEvent(event) {
+  return createElement("li", {},
+    createElement("i", { class: `dot ${classifyEvent(event)}` }),
+    createElement("div", {},
+      createElement("span", { class: "name" }, describeCause(event)),
+      event.movedTaskCount && createElement("p", { class: "note" }, describeMoves(event))),
+    createElement("span", { class: "note" }, event.ageMs >= 2000 ? `${formatDuration(event.ageMs)} ago` : "now"));
+}
