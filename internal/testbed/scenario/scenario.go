@@ -2,7 +2,6 @@
 package scenario
 
 import (
-	"bytes"
 	"errors"
 	"regexp"
 	"slices"
@@ -10,6 +9,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"furrow.example/furrow/internal/yamlfile"
 )
 
 // Scenario is a fleet, its load and its faults.
@@ -110,9 +111,7 @@ const (
 // Parse decodes a scenario, fills in its defaults and validates it. Unknown keys are errors.
 func Parse(source []byte) (*Scenario, error) {
 	var parsed Scenario
-	decoder := yaml.NewDecoder(bytes.NewReader(source))
-	decoder.KnownFields(true)
-	if err := ignoreZeroDurations(decoder.Decode(&parsed)); err != nil {
+	if err := ignoreZeroDurations(yamlfile.Decode(source, &parsed)); err != nil {
 		return nil, err
 	}
 	parsed.setDefaults()
