@@ -1,12 +1,14 @@
 package client
 
 import (
-	"bytes"
 	"fmt"
 	"net"
 	"os"
 
 	"go.yaml.in/yaml/v3"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/yamlfile"
 )
 
 // Config says how to reach a cluster. Its YAML form is the file that `furrow init` and `furrow dev` write.
@@ -33,10 +35,8 @@ func LoadConfig(path string) (Config, error) {
 		return Config{}, fmt.Errorf("read client configuration: %w", err)
 	}
 	var config Config
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&config); err != nil {
-		return Config{}, fmt.Errorf("parse client configuration %s: %w", path, err)
+	if err := yamlfile.Decode(content, &config); err != nil {
+		return Config{}, errcode.New(errcode.InvalidArgument, "client configuration %s: %v", path, err)
 	}
 	return config, nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/daemon"
+	"furrow.example/furrow/internal/spec"
 	"furrow.example/furrow/task"
 )
 
@@ -67,9 +68,9 @@ func (o *agentOptions) buildConfig(logOutput io.Writer) (daemon.Config, error) {
 		return config, errcode.New(errcode.InvalidArgument, "--data-dir is required")
 	}
 	config.CredentialsPath = cmp.Or(config.CredentialsPath, filepath.Join(config.DataDirectory, "credentials.pem"))
-	limit, err := humanize.ParseBytes(o.diskLimit)
-	if err != nil || limit == 0 || limit > math.MaxInt64 {
-		return config, errcode.New(errcode.InvalidArgument, "--disk-limit %q is not a positive size, such as 2GiB", o.diskLimit)
+	limit, isValid := spec.ParseSize(o.diskLimit)
+	if !isValid || limit > math.MaxInt64 {
+		return config, errcode.New(errcode.InvalidArgument, "--disk-limit %q is not a positive size, such as 1.5GiB", o.diskLimit)
 	}
 	config.DiskLimit = int64(limit)
 

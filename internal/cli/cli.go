@@ -45,7 +45,7 @@ func NewCommand(handlers task.Registry) *cobra.Command {
 	connector.registerFlags(root.PersistentFlags())
 	root.AddCommand(
 		newInitCommand(), newTokenCommand(connector), newAgentCommand(handlers), newDevCommand(),
-		newClusterCommand(connector), newNodeCommand(connector), newPipelineCommand(connector), newTaskCommand(connector),
+		newClusterCommand(connector), newNodeCommand(connector), newPipelineCommand(connector, handlers), newTaskCommand(connector),
 		newPublishCommand(connector), newConsumeCommand(connector), newConsumerCommand(connector), newVersionCommand(),
 	)
 	return root

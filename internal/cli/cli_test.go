@@ -14,6 +14,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/daemon"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
 )
 
 func parseAgentFlags(t *testing.T, fileContent string, arguments ...string) (daemon.Config, error) {
@@ -43,11 +44,31 @@ func TestAgentFlagPrecedence(t *testing.T) {
 	require.Equal(t, map[string]string{"class": "drone", "firmware": "1.10"}, config.Labels)
 }
 
+func TestAgentFileResolvesAliasesAndNulls(t *testing.T) {
+	config, err := parseAgentFlags(t, "{data-dir: &site north, zone: *site, label: {site: *site}, advertise: ~, disk-limit: }")
+	require.NoError(t, err)
+	require.Equal(t, []any{"north", "north", "", daemon.DefaultDiskLimit}, []any{config.Zone, config.Labels["site"], config.Advertise, config.DiskLimit})
+}
+
+func TestValidateWarnsAboutUnknownHandler(t *testing.T) {
+	var warnings strings.Builder
+	command := NewCommand(task.Registry{"count": nil})
+	command.SetArgs([]string{"pipeline", "validate", "-"})
+	command.SetIn(strings.NewReader("{name: p, stages: [{name: a, handler: count}, {name: b, handler: Count}]}"))
+	command.SetOut(io.Discard)
+	command.SetErr(&warnings)
+	require.NoError(t, command.ExecuteContext(t.Context()))
+	require.Regexp(t, `^furrow: warning: stage b has the handler "Count".*\n$`, warnings.String())
+}
+
 func TestInvalidAgentFlags(t *testing.T) {
 	for content, expected := range map[string]string{
 		"":                                "--data-dir is required",
 		"{data-dir: d, zones: a}":         `unknown key "zones"`,
 		"{data-dir: d, disk-limit: lots}": `--disk-limit "lots"`,
+		"data-dir: d\ndisk-limit: 1,5GiB": `--disk-limit "1,5GiB"`,
+		"data-dir: d\nzone: [a, b]":       `line 2: the value of "zone"`,
+		"data-dir: d\n---\nzone: a":       "line 2: a second YAML document",
 		"{data-dir: d, log-format: xml}":  `--log-format "xml"`,
 	} {
 		_, err := parseAgentFlags(t, content)

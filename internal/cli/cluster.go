@@ -86,6 +86,7 @@ func newRecoverCommand(connector *connector) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			in.PrintErrf("The node at %s is contacting all members, which takes 5 s or more ...\n", address)
 			report, err := in.client.RecoverCluster(ctx, address, !isForced)
 			if err != nil {
 				return err

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/yamlfile"
 )
 
 const flagFileFlag = "agent-config"
@@ -39,40 +41,58 @@ func applyFlagFile(flags *pflag.FlagSet, path string) error {
 	if err != nil {
 		return err
 	}
-	var settings map[string]yaml.Node
-	if err := yaml.Unmarshal(content, &settings); err != nil {
+	root, err := yamlfile.ReadDocument(content)
+	if errors.Is(err, yamlfile.ErrEmpty) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	for key, setting := range settings {
-		flag := flags.Lookup(strings.ReplaceAll(key, "_", "-"))
-		if flag == nil {
-			return fmt.Errorf("unknown key %q", key)
-		}
-		if flag.Changed {
-			continue
-		}
-		for _, value := range listFlagValues(setting) {
-			if err := flags.Set(flag.Name, value); err != nil {
-				return err
-			}
+	var settings map[string]yaml.Node
+	if err := root.Decode(&settings); err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(settings)) {
+		if err := applySetting(flags, key, settings[key]); err != nil {
+			return fmt.Errorf("line %d: %w", settings[key].Line, err)
 		}
 	}
 	return nil
 }
 
-// listFlagValues converts a YAML list or map to the values of a repeated flag.
-func listFlagValues(setting yaml.Node) (values []string) {
-	switch setting.Kind {
-	case yaml.SequenceNode:
-		for _, element := range setting.Content {
-			values = append(values, element.Value)
+func applySetting(flags *pflag.FlagSet, key string, setting yaml.Node) error {
+	flag := flags.Lookup(strings.ReplaceAll(key, "_", "-"))
+	if flag == nil {
+		return fmt.Errorf("unknown key %q", key)
+	}
+	if flag.Changed || setting.ShortTag() == "!!null" {
+		return nil
+	}
+	values, err := listFlagValues(flag, setting)
+	if err != nil {
+		return fmt.Errorf("the value of %q does not fit --%s: %w", key, flag.Name, err)
+	}
+	for _, value := range values {
+		if err := flags.Set(flag.Name, value); err != nil {
+			return err
 		}
-	case yaml.MappingNode:
-		for pair := range slices.Chunk(setting.Content, 2) {
-			values = append(values, pair[0].Value+"="+pair[1].Value)
+	}
+	return nil
+}
+
+// listFlagValues converts a YAML list or mapping to the values of a repeatable flag.
+func listFlagValues(flag *pflag.Flag, setting yaml.Node) (values []string, err error) {
+	switch flagType := flag.Value.Type(); {
+	case flagType == "stringSlice" && setting.ShortTag() == "!!seq":
+		err = setting.Decode(&values)
+	case flagType == "stringToString" && setting.ShortTag() == "!!map":
+		var pairs map[string]string
+		err = setting.Decode(&pairs)
+		for key, value := range pairs {
+			values = append(values, key+"="+value)
 		}
 	default:
-		values = append(values, setting.Value)
+		values = make([]string, 1)
+		err = setting.Decode(&values[0])
 	}
-	return values
+	return values, err
 }

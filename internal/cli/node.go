@@ -78,13 +78,19 @@ func newDrainCommand(connector *connector) *cobra.Command {
 }
 
 func waitUntilDrained(ctx context.Context, in *invocation, name string) error {
-	for {
+	for lastProgress := ""; ; {
 		status, err := in.client.GetClusterStatus(ctx)
 		if ctx.Err() != nil {
 			return fmt.Errorf("node %s is still draining (%w); see `furrow cluster status`", name, ctx.Err())
 		}
 		if err != nil || isDrained(status, name) {
 			return err
+		}
+		progress := fmt.Sprintf("Draining: %d tasks have data on draining nodes, %d are under-replicated; voter: %s",
+			len(status.GetDrainingTasks()), len(status.GetUnderReplicatedTasks()), formatBool(slices.Contains(status.GetVoters(), name)))
+		if progress != lastProgress {
+			in.PrintErrln(progress)
+			lastProgress = progress
 		}
 		time.Sleep(drainPollInterval)
 	}

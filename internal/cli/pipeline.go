@@ -6,7 +6,9 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/jedib0t/go-pretty/v6/table"
 	"github.com/spf13/cobra"
@@ -15,9 +17,10 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
 )
 
-func newPipelineCommand(connector *connector) *cobra.Command {
+func newPipelineCommand(connector *connector, handlers task.Registry) *cobra.Command {
 	newAction := func(name, summary, outcome string, action func(*client.Client, context.Context, string) error) *cobra.Command {
 		return &cobra.Command{
 			Use: name + " NAME", Short: summary, Args: requireArguments(1),
@@ -29,7 +32,10 @@ func newPipelineCommand(connector *connector) *cobra.Command {
 	return newGroupCommand("pipeline", "Submit, inspect and change pipelines",
 		newSubmitCommand(connector),
 		addJSONFlag(&cobra.Command{
-			Use: "validate FILE", Short: "Check a pipeline file, offline", Args: requireArguments(1), RunE: validatePipeline,
+			Use: "validate FILE", Short: "Check a pipeline file, offline", Args: requireArguments(1),
+			RunE: func(command *cobra.Command, arguments []string) error {
+				return validatePipeline(command, arguments[0], handlers)
+			},
 		}),
 		addJSONFlag(&cobra.Command{
 			Use: "update FILE", Short: "Replace a pipeline's definition, and keep its messages and state", Args: requireArguments(1),
@@ -100,12 +106,19 @@ func countTasks(definition *furrowv1.PipelineSpec) (count uint32) {
 	return count
 }
 
-func validatePipeline(command *cobra.Command, arguments []string) error {
-	file, err := parsePipelineFile(command, arguments[0])
+func validatePipeline(command *cobra.Command, path string, handlers task.Registry) error {
+	file, err := parsePipelineFile(command, path)
 	if err != nil {
 		return err
 	}
 	definition := file.Pipeline
+	for _, stage := range definition.GetStages() {
+		// The nodes may run another binary, so this is no error.
+		if _, found := handlers[stage.GetHandler()]; !found && stage.GetHandler() != "" {
+			command.PrintErrf("furrow: warning: stage %s has the handler %q; this binary has only %s\n",
+				stage.GetName(), stage.GetHandler(), formatNames(slices.Sorted(maps.Keys(handlers))))
+		}
+	}
 	return printValue(command, definition, func() {
 		command.Printf("Pipeline %s is valid (stages: %d, tasks: %d).\n", definition.GetName(), len(definition.GetStages()), countTasks(definition))
 	})

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -20,10 +21,11 @@ import (
 // publisher is one run of the publish command.
 type publisher struct {
 	*invocation
-	config       client.ProducerConfig
-	key          string
-	keySeparator string
-	paths        []string
+	config        client.ProducerConfig
+	key           string
+	keySeparator  string
+	paths         []string
+	isKeyFileName bool
 
 	producer          *client.Producer
 	acknowledgedCount atomic.Uint64
@@ -39,6 +41,9 @@ func newPublishCommand(connector *connector) *cobra.Command {
 			"fsynced on three nodes.\n\nWith --producer, repeating an interrupted command with the same input adds no duplicates.\n" +
 			"After the first acknowledgement the command retries without limit, unless --timeout is given.",
 		Args: func(command *cobra.Command, arguments []string) error {
+			if p.isKeyFileName && len(p.paths) == 0 {
+				return newUsageError(command, errors.New("--key-from-name requires --file"))
+			}
 			if len(p.paths) > 0 && len(arguments) > 1 {
 				return nil // The shell expanded --file *.png.
 			}
@@ -52,7 +57,9 @@ func newPublishCommand(connector *connector) *cobra.Command {
 	flags.StringVar(&p.key, "key", "", "`KEY` of the messages")
 	flags.StringVar(&p.keySeparator, "key-separator", "", "split each line into key and payload at the first `SEPARATOR`")
 	flags.StringArrayVar(&p.paths, "file", nil, "publish the content of `FILE` as one message; repeatable")
+	flags.BoolVar(&p.isKeyFileName, "key-from-name", false, "use the name of each --file, without its directory, as the key")
 	command.MarkFlagsMutuallyExclusive("file", "key-separator")
+	command.MarkFlagsMutuallyExclusive("key", "key-from-name")
 	return command
 }
 
@@ -75,6 +82,9 @@ func (p *publisher) run(ctx context.Context, in *invocation) error {
 		} else {
 			p.acknowledgedCount.Add(1)
 		}
+	}
+	if len(p.paths) > 0 || !isTerminal(in.InOrStdin()) { // The display would overwrite what the user types.
+		defer in.showProgress("Acknowledged", cmp.Or(len(p.paths), -1), p.acknowledgedCount.Load)()
 	}
 	inputResult := make(chan error, 1)
 	go func() { inputResult <- p.publishInput(ctx) }()
@@ -112,26 +122,33 @@ func (p *publisher) waitWhileProgressing(ctx context.Context, wait func(context.
 }
 
 func (p *publisher) publishInput(ctx context.Context) error {
-	publish := func(payload []byte) error {
-		message := client.Message{Key: p.key, Payload: payload}
-		if key, rest, found := bytes.Cut(payload, []byte(p.keySeparator)); found && p.keySeparator != "" {
-			message = client.Message{Key: string(key), Payload: rest}
-		}
+	publish := func(message client.Message) error {
 		return p.waitWhileProgressing(ctx, func(ctx context.Context) error { return p.producer.Publish(ctx, message, p.onCompletion) })
 	}
 	if len(p.paths) == 0 {
-		return readLines(p.InOrStdin(), publish)
+		return readLines(p.InOrStdin(), func(line []byte) error { return publish(p.parseLine(line)) })
 	}
 	for _, path := range p.paths {
 		content, err := readFile(p.Command, path, task.MaxMessageBytes)
 		if err != nil {
 			return err
 		}
-		if err := publish(content); err != nil {
+		message := client.Message{Key: p.key, Payload: content}
+		if p.isKeyFileName {
+			message.Key = filepath.Base(path)
+		}
+		if err := publish(message); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (p *publisher) parseLine(line []byte) client.Message {
+	if key, payload, found := bytes.Cut(line, []byte(p.keySeparator)); found && p.keySeparator != "" {
+		return client.Message{Key: string(key), Payload: payload}
+	}
+	return client.Message{Key: p.key, Payload: line}
 }
 
 // readLines passes each line of input, without its line feed, to handleLine as soon as it arrives.

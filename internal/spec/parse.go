@@ -1,9 +1,6 @@
 package spec
 
 import (
-	"bytes"
-	"errors"
-	"io"
 	"math"
 	"strconv"
 	"strings"
@@ -13,6 +10,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/yamlfile"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -29,9 +27,9 @@ func Parse(source []byte) (*File, error) {
 	if len(source) > MaxFileBytes {
 		return nil, errcode.New(errcode.TooLarge, "pipeline file of %d bytes exceeds the limit of %d", len(source), MaxFileBytes)
 	}
-	root, err := readDocument(source)
+	root, err := yamlfile.ReadDocument(source)
 	if err != nil {
-		return nil, err
+		return nil, errcode.New(errcode.InvalidSpec, "%v", err)
 	}
 
 	reader := &nodeReader{}
@@ -57,27 +55,6 @@ func Parse(source []byte) (*File, error) {
 	return file, nil
 }
 
-// readDocument returns the root of the only non-empty YAML document in source.
-func readDocument(source []byte) (*yaml.Node, error) {
-	var root *yaml.Node
-	for decoder := yaml.NewDecoder(bytes.NewReader(source)); ; {
-		var document yaml.Node
-		switch err := decoder.Decode(&document); {
-		case errors.Is(err, io.EOF) && root == nil:
-			return nil, errcode.New(errcode.InvalidSpec, "line 1: the pipeline file is empty")
-		case errors.Is(err, io.EOF):
-			return root, nil
-		case err != nil:
-			return nil, errcode.New(errcode.InvalidSpec, "%s (not valid YAML)", strings.TrimPrefix(err.Error(), "yaml: "))
-		case isNull(document.Content[0]):
-		case root != nil:
-			return nil, errcode.New(errcode.InvalidSpec, "line %d: a second YAML document; a file defines one pipeline", document.Line)
-		default:
-			root = document.Content[0]
-		}
-	}
-}
-
 var stageKeys = []string{
 	"name", "inputs", "handler", "command", "artifact", "parallelism", "constraints", "resources", "standby", "config",
 	"checkpoint", "max_attempts", "on_failure", "timeout",
@@ -93,7 +70,7 @@ func (f *File) addStage(stage fields) {
 		Parallelism:         parseField(stage, "parallelism", "a whole number from 1 to 1024", parseCount),
 		Constraints:         stage.getTextMap("constraints"),
 		Cpu:                 parseField(resources, "cpu", "a number of cores, such as 0.5", parseCores),
-		MemoryBytes:         parseField(resources, "memory", "a size, such as 256MiB", parseSize),
+		MemoryBytes:         parseField(resources, "memory", "a size, such as 256MiB", ParseSize),
 		Standby:             parseField(stage, "standby", "true or false", parseBoolean),
 		Config:              stage.getTextMap("config"),
 		CheckpointEveryStep: parseChoice(stage, "checkpoint", "auto", "every_step"),
@@ -138,8 +115,9 @@ func parseCores(text string) (float64, bool) {
 	return cores, err == nil && !math.IsNaN(cores)
 }
 
-// parseSize refuses commas, which separate thousands for some writers and decimals for others.
-func parseSize(text string) (uint64, bool) {
+// ParseSize reads a positive size such as 256MiB. It refuses commas, which separate thousands for some writers and
+// decimals for others.
+func ParseSize(text string) (size uint64, isValid bool) {
 	size, err := humanize.ParseBytes(text)
 	return size, err == nil && size > 0 && !strings.Contains(text, ",")
 }

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"os"
+	"sync"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+)
+
+const progressInterval = 250 * time.Millisecond
+
+func isTerminal(stream any) bool {
+	file, isFile := stream.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd()))
+}
+
+// showProgress displays getCount on standard error, if that is a terminal, until stop is called. total is -1 if it is
+// unknown. A command that ends within progressInterval displays nothing.
+func (in *invocation) showProgress(description string, total int, getCount func() uint64) (stop func()) {
+	if !isTerminal(in.ErrOrStderr()) {
+		return func() {}
+	}
+	bar := progressbar.NewOptions(total, progressbar.OptionSetWriter(in.ErrOrStderr()), progressbar.OptionSetDescription(description),
+		progressbar.OptionShowCount(), progressbar.OptionSetSpinnerChangeInterval(0))
+	stopped := make(chan struct{})
+	var group sync.WaitGroup
+	group.Go(func() {
+		for {
+			select {
+			case <-time.After(progressInterval):
+				_ = bar.Set64(int64(getCount()))
+			case <-stopped:
+				_ = bar.Clear()
+				return
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		group.Wait()
+	}
+}
