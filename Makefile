@@ -1,11 +1,22 @@
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build test lint test-unit test-processes generate simulate
+.PHONY: build release cross-build test-tools test lint test-unit test-processes generate simulate
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
-test: lint test-unit test-processes
+GORELEASER ?= $(or $(shell command -v goreleaser),$(TOOLS)/goreleaser)
+
+# Writes archives and Debian packages to dist/. A commit without a tag gives a snapshot version.
+release: $(GORELEASER)
+	$(GORELEASER) release --clean $(if $(shell git tag --points-at HEAD),,--snapshot)
+
+cross-build:
+	for platform in linux/arm64 linux/arm darwin/arm64; do \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -trimpath ./... || exit; \
+	done
+
+test: lint cross-build test-unit test-processes
 
 lint: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners ./...
@@ -14,8 +25,11 @@ test-unit:
 	go test -race -timeout 20m $$(go list ./... | grep -v /furrow/test/)
 
 # These tests start clusters of real processes, so their packages run one at a time.
-test-processes:
-	go test -p 1 -timeout 30m ./test/...
+test-processes: test-tools
+	PATH="$(TOOLS):$$PATH" go test -p 1 -timeout 30m ./test/...
+
+test-tools: $(TOOLS)/grpcurl $(TOOLS)/nfpm
+	.ci/install-packages
 
 SEEDS ?= 10000
 FIRST_SEED ?= 1000
@@ -28,6 +42,9 @@ generate: $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto protoc-g
 
 package.buf := github.com/bufbuild/buf/cmd/buf@v1.72.0
 package.golangci-lint := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.13.2
+package.goreleaser := github.com/goreleaser/goreleaser/v2@v2.17.0
+package.grpcurl := github.com/fullstorydev/grpcurl/cmd/grpcurl@v1.9.4
+package.nfpm := github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 package.protoc-gen-connect-go := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 package.protoc-gen-go := google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
 package.protoc-gen-go-vtproto := github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0

@@ -1,0 +1,17 @@
+# Beside this file: alerts.yaml, the cluster's ca.pem, and read.token from `furrow token create --role read`.
+global:
+  scrape_interval: 30s
+
+rule_files: [alerts.yaml]
+
+scrape_configs:
+  - job_name: furrow
+    scheme: https
+    authorization:
+      credentials_file: read.token
+    tls_config:
+      ca_file: ca.pem
+      server_name: furrow.internal  # in the certificate of every node
+    file_sd_configs:
+      # furrow node list --json | jq '[.nodes[] | {targets: [.api_address], labels: {instance: .name, zone}}]'
+      - files: [targets.json]

@@ -1,0 +1,160 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/client"
+	"furrow.example/furrow/examples/cropsurvey"
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/dashboard"
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/overview/overviewtest"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
+)
+
+func TestDashboardOfRealCluster(t *testing.T) {
+	c := startCluster(t, 9)
+	c.runCommand(string(cropsurvey.PipelineFile), "pipeline", "submit", "-")
+	c.runCommand("{name: weed-spraying, stages: [{name: spray, handler: identity, constraints: {class: sprayer}}]}", "pipeline", "submit", "-")
+	c.submitCountingPipeline("soil-moisture")
+	c.publishTilesContinuously("crop-survey", 40*time.Millisecond)
+	c.publishTilesContinuously("soil-moisture", 200*time.Millisecond)
+
+	b := startBrowser(t)
+	b.runActions(chromedp.Navigate("file://" + c.getPath("dashboard.html")))
+	b.waitForText("#summary", "Reachable.*Live nodes9")
+	origin := "https://" + c.nodes[0].APIAddress + "/"
+	require.Equal(t, origin, evaluateScript[string](b, "location.href"))
+	b.selectPipeline("weed-spraying")
+	b.waitForText(".reason", "no node that is up has the labels class=sprayer")
+	b.selectPipeline("crop-survey")
+	b.waitForText(".stage .rate", `^([1-9].*/s in.*\n?){4}$`)
+
+	tasks := c.waitUntilHealthy("crop-survey")
+	failedNode := tasks[slices.IndexFunc(tasks, func(task taskStatus) bool { return task.Node != c.nodes[0].Name })].Node
+	c.signalNodes(syscall.SIGKILL, failedNode)
+	b.waitForText("#timeline li", failedNode+` failed\d+ tasks? moved to node.*; running \d+ m?s after assignment`)
+	b.waitForText(".card.down .name", "^"+failedNode+"$")
+	c.waitUntilHealthy("crop-survey", failedNode)
+	c.runCommand("", "task", "move", "crop-survey", "aggregate")
+	b.waitForText("#timeline li", `Planned move.*after assignment\d+ s ago`)
+	b.saveScreenshot("dashboard")
+
+	token := evaluateScript[string](b, `sessionStorage.getItem("furrow-token")`)
+	require.NotContains(t, c.readFile("dev.log")+c.readFile(c.nodes[0].Name+".log"), token)
+	for _, url := range b.listRequestedURLs()[1:] {
+		require.True(t, strings.HasPrefix(url, origin) && !strings.Contains(url, token), url)
+	}
+
+	c.runCommand("", "token", "revoke", token)
+	b.waitForText("#problem", "UNAUTHENTICATED: token .* is revoked")
+	b.signIn(c.createToken("publish"))
+	b.waitForText("#problem", "PERMISSION_DENIED")
+	b.signIn(c.createToken("read"))
+	b.waitForText("#summary", "Live nodes8")
+	c.signalNodes(syscall.SIGKILL, c.nodes[0].Name)
+	b.waitForText("#problem", "does not answer")
+}
+
+// publishTilesContinuously publishes one generated image per interval until the test ends.
+func (c *cluster) publishTilesContinuously(pipeline string, interval time.Duration) {
+	ctx := c.t.Context()
+	config, err := client.LoadConfig(c.getPath("client.yaml"))
+	require.NoError(c.t, err)
+	connection, err := client.New(config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = connection.Close() })
+	producer, err := connection.NewProducer(ctx, client.ProducerConfig{Pipeline: pipeline})
+	require.NoError(c.t, err)
+	var messages []client.Message
+	for _, tile := range cropsurvey.GenerateField(4, 6) {
+		payload, err := tile.Load()
+		require.NoError(c.t, err)
+		messages = append(messages, client.Message{Key: tile.Name, Payload: payload})
+	}
+	go func() {
+		ticks := time.Tick(interval)
+		for index := 0; ctx.Err() == nil && producer.Publish(ctx, messages[index%len(messages)], nil) == nil; index++ {
+			<-ticks
+		}
+	}()
+}
+
+// serveFleet serves the dashboard of a simulated fleet, in which 5 s pass at each poll.
+func serveFleet(t *testing.T, fleet *overviewtest.Fleet) (url string) {
+	var mutex sync.Mutex
+	mux := http.NewServeMux()
+	dashboard.RegisterRoutes(mux)
+	const procedure = furrowv1connect.FurrowServiceGetOverviewProcedure
+	mux.Handle(procedure, connect.NewUnaryHandlerSimple(procedure,
+		func(_ context.Context, request *furrowv1.GetOverviewRequest) (*furrowv1.Overview, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return fleet.GetOverview(5*time.Second, request), nil
+		}))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server.URL + "/#token=unchecked"
+}
+
+func TestDashboardOf600Nodes(t *testing.T) {
+	fleet := overviewtest.NewFleet(600, 1000)
+	fleet.Failures[ident.NewTaskID(412, 1, 0)] = "message 1.0.5817 failed 3 attempts: ValueError: tile has no EXIF position"
+	for index := range 50 {
+		if index%3 == 0 {
+			fleet.FailNode(overviewtest.FormatNodeName(20 + 11*index + index/3))
+		}
+		fleet.GetOverview(5*time.Second, nil)
+	}
+	b := startBrowser(t)
+	b.runActions(chromedp.Navigate(serveFleet(t, fleet)))
+	b.waitForText("#summary", "Live nodes583.*Tasks5,000in 1,000 pipelines")
+	b.waitForText(".reason", "no EXIF position")
+	require.Equal(t, []int{600, 17, 15}, []int{b.countElements(".node"), b.countElements(".node.down"), b.countElements(".node.voter")})
+	responseBytes := evaluateScript[int](b, `performance.getEntriesByType("resource").find((e) => e.name.endsWith("GetOverview")).encodedBodySize`)
+	t.Logf("an overview takes %d bytes", responseBytes)
+	require.Less(t, responseBytes, 16<<10)
+	b.saveScreenshot("dashboard-600")
+
+	b.runActions(chromedp.SendKeys(chromedp.CSS("#filter"), "0987"))
+	b.waitForText("nav a .name", "^field-0987$")
+	b.selectPipeline("field-0987")
+	require.Equal(t, []int{5, 5}, []int{b.countElements(".stage"), b.countElements(".edge")})
+
+	const phoneWidth = 400
+	b.runActions(chromedp.EmulateViewport(phoneWidth, 800))
+	require.LessOrEqual(t, evaluateScript[int](b, "document.documentElement.scrollWidth"), phoneWidth)
+	b.saveScreenshot("dashboard-phone")
+}
+
+func TestDashboardShowsMarkupAsText(t *testing.T) {
+	const markup = `"><em id="markup">&amp;</em>`
+	fleet := overviewtest.NewFleet(9, 1)
+	fleet.Failures[ident.NewTaskID(1, 0, 0)] = markup
+	fleet.Authority.Apply(controlstate.Join{
+		Node: controlstate.Node{Member: ident.Member{Name: markup}, Zone: markup, Labels: map[string]string{markup: markup}},
+	})
+	b := startBrowser(t)
+	b.runActions(chromedp.Navigate(serveFleet(t, fleet)))
+	for _, selector := range []string{".reason", "#nodes h3", ".card .name", "#timeline li"} {
+		b.waitForText(selector, regexp.QuoteMeta(markup))
+	}
+	evaluateScript[string](b, fmt.Sprintf(`location.hash = "pipeline=" + encodeURIComponent(%q)`, markup))
+	b.waitForText("#pipeline-detail", regexp.QuoteMeta(markup)+" does not exist")
+	require.Zero(t, b.countElements("#markup"))
+}
