@@ -22,6 +22,7 @@ func addActivity(sum, part *furrowv1.Activity) {
 	sum.InputRate += part.GetInputRate()
 	sum.OutputRate += part.GetOutputRate()
 	sum.BacklogCount += part.GetBacklogCount()
+	sum.IsRatePartial = sum.GetIsRatePartial() || part.GetIsRatePartial()
 }
 
 // inspectTask returns the state of a task, and its sample if the state comes from one.
@@ -48,6 +49,9 @@ func (s *Service) addTask(sum *furrowv1.Activity, task *controlstate.Task, count
 	}
 	if sample.status.GetIsUnderReplicated() {
 		sum.UnderReplicatedCount++
+	}
+	if (countsInputs || countsOutputs) && !sample.hasRates && !isKnownToWait(state) {
+		sum.IsRatePartial = true
 	}
 	if countsInputs {
 		sum.InputRate += sample.inputRate

@@ -43,7 +43,9 @@ func TestQueryRateIsIndependentOfViewerCount(t *testing.T) {
 
 func TestFailoverAppearsInTimelineAndKeepsRates(t *testing.T) {
 	fleet := overviewtest.NewFleet(10, 4)
-	require.Empty(t, fleet.GetOverview(pollInterval, nil).GetEvents())
+	first := fleet.GetOverview(pollInterval, nil)
+	require.Empty(t, first.GetEvents())
+	require.True(t, first.GetActivity().GetIsRatePartial())
 	fleet.FailNode("rover5")
 	overview := fleet.GetOverview(pollInterval, nil)
 
@@ -52,6 +54,7 @@ func TestFailoverAppearsInTimelineAndKeepsRates(t *testing.T) {
 	require.Equal(t, []any{"failed", "rover5", uint32(2)}, []any{event.GetKind(), event.GetNode(), event.GetMovedTaskCount()})
 	require.EqualValues(t, overviewtest.RecoveryTime.Milliseconds(), event.GetRecoveryMs())
 	require.EqualValues(t, 2, fleet.Overview.FailoverCount())
+	require.False(t, overview.GetActivity().GetIsRatePartial())
 	require.InEpsilon(t, 4*overviewtest.MessageRate, overview.GetActivity().GetInputRate(), 0.05)
 	require.InEpsilon(t, 4*overviewtest.MessageRate, overview.GetActivity().GetOutputRate(), 0.05)
 }

@@ -18,6 +18,8 @@ const (
 	maxBurstCount = 50
 	// minSampleAge lets viewers share samples, and keeps a rate from being measured over a few messages.
 	minSampleAge = time.Second
+	// maxRateInterval keeps the first rates after a time without viewers from averaging over that time.
+	maxRateInterval = 5 * time.Minute
 )
 
 // sampler keeps the last report of each node, and replaces the oldest ones when it is asked to.
@@ -45,6 +47,7 @@ type taskSample struct {
 	status                *querypb.TaskStatus
 	queryTime             time.Duration
 	inputRate, outputRate float32
+	hasRates              bool
 }
 
 func newSampler(clock platform.Clock, state *controlstate.State, reporter Reporter) *sampler {
@@ -127,8 +130,8 @@ func (s *sampler) storeReport(name string, queryTime time.Duration, report *quer
 		}
 		sample := taskSample{status: status, queryTime: queryTime}
 		// Counts continue across owners, but are zero until an owner has recovered the log.
-		if previous.status.GetHasCounts() && status.GetHasCounts() {
-			interval := queryTime - previous.queryTime
+		if interval := queryTime - previous.queryTime; previous.status.GetHasCounts() && status.GetHasCounts() && interval <= maxRateInterval {
+			sample.hasRates = true
 			sample.inputRate = computeRate(previous.status.GetInputCount(), status.GetInputCount(), interval)
 			sample.outputRate = computeRate(previous.status.GetOutputCount(), status.GetOutputCount(), interval)
 		}

@@ -115,6 +115,7 @@ func serveFleet(t *testing.T, fleet *overviewtest.Fleet) (url string) {
 func TestDashboardOf600Nodes(t *testing.T) {
 	fleet := overviewtest.NewFleet(600, 1000)
 	fleet.Failures[ident.NewTaskID(412, 1, 0)] = "message 1.0.5817 failed 3 attempts: ValueError: tile has no EXIF position"
+	fleet.Backlogs[ident.NewTaskID(412, 2, 0)] = 7 * overviewtest.MessageRate
 	for index := range 50 {
 		if index%3 == 0 {
 			fleet.FailNode(overviewtest.FormatNodeName(20 + 11*index + index/3))
@@ -123,8 +124,9 @@ func TestDashboardOf600Nodes(t *testing.T) {
 	}
 	b := startBrowser(t)
 	b.runActions(chromedp.Navigate(serveFleet(t, fleet)))
-	b.waitForText("#summary", "Live nodes583.*Tasks5,000in 1,000 pipelines")
+	b.waitForText("#summary dd", "583\n17 down\n5,000\n1,000 pipelines")
 	b.waitForText(".reason", "no EXIF position")
+	b.waitForText(".stage", "soil.*backlog 70 · lag 7 s")
 	require.Equal(t, []int{600, 17, 15}, []int{b.countElements(".node"), b.countElements(".node.down"), b.countElements(".node.voter")})
 	responseBytes := evaluateScript[int](b, `performance.getEntriesByType("resource").find((e) => e.name.endsWith("GetOverview")).encodedBodySize`)
 	t.Logf("an overview takes %d bytes", responseBytes)

@@ -5,7 +5,14 @@ const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximum
 
 export const formatCount = (count = 0) => countFormat.format(count);
 
-export const formatRate = (rate = 0) => `${compactFormat.format(rate)}/s`;
+export const formatInputRate = (activity) => formatRate(activity.inputRate, activity.isRatePartial);
+
+export const formatOutputRate = (activity) => formatRate(activity.outputRate, activity.isRatePartial);
+
+function formatRate(rate, isPartial) {
+  if (isPartial && !rate) return "…";
+  return `${isPartial ? "≥" : ""}${compactFormat.format(rate ?? 0)}/s`;
+}
 
 export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${Number(count) === 1 ? "" : "s"}`;
 

@@ -1,7 +1,7 @@
 // Draws a pipeline as a layered graph, from left to right.
 
 import { createSVGElement } from "./dom.js";
-import { classifyState, findWorstState, formatBacklog, formatRate } from "./format.js";
+import { classifyState, findWorstState, formatBacklog, formatInputRate, formatOutputRate } from "./format.js";
 
 const BOX_WIDTH = 190;
 const BOX_HEIGHT = 88;
@@ -76,10 +76,10 @@ function renderStage({ name, parallelism, activity }, left, top) {
   const state = findWorstState(activity);
   const right = { x: BOX_WIDTH - PADDING, "text-anchor": "end" };
   const progress = state === "running"
-    ? [formatRate(activity.inputRate), createSVGElement("tspan", { class: "note" }, ` in · ${formatRate(activity.outputRate)} out`)]
+    ? [formatInputRate(activity), createSVGElement("tspan", { class: "note" }, ` in · ${formatOutputRate(activity)} out`)]
     : createSVGElement("tspan", { class: "state" }, parallelism > 1 && `${activity.taskCounts[state]} `, state);
   return createSVGElement("g", { class: `stage ${classifyState(state)}`, transform: `translate(${left} ${top})` },
-    createSVGElement("title", {}, `${name}: ${formatRate(activity.inputRate)} in, ${formatRate(activity.outputRate)} out`),
+    createSVGElement("title", {}, `${name}: ${formatInputRate(activity)} in, ${formatOutputRate(activity)} out`),
     createSVGElement("rect", { width: BOX_WIDTH, height: BOX_HEIGHT, rx: 9 }),
     createSVGElement("text", { class: "name", x: PADDING, y: 24 }, name.length > MAX_NAME_LENGTH ? `${name.slice(0, MAX_NAME_LENGTH - 1)}…` : name),
     createSVGElement("text", { class: "note", ...right, y: 24 }, parallelism > 1 && `×${parallelism}`),

@@ -1,7 +1,7 @@
 // The list of pipelines, and the graph and tasks of the selected one.
 
 import { createElement } from "./dom.js";
-import { classifyState, findWorstState, formatBytes, formatCount, formatQuantity, formatRate } from "./format.js";
+import { classifyState, findWorstState, formatBytes, formatCount, formatInputRate, formatQuantity } from "./format.js";
 import { renderGraph } from "./graph.js";
 
 export function renderPipelineList({ pipelines = [], matchingPipelineCount = 0, detail }) {
@@ -14,7 +14,7 @@ export function renderPipelineList({ pipelines = [], matchingPipelineCount = 0, 
 
 function renderPipelineLink({ name, activity }, isSelected) {
   const state = findWorstState(activity);
-  const progress = state === "running" ? formatRate(activity.inputRate) : state;
+  const progress = state === "running" ? formatInputRate(activity) : state;
   return createElement("a", { href: `#${new URLSearchParams({ pipeline: name })}`, title: name, "aria-current": isSelected },
     createElement("i", { class: `dot ${classifyState(state)}` }),
     createElement("span", { class: "name" }, name),

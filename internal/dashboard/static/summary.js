@@ -1,7 +1,7 @@
 // The row of figures at the top of the page.
 
 import { createElement } from "./dom.js";
-import { formatBacklog, formatCount, formatQuantity, formatRate } from "./format.js";
+import { formatBacklog, formatCount, formatInputRate, formatOutputRate, formatQuantity } from "./format.js";
 
 export function renderSummary({ nodes = [], voterCount = 0, isDetached, pipelineCount, activity }) {
   const { taskCounts = {}, waitingCount, underReplicatedCount } = activity;
@@ -9,16 +9,16 @@ export function renderSummary({ nodes = [], voterCount = 0, isDetached, pipeline
   const downCount = nodes.length - liveNodes.length;
   const liveVoterCount = liveNodes.filter((node) => node.isVoter).length;
   const taskCount = Object.values(taskCounts).reduce((sum, count) => sum + count, 0);
-  const unsampled = taskCounts.unknown ? ` · ${formatCount(taskCounts.unknown)} not sampled` : "";
+  const unsampled = taskCounts.unknown ? ` · ${formatCount(taskCounts.unknown)} unknown` : "";
   return [
     renderFigure("Quorum", isDetached ? "Unreachable" : "Reachable", `${liveVoterCount} of ${formatQuantity(voterCount, "voter")} live`,
       isDetached ? "error" : "good"),
     renderFigure("Live nodes", formatCount(liveNodes.length), `${formatCount(downCount)} down`),
-    renderFigure("Tasks", formatCount(taskCount), `in ${formatQuantity(pipelineCount, "pipeline")}${unsampled}`),
+    renderFigure("Tasks", formatCount(taskCount), `${formatQuantity(pipelineCount, "pipeline")}${unsampled}`),
     renderFigure("Waiting tasks", formatCount(waitingCount), `${formatCount(underReplicatedCount)} under-replicated`,
       waitingCount && "warning"),
-    renderFigure("Messages in", formatRate(activity.inputRate), formatBacklog({ backlogCount: activity.backlogCount })),
-    renderFigure("Results out", formatRate(activity.outputRate), "from final stages"),
+    renderFigure("Messages in", formatInputRate(activity), formatBacklog({ backlogCount: activity.backlogCount })),
+    renderFigure("Results out", formatOutputRate(activity), "from final stages"),
   ];
 }
 

@@ -38,6 +38,8 @@ type Fleet struct {
 	Overview  *overview.Service
 	// Failures holds the reasons of the tasks that report the state "failed".
 	Failures map[ident.TaskID]string
+	// Backlogs holds the backlog counts that are not zero.
+	Backlogs map[ident.TaskID]uint64
 	// QueryCounts counts the queries to each node, and ReportBytes sums the sizes of the answers.
 	QueryCounts map[string]int
 	ReportBytes int
@@ -53,7 +55,10 @@ func FormatPipelineName(id ident.PipelineID) string { return fmt.Sprintf("field-
 
 // NewFleet starts nodeCount nodes, and spreads pipelineCount pipelines of five tasks each over them.
 func NewFleet(nodeCount, pipelineCount int) *Fleet {
-	f := &Fleet{World: sim.NewWorld(1), Authority: controltest.NewAuthority(), Failures: map[ident.TaskID]string{}, QueryCounts: map[string]int{}}
+	f := &Fleet{
+		World: sim.NewWorld(1), Authority: controltest.NewAuthority(),
+		Failures: map[ident.TaskID]string{}, Backlogs: map[ident.TaskID]uint64{}, QueryCounts: map[string]int{},
+	}
 	f.Link = sim.Link{Delay: 20 * time.Millisecond}
 	var members []ident.Member
 	var firstEnv platform.Env
@@ -155,11 +160,11 @@ func (r fakeRunner) ListStatuses() (statuses []runner.TaskStatus) {
 	for _, task := range r.fleet.Authority.State().TasksOwnedBy(r.node) {
 		status := runner.TaskStatus{
 			Task: task.ID, Epoch: task.Epoch, State: runner.StateRunning, Replicas: []string{r.node, task.Standby, FormatNodeName(0)},
-			HasCounts: true, InputCount: count, OutputCount: count, RecoveryTime: RecoveryTime,
+			HasCounts: true, InputCount: count, OutputCount: count, BacklogCount: r.fleet.Backlogs[task.ID], RecoveryTime: RecoveryTime,
 		}
 		if reason, found := r.fleet.Failures[task.ID]; found {
 			status.State, status.Reason = runner.StateFailed, reason
-			status.InputCount, status.OutputCount, status.BacklogCount = 0, 0, count
+			status.InputCount, status.OutputCount = 0, 0
 		}
 		statuses = append(statuses, status)
 	}

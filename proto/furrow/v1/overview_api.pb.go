@@ -219,9 +219,11 @@ type Activity struct {
 	WaitingCount         uint32 `protobuf:"varint,2,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
 	UnderReplicatedCount uint32 `protobuf:"varint,3,opt,name=under_replicated_count,json=underReplicatedCount,proto3" json:"under_replicated_count,omitempty"`
 	// Messages a second. For a pipeline: into its source stages, and out of its final stages.
-	InputRate     float32 `protobuf:"fixed32,4,opt,name=input_rate,json=inputRate,proto3" json:"input_rate,omitempty"`
-	OutputRate    float32 `protobuf:"fixed32,5,opt,name=output_rate,json=outputRate,proto3" json:"output_rate,omitempty"`
-	BacklogCount  uint64  `protobuf:"varint,6,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
+	InputRate    float32 `protobuf:"fixed32,4,opt,name=input_rate,json=inputRate,proto3" json:"input_rate,omitempty"`
+	OutputRate   float32 `protobuf:"fixed32,5,opt,name=output_rate,json=outputRate,proto3" json:"output_rate,omitempty"`
+	BacklogCount uint64  `protobuf:"varint,6,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
+	// The rates leave out tasks that have not been sampled twice yet.
+	IsRatePartial bool `protobuf:"varint,7,opt,name=is_rate_partial,json=isRatePartial,proto3" json:"is_rate_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *Activity) GetBacklogCount() uint64 {
 		return x.BacklogCount
 	}
 	return 0
+}
+
+func (x *Activity) GetIsRatePartial() bool {
+	if x != nil {
+		return x.IsRatePartial
+	}
+	return false
 }
 
 type PipelineSummary struct {
@@ -615,7 +624,7 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\tpipelines\x18\t \x03(\v2\x1a.furrow.v1.PipelineSummaryR\tpipelines\x121\n" +
 	"\x06detail\x18\n" +
 	" \x01(\v2\x19.furrow.v1.PipelineDetailR\x06detail\x12(\n" +
-	"\x06events\x18\v \x03(\v2\x10.furrow.v1.EventR\x06events\"\xcf\x02\n" +
+	"\x06events\x18\v \x03(\v2\x10.furrow.v1.EventR\x06events\"\xf7\x02\n" +
 	"\bActivity\x12D\n" +
 	"\vtask_counts\x18\x01 \x03(\v2#.furrow.v1.Activity.TaskCountsEntryR\n" +
 	"taskCounts\x12#\n" +
@@ -625,7 +634,8 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"input_rate\x18\x04 \x01(\x02R\tinputRate\x12\x1f\n" +
 	"\voutput_rate\x18\x05 \x01(\x02R\n" +
 	"outputRate\x12#\n" +
-	"\rbacklog_count\x18\x06 \x01(\x04R\fbacklogCount\x1a=\n" +
+	"\rbacklog_count\x18\x06 \x01(\x04R\fbacklogCount\x12&\n" +
+	"\x0fis_rate_partial\x18\a \x01(\bR\risRatePartial\x1a=\n" +
 	"\x0fTaskCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"V\n" +

@@ -223,6 +223,16 @@ func (m *Activity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRatePartial {
+		i--
+		if m.IsRatePartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.BacklogCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogCount))
 		i--
@@ -645,6 +655,9 @@ func (m *Activity) SizeVT() (n int) {
 	}
 	if m.BacklogCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogCount))
+	}
+	if m.IsRatePartial {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1452,6 +1465,26 @@ func (m *Activity) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRatePartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRatePartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
