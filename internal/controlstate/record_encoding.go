@@ -71,6 +71,7 @@ func EncodeTasks(tasks []*Task) *controlstatepb.TaskList {
 			OwnerIndex:        encoder.internMember(task.Owner),
 			Epoch:             task.Epoch,
 			Standby:           task.Standby,
+			KibPerSecond:      task.KiBPerSecond,
 			WitnessGeneration: task.Witnesses.Generation,
 			WitnessSetIndex:   encoder.internWitnessSet(task.Witnesses.Members),
 			Version:           task.Version,
@@ -133,12 +134,13 @@ func DecodeTasks(list *controlstatepb.TaskList) ([]*Task, error) {
 				task.GetOwnerIndex(), task.GetWitnessSetIndex())
 		}
 		tasks[index] = &Task{
-			ID:        ident.TaskID(task.GetId()),
-			Owner:     members[task.GetOwnerIndex()],
-			Epoch:     task.GetEpoch(),
-			Standby:   task.GetStandby(),
-			Witnesses: WitnessSet{Generation: task.GetWitnessGeneration(), Members: witnessSets[task.GetWitnessSetIndex()]},
-			Version:   task.GetVersion(),
+			ID:           ident.TaskID(task.GetId()),
+			Owner:        members[task.GetOwnerIndex()],
+			Epoch:        task.GetEpoch(),
+			Standby:      task.GetStandby(),
+			KiBPerSecond: task.GetKibPerSecond(),
+			Witnesses:    WitnessSet{Generation: task.GetWitnessGeneration(), Members: witnessSets[task.GetWitnessSetIndex()]},
+			Version:      task.GetVersion(),
 		}
 	}
 	return tasks, nil

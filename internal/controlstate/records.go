@@ -78,9 +78,22 @@ type Task struct {
 	Epoch     uint64
 	Standby   string
 	Witnesses WitnessSet
+	// KiBPerSecond is the rate at which the task's log grows, as its owner last reported it. See Load.
+	KiBPerSecond uint32
 	// Version counts the changes of this record.
 	Version uint64
 }
+
+// The bounds of Task.Load.
+const (
+	// MinLoad is the load of an idle or unmeasured task. It covers the costs that do not depend on the rate.
+	MinLoad = 16
+	// MaxLoad is the load of a task that deserves a node of its own.
+	MaxLoad = 32 * MinLoad
+)
+
+// Load returns the task's weight for placement, in KiB per second.
+func (t *Task) Load() int { return int(min(max(t.KiBPerSecond, MinLoad), MaxLoad)) }
 
 // Change names the records that were created, changed or deleted, sorted and without duplicates.
 type Change struct {

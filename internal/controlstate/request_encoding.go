@@ -57,6 +57,8 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return ReadPipeline{ID: ident.PipelineID(kind.ReadPipeline)}
 	case *controlstatepb.Operation_Assign:
 		return decodeAssignment(kind.Assign)
+	case *controlstatepb.Operation_SetLoad:
+		return SetLoad{Task: ident.TaskID(kind.SetLoad.GetTask()), Epoch: kind.SetLoad.GetEpoch(), KiBPerSecond: kind.SetLoad.GetKibPerSecond()}
 	case *controlstatepb.Operation_SetStandby:
 		assignment := decodeAssignment(kind.SetStandby)
 		return SetStandby{Task: assignment.Task, Epoch: assignment.Epoch, Standby: assignment.Standby}
@@ -139,6 +141,11 @@ func (o Assign) encode() *controlstatepb.Operation {
 		Task: uint64(o.Task), Epoch: o.Epoch, Owner: o.Owner.Encode(), Standby: o.Standby,
 	}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_Assign{Assign: assignment}}
+}
+
+func (o SetLoad) encode() *controlstatepb.Operation {
+	encoded := &controlstatepb.SetLoad{Task: uint64(o.Task), Epoch: o.Epoch, KibPerSecond: o.KiBPerSecond}
+	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_SetLoad{SetLoad: encoded}}
 }
 
 func (o SetStandby) encode() *controlstatepb.Operation {

@@ -53,6 +53,27 @@ func (o SetStandby) apply(state *State) verdict {
 	return result
 }
 
+// SetLoad records the measured rate of a task whose epoch is Epoch.
+type SetLoad struct {
+	Task         ident.TaskID
+	Epoch        uint64
+	KiBPerSecond uint32
+}
+
+func (o SetLoad) String() string {
+	return fmt.Sprintf("set the load of task %s at epoch %d to %d KiB/s", o.Task, o.Epoch, o.KiBPerSecond)
+}
+func (o SetLoad) addKeys(keys *ConflictKeys) { keys.addTask(o.Task) }
+
+func (o SetLoad) apply(state *State) verdict {
+	task, result := state.matchTask(o.Task, o.Epoch)
+	if result == succeeded {
+		task.KiBPerSecond = o.KiBPerSecond
+		state.storeTask(task)
+	}
+	return result
+}
+
 // TaskWitnessChange names a task, its expected epoch and its new witness generation.
 type TaskWitnessChange struct {
 	Task       ident.TaskID

@@ -97,7 +97,7 @@ func (s *Subscription) receive(batch proxy.Batch) {
 	case batch.Err != nil:
 		s.fail(batch.Err)
 	case batch.TrimmedSequence != 0:
-		s.fail(errcode.New(errcode.DataUnavailable, "task %s has trimmed the results up to sequence %d, which all its consumers acknowledged",
+		s.fail(errcode.New(errcode.Conflict, "task %s has trimmed the results up to sequence %d, which all its consumers acknowledged",
 			s.task, batch.TrimmedSequence))
 	case len(batch.Messages) > 0:
 		results := make([]Result, len(batch.Messages))

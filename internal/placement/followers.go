@@ -11,10 +11,9 @@ import (
 
 const followerCount = 2
 
-// The costs of a follower that has no other role in the task. Each outweighs all earlier ones together.
+// The costs of a follower that has no other role in the task. Each outweighs all earlier ones and any load.
 const (
-	costFollowerNotStandby = 1 << iota
-	costFollowerNotConnected
+	costFollowerNotConnected = 1 << (iota + 24)
 	costFollowerSameZone
 	costFollowerSuspected
 	costFollowerDraining
@@ -44,7 +43,7 @@ func (p *Policy) RankFollowers(task ident.TaskID, current []ident.Member, isExcl
 	}
 	isReplacement := len(current) > 0 || found && record.Witnesses.Generation > 0
 	for len(choice.chosen) < followerCount {
-		node := choice.findSubstitute(isReplacement)
+		node := choice.findSubstitute(task, isReplacement)
 		if node == nil {
 			break
 		}
@@ -121,17 +120,15 @@ func (c *followerChoice) locateConsumer(id ident.TaskID) string {
 	}
 }
 
-// findSubstitute returns the best remaining node, or nil. A log is stalled during a replacement, so an open
-// connection matters then. For a new log it would only attract replicas to the nodes through which others joined.
-func (c *followerChoice) findSubstitute(isReplacement bool) *controlstate.Node {
+// findSubstitute returns the least loaded of a sample of the remaining nodes, or nil. A log is stalled during a
+// replacement, so an open connection matters then. For a new log it would only attract replicas to the nodes through
+// which others joined.
+func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *controlstate.Node {
 	env, state := c.policy.env, c.policy.state
-	isStandby := map[string]bool{}
-	for _, task := range state.TasksOwnedBy(env.Self.Name) {
-		isStandby[task.Standby] = true
-	}
-	key := rendezvous.NewKey("followers", env.Self.Name)
+	key, nodes := rendezvous.Key(task), state.Nodes()
 	var best cheapest
-	for _, node := range state.Nodes() {
+	for offset, conflictFreeCount := 0, 0; offset < len(nodes) && conflictFreeCount < sampleSize; offset++ {
+		node := nodes[permuteIndex(key, offset, len(nodes))]
 		if !c.isUsable(node) {
 			continue
 		}
@@ -139,8 +136,13 @@ func (c *followerChoice) findSubstitute(isReplacement bool) *controlstate.Node {
 		cost := costIf(node.Status == controlstate.NodeDraining, costFollowerDraining) +
 			costIf(c.isSuspectedNewcomer(node), costFollowerSuspected) +
 			costIf(slices.Contains(c.zones, node.Zone), costFollowerSameZone) +
-			costIf(isNewcomer && isReplacement && !env.Network.IsConnected(name), costFollowerNotConnected) +
-			costIf(isNewcomer && !isStandby[name], costFollowerNotStandby)
+			costIf(isNewcomer && isReplacement && !env.Network.IsConnected(name), costFollowerNotConnected)
+		if cost == 0 {
+			conflictFreeCount++
+		}
+		if isNewcomer && (best.node == nil || cost <= best.cost) {
+			cost += 1 + sumLoads(state.TasksOwnedBy(name)) + sumLoads(state.TasksWithStandby(name))
+		}
 		best.offer(node, cost, key.Score(name))
 	}
 	return best.node

@@ -8,11 +8,10 @@ import (
 
 // The costs of an owner.
 const (
-	costPerRole            = 10
-	costOwnerPerStandby    = 2
-	costNewPeer            = 12
-	costOwnerNeighborZone  = 100
-	costOwnerPerSharedTask = 1000
+	costOwnerNeighborZone  = 10 * controlstate.MinLoad
+	costOwnerPerSharedTask = 100 * controlstate.MinLoad
+	// standbyLoadDivisor discounts the roles that use mostly the downlink.
+	standbyLoadDivisor = 4
 )
 
 // ChooseOwner returns the node to which task should be assigned, or nil if none can run it. It prefers the nodes that
@@ -26,33 +25,28 @@ func (p *Planner) ChooseOwner(task *controlstate.Task) *controlstate.Node {
 	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool { return node.Member != task.Owner }))
 }
 
-// ChooseLessLoadedOwner returns a stable node that owns at most maxOwnedCount tasks, and on which task would be
+// ChooseLessLoadedOwner returns a stable node whose owned load is at most maxLoad, and on which task would be
 // spread at least as well as now, or nil. The task's owner must have a record.
-func (p *Planner) ChooseLessLoadedOwner(task *controlstate.Task, maxOwnedCount int) *controlstate.Node {
+func (p *Planner) ChooseLessLoadedOwner(task *controlstate.Task, maxLoad int) *controlstate.Node {
 	owner, _ := p.state.Node(task.Owner.Name)
 	rateConflict := p.newOwnerConflictRater(task)
 	currentConflict := rateConflict(owner)
 	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool {
 		name := node.Member.Name
-		return node != owner && p.getCondition(name) == Stable && p.CountOwnedTasks(name) <= maxOwnedCount && rateConflict(node) <= currentConflict
+		return node != owner && p.getCondition(name) == Stable && p.GetOwnedLoad(name) <= maxLoad && rateConflict(node) <= currentConflict
 	}))
 }
 
-// CountOwnedTasks returns the number of tasks of the named node, planned ones included.
-func (p *Planner) CountOwnedTasks(name string) int {
-	if load, found := p.loads[name]; found {
-		return load.ownedCount
-	}
-	return len(p.state.TasksOwnedBy(name))
-}
+// GetOwnedLoad returns the total load of the tasks of the named node, planned ones included.
+func (p *Planner) GetOwnedLoad(name string) int { return p.getLoad(name).owned }
 
-// ComputeMeanLoad returns the mean of CountOwnedTasks over the nodes that are eligible for task.
+// ComputeMeanLoad returns the mean of GetOwnedLoad over the nodes that are eligible for task.
 func (p *Planner) ComputeMeanLoad(task *controlstate.Task) float64 {
-	nodes, taskCount := p.listEligibleNodes(FindStage(p.state, task.ID)), 0
+	nodes, sum := p.listEligibleNodes(FindStage(p.state, task.ID)), 0
 	for _, node := range nodes {
-		taskCount += p.CountOwnedTasks(node.Member.Name)
+		sum += p.GetOwnedLoad(node.Member.Name)
 	}
-	return float64(taskCount) / float64(max(1, len(nodes)))
+	return float64(sum) / float64(max(1, len(nodes)))
 }
 
 func (p *Planner) listLikelyReplicas(task *controlstate.Task) []string {
@@ -75,17 +69,12 @@ func (p *Planner) listLikelyReplicas(task *controlstate.Task) []string {
 
 func (p *Planner) newOwnerSearch(task *controlstate.Task, isAllowed func(*controlstate.Node) bool) search {
 	stage, rateConflict := FindStage(p.state, task.ID), p.newOwnerConflictRater(task)
-	var peers []string
-	for _, id := range p.listNeighbors(task.ID) {
-		peers = append(peers, p.listPeers(p.Task(id).Owner.Name)...)
-	}
-	return search{task: task, role: "owner", hints: peers, rateNode: func(node *controlstate.Node) (rating, bool) {
+	return search{task: task, role: "owner", rateNode: func(node *controlstate.Node) (rating, bool) {
 		if !isAllowed(node) || !p.hasCapacity(node, task, stage) {
 			return rating{}, false
 		}
 		load := p.getLoad(node.Member.Name)
-		peerCost := costIf(!slices.Contains(peers, node.Member.Name), costNewPeer)
-		return rating{rateConflict(node), load.ownedCount*costPerRole + load.standbyCount*costOwnerPerStandby + peerCost}, true
+		return rating{rateConflict(node), load.owned + load.standby/standbyLoadDivisor}, true
 	}}
 }
 

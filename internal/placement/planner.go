@@ -8,9 +8,6 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// maxPeerTaskCount bounds the tasks of one node from which its peers are derived.
-const maxPeerTaskCount = 32
-
 // Condition is what the planning node knows about another node beyond the control state.
 type Condition uint8
 
@@ -34,7 +31,6 @@ type Planner struct {
 
 	// These maps are filled on demand.
 	loads         map[string]*nodeLoad
-	peers         map[string][]string
 	eligibleNodes map[*furrowv1.StageSpec][]*controlstate.Node
 	// ownerCounts holds, for a pipeline, the number of its tasks on each node.
 	ownerCounts map[ident.PipelineID]map[string]int
@@ -42,11 +38,9 @@ type Planner struct {
 
 // nodeLoad sums the roles of one node, planned ones included.
 type nodeLoad struct {
-	ownedCount   int
-	standbyCount int
-	reserved     reservation
-	// standbyUseCounts holds, for each standby of this node's tasks, the number of those tasks.
-	standbyUseCounts map[string]int
+	// owned and standby are sums of controlstate.Task.Load.
+	owned, standby int
+	reserved       reservation
 }
 
 // NewPlanner returns a Planner without planned changes.
@@ -56,7 +50,6 @@ func NewPlanner(state *controlstate.State, getCondition func(name string) Condit
 		getCondition:  getCondition,
 		planned:       map[ident.TaskID]*controlstate.Task{},
 		loads:         map[string]*nodeLoad{},
-		peers:         map[string][]string{},
 		eligibleNodes: map[*furrowv1.StageSpec][]*controlstate.Node{},
 		ownerCounts:   map[ident.PipelineID]map[string]int{},
 	}
@@ -104,23 +97,26 @@ func (p *Planner) countRoles(task *controlstate.Task, delta int) {
 		p.getOwnerCounts(task.ID.Pipeline())[task.Owner.Name] += delta
 	}
 	if task.Standby != "" {
-		p.getLoad(task.Standby).standbyCount += delta
+		p.getLoad(task.Standby).standby += delta * task.Load()
 	}
 }
 
 func (l *nodeLoad) countOwnedTask(task *controlstate.Task, stage *furrowv1.StageSpec, delta int) {
-	l.ownedCount += delta
+	l.owned += delta * task.Load()
 	l.reserved = l.reserved.addTasks(stage, delta)
-	l.standbyUseCounts[task.Standby] += delta
-	if task.Standby == "" || l.standbyUseCounts[task.Standby] == 0 {
-		delete(l.standbyUseCounts, task.Standby)
+}
+
+func sumLoads(tasks []*controlstate.Task) (sum int) {
+	for _, task := range tasks {
+		sum += task.Load()
 	}
+	return sum
 }
 
 func (p *Planner) getLoad(name string) *nodeLoad {
 	load := p.loads[name]
 	if load == nil {
-		load = &nodeLoad{standbyCount: len(p.state.TasksWithStandby(name)), standbyUseCounts: map[string]int{}}
+		load = &nodeLoad{standby: sumLoads(p.state.TasksWithStandby(name))}
 		for _, task := range p.state.TasksOwnedBy(name) {
 			load.countOwnedTask(task, FindStage(p.state, task.ID), 1)
 		}
@@ -141,33 +137,8 @@ func (p *Planner) getOwnerCounts(pipeline ident.PipelineID) map[string]int {
 	return counts
 }
 
-// listPeers returns the sorted names of the nodes with which the named node exchanges appends or deliveries.
-func (p *Planner) listPeers(name string) []string {
-	peers, found := p.peers[name]
-	if found || name == "" {
-		return peers
-	}
-	owned, followed := p.state.TasksOwnedBy(name), p.state.TasksWithStandby(name)
-	for _, task := range owned[:min(len(owned), maxPeerTaskCount)] {
-		peers = append(peers, task.Standby)
-		for _, id := range p.listNeighbors(task.ID) {
-			peers = append(peers, p.Task(id).Owner.Name)
-		}
-	}
-	for _, task := range followed[:min(len(followed), maxPeerTaskCount)] {
-		peers = append(peers, task.Owner.Name)
-	}
-	slices.Sort(peers)
-	p.peers[name] = slices.Compact(peers)
-	return p.peers[name]
-}
-
 func (p *Planner) listProducers(task ident.TaskID) []ident.TaskID {
 	return selectNeighbors(p.state.UpstreamTasks(task), task)
-}
-
-func (p *Planner) listNeighbors(task ident.TaskID) []ident.TaskID {
-	return append(p.listProducers(task), listConsumers(p.state, task)...)
 }
 
 func (p *Planner) listEligibleNodes(stage *furrowv1.StageSpec) []*controlstate.Node {

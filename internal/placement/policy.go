@@ -3,8 +3,7 @@
 // A Planner chooses the owners and standbys that the scheduler proposes; it is a pure function of the control state.
 // A Policy chooses the followers and witnesses of this node's own logs; it needs no quorum and tolerates a stale view.
 //
-// Both spread the copies of a task over three zones, and both prefer nodes that already exchange traffic, because
-// each further peer costs a connection, and a handshake when it is first needed.
+// Both spread the copies of a task over three zones, and otherwise prefer the nodes whose radios carry the least.
 package placement
 
 import (

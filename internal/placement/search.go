@@ -14,13 +14,13 @@ const (
 )
 
 // conditionCosts is the conflict cost of a node that may be about to fail.
-var conditionCosts = [...]int{Flapping: 1500, Suspected: 5000}
+var conditionCosts = [...]int{Flapping: 150 * controlstate.MinLoad, Suspected: 500 * controlstate.MinLoad}
 
-// rating is the cost of giving a role to a node. One more task on the node costs costPerRole.
+// rating is the cost of giving a role to a node. Its unit is that of controlstate.Task.Load.
 type rating struct {
 	// conflict is the cost of weakening fault tolerance.
 	conflict int
-	// load is the cost of the node's other roles, and of a further connection.
+	// load is the cost of the node's other roles.
 	load int
 }
 
@@ -28,26 +28,22 @@ type rating struct {
 type search struct {
 	task *controlstate.Task
 	role string
-	// hints names nodes that are compared in addition to the sample.
-	hints []string
 	// rateNode is called for eligible nodes only.
 	rateNode func(node *controlstate.Node) (result rating, isAcceptable bool)
 }
 
-// runSearch returns the cheapest node among the hints and a pseudorandom sample, or nil if no node is acceptable.
+// runSearch returns the cheapest node among a pseudorandom sample, or nil if no node is acceptable.
 func (p *Planner) runSearch(s search) *controlstate.Node {
 	stage := FindStage(p.state, s.task.ID)
 	nodes := p.listEligibleNodes(stage)
-	if len(nodes) == 0 {
-		return nil
-	}
 	key := rendezvous.Key(rendezvous.Key(s.task.ID).Score(s.role) + s.task.Version)
 	var best cheapest
 	var ratedCount, conflictFreeCount int
-	offerNode := func(node *controlstate.Node) {
+	for offset := 0; offset < len(nodes) && conflictFreeCount < sampleSize && ratedCount < maxRatedCount; offset++ {
+		node := nodes[permuteIndex(key, offset, len(nodes))]
 		condition := p.getCondition(node.Member.Name)
 		if condition == Failed {
-			return
+			continue
 		}
 		if result, isAcceptable := s.rateNode(node); isAcceptable {
 			result.conflict += conditionCosts[condition]
@@ -58,14 +54,12 @@ func (p *Planner) runSearch(s search) *controlstate.Node {
 			}
 		}
 	}
-	startIndex := int(key.Score("") % uint64(len(nodes)))
-	for offset := 0; offset < len(nodes) && conflictFreeCount < sampleSize && ratedCount < maxRatedCount; offset++ {
-		offerNode(nodes[(startIndex+offset)%len(nodes)])
-	}
-	for _, name := range s.hints {
-		if node, found := p.state.Node(name); found && isEligible(node, stage) {
-			offerNode(node)
-		}
-	}
 	return best.node
+}
+
+// permuteIndex maps the offsets below count to all indexes below count. Nodes are sorted by name, and neighbors in
+// that order are often of one kind, so it advances by a prime that exceeds any count.
+func permuteIndex(key rendezvous.Key, offset, count int) int {
+	const stride = 2_654_435_761
+	return int((key.Score("")%uint64(count) + uint64(offset)*stride) % uint64(count))
 }

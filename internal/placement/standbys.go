@@ -1,35 +1,31 @@
 package placement
 
 import (
-	"maps"
 	"slices"
 
 	"furrow.example/furrow/internal/controlstate"
 )
 
-// sharedStandbyCount is the number of standbys that the tasks of one node share. Fewer would concentrate the node's
-// load after its failure; more would cost connections.
-const sharedStandbyCount = 4
-
 // The costs of a standby.
 const (
-	costStandbyOwnsPipelineTask = 40
-	// costStandbyNotShared is the load difference at which a nearly empty node beats the owner's shared standbys.
-	costStandbyNotShared = 6 * costPerRole
-	// costStandbyHandshake applies during a failover, whose first commit waits for the new standby.
-	costStandbyHandshake    = 200
-	costStandbyConsumerZone = 300
-	costStandbyIsConsumer   = 300
-	costStandbyOwnerZone    = 2000
-	costStandbyNoCapacity   = 4000
+	costStandbyOwnsPipelineTask = 4 * controlstate.MinLoad
+	costStandbyConsumerZone     = 10 * controlstate.MinLoad
+	costStandbyIsConsumer       = 30 * controlstate.MinLoad
+	costStandbyOwnerZone        = 200 * controlstate.MinLoad
+	costStandbyNoCapacity       = 400 * controlstate.MinLoad
+	// sameOwnerLoadFactor weighs the tasks that a standby would take over in the same failover, which compete for its link.
+	sameOwnerLoadFactor = 3
 )
 
 // ChooseStandby returns the name of the best standby for task, or "" if only its owner is eligible. The task's
-// planned owner must have a record. isFailover states that the task is stalled until the standby has been reached.
-func (p *Planner) ChooseStandby(task *controlstate.Task, isFailover bool) string {
+// planned owner must have a record.
+func (p *Planner) ChooseStandby(task *controlstate.Task) string {
 	owner, _ := p.state.Node(task.Owner.Name)
 	stage, ownerCounts := FindStage(p.state, task.ID), p.getOwnerCounts(task.ID.Pipeline())
-	peers, useCounts := p.listPeers(owner.Member.Name), p.getLoad(owner.Member.Name).standbyUseCounts
+	sameOwnerLoads := map[string]int{}
+	for _, sibling := range p.state.TasksOwnedBy(owner.Member.Name) {
+		sameOwnerLoads[p.Task(sibling.ID).Standby] += sibling.Load()
+	}
 	consumer := ""
 	if consumers := listConsumers(p.state, task.ID); len(consumers) > 0 {
 		consumer = p.Task(consumers[0]).Owner.Name
@@ -38,21 +34,17 @@ func (p *Planner) ChooseStandby(task *controlstate.Task, isFailover bool) string
 
 	rateNode := func(node *controlstate.Node) (rating, bool) {
 		name := node.Member.Name
-		load, isShared, isPeer := p.getLoad(name), useCounts[name] > 0, slices.Contains(peers, name)
+		load := p.getLoad(name)
 		return rating{
 			conflict: costIf(!p.hasCapacity(node, task, stage), costStandbyNoCapacity) +
 				costIf(node.Zone == owner.Zone, costStandbyOwnerZone) +
 				costIf(name == consumer, costStandbyIsConsumer) +
 				costIf(slices.Contains(consumerZones, node.Zone), costStandbyConsumerZone) +
 				costIf(ownerCounts[name] > 0, costStandbyOwnsPipelineTask),
-			load: (load.ownedCount+load.standbyCount+useCounts[name])*costPerRole +
-				costIf(!isShared && len(useCounts) >= sharedStandbyCount, costStandbyNotShared) +
-				costIf(!isShared && !isPeer, costNewPeer) +
-				costIf(isFailover && !isPeer, costStandbyHandshake),
+			load: load.owned + load.standby + sameOwnerLoadFactor*sameOwnerLoads[name],
 		}, node != owner
 	}
-	hints := slices.Concat(peers, slices.Sorted(maps.Keys(useCounts)))
-	if node := p.runSearch(search{task: task, role: "standby", hints: hints, rateNode: rateNode}); node != nil {
+	if node := p.runSearch(search{task: task, role: "standby", rateNode: rateNode}); node != nil {
 		return node.Member.Name
 	}
 	return ""

@@ -101,9 +101,8 @@ func (l *Log) findDisk(condition func(platform.DiskUsage) bool) string {
 // isFull reports whether the disk of f holds the log back, so that another follower would help.
 func (l *Log) isFull(f *follower) bool {
 	usage := l.peers.get(f.member.Name).usage
-	lacksEntries := l.layout.FindMissing(f.held, l.firstIndex) < l.layout.LastSegment().FirstIndex
 	return f.isWaitingForDisk ||
-		lacksEntries && !admitsBytes(usage, platform.ClassBulk, MaxEntryBytes) ||
+		l.lacksClosedEntries(f) && !admitsBytes(usage, platform.ClassBulk, MaxEntryBytes) ||
 		l.exceedsQuota(usage) && !l.exceedsQuota(l.env.Store.Usage())
 }
 

@@ -20,6 +20,7 @@ type follower struct {
 	held, sent manifest.Extents
 	// tail carries the entries of the last segment, and repair those of closed segments.
 	tail, repair transfer
+	repairWindow repairWindow
 	// sentNotice and acknowledgedNotice track what writes carry besides entries.
 	sentNotice, acknowledgedNotice notice
 	// announcedBytes is content.committedBytes at the last write.
@@ -69,7 +70,12 @@ func (f *follower) acknowledge(holdings manifest.Holdings, manifestCounter uint6
 		extents.AddAll(holdings.Extents)
 		extents.Trim(firstIndex)
 	}
-	f.repair.acknowledge(f.held, firstIndex, now)
+	if previousBytes := f.repair.byteCount; previousBytes > 0 {
+		latency := now - f.repair.writes[0].sendTime
+		if f.repair.acknowledge(f.held, firstIndex, now) {
+			f.repairWindow.recordReply(previousBytes-f.repair.byteCount, latency)
+		}
+	}
 	hasProgressed := f.tail.acknowledge(f.held, firstIndex, now) || len(f.tail.writes) == 0 && f.acknowledgedNotice != previous
 
 	// A reply without progress after a stall follows the writes in flight, so those are lost.
@@ -99,6 +105,7 @@ type transfer struct {
 }
 
 type sentWrite struct {
+	sendTime  time.Duration
 	extent    manifest.Extent
 	byteCount int
 }
@@ -107,7 +114,7 @@ func (t *transfer) add(extent manifest.Extent, byteCount int, now time.Duration)
 	if len(t.writes) == 0 {
 		t.progressTime = now
 	}
-	t.writes = append(t.writes, sentWrite{extent: extent, byteCount: byteCount})
+	t.writes = append(t.writes, sentWrite{sendTime: now, extent: extent, byteCount: byteCount})
 	t.byteCount += byteCount
 }
 

@@ -76,7 +76,11 @@ func (l *Log) replaceFollowers(count int) {
 			l.detector.Health(candidate.Name) == detector.Failed ||
 			needsAnswer && !l.hasAnsweredRecently(candidate.Name)
 	}
-	isDoubtful := func(candidate ident.Member) bool { return isUnusable(candidate) || l.isDoubtful(candidate.Name) }
+	// A spare must not be silent too. The witnesses that have answered the fence are not.
+	isSpare := count > followerCount && !l.failover.isCreation
+	isDoubtful := func(candidate ident.Member) bool {
+		return isUnusable(candidate) || l.isDoubtful(candidate.Name) || isSpare && !l.hasAnsweredRecently(candidate.Name)
+	}
 	for _, isExcluded := range [...]func(ident.Member) bool{isDoubtful, isUnusable} {
 		for len(chosen) < count {
 			candidate, found := l.findCandidate(chosen, isExcluded)
@@ -150,9 +154,9 @@ func (l *Log) reviewFollowers() {
 	hasFullFollower := slices.ContainsFunc(l.followers, l.isFull)
 	if hasFullFollower {
 		l.service.reviewAlarm.FireWithin(reviewRetryDelay)
-	} else if l.isUnderReplicated() {
-		return // The end of the repair requests another review.
 	}
+	// During a repair, only a follower that is itself incomplete may go. The end of the repair requests another review.
+	keepsCompleteCopies := !hasFullFollower && l.isUnderReplicated()
 	preferred := l.rankFollowers(l.followers, func(candidate ident.Member) bool {
 		if existing := l.findFollower(candidate.Name); existing != nil {
 			return l.isFull(existing)
@@ -169,7 +173,9 @@ func (l *Log) reviewFollowers() {
 
 	chosen := slices.Clone(l.followers)
 	for _, candidate := range preferred {
-		position := slices.IndexFunc(chosen, func(f *follower) bool { return !isPreferred(f) })
+		position := slices.IndexFunc(chosen, func(f *follower) bool {
+			return !isPreferred(f) && (!keepsCompleteCopies || l.lacksClosedEntries(f))
+		})
 		switch {
 		case position < 0 || findByName(chosen, candidate.Name) != nil:
 		case l.hasAnsweredRecently(candidate.Name):
@@ -208,7 +214,17 @@ func (l *Log) watchProgress(f *follower) {
 		return
 	}
 	deadline := f.progressTime + l.detector.FollowerTimeout()
-	if !l.hasPassed(deadline) || !l.hasPassed(deadline+l.computeTransferAllowance(f)) || !l.startAttempt(&f.stall) {
+	allowance := l.computeTransferAllowance(f)
+	if l.hasAnsweredRecently(f.member.Name) {
+		// The follower is congested, not gone. Replacing it would add a repair to the congestion.
+		allowance = maxTransferAllowance
+		l.alarm.FireWithin(l.peers.get(f.member.Name).answerTime + l.detector.FollowerTimeout() - l.env.Clock.Now())
+	}
+	if !l.hasPassed(deadline) {
+		return
+	}
+	l.peers.probe(f.member.Name)
+	if !l.hasPassed(deadline+allowance) || !l.startAttempt(&f.stall) {
 		return
 	}
 	l.sendWrite(f, platform.ClassData, nil, 0)
@@ -239,6 +255,7 @@ func (l *Log) openSegment(followers []*follower) {
 	l.followers = followers
 	l.publish(l.layout.WithSegment(l.commitIndex, manifest.ReplicaSet{l.env.Self, followers[0].member, followers[1].member}))
 	l.segmentVersion, l.isRepairReported = l.layout.Version, false
+	l.repairStartTime = l.env.Clock.Now() + repairDelayRoundTrips*l.env.Network.RoundTripTime("")
 	l.trace("replicas changed", "replicas", l.listReplicaNames())
 }
 

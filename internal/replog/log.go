@@ -2,6 +2,7 @@ package replog
 
 import (
 	"fmt"
+	"time"
 
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
@@ -49,11 +50,14 @@ type Log struct {
 	review         reviewState
 	// holders names the nodes that may store entries and have not been sent a Release.
 	holders          []string
+	repairStartTime  time.Duration
 	isRepairReported bool
 
 	witnesses *witnessClient
 	fetcher   *fetcher
 	capacity  capacityState
+	// loadSample is where the current measurement of the log's rate started.
+	loadSample loadSample
 }
 
 func newLog(service *Service, task *controlstate.Task, observer Observer) *Log {
@@ -202,6 +206,7 @@ func (l *Log) handleReply(from ident.Member, message *replogpb.Message) {
 	case *replogpb.Message_FenceReplicaReply:
 		l.handleFenceReplicaReply(from, body.FenceReplicaReply)
 	case *replogpb.Message_FenceWitnessReply:
+		l.peers.noteAnswer(from.Name)
 		l.witnesses.handleFenceReply(from, body.FenceWitnessReply)
 	case *replogpb.Message_StoreManifestReply:
 		l.witnesses.handleStoreReply(from, body.StoreManifestReply)

@@ -12,13 +12,35 @@ import (
 )
 
 const (
-	// nodeRepairWindowBytes and followerRepairWindowBytes bound the repair bytes in flight. The link, on which repair
-	// has the lowest priority, sets the rate.
-	nodeRepairWindowBytes     = 2 << 20
-	followerRepairWindowBytes = 512 << 10
+	minRepairWindowBytes = 48 << 10
+	maxRepairWindowBytes = 1 << 20
+	// repairQueueDelay is the delay beyond the fastest repair write from which a link counts as full.
+	repairQueueDelay = 20 * time.Millisecond
+	// maxRepairWriteBytes spreads a window over several writes, so that each reply releases a short burst.
+	maxRepairWriteBytes = 16 << 10
+	// repairDelayRoundTrips is how long after a change of followers the repair starts. The failure that caused the
+	// change also causes failovers, which need the same links until then.
+	repairDelayRoundTrips = 8
 	// repairTimeout is the time without progress after which repair bytes count as lost.
 	repairTimeout = time.Second
 )
+
+// repairWindow bounds the repair bytes in flight to one follower by what the links carry without a queue. A queue would
+// delay every append and failover on both nodes.
+type repairWindow struct {
+	extraBytes int
+	minLatency time.Duration
+}
+
+func (w *repairWindow) getLimitBytes() int { return minRepairWindowBytes + w.extraBytes }
+
+func (w *repairWindow) recordReply(byteCount int, latency time.Duration) {
+	w.minLatency = min(cmp.Or(w.minLatency, latency), latency)
+	if latency > w.minLatency+max(repairQueueDelay, w.minLatency/3) {
+		byteCount = -byteCount
+	}
+	w.extraBytes = min(max(0, w.extraBytes+byteCount), maxRepairWindowBytes)
+}
 
 // repairQueue shares a node's repair window among its logs, those with the fewest copies first.
 type repairQueue struct {
@@ -58,10 +80,15 @@ func (q *repairQueue) sendRepairs() {
 	}
 	q.hasChanged = false
 	slices.SortStableFunc(q.repairs, func(a, b queuedRepair) int { return cmp.Compare(a.copyCount, b.copyCount) })
-	budgetBytes := nodeRepairWindowBytes
+	// All repairs share this node's uplink, so together they get little more than the largest window.
+	windowBytes, usedBytes := 0, 0
 	for _, queued := range q.repairs {
-		budgetBytes -= queued.log.countRepairBytes()
+		usedBytes += queued.log.countRepairBytes()
+		for _, f := range queued.log.followers {
+			windowBytes = max(windowBytes, f.repairWindow.getLimitBytes())
+		}
 	}
+	budgetBytes := windowBytes + minRepairWindowBytes - usedBytes
 	for _, queued := range q.repairs {
 		if budgetBytes <= 0 {
 			return
@@ -86,6 +113,9 @@ func (l *Log) advanceRepair() {
 		}
 	}
 	if len(l.layout.Segments) > 1 {
+		if !l.hasPassed(l.repairStartTime) {
+			return
+		}
 		l.expireRepairWrites()
 		l.service.repairs.update(l, l.countCopies())
 		return
@@ -101,6 +131,11 @@ func (l *Log) advanceRepair() {
 func (l *Log) isUnderReplicated() bool {
 	return l.phase != phaseOpen || len(l.layout.Segments) > 1 || !l.witnesses.isLatestDurable() ||
 		slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.hasAnswered || l.isBroken(f) })
+}
+
+// lacksClosedEntries reports whether the repair of f is incomplete.
+func (l *Log) lacksClosedEntries(f *follower) bool {
+	return l.layout.FindMissing(f.held, l.firstIndex) < l.layout.LastSegment().FirstIndex
 }
 
 func (l *Log) isCopied(firstIndex, lastIndex uint64) bool {
@@ -134,20 +169,23 @@ func (l *Log) sendRepair(budgetBytes int) {
 		if !admitsBytes(l.env.Store.Usage(), platform.ClassBulk, 0) {
 			l.pollDisk(l.env.Self.Name)
 		} else if !l.fetcher.isRepairing(index, segmentEnd) {
-			l.fetcher.start(&fetch{index: index, lastIndex: segmentEnd, maxBytes: maxFetchBytes, isRepair: true})
+			l.fetcher.start(&fetch{index: index, lastIndex: segmentEnd, maxBytes: maxWriteBytes, isRepair: true})
 		}
 		index = l.layout.FindMissing(l.localExtents(), segmentEnd+1)
 	}
 	l.fetcher.sendRequests()
 	for _, f := range l.followers {
 		if f.hasAnswered && f.stall.attemptCount == 0 {
-			l.sendEntries(f, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, followerRepairWindowBytes-f.repair.byteCount))
+			l.sendEntries(f, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, f.repairWindow.getLimitBytes()-f.repair.byteCount))
 		}
 	}
 }
 
 func (l *Log) expireRepairWrites() {
 	for _, f := range l.followers {
+		if len(f.repair.writes) > 0 && l.env.Network.QueuedBytes(f.member.Name) > 0 && l.hasAnsweredRecently(f.member.Name) {
+			f.repair.progressTime = l.env.Clock.Now() // The writes wait for traffic of higher priority. Repeating them would add to it.
+		}
 		if len(f.repair.writes) > 0 && l.hasPassed(f.repair.progressTime+repairTimeout+l.computeTransferAllowance(f)) {
 			f.rewind()
 			f.needsWrite = true // An idle log has no other write to which the follower timeout applies.

@@ -95,9 +95,9 @@ func (l *Log) replicate() {
 // sendEntries sends the local entries from firstIndex to lastIndex that f neither holds nor has been sent, until
 // budgetBytes is used up. It reports whether it stopped at a full disk.
 func (l *Log) sendEntries(f *follower, class platform.Class, firstIndex, lastIndex uint64, budgetBytes int) (isWaitingForDisk bool) {
-	name, queue := f.member.Name, &f.tail
+	name, queue, maxBytes := f.member.Name, &f.tail, maxWriteBytes
 	if class == platform.ClassBulk {
-		queue = &f.repair
+		queue, maxBytes = &f.repair, maxRepairWriteBytes
 	}
 	for index := max(firstIndex, f.acknowledgedNotice.firstIndex); budgetBytes > 0; {
 		if index = l.layout.FindMissing(f.sent, index); index > lastIndex {
@@ -111,7 +111,7 @@ func (l *Log) sendEntries(f *follower, class platform.Class, firstIndex, lastInd
 			l.alarm.FireWithin(congestionPollInterval)
 			break
 		}
-		entries := l.loadEntries(index, min(lastIndex, l.layout.FindHeld(f.sent, index)-1), maxWriteBytes)
+		entries := l.loadEntries(index, min(lastIndex, l.layout.FindHeld(f.sent, index)-1), maxBytes)
 		extent, byteCount, _ := measureEntries(entries)
 		if !admitsBytes(l.peers.get(name).usage, class, queue.byteCount+byteCount) {
 			l.pollDisk(name)

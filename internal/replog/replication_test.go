@@ -145,7 +145,7 @@ func TestRepairServesFewestCopiesFirst(t *testing.T) {
 		owners[position].commitEntries(32, 128<<10)
 	}
 	endangered := owners[len(owners)-1]
-	c.failNodes(endangered.listReplicas()[1:]...)
+	c.failNodes(append(endangered.listReplicas()[1:], "n1")...)
 	c.RunFor(c.authority.ViewDelay)
 	endangered.waitUntilRepaired(2 * time.Second)
 	require.True(t, owners[len(owners)-2].log.Status().IsUnderReplicated)

@@ -1,6 +1,8 @@
 package replog
 
 import (
+	"slices"
+
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/replog/manifest"
@@ -11,6 +13,9 @@ import (
 
 // server answers the requests of owners to this node's replicas and witnesses. It drops malformed requests.
 type server struct {
+	// recentReads holds the latest requests for entries, oldest first.
+	recentReads []servedRead
+
 	env       platform.Env
 	outbox    *outbox
 	replicas  *replica.Store
@@ -100,7 +105,7 @@ func (s *server) serveRead(origin request, read *replogpb.Read) {
 	if read.GetIsBulk() {
 		class = platform.ClassBulk
 	}
-	if !extent.IsValid() || isCongested(s.env, origin.from, class) {
+	if !extent.IsValid() || isCongested(s.env, origin.from, class) || s.isReplyQueued(servedRead{origin, extent, class}) {
 		return
 	}
 	reply := &replogpb.ReadReply{Entries: &replogpb.Entries{Epoch: extent.Epoch, FirstIndex: extent.First}}
@@ -109,6 +114,24 @@ func (s *server) serveRead(origin request, read *replogpb.Read) {
 		reply.Entries.Data = source.Read(extent, int(min(read.MaxBytes, maxFetchBytes)))
 	}
 	s.reply(origin, class, &replogpb.Message{Body: &replogpb.Message_ReadReply{ReadReply: reply}})
+}
+
+// maxRecentReadCount exceeds the number of logs that one node's failure makes its successors read from this one.
+const maxRecentReadCount = 32
+
+type servedRead struct {
+	origin request
+	extent manifest.Extent
+	class  platform.Class
+}
+
+// isReplyQueued records read, and reports whether it repeats one whose reply may still wait for a slow link.
+func (s *server) isReplyQueued(read servedRead) bool {
+	if slices.Contains(s.recentReads, read) {
+		return s.env.Network.QueuedBytes(read.origin.from) > maxRepairWriteBytes
+	}
+	s.recentReads = append(s.recentReads[max(0, len(s.recentReads)+1-maxRecentReadCount):], read)
+	return false
 }
 
 // serveFenceReplica does not wait for an fsync. Only a restart can lose the fence epoch, and a restarted replica

@@ -61,6 +61,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 	s.peers = newPeerTable(env, control, s.outbox)
 	s.proposer = newWitnessProposer(env, control, s.listLogs)
 
+	startLoadReporter(env, control, s.listLogs)
 	witnesses := witness.Load(env.Store)
 	s.server = &server{
 		env:       env,

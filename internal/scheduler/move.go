@@ -10,7 +10,7 @@ import (
 
 // replicaWarmupTime is how long a new standby gets to copy the task's log before it becomes the owner. Whatever it
 // still lacks then, it reads from the other replicas, so the time affects only the length of the interruption.
-const replicaWarmupTime = time.Second
+const replicaWarmupTime = 3 * time.Second
 
 // move is a planned migration.
 type move struct {

@@ -101,7 +101,7 @@ func (p *plan) hasRunningOwner(task *controlstate.Task) bool {
 func (p *plan) assignTask(task *controlstate.Task, owner ident.Member) step {
 	isFailover := !task.Owner.IsZero() && !p.hasRunningOwner(task)
 	p.planner.SetRoles(task.ID, owner, "")
-	standby := p.planner.ChooseStandby(p.planner.Task(task.ID), isFailover)
+	standby := p.planner.ChooseStandby(p.planner.Task(task.ID))
 	p.planner.SetRoles(task.ID, owner, standby)
 	operation := controlstate.Assign{Task: task.ID, Epoch: task.Epoch, Owner: owner, Standby: standby}
 	return step{operation: operation, task: task, isFailover: isFailover}
@@ -116,7 +116,7 @@ func (p *plan) reviewStandby(task *controlstate.Task) string {
 	if grade == placement.StandbyIndependent || !p.hasRunningOwner(task) {
 		return task.Standby
 	}
-	replacement := p.planner.ChooseStandby(task, false)
+	replacement := p.planner.ChooseStandby(task)
 	if grade == placement.StandbyIneligible || p.planner.GradeStandby(task, replacement) > grade {
 		return replacement
 	}

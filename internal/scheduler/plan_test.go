@@ -115,8 +115,8 @@ func TestPlacementOfFieldFleetIsSpreadAndBalanced(t *testing.T) {
 	require.GreaterOrEqual(t, placed.ownedCounts[0], 4)
 	require.LessOrEqual(t, placed.ownedCounts[594], 12)
 	require.Less(t, placed.ownedCounts[599], 2*placed.ownedCounts[300])
-	require.LessOrEqual(t, placed.peerCounts[300], 13)
-	require.LessOrEqual(t, placed.standbyCounts[300], 5)
+	require.LessOrEqual(t, placed.peerCounts[300], 5*placed.ownedCounts[300], "peers follow the tasks, not the cluster size")
+	require.GreaterOrEqual(t, placed.standbyCounts[300], 7, "the tasks of a failed node spread over many links")
 }
 
 func TestPlacementStaysBalancedUnderChurnWithoutRebalancing(t *testing.T) {
@@ -131,7 +131,7 @@ func TestPlacementStaysBalancedUnderChurnWithoutRebalancing(t *testing.T) {
 	require.Less(t, placed.twoZoneCount, 500)
 	require.Less(t, placed.colocatedCount, 50)
 	require.LessOrEqual(t, placed.roleCounts[599], 2*placed.roleCounts[300])
-	require.LessOrEqual(t, placed.standbyCounts[300], 6)
+	require.GreaterOrEqual(t, placed.standbyCounts[300], placed.ownedCounts[300]-1)
 }
 
 func BenchmarkPlanFailover(b *testing.B) {

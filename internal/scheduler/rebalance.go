@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/controlstate"
@@ -16,7 +17,9 @@ const (
 	maxSourceCount    = 32
 	maxCandidateCount = 16
 	// nodesPerMove is the cluster size that allows a round one more concurrent move.
-	nodesPerMove = 50
+	nodesPerMove = 15
+	// churnLoadFactor is the multiple of the mean load from which a node is relieved while the cluster is not quiet.
+	churnLoadFactor = 1.35
 	// processWarmupTime is how long the target of a stage with started standbys gets to start its instance.
 	processWarmupTime = 30 * time.Second
 )
@@ -72,18 +75,18 @@ func (r *rebalancer) drawCandidates(source *controlstate.Node) []*controlstate.T
 	return tasks
 }
 
-// planRebalancingMove plans the move of the first of tasks whose owner is overloaded, and for which there is a target.
-// The target has at least two tasks fewer, so every move reduces the imbalance and rebalancing ends.
+// planRebalancingMove plans the move of the busiest of tasks whose owner is overloaded, and for which there is a
+// target. The target ends up with less load than the owner had, so every move reduces the imbalance and rebalancing ends.
 func planRebalancingMove(planner *placement.Planner, tasks []*controlstate.Task, isQuiet bool) (planned move, found bool) {
-	for _, task := range tasks {
-		ownedCount, threshold := planner.CountOwnedTasks(task.Owner.Name), planner.ComputeMeanLoad(task)
+	for _, task := range slices.SortedStableFunc(slices.Values(tasks), func(a, b *controlstate.Task) int { return b.Load() - a.Load() }) {
+		load, threshold := planner.GetOwnedLoad(task.Owner.Name), planner.ComputeMeanLoad(task)
 		if !isQuiet {
-			threshold = 2*threshold + 2
+			threshold = churnLoadFactor*threshold + 2*controlstate.MinLoad
 		}
-		if float64(ownedCount) <= threshold {
+		if float64(load) <= threshold {
 			continue
 		}
-		if target := planner.ChooseLessLoadedOwner(task, min(ownedCount-2, ownedCount*3/4)); target != nil {
+		if target := planner.ChooseLessLoadedOwner(task, min(load-task.Load()-controlstate.MinLoad, load*3/4)); target != nil {
 			planner.SetRoles(task.ID, target.Member, "")
 			return move{task: task.ID, target: target.Member.Name}, true
 		}

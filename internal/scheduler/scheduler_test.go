@@ -238,7 +238,7 @@ func TestRebalancingFillsNewNodesGraduallyAndEnds(t *testing.T) {
 		}
 		return count
 	}
-	fleet.RunFor(quietJoinWindow + 4*time.Second)
+	fleet.RunFor(quietJoinWindow + 3*time.Second + replicaWarmupTime)
 	require.InDelta(t, 2, countMoves(), 1)
 	fleet.RunFor(time.Minute)
 	for _, host := range fleet.Hosts() {

@@ -145,6 +145,7 @@ type Operation struct {
 	//	*Operation_DeletePipeline
 	//	*Operation_ReadPipeline
 	//	*Operation_Assign
+	//	*Operation_SetLoad
 	//	*Operation_SetStandby
 	//	*Operation_SetWitnesses
 	//	*Operation_RevokeToken
@@ -289,6 +290,15 @@ func (x *Operation) GetAssign() *Assignment {
 	return nil
 }
 
+func (x *Operation) GetSetLoad() *SetLoad {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetLoad); ok {
+			return x.SetLoad
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetSetStandby() *Assignment {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetStandby); ok {
@@ -364,6 +374,10 @@ type Operation_Assign struct {
 	Assign *Assignment `protobuf:"bytes,11,opt,name=assign,proto3,oneof"`
 }
 
+type Operation_SetLoad struct {
+	SetLoad *SetLoad `protobuf:"bytes,15,opt,name=set_load,json=setLoad,proto3,oneof"`
+}
+
 type Operation_SetStandby struct {
 	SetStandby *Assignment `protobuf:"bytes,12,opt,name=set_standby,json=setStandby,proto3,oneof"`
 }
@@ -397,6 +411,8 @@ func (*Operation_DeletePipeline) isOperation_Kind() {}
 func (*Operation_ReadPipeline) isOperation_Kind() {}
 
 func (*Operation_Assign) isOperation_Kind() {}
+
+func (*Operation_SetLoad) isOperation_Kind() {}
 
 func (*Operation_SetStandby) isOperation_Kind() {}
 
@@ -526,6 +542,67 @@ func (x *Assignment) GetStandby() string {
 	return ""
 }
 
+// SetLoad is the encoding of controlstate.SetLoad.
+type SetLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	KibPerSecond  uint32                 `protobuf:"varint,3,opt,name=kib_per_second,json=kibPerSecond,proto3" json:"kib_per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLoad) Reset() {
+	*x = SetLoad{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLoad) ProtoMessage() {}
+
+func (x *SetLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLoad.ProtoReflect.Descriptor instead.
+func (*SetLoad) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SetLoad) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *SetLoad) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SetLoad) GetKibPerSecond() uint32 {
+	if x != nil {
+		return x.KibPerSecond
+	}
+	return 0
+}
+
 // SetWitnesses is the encoding of controlstate.SetWitnesses.
 type SetWitnesses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -537,7 +614,7 @@ type SetWitnesses struct {
 
 func (x *SetWitnesses) Reset() {
 	*x = SetWitnesses{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +626,7 @@ func (x *SetWitnesses) String() string {
 func (*SetWitnesses) ProtoMessage() {}
 
 func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +639,7 @@ func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses.ProtoReflect.Descriptor instead.
 func (*SetWitnesses) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetWitnesses) GetTasks() []*SetWitnesses_Change {
@@ -600,7 +677,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +689,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +702,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Node) GetMember() *identpb.Member {
@@ -726,7 +803,7 @@ type Pipeline struct {
 
 func (x *Pipeline) Reset() {
 	*x = Pipeline{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +815,7 @@ func (x *Pipeline) String() string {
 func (*Pipeline) ProtoMessage() {}
 
 func (x *Pipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +828,7 @@ func (x *Pipeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
 func (*Pipeline) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pipeline) GetId() uint64 {
@@ -801,7 +878,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +890,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +903,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TaskList) GetMembers() []*identpb.Member {
@@ -862,7 +939,7 @@ type ExecutedRequests struct {
 
 func (x *ExecutedRequests) Reset() {
 	*x = ExecutedRequests{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +951,7 @@ func (x *ExecutedRequests) String() string {
 func (*ExecutedRequests) ProtoMessage() {}
 
 func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +964,7 @@ func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedRequests.ProtoReflect.Descriptor instead.
 func (*ExecutedRequests) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExecutedRequests) GetIds() []uint64 {
@@ -924,7 +1001,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1013,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1026,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Snapshot) GetClusterId() uint64 {
@@ -1040,7 +1117,7 @@ type SetWitnesses_Change struct {
 
 func (x *SetWitnesses_Change) Reset() {
 	*x = SetWitnesses_Change{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1129,7 @@ func (x *SetWitnesses_Change) String() string {
 func (*SetWitnesses_Change) ProtoMessage() {}
 
 func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1142,7 @@ func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses_Change.ProtoReflect.Descriptor instead.
 func (*SetWitnesses_Change) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *SetWitnesses_Change) GetTask() uint64 {
@@ -1098,7 +1175,7 @@ type TaskList_WitnessSet struct {
 
 func (x *TaskList_WitnessSet) Reset() {
 	*x = TaskList_WitnessSet{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1187,7 @@ func (x *TaskList_WitnessSet) String() string {
 func (*TaskList_WitnessSet) ProtoMessage() {}
 
 func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1200,7 @@ func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_WitnessSet.ProtoReflect.Descriptor instead.
 func (*TaskList_WitnessSet) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *TaskList_WitnessSet) GetMemberIndexes() []uint32 {
@@ -1142,13 +1219,14 @@ type TaskList_Task struct {
 	WitnessGeneration uint64                 `protobuf:"varint,5,opt,name=witness_generation,json=witnessGeneration,proto3" json:"witness_generation,omitempty"`
 	WitnessSetIndex   uint32                 `protobuf:"varint,6,opt,name=witness_set_index,json=witnessSetIndex,proto3" json:"witness_set_index,omitempty"`
 	Version           uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	KibPerSecond      uint32                 `protobuf:"varint,8,opt,name=kib_per_second,json=kibPerSecond,proto3" json:"kib_per_second,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TaskList_Task) Reset() {
 	*x = TaskList_Task{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1238,7 @@ func (x *TaskList_Task) String() string {
 func (*TaskList_Task) ProtoMessage() {}
 
 func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1251,7 @@ func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_Task.ProtoReflect.Descriptor instead.
 func (*TaskList_Task) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8, 1}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9, 1}
 }
 
 func (x *TaskList_Task) GetId() uint64 {
@@ -1225,6 +1303,13 @@ func (x *TaskList_Task) GetVersion() uint64 {
 	return 0
 }
 
+func (x *TaskList_Task) GetKibPerSecond() uint32 {
+	if x != nil {
+		return x.KibPerSecond
+	}
+	return 0
+}
+
 var File_furrow_controlstate_v1_controlstate_proto protoreflect.FileDescriptor
 
 const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
@@ -1237,7 +1322,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\xb7\x06\n" +
+	"operations\"\xf5\x06\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -1251,7 +1336,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x0fdelete_pipeline\x18\t \x01(\x04H\x00R\x0edeletePipeline\x12%\n" +
 	"\rread_pipeline\x18\n" +
 	" \x01(\x04H\x00R\freadPipeline\x12<\n" +
-	"\x06assign\x18\v \x01(\v2\".furrow.controlstate.v1.AssignmentH\x00R\x06assign\x12E\n" +
+	"\x06assign\x18\v \x01(\v2\".furrow.controlstate.v1.AssignmentH\x00R\x06assign\x12<\n" +
+	"\bset_load\x18\x0f \x01(\v2\x1f.furrow.controlstate.v1.SetLoadH\x00R\asetLoad\x12E\n" +
 	"\vset_standby\x18\f \x01(\v2\".furrow.controlstate.v1.AssignmentH\x00R\n" +
 	"setStandby\x12K\n" +
 	"\rset_witnesses\x18\r \x01(\v2$.furrow.controlstate.v1.SetWitnessesH\x00R\fsetWitnesses\x12#\n" +
@@ -1266,7 +1352,11 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05owner\x18\x03 \x01(\v2\x17.furrow.ident.v1.MemberR\x05owner\x12\x18\n" +
-	"\astandby\x18\x04 \x01(\tR\astandby\"\xd8\x01\n" +
+	"\astandby\x18\x04 \x01(\tR\astandby\"Y\n" +
+	"\aSetLoad\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
+	"\x0ekib_per_second\x18\x03 \x01(\rR\fkibPerSecond\"\xd8\x01\n" +
 	"\fSetWitnesses\x12A\n" +
 	"\x05tasks\x18\x01 \x03(\v2+.furrow.controlstate.v1.SetWitnesses.ChangeR\x05tasks\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.furrow.ident.v1.MemberR\amembers\x1aR\n" +
@@ -1301,14 +1391,14 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"\xde\x03\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\x84\x04\n" +
 	"\bTaskList\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.furrow.ident.v1.MemberR\amembers\x12N\n" +
 	"\fwitness_sets\x18\x02 \x03(\v2+.furrow.controlstate.v1.TaskList.WitnessSetR\vwitnessSets\x12;\n" +
 	"\x05tasks\x18\x03 \x03(\v2%.furrow.controlstate.v1.TaskList.TaskR\x05tasks\x1a3\n" +
 	"\n" +
 	"WitnessSet\x12%\n" +
-	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\x1a\xdc\x01\n" +
+	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\x1a\x82\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vowner_index\x18\x02 \x01(\rR\n" +
@@ -1317,7 +1407,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\astandby\x18\x04 \x01(\tR\astandby\x12-\n" +
 	"\x12witness_generation\x18\x05 \x01(\x04R\x11witnessGeneration\x12*\n" +
 	"\x11witness_set_index\x18\x06 \x01(\rR\x0fwitnessSetIndex\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion\"@\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x12$\n" +
+	"\x0ekib_per_second\x18\b \x01(\rR\fkibPerSecond\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xb4\x04\n" +
@@ -1348,60 +1439,62 @@ func file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_controlstate_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: furrow.controlstate.v1.Batch
 	(*Request)(nil),             // 1: furrow.controlstate.v1.Request
 	(*Operation)(nil),           // 2: furrow.controlstate.v1.Operation
 	(*Admission)(nil),           // 3: furrow.controlstate.v1.Admission
 	(*Assignment)(nil),          // 4: furrow.controlstate.v1.Assignment
-	(*SetWitnesses)(nil),        // 5: furrow.controlstate.v1.SetWitnesses
-	(*Node)(nil),                // 6: furrow.controlstate.v1.Node
-	(*Pipeline)(nil),            // 7: furrow.controlstate.v1.Pipeline
-	(*TaskList)(nil),            // 8: furrow.controlstate.v1.TaskList
-	(*ExecutedRequests)(nil),    // 9: furrow.controlstate.v1.ExecutedRequests
-	(*Snapshot)(nil),            // 10: furrow.controlstate.v1.Snapshot
-	(*SetWitnesses_Change)(nil), // 11: furrow.controlstate.v1.SetWitnesses.Change
-	nil,                         // 12: furrow.controlstate.v1.Node.LabelsEntry
-	(*TaskList_WitnessSet)(nil), // 13: furrow.controlstate.v1.TaskList.WitnessSet
-	(*TaskList_Task)(nil),       // 14: furrow.controlstate.v1.TaskList.Task
-	(*identpb.Member)(nil),      // 15: furrow.ident.v1.Member
-	(*v1.PipelineSpec)(nil),     // 16: furrow.v1.PipelineSpec
+	(*SetLoad)(nil),             // 5: furrow.controlstate.v1.SetLoad
+	(*SetWitnesses)(nil),        // 6: furrow.controlstate.v1.SetWitnesses
+	(*Node)(nil),                // 7: furrow.controlstate.v1.Node
+	(*Pipeline)(nil),            // 8: furrow.controlstate.v1.Pipeline
+	(*TaskList)(nil),            // 9: furrow.controlstate.v1.TaskList
+	(*ExecutedRequests)(nil),    // 10: furrow.controlstate.v1.ExecutedRequests
+	(*Snapshot)(nil),            // 11: furrow.controlstate.v1.Snapshot
+	(*SetWitnesses_Change)(nil), // 12: furrow.controlstate.v1.SetWitnesses.Change
+	nil,                         // 13: furrow.controlstate.v1.Node.LabelsEntry
+	(*TaskList_WitnessSet)(nil), // 14: furrow.controlstate.v1.TaskList.WitnessSet
+	(*TaskList_Task)(nil),       // 15: furrow.controlstate.v1.TaskList.Task
+	(*identpb.Member)(nil),      // 16: furrow.ident.v1.Member
+	(*v1.PipelineSpec)(nil),     // 17: furrow.v1.PipelineSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
 	2,  // 1: furrow.controlstate.v1.Request.operations:type_name -> furrow.controlstate.v1.Operation
-	6,  // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
+	7,  // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
 	3,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
-	15, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
+	16, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
 	3,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
-	7,  // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	7,  // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	7,  // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
+	8,  // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	8,  // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	8,  // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
 	4,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
-	4,  // 10: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
-	5,  // 11: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
-	15, // 12: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	15, // 13: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	11, // 14: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	15, // 15: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	15, // 16: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	12, // 17: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	16, // 18: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	15, // 19: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	13, // 20: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	14, // 21: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	15, // 22: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	6,  // 23: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	7,  // 24: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	8,  // 25: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	9,  // 26: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	9,  // 27: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
+	4,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
+	6,  // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
+	16, // 13: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	16, // 14: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	12, // 15: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	16, // 16: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	16, // 17: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	13, // 18: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	17, // 19: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	16, // 20: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	14, // 21: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	15, // 22: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	16, // 23: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	7,  // 24: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	8,  // 25: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	9,  // 26: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	10, // 27: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	10, // 28: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -1421,6 +1514,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_DeletePipeline)(nil),
 		(*Operation_ReadPipeline)(nil),
 		(*Operation_Assign)(nil),
+		(*Operation_SetLoad)(nil),
 		(*Operation_SetStandby)(nil),
 		(*Operation_SetWitnesses)(nil),
 		(*Operation_RevokeToken)(nil),
@@ -1431,7 +1525,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_controlstate_proto_rawDesc), len(file_furrow_controlstate_v1_controlstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

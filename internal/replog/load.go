@@ -1,0 +1,53 @@
+package replog
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	loadInterval = 10 * time.Second
+	// loadChangeFactor is the ratio to the recorded load from which a measurement is worth a consensus command.
+	loadChangeFactor = 1.6
+)
+
+type loadSample struct {
+	isSet          bool
+	committedBytes int64
+}
+
+// startLoadReporter keeps the rates of this node's logs in the control state, so that placement can balance the radios.
+func startLoadReporter(env platform.Env, control Control, listLogs func() []*Log) {
+	var alarm *platform.Alarm
+	alarm = platform.NewAlarm(env.Clock, func() {
+		alarm.Reset(loadInterval)
+		var operations []controlstate.Operation
+		for _, log := range listLogs() {
+			if operation, hasChanged := log.measureLoad(); hasChanged {
+				operations = append(operations, operation)
+			}
+		}
+		if len(operations) > 0 {
+			control.Propose(0, operations, loadInterval/2, func([]error, error) {}) // The next interval is the retry.
+		}
+	})
+	alarm.Reset(time.Duration(env.Random.Int64N(int64(loadInterval))))
+}
+
+// measureLoad ends one interval. The time before the first full interval is skipped, because a new owner commits a backlog.
+func (l *Log) measureLoad() (operation controlstate.SetLoad, hasChanged bool) {
+	previous := l.loadSample
+	l.loadSample = loadSample{isSet: l.phase == phaseOpen, committedBytes: l.committedBytes}
+	record, found := l.service.control.State().Task(l.task)
+	if !found || !previous.isSet {
+		return operation, false
+	}
+	recorded := float64(record.Load())
+	measured := float64(l.committedBytes-previous.committedBytes) / 1024 / loadInterval.Seconds()
+	measured = min(max(measured, controlstate.MinLoad), controlstate.MaxLoad)
+	// One interval may hold a burst or a checkpoint, so the record moves only part of the way.
+	operation = controlstate.SetLoad{Task: l.task, Epoch: l.epoch, KiBPerSecond: uint32((2*measured + recorded) / 3)}
+	return operation, max(measured, recorded) > loadChangeFactor*min(measured, recorded)+controlstate.MinLoad
+}
