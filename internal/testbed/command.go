@@ -20,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"furrow.example/furrow/internal/testbed/coordinator"
+	"furrow.example/furrow/internal/testbed/generator"
 	"furrow.example/furrow/internal/testbed/nodeproc"
 	"furrow.example/furrow/internal/testbed/report"
 	"furrow.example/furrow/internal/testbed/scenario"
@@ -47,7 +48,7 @@ func Main(arguments []string, stdout, stderr io.Writer) int {
 	}
 	root.PersistentFlags().StringVar(&profiler.PathPrefix, "profile-self", "",
 		"write CPU and heap profiles of this process, which runs the clients and the checker, to files with this `prefix`")
-	root.AddCommand(newRunCommand(), newValidateCommand(), newWorkerCommand(), &cobra.Command{
+	root.AddCommand(newRunCommand(), newValidateCommand(), newGenerateCommand(), newWorkerCommand(), &cobra.Command{
 		Use: nodeproc.Subcommand, Hidden: true, RunE: func(*cobra.Command, []string) error { return nodeproc.RunChild() },
 	})
 	root.SetArgs(arguments)
@@ -183,6 +184,22 @@ func newValidateCommand() *cobra.Command {
 			return err
 		},
 	}
+}
+
+func newGenerateCommand() *cobra.Command {
+	var seed uint64
+	command := &cobra.Command{
+		Use:     "generate",
+		Short:   "Write a random scenario with every kind of fault to standard output",
+		Example: "  furrow-testbed generate --seed 7 > generated.yaml",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, err := command.OutOrStdout().Write(generator.Generate(seed))
+			return err
+		},
+	}
+	command.Flags().Uint64Var(&seed, "seed", 1, "the seed; with a multiple of 5, one fault exceeds the promises")
+	return command
 }
 
 func newWorkerCommand() *cobra.Command {
