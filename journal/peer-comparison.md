@@ -1,0 +1,42 @@
+# Comparing with Flink and JetStream
+
+## Problem
+
+The target is a failover twice as fast as any tuned peer. The starting figures (Flink 1.5 s, JetStream 4.6 s) could not
+support a ratio: they had 7 to 18 samples, JetStream's came from two faults, and each had its own load and end point.
+Furrow's testbed emulates the radio inside the process, which no peer can use. `benchmarks/README.md` has the method
+that replaced them. The figures here are from validation runs of one to three samples on 8 shared cores, not results.
+
+## Decisions
+
+| Question | Chosen | Rejected, on paper unless it has a figure |
+| --- | --- | --- |
+| Driver | One Go program with one fault, clock and checker for all systems. | A driver per system: their definitions of recovery had already diverged. |
+| Emulator | A library that holds namespaces by descriptor. Nothing is mounted, so a killed run leaves no namespace behind. | A daemon with named namespaces and a control socket, for each of 34 concurrent clusters. |
+| Independence | A new cluster per fault, at about 12 s for Furrow and 19 s for JetStream. | Many pipelines per fault: they share one detection. |
+| Flink's clusters | Reused after two warm-up faults. | New ones: starting one took about 25 s of CPU, and the spare would load its classes during the failover. |
+| JetStream's stage | Stateless, as a lower bound. | Our own state recovery and ordering on top: that would measure our code, and could only add time. |
+| Flink's end point | Any output of the new attempt. | The first new or checkpointed output. That is nearer to Furrow's guarantee, but depends on our source and sink. |
+| Failover data | tmpfs for all. | One disk: JetStream's fsyncs would delay the other systems' clusters. |
+
+## Surprises
+
+- **Flink is faster than its starting figure:** about 1.0 s at a 500 ms timeout, and 1.5 s at 1 s. The job is smaller, the
+  spare is warm, the slot manager's delay is removed, and a repeated output counts; these were not measured separately.
+  In one sample, detection took 470 ms, and the spare's slot offer arrived 370 ms later. Timeouts under 500 ms were not tried.
+- **JetStream has two modes:** about 0.75 s if the lost node led no Raft group, and 4.5-9.3 s otherwise. A median alone
+  would only show which mode is more frequent on three servers, so the table lists the fast mode separately.
+- **Furrow's delivery to the client varies more than its takeover.** In three traced samples, the first output committed
+  572-592 ms after the fault, and reached the client 53, 113 and 242 ms later. The cause was not traced.
+- **The emulator is not free.** With a 500 µs tick, the driver used about an eighth of a core per cluster, and the first
+  plan of 50 clusters would have needed about 26 of 32 cores. The tick is now 1 ms, with 34 clusters.
+
+## JetStream's publish window
+
+One 2 s run each. No window was best in both columns, so the default is 2,048 messages, which is Furrow's 8 MiB.
+
+| Unacknowledged messages per stream | 1 stream, messages/s | 6 streams |
+| --- | --- | --- |
+| 512 | 17,000 | 44,900 |
+| 2,048 | 15,900 | 45,000 |
+| 8,192 | 18,400 | 36,600 |
