@@ -1,4 +1,4 @@
-# `make release` runs this. test/e2e builds a package from the same nfpms entry with nfpm, so it must use no template.
+# `make release` runs this. test/e2e builds a package from the same nfpms entry with nfpm, so its contents must use no template.
 version: 2
 project_name: furrow
 
@@ -40,6 +40,10 @@ nfpms:
       postinstall: deploy/debian/postinst
       preremove: deploy/debian/prerm
       postremove: deploy/debian/postrm
+
+# The timestamp makes apt treat a later snapshot as an upgrade.
+snapshot:
+  version_template: "{{ incpatch .Version }}-dev.{{ .CommitTimestamp }}"
 
 changelog:
   disable: true
