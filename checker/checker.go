@@ -69,6 +69,7 @@ type Checker struct {
 // deliver nothing while a result is due.
 func New(topology *Topology, maxStall time.Duration) *Checker {
 	c := &Checker{findings: findings{topology: topology, counts: map[Promise]int{}}, hasExceededDisk: map[string]bool{}}
+	c.findings.excesses = excessTable{pipelines: map[int]*Excess{}, pending: map[int][]Violation{}}
 	c.flow = newFlow(&c.findings)
 	c.instances = newInstanceTable(&c.findings)
 	c.quorum = newQuorumChecks(&c.findings, maxStall)
@@ -78,6 +79,7 @@ func New(topology *Topology, maxStall time.Duration) *Checker {
 // Observe checks the next record. A record must follow all records that caused it.
 func (c *Checker) Observe(record Record) {
 	c.findings.now = record.Time
+	c.findings.observeExcess(record.Event)
 	switch event := record.Event.(type) {
 	case *Published:
 		c.flow.publish(event.Message)
@@ -87,7 +89,11 @@ func (c *Checker) Observe(record Record) {
 	case *ProducerStopped:
 		c.flow.stopProducer(event)
 	case *ClientFailed:
-		c.findings.report(Liveness, "%s failed: %s", event.Client, event.Detail)
+		c.observeFailure(event.Pipeline, event.Client+" failed: "+event.Detail, event.IsExplicit)
+	case *TaskStopped:
+		c.observeFailure(c.findings.topology.Endpoints[event.Task].Pipeline, "not running at the end: "+event.Detail, event.IsDataUnavailable)
+	case *ControlStalled:
+		c.findings.report(Liveness, "%s", event.Detail)
 	case *Delivered:
 		c.flow.deliverResult(event)
 		c.quorum.observeResult(event.Pipeline)
@@ -123,6 +129,13 @@ func (c *Checker) Observe(record Record) {
 	}
 }
 
+func (c *Checker) observeFailure(pipeline int, detail string, isExplicit bool) {
+	c.findings.reportLoss(pipeline, Liveness, "%s", detail)
+	if isExplicit {
+		c.findings.noteExplicitError(pipeline, detail)
+	}
+}
+
 func (c *Checker) observeFault(node string, event *Faulted) {
 	c.instances.observeFault(node)
 	if event.IsDiskAltered {
@@ -147,6 +160,7 @@ func (c *Checker) Finish() []Violation {
 	c.quorum.setUnaffected(nil)
 	c.flow.finish()
 	f := &c.findings
+	f.reportUnexcusedLosses()
 	if count := f.countSafetyViolations() - c.countBeforeAlteredDisk; f.coverage.AlteredDisks > 0 && count > 0 {
 		f.report(StaleDisk, "%d violations followed the return of a stale, empty or corrupt disk", count)
 	}
@@ -165,20 +179,27 @@ type findings struct {
 	violations []Violation
 	counts     map[Promise]int
 	coverage   Coverage
+	excesses   excessTable
 }
 
 // report adds a violation. Arguments of type EndpointID are formatted as names.
 func (f *findings) report(promise Promise, format string, arguments ...any) {
-	if f.counts[promise]++; f.counts[promise] > maxViolationsPerPromise {
-		return
+	f.addViolation(f.formatViolation(promise, format, arguments...))
+}
+
+func (f *findings) addViolation(violation Violation) {
+	if f.counts[violation.Promise]++; f.counts[violation.Promise] <= maxViolationsPerPromise {
+		f.violations = append(f.violations, violation)
 	}
+}
+
+func (f *findings) formatViolation(promise Promise, format string, arguments ...any) Violation {
 	for index, argument := range arguments {
 		if id, ok := argument.(EndpointID); ok {
 			arguments[index] = f.topology.FormatEndpoint(id)
 		}
 	}
-	detail := fmt.Sprintf("at %.3fs: %s", f.now.Seconds(), fmt.Sprintf(format, arguments...))
-	f.violations = append(f.violations, Violation{promise, detail})
+	return Violation{promise, fmt.Sprintf("at %.3fs: %s", f.now.Seconds(), fmt.Sprintf(format, arguments...))}
 }
 
 func (f *findings) countSafetyViolations() int {

@@ -195,6 +195,8 @@ func TestEachCheckCanFail(t *testing.T) {
 			h.record("", &ProducerStopped{Producer: producerID, UnpublishedCount: 7})
 		}},
 		{"failed client", Liveness, "failed", func(h *testHistory) { h.record("", &ClientFailed{}) }},
+		{"stopped task", Liveness, "not running", func(h *testHistory) { h.record("", &TaskStopped{}) }},
+		{"stalled control plane", Liveness, "stalled", func(h *testHistory) { h.record("", &ControlStalled{Detail: "stalled"}) }},
 		{"disk limit", Bounds, "disk_limit is 10", func(h *testHistory) { h.record("a", &DiskUsed{Bytes: 11, LimitBytes: 10}) }},
 		{"crash", Bounds, "exited", func(h *testHistory) { h.record("a", &Exited{}) }},
 	} {

@@ -255,15 +255,21 @@ func (f *flow) isComplete() bool {
 // finish fixes the history of each task's newest instance, and reports every message that remains on an edge.
 func (f *flow) finish() {
 	for id := range f.senders {
-		f.fixHistory(EndpointID(id), f.senders[id].history.head)
+		// An instance may have continued a log that lost entries, as long as no reader has accepted its outputs.
+		history, pipeline := &f.senders[id].history, f.topology.Endpoints[id].Pipeline
+		if _, isConnected := history.listStepsTo(history.head); isConnected {
+			f.fixHistory(EndpointID(id), history.head)
+		} else {
+			f.reportLoss(pipeline, Fencing, "the hash chain of the last instance of %v does not continue its accepted history", EndpointID(id))
+		}
 	}
 	for index := range f.senders {
-		id, from := EndpointID(index), &f.senders[index]
+		id, from, pipeline := EndpointID(index), &f.senders[index], f.topology.Endpoints[index].Pipeline
 		if from.unacknowledgedCount > 0 {
-			f.report(Liveness, "%d scheduled messages of %v were not acknowledged", from.unacknowledgedCount, id)
+			f.reportLoss(pipeline, Liveness, "%d scheduled messages of %v were not acknowledged", from.unacknowledgedCount, id)
 		}
 		if f.topology.Endpoints[id].IsProducer && !from.isStopped {
-			f.report(Liveness, "%v did not finish its schedule", id)
+			f.reportLoss(pipeline, Liveness, "%v did not finish its schedule", id)
 		}
 		for _, reader := range slices.Sorted(maps.Keys(from.edges)) {
 			f.reportUndelivered(id, reader, from.edges[reader])
@@ -283,7 +289,7 @@ func (f *flow) reportUndelivered(id, reader EndpointID, edge []*slot) {
 		promises = append(promises, Durability) // The message is, or derives from, one that the cluster accepted.
 	}
 	for _, promise := range promises {
-		f.report(promise, "%d messages of %v, from message %d, never reached %v",
+		f.reportLoss(f.topology.Endpoints[id].Pipeline, promise, "%d messages of %v, from message %d, never reached %v",
 			len(edge), id, edge[0].sequence, f.formatReader(reader))
 	}
 }

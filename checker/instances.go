@@ -97,7 +97,8 @@ func (t *instanceTable) activate(node string, current *instance, event *Stepped)
 			event.Task, node, event.Epoch)
 	}
 	if current.resumedAt < current.checkpointAtResume {
-		t.report(LocalRecovery, "%v on node %s recovered from step %d: its last checkpoint is at step %d or later",
+		t.reportLoss(t.topology.Endpoints[event.Task].Pipeline, LocalRecovery,
+			"%v on node %s recovered from step %d: its last checkpoint is at step %d or later",
 			event.Task, node, current.resumedAt, current.checkpointAtResume)
 	}
 	task.newest, task.newestSince = current.rank, t.now

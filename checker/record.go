@@ -52,7 +52,12 @@ type ProducerStopped struct {
 }
 
 // ClientFailed is recorded when the client library gives up on a producer or a consumer.
-type ClientFailed struct{ Client, Detail string }
+type ClientFailed struct {
+	Pipeline       int
+	Client, Detail string
+	// IsExplicit means that the cluster has answered that its log contradicts what the client was told earlier.
+	IsExplicit bool
+}
 
 // Delivered is recorded when a consumer receives a result.
 type Delivered struct {
@@ -147,3 +152,26 @@ type Listed struct{ Pipelines []string }
 
 // Unaffected names the pipelines that must keep delivering although there is no quorum. It replaces the earlier set.
 type Unaffected struct{ Pipelines []int }
+
+// DataDestroyed is recorded when, by the fault log, Nodes were all replicas of a part of the log of Task, and their
+// disks were lost, rolled back or corrupted within one repair time.
+type DataDestroyed struct {
+	Task  EndpointID
+	Nodes []string
+}
+
+// QuorumDestroyed is recorded when all faults have ended if, by the fault log, the disks of the voters Nodes were lost,
+// rolled back or corrupted, and the other voters are no majority.
+type QuorumDestroyed struct{ Nodes []string }
+
+// TaskStopped is recorded at the end of delivery for each task that is not running.
+type TaskStopped struct {
+	Task   EndpointID
+	Detail string
+	// IsDataUnavailable means that the task's status tells its user that data is missing.
+	IsDataUnavailable bool
+}
+
+// ControlStalled is recorded at the end of delivery if, although the quorum was not destroyed, the cluster accepts no
+// submission or has not admitted a node.
+type ControlStalled struct{ Detail string }

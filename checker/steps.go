@@ -60,7 +60,8 @@ func (f *flow) observeStep(event *Stepped, rank instanceRank) {
 	if event.Position.Step <= history.fixed.Step {
 		// A fenced instance may do this, as long as nobody accepts its outputs.
 		if isNewest {
-			f.report(Durability, "%v ran step %d anew in epoch %d, although its steps up to %d had been accepted",
+			f.reportLoss(f.topology.Endpoints[event.Task].Pipeline, Durability,
+				"%v ran step %d anew in epoch %d, although its steps up to %d had been accepted",
 				event.Task, event.Position.Step, event.Epoch, history.fixed.Step)
 		}
 		return

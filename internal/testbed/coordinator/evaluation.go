@@ -34,11 +34,14 @@ type evaluation struct {
 func newEvaluation(s *session, clients *clientControl) *evaluation {
 	roundTripTime := overrideRadio(radio.Conditions{}, s.scenario.Network).RoundTripTime
 	publishProbe := func(id checker.EndpointID) { clients.publishProbes([]checker.EndpointID{id}, s.now()) }
-	return &evaluation{
+	e := &evaluation{
 		session: s, clients: clients, deliveryEnd: never,
 		checker: checker.New(s.plan.Topology, max(minMaxStall, maxStallRoundTrips*roundTripTime)),
-		meter:   measure.NewMeter(s.plan, roundTripTime, publishProbe),
 	}
+	e.meter = measure.NewMeter(s.plan, roundTripTime, publishProbe, func(event *checker.DataDestroyed) {
+		e.checker.Observe(checker.Record{Time: e.position, Event: event})
+	})
+	return e
 }
 
 // advance evaluates the records whose order is final.
@@ -59,7 +62,8 @@ func (e *evaluation) advance() {
 // isClosingEvent reports whether event still counts after the end of delivery.
 func isClosingEvent(event any) bool {
 	switch event.(type) {
-	case *history.Usage, *checker.DiskUsed, *checker.Exited, *checker.Submitted, *checker.Listed, *checker.ProducerStopped:
+	case *history.Usage, *checker.DiskUsed, *checker.Exited, *checker.Submitted, *checker.Listed, *checker.ProducerStopped,
+		*checker.TaskStopped, *checker.ControlStalled:
 		return true
 	}
 	return false
@@ -86,7 +90,7 @@ func (e *evaluation) isComplete() bool {
 
 func (e *evaluation) finish(result *report.Report) {
 	result.Violations = append([]checker.Violation{}, e.checker.Finish()...)
-	result.Checked = e.checker.Coverage()
+	result.Checked, result.BeyondPromises = e.checker.Coverage(), e.checker.ListExcesses()
 	result.Radio.Payload = result.Checked.EdgeBytes - e.warmupEdgeBytes
 	e.meter.Finish(result)
 }

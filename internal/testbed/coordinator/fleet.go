@@ -8,7 +8,6 @@ import (
 
 	"furrow.example/furrow/checker"
 	"furrow.example/furrow/internal/pki"
-	"furrow.example/furrow/internal/runner"
 	"furrow.example/furrow/internal/testbed/history"
 	"furrow.example/furrow/internal/testbed/measure"
 	"furrow.example/furrow/internal/testbed/nodeproc"
@@ -16,11 +15,7 @@ import (
 	"furrow.example/furrow/internal/testbed/worker"
 )
 
-const (
-	joinAddressCount = 5
-	// maxStatusAge is the age above which an owner's report no longer shows that its task runs.
-	maxStatusAge = 3 * time.Second
-)
+const joinAddressCount = 5
 
 // fleet makes the node processes match their faults, and writes the resulting losses and returns to the history.
 type fleet struct {
@@ -110,7 +105,7 @@ func (f *fleet) stopIfRequired(n *node) {
 
 func (f *fleet) startNode(at time.Duration, n *node) {
 	if n.nextDisk != "" {
-		n.isDiskAltered = true
+		n.isDiskAltered, n.alteredInConfig = true, f.voters.ConfigEpoch
 		f.record(at, n.name, &checker.Faulted{IsDiskAltered: true})
 		if disk, isVoter := f.voters.Disks[n.name]; isVoter && n.nextDisk != scenario.StaleDisk {
 			f.destroyedDisks[disk] = true
@@ -186,7 +181,9 @@ func (f *fleet) observe(record checker.Record) {
 	switch event := record.Event.(type) {
 	case *history.Status:
 		n := f.byName[record.Node]
-		n.hasJoined = n.hasJoined || event.IsMember && n.isRunning && record.Time > n.returnedAt
+		if event.IsMember && n.isRunning && record.Time > n.returnedAt {
+			n.hasJoined, n.wasMemberAt = true, record.Time
+		}
 	case *history.LeaveCommitted:
 		f.byName[event.Node].hasLeft = true
 	case *history.VotersChanged:
@@ -195,22 +192,4 @@ func (f *fleet) observe(record checker.Record) {
 			f.recordReachability(f.now(), nil)
 		}
 	}
-}
-
-// isTaskRunning reports whether the present process of the task's owner has recently reported it as running.
-func (f *fleet) isTaskRunning(task *measure.Task) bool {
-	owner := f.byName[task.Owner]
-	return owner != nil && !owner.isSilent() && task.Status.State == runner.StateRunning &&
-		task.ReportedAt > max(owner.returnedAt, f.now()-maxStatusAge)
-}
-
-// describeStoppedTasks returns one line for each task that is not running.
-func (f *fleet) describeStoppedTasks() []string {
-	var descriptions []string
-	for _, id := range f.tasks.ListMatching(func(task *measure.Task) bool { return !f.isTaskRunning(task) }) {
-		task := f.tasks.Get(id)
-		descriptions = append(descriptions, fmt.Sprintf("%s: owner %q, epoch %d, last state %q %s",
-			f.plan.Topology.FormatEndpoint(id), task.Owner, task.Epoch, task.Status.State, task.Status.Reason))
-	}
-	return descriptions
 }

@@ -47,6 +47,10 @@ type node struct {
 	// hasJoined means that the present process has reported that it is a member, and hasLeft that a leave has
 	// committed since the start of the node's latest drain.
 	hasJoined, hasLeft bool
+	// wasMemberAt is when the node last reported that it is a member.
+	wasMemberAt time.Duration
+	// alteredInConfig is the epoch of the voter configuration in which the node last returned with an altered disk.
+	alteredInConfig uint64
 }
 
 func (n *node) hasFault(matches func(scenario.Action) bool) bool {

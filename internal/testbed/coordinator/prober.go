@@ -28,6 +28,8 @@ type prober struct {
 	refusers                   map[string]*node
 	startedCount, pendingCount int
 	isStopped                  bool
+	// acceptedAt is the start of the latest submission that was accepted.
+	acceptedAt time.Duration
 }
 
 func (p *prober) submitPeriodically() {
@@ -62,6 +64,9 @@ func (p *prober) submitThrough(n *node, side string) {
 			now := p.now()
 			submitted.Elapsed, submitted.LackedQuorum = now-startedAt, n.lacksQuorumSince <= startedAt-injectionMargin
 			p.record(now, n.name, submitted)
+			if err == nil {
+				p.acceptedAt = max(p.acceptedAt, startedAt)
+			}
 			if err != nil && p.refusers[side] == nil {
 				p.refusers[side] = n
 			} else if err == nil && p.refusers[side] == n {

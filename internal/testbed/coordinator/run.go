@@ -134,6 +134,9 @@ func (r *run) applyLoad() error {
 		r.injector.runAt(end, func() {
 			r.printProgress("load and faults have ended; waiting for delivery")
 			r.injector.stop()
+			if destroyed := r.fleet.findDestroyedQuorum(); destroyed != nil {
+				r.record(r.now(), "", destroyed)
+			}
 		})
 	})
 	return r.waitUntil(end+workerTimeout, func() bool { return r.injector.isStopped })
@@ -159,7 +162,7 @@ func (r *run) setMeasured(isMeasured bool) {
 func (r *run) printStatusPeriodically() {
 	r.loop.AfterFunc(progressInterval, r.printStatusPeriodically)
 	r.printProgress("%d results, %d nodes absent, %d tasks not running", r.evaluation.resultCount,
-		len(r.fleet.listNodes(func(n *node) bool { return n.isLost })), len(r.fleet.describeStoppedTasks()))
+		len(r.fleet.listNodes(func(n *node) bool { return n.isLost })), len(r.fleet.listStoppedTasks()))
 }
 
 // waitForDelivery ends the measured period when everything is delivered, recovered and repaired, or at the deadline.
@@ -167,16 +170,28 @@ func (r *run) waitForDelivery() error {
 	faultsEnd := r.now()
 	return r.waitUntil(worker.DeliveryTimeout+workerTimeout, func() bool {
 		e := r.evaluation
-		isComplete := e.position > faultsEnd && e.isComplete() && len(r.fleet.describeStoppedTasks()) == 0
+		isComplete := e.position > faultsEnd && e.isComplete() && len(r.fleet.listStoppedTasks()) == 0 && r.prober.findControlStall(faultsEnd) == nil
 		if !isComplete && e.position < e.deliveryEnd {
 			return false
 		}
 		e.deliveryEnd, r.prober.isStopped = min(e.deliveryEnd, e.position), true
-		r.result.UnrecoveredDetails = r.fleet.describeStoppedTasks()
+		r.recordUnrecovered(faultsEnd)
 		r.result.MeasuredSeconds = (r.now() - r.measurementStart).Round(time.Millisecond).Seconds()
 		r.setMeasured(false)
 		return true
 	})
+}
+
+func (r *run) recordUnrecovered(faultsEnd time.Duration) {
+	if stall := r.prober.findControlStall(faultsEnd); stall != nil {
+		r.record(r.now(), "", stall)
+	}
+	for _, stopped := range r.fleet.listStoppedTasks() {
+		r.record(r.now(), "", stopped)
+		if r.result.UnrecoveredTasks++; r.result.UnrecoveredTasks <= maxUnrecoveredDetails {
+			r.result.UnrecoveredDetails = append(r.result.UnrecoveredDetails, stopped.Detail)
+		}
+	}
 }
 
 // closeHistory adds the last probe submissions, the list of pipelines and the final resource use to the history.
@@ -224,10 +239,4 @@ func (r *run) completeReport() {
 	}
 	result.Scenario, result.Seed, result.Notes = r.scenario.Name, r.scenario.Seed, r.notes
 	r.evaluation.finish(result)
-
-	if result.UnrecoveredTasks = len(result.UnrecoveredDetails); result.UnrecoveredTasks > 0 {
-		result.UnrecoveredDetails = result.UnrecoveredDetails[:min(result.UnrecoveredTasks, maxUnrecoveredDetails)]
-		detail := fmt.Sprintf("%d tasks were not running at the end, such as %s", result.UnrecoveredTasks, result.UnrecoveredDetails[0])
-		result.Violations = append(result.Violations, checker.Violation{Promise: checker.Liveness, Detail: detail})
-	}
 }

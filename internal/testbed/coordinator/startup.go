@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"furrow.example/furrow/checker"
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/internal/scheduler"
 )
@@ -109,13 +110,13 @@ func (r *run) waitForTasks() error {
 	for _, id := range r.plan.Topology.ListAllTasks() {
 		longestStartup = max(longestStartup, r.plan.GetStage(id).StartupTime)
 	}
-	var stopped []string
+	var stopped []*checker.TaskStopped
 	err := r.waitUntil(startupTimeout+longestStartup, func() bool {
-		stopped = r.fleet.describeStoppedTasks()
+		stopped = r.fleet.listStoppedTasks()
 		return len(stopped) == 0
 	})
 	if err != nil && r.ctx.Err() == nil {
-		return fmt.Errorf("wait for %d tasks to run, such as %s: %w", len(stopped), stopped[0], err)
+		return fmt.Errorf("wait for %d tasks to run, such as %s: %w", len(stopped), stopped[0].Detail, err)
 	}
 	return err
 }

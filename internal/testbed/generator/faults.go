@@ -26,7 +26,7 @@ func (g *generator) writeFaults(isExcessive bool) {
 	}
 	returns := []scenario.Return{scenario.StaleDisk, scenario.EmptyDisk, scenario.CorruptDisk, scenario.Never}
 	for period, index := range g.random.Perm(len(returns))[:3] {
-		at := time.Duration(period)*g.duration/3 + g.drawDuration(2*time.Second, 5*time.Second)
+		at := time.Duration(period)*(g.duration/3).Round(time.Second) + g.drawDuration(2*time.Second, 5*time.Second)
 		action := drawChoice(g, scenario.PowerLoss, scenario.PowerLoss, scenario.Kill, scenario.Disconnect, scenario.Pause, scenario.Partition)
 		faults = append(faults, g.drawFault(at, action, g.drawCountedSelector(g.drawInt(1, 2)), returns[index]))
 	}

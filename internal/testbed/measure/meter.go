@@ -59,7 +59,7 @@ type faultState struct {
 }
 
 // NewMeter returns a Meter for a run of plan over a link with the given round-trip time.
-func NewMeter(plan *workload.Plan, roundTripTime time.Duration, publishProbe func(checker.EndpointID)) *Meter {
+func NewMeter(plan *workload.Plan, roundTripTime time.Duration, publishProbe func(checker.EndpointID), onDestroyed func(*checker.DataDestroyed)) *Meter {
 	shared := &run{
 		plan: plan, tasks: NewTaskTable(plan), start: never, hasQuorum: true,
 		losses: map[string]*loss{}, faults: map[*Fault]*faultState{},
@@ -74,7 +74,7 @@ func NewMeter(plan *workload.Plan, roundTripTime time.Duration, publishProbe fun
 	// Each tracker precedes those that read its results in finish.
 	return &Meter{run: shared, trackers: []tracker{
 		failovers, catchUps, newRepairTracker(shared), newResourceTracker(shared), moves, newControlTracker(shared),
-		newMessageTracker(shared), newTimelineTracker(shared), newFaultTracker(shared),
+		newMessageTracker(shared), newTimelineTracker(shared), newFaultTracker(shared), newDestructionTracker(shared, onDestroyed),
 	}}
 }
 

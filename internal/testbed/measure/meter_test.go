@@ -23,7 +23,8 @@ const (
 // testRun feeds a Meter. Its times are milliseconds since the end of warmup.
 type testRun struct {
 	*Meter
-	probes []checker.EndpointID
+	probes          []checker.EndpointID
+	isDataDestroyed bool
 }
 
 const testWarmup = 10 * time.Second
@@ -36,7 +37,8 @@ func newTestRun() *testRun {
 		{Name: "sink", Parallelism: 1, OutputsPerInput: new(1.0), Inputs: []string{"source"}, StartupTime: 20 * time.Second},
 	}}}, 1)
 	r := &testRun{}
-	r.Meter = NewMeter(plan, 40*time.Millisecond, func(id checker.EndpointID) { r.probes = append(r.probes, id) })
+	r.Meter = NewMeter(plan, 40*time.Millisecond, func(id checker.EndpointID) { r.probes = append(r.probes, id) },
+		func(*checker.DataDestroyed) { r.isDataDestroyed = true })
 	r.acquire(-1, sourceTask, "a", 1)
 	r.trace(-1, sourceTask, history.LogRepaired, 1, "a", "b", "c")
 	r.acquire(-1, sinkTask, "d", 1)
@@ -62,7 +64,7 @@ func (r *testRun) trace(at int, id checker.EndpointID, message string, epoch uin
 }
 
 func (r *testRun) disconnect(at int, hasQuorum bool, nodes ...string) *Fault {
-	fault := &Fault{Index: len(r.run.faultLog), Action: scenario.Disconnect, Nodes: nodes}
+	fault := &Fault{Index: len(r.run.faultLog), Action: scenario.Disconnect, Return: scenario.IntactDisk, Nodes: nodes}
 	r.record(at, "", &FaultStarted{Fault: fault})
 	for _, node := range nodes {
 		r.record(at, node, &NodeLost{Cause: fault})

@@ -19,6 +19,8 @@ type Report struct {
 	// Notes say where the run departs from the scenario file, and what else limits its figures.
 	Notes      []string            `json:"notes"`
 	Violations []checker.Violation `json:"violations"`
+	// BeyondPromises lists the losses that no promise covers, each with the error that reported it.
+	BeyondPromises []checker.Excess `json:"beyond_promises"`
 
 	Failover           Distribution `json:"failover_ms"`
 	UnavailableTasks   int          `json:"unavailable_tasks"`

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -64,6 +65,9 @@ func (r *Report) WriteSummary(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for _, violation := range r.Violations[:min(len(r.Violations), maxSummaryViolations)] {
 		fmt.Fprintf(table, "violation of %s: %s\n", violation.Promise, violation.Detail)
+	}
+	for _, excess := range r.BeyondPromises[:min(len(r.BeyondPromises), maxSummaryViolations)] {
+		fmt.Fprintf(table, "beyond the promises: %s; explicit error: %s\n", excess.Cause, cmp.Or(excess.Error, "none"))
 	}
 	for _, note := range r.Notes {
 		fmt.Fprintf(table, "note: %s\n", note)

@@ -11,6 +11,7 @@ import (
 
 	"furrow.example/furrow/checker"
 	"furrow.example/furrow/client"
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/testbed/workload"
 )
 
@@ -88,18 +89,19 @@ func (l *load) start(period LoadPeriod) {
 	for id, started := range l.producers {
 		own := period
 		own.Start += period.RampTime * time.Duration(id) / time.Duration(len(l.plan.Topology.Endpoints))
-		go l.runClient(l.plan.Topology.FormatEndpoint(id), func() error { return started.run(own) })
+		go l.runClient(l.plan.Topology.Endpoints[id].Pipeline, l.plan.Topology.FormatEndpoint(id), func() error { return started.run(own) })
 	}
 	for index, started := range l.consumers {
-		go l.runClient("the consumer of "+l.plan.Pipelines[index].Name, started.run)
+		go l.runClient(index, "the consumer of "+l.plan.Pipelines[index].Name, started.run)
 	}
 }
 
 // runClient records the failure of a client. The client library retries every error that a fault can cause, so
 // nothing is restarted.
-func (l *load) runClient(name string, run func() error) {
+func (l *load) runClient(pipeline int, name string, run func() error) {
 	if err := run(); l.lifetime.Err() == nil {
-		l.recorder.Record(&checker.ClientFailed{Client: name, Detail: err.Error()})
+		isExplicit := errcode.Of(err) == errcode.DataUnavailable || errcode.Of(err) == errcode.ProducerMismatch
+		l.recorder.Record(&checker.ClientFailed{Pipeline: pipeline, Client: name, Detail: err.Error(), IsExplicit: isExplicit})
 	}
 }
 
