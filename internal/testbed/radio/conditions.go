@@ -34,10 +34,11 @@ type Fades struct {
 // fadeSchedule draws fades on demand, so it needs no timer. It has its own random source, so that the schedule
 // depends on the seed and not on the traffic.
 type fadeSchedule struct {
-	fades      Fades
-	random     *rand.Rand
-	start, end time.Duration // the current or next fade
-	endedCount uint64
+	fades                      Fades
+	random                     *rand.Rand
+	start, end                 time.Duration // the current or next fade
+	previousStart, previousEnd time.Duration
+	endedCount                 uint64
 }
 
 func (s *fadeSchedule) configure(fades Fades, now time.Duration) {
@@ -53,16 +54,17 @@ func (s *fadeSchedule) drawFade(after time.Duration) {
 	s.end = s.start + s.fades.Min + drawDuration(s.random, s.fades.Max-s.fades.Min)
 }
 
-// isFaded reports whether the current or next fade includes instant, which is now or slightly later.
+// isFaded reports whether a fade includes instant, which is close to now.
 func (s *fadeSchedule) isFaded(now, instant time.Duration) bool {
 	if s.fades.MeanInterval <= 0 {
 		return false
 	}
 	for s.end <= now {
 		s.endedCount++
+		s.previousStart, s.previousEnd = s.start, s.end
 		s.drawFade(s.end)
 	}
-	return s.start <= instant && instant < s.end
+	return s.start <= instant && instant < s.end || s.previousStart <= instant && instant < s.previousEnd
 }
 
 func (s *fadeSchedule) countStarted(now time.Duration) uint64 {

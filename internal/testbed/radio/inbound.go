@@ -6,6 +6,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"furrow.example/furrow/internal/udpbatch"
 )
 
 const (
@@ -29,18 +31,28 @@ type inboundPath struct {
 
 // The methods in this file, except handleTimer, need the radio's mutex.
 
-// propagate starts the path delay of a packet that reached the underlying socket at receiveTime.
-func (r *Radio) propagate(p *packet, receiveTime time.Duration) {
-	sender, ok := parseHeader(p.buffer[:p.length])
-	if !ok || r.random.Float64() < max(sender.loss, r.conditions.Loss) {
-		r.dropPacket(p)
-		return
+// propagate starts the path delay of each packet in a datagram that reached the underlying socket at receiveTime.
+func (r *Radio) propagate(destination *port, datagram udpbatch.Packet, receiveTime time.Duration) {
+	var previous *packet
+	data := datagram.Data
+	for sender, ok := parseHeader(data); ok; sender, ok = parseHeader(data) {
+		payload := data[headerBytes : headerBytes+sender.payloadBytes]
+		data = data[headerBytes+sender.payloadBytes:]
+		if r.random.Float64() < max(sender.loss, r.conditions.Loss) {
+			r.stats.DroppedPackets++
+			continue
+		}
+		delay := sender.uplinkDelay + max(sender.roundTripTime, r.conditions.RoundTripTime)/2 +
+			drawDuration(r.random, max(sender.jitter, r.conditions.Jitter))
+		p := newPacket(payload, datagram.Source)
+		p.port, p.due = destination, max(receiveTime+delay, r.inbound.lastArrivals[p.source]+1)
+		r.inbound.lastArrivals[p.source] = p.due
+		heap.Push(&r.inbound.propagating, p)
+		if previous != nil {
+			previous.isFollowed = true
+		}
+		previous = p
 	}
-	delay := sender.uplinkDelay + max(sender.roundTripTime, r.conditions.RoundTripTime)/2 +
-		drawDuration(r.random, max(sender.jitter, r.conditions.Jitter))
-	p.due = max(receiveTime+delay, r.inbound.lastArrivals[p.source]+1)
-	r.inbound.lastArrivals[p.source] = p.due
-	heap.Push(&r.inbound.propagating, p)
 }
 
 // deliverDuePackets advances all packets to now, and schedules the next wakeup.
@@ -94,15 +106,26 @@ func (r *Radio) dropPacket(p *packet) {
 
 func (r *Radio) timerSlack() time.Duration { return min(maxTimerSlack, r.conditions.RoundTripTime/40) }
 
+// predictDelivery returns the next time at which the last packet of a train may be due.
+func (r *Radio) predictDelivery() time.Duration {
+	path, earliest := &r.inbound, never
+	if index := slices.IndexFunc(path.queued, func(p *packet) bool { return !p.isFollowed }); index >= 0 {
+		return path.queued[index].due + r.timerSlack()
+	}
+	for _, p := range path.propagating {
+		if !p.isFollowed {
+			earliest = min(earliest, path.downlink.predictFinish(p.due, p.wireSize(), r.conditions.BitsPerSecond)+r.timerSlack())
+		}
+	}
+	if len(path.queued) > 0 { // The rest of their train may have been dropped.
+		earliest = min(earliest, path.queued[len(path.queued)-1].due+2*r.timerSlack())
+	}
+	return earliest
+}
+
 func (r *Radio) scheduleWakeup(now time.Duration) {
 	path := &r.inbound
-	wakeTime := never
-	if len(path.queued) > 0 {
-		wakeTime = path.queued[0].due + r.timerSlack()
-	} else if len(path.propagating) > 0 {
-		next := path.propagating[0]
-		wakeTime = path.downlink.predictFinish(next.due, next.wireSize(), r.conditions.BitsPerSecond) + r.timerSlack()
-	}
+	wakeTime := r.predictDelivery()
 	if slices.ContainsFunc(r.ports, (*port).isPolled) {
 		// No packet that reaches a socket after this poll is due sooner than one path delay from now.
 		wakeTime = min(wakeTime, now+min(max(r.conditions.RoundTripTime/2, minPollInterval), maxPollInterval))
@@ -128,9 +151,8 @@ func (r *Radio) handleTimer() {
 		if !port.isPolled() {
 			continue
 		}
-		for p, receiveTime := port.poll(); p != nil; p, receiveTime = port.poll() {
-			p.port = port
-			r.propagate(p, now-max(0, wallTime.Sub(receiveTime)))
+		for datagram, receiveTime := port.poll(); datagram.Data != nil; datagram, receiveTime = port.poll() {
+			r.propagate(port, datagram, now-max(0, wallTime.Sub(receiveTime)))
 		}
 	}
 	r.deliverDuePackets(now)

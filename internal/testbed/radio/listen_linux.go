@@ -12,9 +12,11 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"furrow.example/furrow/internal/udpbatch"
 )
 
-const receiveBatchSize = 16
+const receiveBatchSize = 8
 
 // ListenPacket opens a UDP socket whose traffic crosses the radio. It suits a process with one radio.
 //
@@ -54,12 +56,12 @@ type messageHeader struct {
 
 // receiveSlot is the memory that one messageHeader points to.
 type receiveSlot struct {
-	packet  *packet
 	source  socketAddress
 	control struct {
 		unix.Cmsghdr
 		timestamp unix.Timespec
 	}
+	buffer [datagramBytes]byte
 }
 
 // newPolledSocket duplicates the descriptor of conn.
@@ -68,7 +70,7 @@ func newPolledSocket(conn *net.UDPConn) (*polledSocket, error) {
 	if err = errors.Join(err, conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)); err != nil {
 		return nil, err
 	}
-	socket := &polledSocket{localAddress: conn.LocalAddr(), isIPv6: convertAddress(conn.LocalAddr()).Addr().Is6()}
+	socket := &polledSocket{localAddress: conn.LocalAddr(), isIPv6: udpbatch.ConvertAddress(conn.LocalAddr()).Addr().Is6()}
 	controlErr := rawConn.Control(func(descriptor uintptr) {
 		if err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err == nil {
 			socket.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
@@ -82,23 +84,20 @@ func newPolledSocket(conn *net.UDPConn) (*polledSocket, error) {
 
 func (s *polledSocket) resetSlot(index int) {
 	slot, message := &s.slots[index], &s.messages[index]
-	slot.packet = allocatePacket()
 	if message.Iov == nil {
-		message.Iov, message.Iovlen = &unix.Iovec{Len: bufferBytes}, 1
+		message.Iov, message.Iovlen = &unix.Iovec{Base: &slot.buffer[0], Len: datagramBytes}, 1
 	}
-	message.Iov.Base = &slot.packet.buffer[0]
 	message.Name, message.Namelen = &slot.source[0], uint32(len(slot.source))
 	message.Control = (*byte)(unsafe.Pointer(&slot.control))
 	message.SetControllen(int(unsafe.Sizeof(slot.control)))
 }
 
-func (s *polledSocket) poll() (*packet, time.Time) {
+func (s *polledSocket) poll() (udpbatch.Packet, time.Time) {
 	if s.nextIndex == s.receivedCount && !s.receiveBatch() {
-		return nil, time.Time{}
+		return udpbatch.Packet{}, time.Time{}
 	}
 	slot := &s.slots[s.nextIndex]
-	received := slot.packet
-	received.length, received.source = int(s.messages[s.nextIndex].length), slot.source.decode()
+	received := udpbatch.Packet{Data: slot.buffer[:s.messages[s.nextIndex].length], Source: slot.source.decode()}
 	s.resetSlot(s.nextIndex)
 	s.nextIndex++
 	return received, time.Unix(slot.control.timestamp.Unix())
@@ -126,7 +125,7 @@ func (s *polledSocket) WriteTo(data []byte, address net.Addr) (int, error) {
 	if s.descriptor < 0 {
 		return 0, net.ErrClosed
 	}
-	destination := encodeSocketAddress(convertAddress(address), s.isIPv6)
+	destination := encodeSocketAddress(udpbatch.ConvertAddress(address), s.isIPv6)
 	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(&data[0])),
 		uintptr(len(data)), unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&destination)), uintptr(len(destination)))
 	if errno != 0 && errno != unix.EAGAIN { // A full send buffer loses the packet.

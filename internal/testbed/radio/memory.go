@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+
+	"furrow.example/furrow/internal/udpbatch"
 )
 
 // MemoryNetwork connects sockets within one process, without system calls. Radios that wrap its sockets run in the
@@ -26,10 +28,8 @@ type memorySocket struct {
 }
 
 func (s *memorySocket) WriteTo(payload []byte, address net.Addr) (int, error) {
-	if destination, ok := s.network.sockets.Load(convertAddress(address)); ok {
-		sent := allocatePacket()
-		sent.source = s.address
-		sent.length = headerBytes + copy(sent.buffer[headerBytes:], payload)
+	if destination, ok := s.network.sockets.Load(udpbatch.ConvertAddress(address)); ok {
+		sent := newPacket(payload, s.address)
 		if !destination.(*memorySocket).offer(sent) {
 			sent.release()
 		}

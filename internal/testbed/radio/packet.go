@@ -3,7 +3,6 @@ package radio
 import (
 	"encoding/binary"
 	"math"
-	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -11,8 +10,10 @@ import (
 
 const (
 	headerMagic = 0x52_44_49_4f
-	headerBytes = 20
-	bufferBytes = headerBytes + MTU
+	headerBytes = 22
+	// maxTrainLength packets to one address share a datagram of the underlying socket, each behind its own header.
+	maxTrainLength = 6
+	datagramBytes  = maxTrainLength * (headerBytes + MTU)
 )
 
 // header precedes each payload on the underlying socket, and tells the receiver about the sender's end of the path.
@@ -22,6 +23,7 @@ type header struct {
 	roundTripTime time.Duration
 	jitter        time.Duration
 	loss          float64
+	payloadBytes  int
 }
 
 func (h header) appendTo(buffer []byte) []byte {
@@ -29,41 +31,50 @@ func (h header) appendTo(buffer []byte) []byte {
 	for _, duration := range [...]time.Duration{h.uplinkDelay, h.roundTripTime, h.jitter} {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(duration.Microseconds()))
 	}
-	return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(h.loss)))
+	buffer = binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(h.loss)))
+	return binary.BigEndian.AppendUint16(buffer, uint16(h.payloadBytes))
 }
 
 func parseHeader(data []byte) (parsed header, ok bool) {
 	if len(data) < headerBytes || binary.BigEndian.Uint32(data) != headerMagic {
 		return header{}, false
 	}
-	return header{
+	parsed = header{
 		uplinkDelay:   time.Duration(binary.BigEndian.Uint32(data[4:])) * time.Microsecond,
 		roundTripTime: time.Duration(binary.BigEndian.Uint32(data[8:])) * time.Microsecond,
 		jitter:        time.Duration(binary.BigEndian.Uint32(data[12:])) * time.Microsecond,
 		loss:          float64(math.Float32frombits(binary.BigEndian.Uint32(data[16:]))),
-	}, true
+		payloadBytes:  int(binary.BigEndian.Uint16(data[20:])),
+	}
+	return parsed, parsed.payloadBytes <= min(MTU, len(data)-headerBytes)
 }
 
-// packet is a header and its payload.
+// packet is a received payload.
 type packet struct {
 	port   *port
 	source netip.AddrPort
 	// due is when the packet reaches the downlink queue and, once it is in that queue, when it leaves it.
-	due    time.Duration
-	length int
-	buffer [bufferBytes]byte
+	due time.Duration
+	// isFollowed means that a later packet of the same train will arrive, whose wakeup this one waits for.
+	isFollowed bool
+	length     int
+	buffer     [MTU]byte
 }
 
 var packetPool = sync.Pool{New: func() any { return new(packet) }}
 
-func allocatePacket() *packet { return packetPool.Get().(*packet) }
+func newPacket(payload []byte, source netip.AddrPort) *packet {
+	p := packetPool.Get().(*packet)
+	p.source, p.length, p.isFollowed = source, copy(p.buffer[:], payload), false
+	return p
+}
 
 func (p *packet) release() {
 	p.port = nil
 	packetPool.Put(p)
 }
 
-func (p *packet) payload() []byte { return p.buffer[headerBytes:p.length] }
+func (p *packet) payload() []byte { return p.buffer[:p.length] }
 
 func (p *packet) wireSize() int { return computeWireSize(len(p.payload()), p.source) }
 
@@ -73,15 +84,6 @@ func computeWireSize(payloadSize int, peer netip.AddrPort) int {
 		return payloadSize + 40 + 8
 	}
 	return payloadSize + 20 + 8
-}
-
-func convertAddress(address net.Addr) netip.AddrPort {
-	udpAddress, _ := address.(*net.UDPAddr)
-	return unmapAddress(udpAddress.AddrPort())
-}
-
-func unmapAddress(address netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
 }
 
 // packetHeap implements heap.Interface, earliest packet first.

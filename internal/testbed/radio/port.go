@@ -2,9 +2,12 @@ package radio
 
 import (
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"furrow.example/furrow/internal/udpbatch"
 )
 
 // socketBufferBytes is large because the underlying socket receives bursts at the host's speed, not the radio's.
@@ -17,14 +20,14 @@ type packetWriter interface {
 	Close() error
 }
 
-// port is one socket of a radio. It implements net.PacketConn.
+// port is one socket of a radio. It implements net.PacketConn and udpbatch.Socket.
 type port struct {
 	*receiveQueue
 	radio  *Radio
 	socket packetWriter
-	// poll returns the next packet of the underlying socket with its arrival time, or nil. It never blocks. It is
+	// poll returns the next datagram of the underlying socket, if any, with its arrival time. It never blocks. It is
 	// nil if a goroutine reads the socket instead.
-	poll      func() (*packet, time.Time)
+	poll      func() (udpbatch.Packet, time.Time)
 	closeOnce sync.Once
 }
 
@@ -39,7 +42,7 @@ func (r *Radio) Wrap(conn net.PacketConn) net.PacketConn {
 	return wrapped
 }
 
-func (r *Radio) addPort(socket packetWriter, poll func() (*packet, time.Time)) *port {
+func (r *Radio) addPort(socket packetWriter, poll func() (udpbatch.Packet, time.Time)) *port {
 	added := &port{receiveQueue: newReceiveQueue(), radio: r, socket: socket, poll: poll}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -51,17 +54,16 @@ func (r *Radio) addPort(socket packetWriter, poll func() (*packet, time.Time)) *
 func (p *port) isPolled() bool { return p.poll != nil }
 
 func (p *port) readPackets(conn net.PacketConn) {
+	buffer := make([]byte, datagramBytes)
 	for {
-		received := allocatePacket()
-		length, source, err := conn.ReadFrom(received.buffer[:])
+		length, source, err := conn.ReadFrom(buffer)
 		if err != nil {
 			p.fail(err)
 			return
 		}
-		received.port, received.length, received.source = p, length, convertAddress(source)
 		p.radio.mutex.Lock()
 		now := p.radio.now()
-		p.radio.propagate(received, now)
+		p.radio.propagate(p, udpbatch.Packet{Data: buffer[:length], Source: udpbatch.ConvertAddress(source)}, now)
 		p.radio.deliverDuePackets(now)
 		p.radio.mutex.Unlock()
 	}
@@ -69,16 +71,42 @@ func (p *port) readPackets(conn net.PacketConn) {
 
 // WriteTo reports success for a packet that the radio loses, as a real socket does.
 func (p *port) WriteTo(payload []byte, address net.Addr) (int, error) {
-	sent, ok := p.radio.transmit(len(payload), convertAddress(address))
-	if !ok {
-		return len(payload), nil
-	}
-	outgoing := allocatePacket()
-	defer outgoing.release()
-	if _, err := p.socket.WriteTo(append(sent.appendTo(outgoing.buffer[:0]), payload...), address); err != nil {
+	if err := p.writeTrain(payload, max(1, len(payload)), address); err != nil {
 		return 0, err
 	}
 	return len(payload), nil
+}
+
+func (p *port) WriteSegments(data []byte, segmentBytes int, destination netip.AddrPort) error {
+	trainBytes, address := maxTrainLength*segmentBytes, net.UDPAddrFromAddrPort(destination)
+	if !p.isPolled() { // A wrapped socket may not carry large datagrams.
+		trainBytes = segmentBytes
+	}
+	for train := range slices.Chunk(data, trainBytes) {
+		if err := p.writeTrain(train, segmentBytes, address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var datagramPool = sync.Pool{New: func() any { return new([datagramBytes]byte) }}
+
+// writeTrain passes each packet through the uplink, and sends those that survive in one datagram.
+func (p *port) writeTrain(train []byte, segmentBytes int, address net.Addr) error {
+	buffer := datagramPool.Get().(*[datagramBytes]byte)
+	defer datagramPool.Put(buffer)
+	datagram := buffer[:0]
+	for payload := range slices.Chunk(train, segmentBytes) {
+		if sent, ok := p.radio.transmit(len(payload), udpbatch.ConvertAddress(address)); ok {
+			datagram = append(sent.appendTo(datagram), payload...)
+		}
+	}
+	if len(datagram) == 0 {
+		return nil
+	}
+	_, err := p.socket.WriteTo(datagram, address)
+	return err
 }
 
 func (p *port) LocalAddr() net.Addr { return p.socket.LocalAddr() }

@@ -3,6 +3,9 @@
 // A packet passes the sender's uplink queue, the path, and the receiver's downlink queue. The sender never waits: it
 // computes the packet's time in the uplink queue, writes that in a header and sends at once. The receiver holds the
 // packet for the whole delay. So a packet costs one timer instead of three, and both ends must be radios.
+//
+// The packets of one write are lost, delayed and queued one by one, but share a system call and, like those of a device
+// with receive offload, the wakeup of the last one.
 package radio
 
 import (
@@ -12,6 +15,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"furrow.example/furrow/internal/udpbatch"
 )
 
 // Stats count a radio's traffic. Sizes include IP and UDP headers.
@@ -85,7 +90,7 @@ func (r *Radio) SetBlocked(inbound, outbound []netip.AddrPort) {
 func buildAddressSet(addresses []netip.AddrPort) map[netip.AddrPort]bool {
 	set := make(map[netip.AddrPort]bool, len(addresses))
 	for _, address := range addresses {
-		set[unmapAddress(address)] = true
+		set[udpbatch.UnmapAddress(address)] = true
 	}
 	return set
 }
@@ -135,5 +140,6 @@ func (r *Radio) transmit(payloadSize int, destination netip.AddrPort) (sent head
 		roundTripTime: r.conditions.RoundTripTime,
 		jitter:        r.conditions.Jitter,
 		loss:          r.conditions.Loss,
+		payloadBytes:  payloadSize,
 	}, true
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+
+	"furrow.example/furrow/internal/udpbatch"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -115,7 +117,7 @@ func TestFaultsDropPacketsSilently(t *testing.T) {
 			t.Helper()
 			require.Equal(t, []int{outbound, inbound}, []int{countDelivered(t, a, b, 100), countDelivered(t, b, a, 100)})
 		}
-		blocked := []netip.AddrPort{convertAddress(b.conn.LocalAddr())}
+		blocked := []netip.AddrPort{udpbatch.ConvertAddress(b.conn.LocalAddr())}
 		a.SetBlocked(blocked, nil)
 		requireDelivered(1, 0)
 		a.SetBlocked(nil, blocked)

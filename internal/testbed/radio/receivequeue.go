@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"furrow.example/furrow/internal/udpbatch"
 )
 
 // maxUnreadPackets corresponds to the receive buffer of a socket.
@@ -21,6 +23,9 @@ type receiveQueue struct {
 	err           error
 	// lastSource saves an allocation for each further packet of a burst.
 	lastSource *net.UDPAddr
+	// borrowed holds the memory of batch, the last result of ReadPackets.
+	borrowed []*packet
+	batch    []udpbatch.Packet
 }
 
 func newReceiveQueue() *receiveQueue {
@@ -49,26 +54,51 @@ func (q *receiveQueue) fail(err error) {
 	q.changed.Broadcast()
 }
 
+// waitForPacket needs the mutex.
+func (q *receiveQueue) waitForPacket() error {
+	for ; q.err == nil; q.changed.Wait() {
+		if !q.deadline.IsZero() && !time.Now().Before(q.deadline) {
+			return os.ErrDeadlineExceeded
+		}
+		if len(q.packets) > 0 {
+			return nil
+		}
+	}
+	return q.err
+}
+
 func (q *receiveQueue) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for ; q.err == nil; q.changed.Wait() {
-		if !q.deadline.IsZero() && !time.Now().Before(q.deadline) {
-			return 0, nil, os.ErrDeadlineExceeded
-		}
-		if len(q.packets) == 0 {
-			continue
-		}
-		next := q.packets[0]
-		q.packets = slices.Delete(q.packets, 0, 1)
-		if q.lastSource.AddrPort() != next.source {
-			q.lastSource = net.UDPAddrFromAddrPort(next.source)
-		}
-		length := copy(buffer, next.payload())
-		next.release()
-		return length, q.lastSource, nil
+	if err := q.waitForPacket(); err != nil {
+		return 0, nil, err
 	}
-	return 0, nil, q.err
+	next := q.packets[0]
+	defer next.release()
+	q.packets = slices.Delete(q.packets, 0, 1)
+	if q.lastSource.AddrPort() != next.source {
+		q.lastSource = net.UDPAddrFromAddrPort(next.source)
+	}
+	return copy(buffer, next.payload()), q.lastSource, nil
+}
+
+// ReadPackets implements udpbatch.Socket.
+func (q *receiveQueue) ReadPackets() ([]udpbatch.Packet, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if err := q.waitForPacket(); err != nil {
+		return nil, err
+	}
+	for _, p := range q.borrowed {
+		p.release()
+	}
+	clear(q.borrowed)
+	clear(q.batch)
+	q.borrowed, q.packets, q.batch = q.packets, q.borrowed[:0], q.batch[:0]
+	for _, p := range q.borrowed {
+		q.batch = append(q.batch, udpbatch.Packet{Data: p.payload(), Source: p.source})
+	}
+	return q.batch, nil
 }
 
 func (q *receiveQueue) SetReadDeadline(deadline time.Time) error {

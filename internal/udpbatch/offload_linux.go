@@ -1,0 +1,108 @@
+package udpbatch
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// AllowFragmentation lets full-size packets cross a path with a smaller MTU, such as a VPN tunnel.
+func AllowFragmentation(conn *net.UDPConn) {
+	// A socket supports only the options of its own address families.
+	_ = setOption(conn, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT)
+	_ = setOption(conn, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_WANT)
+}
+
+func setOption(conn *net.UDPConn, level, option, value int) error {
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := rawConn.Control(func(descriptor uintptr) { err = unix.SetsockoptInt(int(descriptor), level, option, value) })
+	return errors.Join(controlErr, err)
+}
+
+// offloadSocket uses generic segmentation and receive offload, with which a train of packets passes the kernel's
+// network stack as one.
+type offloadSocket struct {
+	conn    *net.UDPConn
+	rawConn syscall.RawConn
+
+	readBuffer                [64 << 10]byte
+	readControl, writeControl []byte
+	packets                   []Packet
+}
+
+func adaptUDP(conn *net.UDPConn) Socket {
+	rawConn, err := conn.SyscallConn()
+	if err != nil || setOption(conn, unix.IPPROTO_UDP, unix.UDP_GRO, 1) != nil { // before Linux 5.0
+		return &plainSocket{conn: conn}
+	}
+	s := &offloadSocket{
+		conn:         conn,
+		rawConn:      rawConn,
+		readControl:  make([]byte, unix.CmsgSpace(4)),
+		writeControl: make([]byte, unix.CmsgSpace(2)),
+	}
+	header := (*unix.Cmsghdr)(unsafe.Pointer(&s.writeControl[0]))
+	header.Level, header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
+	header.SetLen(unix.CmsgLen(2))
+	return s
+}
+
+func (s *offloadSocket) ReadPackets() ([]Packet, error) {
+	for s.packets = s.packets[:0]; len(s.packets) == 0; {
+		length, controlLength, _, source, err := s.conn.ReadMsgUDPAddrPort(s.readBuffer[:], s.readControl)
+		if err != nil {
+			return nil, err
+		}
+		segmentBytes := length
+		if controlLength >= unix.CmsgLen(4) { // UDP_GRO is the only control message that the socket has enabled.
+			segmentBytes = int(binary.NativeEndian.Uint32(s.readControl[unix.CmsgLen(0):]))
+		}
+		for segment := range slices.Chunk(s.readBuffer[:length], max(1, segmentBytes)) {
+			s.packets = append(s.packets, Packet{segment, UnmapAddress(source)})
+		}
+	}
+	return s.packets, nil
+}
+
+func (s *offloadSocket) WriteSegments(data []byte, segmentBytes int, destination netip.AddrPort) error {
+	if destination.Addr().Zone() != "" { // Only package net caches the indexes of interfaces.
+		return writeEachSegment(s.conn, data, segmentBytes, destination)
+	}
+	if len(data) > segmentBytes {
+		binary.NativeEndian.PutUint16(s.writeControl[unix.CmsgLen(0):], uint16(segmentBytes))
+		// The kernel does not segment for a path with a smaller MTU, nor for some devices.
+		err := s.sendMessage(data, s.writeControl, destination)
+		if !errors.Is(err, unix.EMSGSIZE) && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EIO) {
+			return err
+		}
+	}
+	for segment := range slices.Chunk(data, segmentBytes) {
+		if err := s.sendMessage(segment, nil, destination); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendMessage fails if the socket's buffer is full, where package net would wait.
+func (s *offloadSocket) sendMessage(data, control []byte, destination netip.AddrPort) (err error) {
+	var address unix.Sockaddr
+	if ip, port := destination.Addr(), int(destination.Port()); ip.Is4() { // A dual-stack socket accepts both forms.
+		address = &unix.SockaddrInet4{Addr: ip.As4(), Port: port}
+	} else {
+		address = &unix.SockaddrInet6{Addr: ip.As16(), Port: port}
+	}
+	controlErr := s.rawConn.Control(func(descriptor uintptr) {
+		err = unix.Sendmsg(int(descriptor), data, control, address, unix.MSG_DONTWAIT)
+	})
+	return errors.Join(controlErr, err)
+}
