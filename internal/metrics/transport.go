@@ -34,7 +34,7 @@ func (c transportCollector) Collect(output chan<- prometheus.Metric) {
 	}
 	samples.addCounter("furrow_send_drops_total", "Full or expired send queues, and failed connections.", stats.DropCount, nil)
 	samples.addCounter("furrow_handshakes_total", "TLS handshakes with other nodes.", stats.HandshakeCount, nil)
-	samples.addGauge("furrow_connections", "Open connections to other nodes.", float64(stats.ConnectionCount), nil)
+	samples.addGauge("furrow_connections", "Open connections to other nodes. Each exists only during a handshake.", float64(stats.ConnectionCount), nil)
 	samples.addGauge("furrow_send_queue_bytes", "Bytes that wait to be sent to other nodes.", float64(stats.QueuedBytes), nil)
 	samples.addGauge("furrow_round_trip_seconds", "Typical round-trip time to other nodes.", c.network.RoundTripTime("").Seconds(), nil)
 	samples.sendTo(output)

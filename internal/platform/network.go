@@ -69,12 +69,12 @@ type Network interface {
 	SetAddress(name, address string)
 	// Revoke closes and refuses all connections of the named node.
 	Revoke(name string)
-	// Authenticate completes a handshake with the named node, unless one is cached, so that small ClassUrgent
-	// messages between the two need no connection setup. It keeps no connection open.
+	// Authenticate completes a handshake with the named node within a few seconds, unless one is cached, so that
+	// messages between the two need no connection setup.
 	Authenticate(name string)
-	// KeepConnected holds a connection to the named node open for the next minute.
+	// KeepConnected is Authenticate without the delay, for a node that is about to be sent messages.
 	KeepConnected(name string)
-	// IsConnected reports whether a connection to the named node is open.
+	// IsConnected reports whether a message to the named node needs no handshake.
 	IsConnected(name string) bool
 	// RoundTripTime returns the smoothed round-trip time to the named node. For "" or an unmeasured node it returns
 	// the typical value over all peers.

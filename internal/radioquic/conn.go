@@ -7,6 +7,8 @@ import (
 
 	"github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/monotime"
+
+	"furrow.example/furrow/internal/congestion"
 )
 
 const (
@@ -14,18 +16,10 @@ const (
 	StallTimeout = 8 * time.Second
 	// stallErrorCode is outside the ranges of HTTP/3 and of the node protocol.
 	stallErrorCode = 0x4000
-
-	minProbeInterval = 25 * time.Millisecond
 )
 
 // probePayload makes a probe large enough that a restarted peer answers it with a stateless reset.
 var probePayload [32]byte
-
-// ComputeProbeInterval returns the time between probes to a peer that has not answered for silence. It is constant
-// through a fade, and afterwards adds at most a sixteenth to the outage.
-func ComputeProbeInterval(silence time.Duration) time.Duration {
-	return max(minProbeInterval, silence/16)
-}
 
 // Conn is a QUIC connection that uses the endpoint's congestion controller.
 //
@@ -34,34 +28,20 @@ func ComputeProbeInterval(silence time.Duration) time.Duration {
 type Conn struct {
 	*quic.Conn
 	controller controller
-	probeTimer *time.Timer // guarded by the uplink's mutex
+	probeTimer *time.Timer // guarded by the controller's mutex
 }
 
-func newConn(quicConn *quic.Conn, shared *uplink) *Conn {
+func (e *Endpoint) newConn(quicConn *quic.Conn) *Conn {
 	c := &Conn{Conn: quicConn}
 	c.controller = controller{
-		uplink:     shared,
-		window:     newWindow(),
+		mutex:      &e.uplinkMutex,
+		path:       e.uplink.NewPath(),
 		pacedUntil: monotime.Now(),
-		onStall:    func() { c.scheduleProbe(minProbeInterval) },
+		onStall:    func() { c.scheduleProbe(congestion.ComputeProbeInterval(0)) },
 	}
 	quicConn.SetCongestionControl(&c.controller)
 	context.AfterFunc(quicConn.Context(), c.releaseUplink)
 	return c
-}
-
-// SetBackground sets whether the connection gives way to the endpoint's other connections.
-func (c *Conn) SetBackground(isBackground bool) {
-	c.controller.uplink.mutex.Lock()
-	defer c.controller.uplink.mutex.Unlock()
-	c.controller.isBackground = isBackground
-}
-
-// HasBytesInFlight reports whether a sent packet awaits its acknowledgement.
-func (c *Conn) HasBytesInFlight() bool {
-	c.controller.uplink.mutex.Lock()
-	defer c.controller.uplink.mutex.Unlock()
-	return c.controller.bytesInFlight > 0
 }
 
 func (c *Conn) scheduleProbe(delay time.Duration) {
@@ -86,20 +66,20 @@ func (c *Conn) sendProbe() {
 }
 
 func (c *Conn) allowProbe() (silence time.Duration, isStalled bool) {
-	c.controller.uplink.mutex.Lock()
-	defer c.controller.uplink.mutex.Unlock()
-	if !c.controller.isStalled || c.controller.isClosed {
+	c.controller.mutex.Lock()
+	defer c.controller.mutex.Unlock()
+	if !c.controller.path.IsStalled() || c.controller.isClosed {
 		return 0, false
 	}
 	silence = monotime.Since(c.controller.progressTime)
 	c.controller.isProbeAllowed = true
-	c.scheduleProbe(ComputeProbeInterval(silence))
+	c.scheduleProbe(congestion.ComputeProbeInterval(silence))
 	return silence, true
 }
 
 func (c *Conn) releaseUplink() {
-	c.controller.uplink.mutex.Lock()
-	defer c.controller.uplink.mutex.Unlock()
+	c.controller.mutex.Lock()
+	defer c.controller.mutex.Unlock()
 	c.controller.isClosed = true
-	c.controller.setBytesInFlight(c.controller.bytesInFlight)
+	c.controller.path.SetBytesInFlight(0)
 }

@@ -54,7 +54,7 @@ func (e *Endpoint) Dial(ctx context.Context, addresses []string, hedgeInterval t
 			return nil, context.Cause(ctx)
 		case result := <-results:
 			if result.err == nil {
-				return newConn(result.conn, &e.uplink), nil
+				return e.newConn(result.conn), nil
 			}
 			firstErr = cmp.Or(firstErr, result.err)
 			failedCount++

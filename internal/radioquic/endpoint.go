@@ -2,7 +2,7 @@
 //
 // Stock QUIC takes every loss for congestion, and backs off exponentially through a fade. The connections of an
 // Endpoint instead share a delay-based congestion controller, probe steadily through fades and hedge their dials.
-// The node transport and both ends of the HTTP/3 API use it.
+// The handshakes between nodes and both ends of the HTTP/3 API use it.
 package radioquic
 
 import (
@@ -17,12 +17,14 @@ import (
 	"time"
 
 	"github.com/apernet/quic-go"
-	"github.com/apernet/quic-go/congestion"
+
+	"furrow.example/furrow/internal/congestion"
+	"furrow.example/furrow/internal/udpbatch"
 )
 
 const (
-	// MaxPacketBytes is the largest UDP payload that fits an MTU of 1,500 bytes with IPv4 or IPv6.
-	MaxPacketBytes = congestion.MaxPacketBufferSize
+	// maxPacketBytes is the largest UDP payload that fits an MTU of 1,500 bytes with IPv4 or IPv6.
+	maxPacketBytes = 1452
 
 	handshakeIdleTimeout = 2500 * time.Millisecond
 	// maxPendingHandshakes bounds the memory of inbound connections that are not authenticated yet. Above half of
@@ -38,9 +40,6 @@ type Options struct {
 	KeepAlivePeriod time.Duration
 	// DialSlotCount bounds the concurrent outbound handshakes. The default suits a client of one node.
 	DialSlotCount int
-	// HandleDatagram receives the packets that are not QUIC: those whose first byte is below 0x40. It runs on the
-	// goroutine that reads the socket. It may modify packet, and must neither block nor retain it.
-	HandleDatagram func(packet []byte, source net.Addr)
 }
 
 // Endpoint dials and accepts connections on one socket.
@@ -48,7 +47,9 @@ type Endpoint struct {
 	socket    net.PacketConn
 	transport *quic.Transport
 	config    *quic.Config
-	uplink    uplink
+
+	uplinkMutex sync.Mutex
+	uplink      *congestion.Uplink
 	// dialSlots is a semaphore for outbound handshakes.
 	dialSlots chan struct{}
 
@@ -58,10 +59,10 @@ type Endpoint struct {
 
 // NewEndpoint returns an endpoint that is the only reader of socket, and never closes it.
 func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
-	e := &Endpoint{socket: socket, uplink: uplink{window: newWindow()}}
+	e := &Endpoint{socket: socket, uplink: congestion.NewUplink()}
 	e.dialSlots = make(chan struct{}, cmp.Or(options.DialSlotCount, defaultDialSlotCount))
 	e.transport = &quic.Transport{
-		Conn:                divertDatagrams(socket, options.HandleDatagram),
+		Conn:                socket,
 		StatelessResetKey:   (*quic.StatelessResetKey)(options.ResetKey),
 		ConnContext:         e.admitHandshake,
 		VerifySourceAddress: func(net.Addr) bool { return e.pendingHandshakeCount.Load() >= maxPendingHandshakes/2 },
@@ -77,15 +78,16 @@ func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
 		MaxConnectionReceiveWindow:     16 << 20,
 		MaxIncomingStreams:             4096,
 		MaxIncomingUniStreams:          16,
-		InitialPacketSize:              MaxPacketBytes,
+		InitialPacketSize:              maxPacketBytes,
 		DisablePathMTUDiscovery:        true,
 		DisablePathManager:             true, // A migration would replace the congestion controller.
 		EnableDatagrams:                true, // for probes
 	}
 	if udpConn, ok := socket.(*net.UDPConn); ok {
+		e.transport.Conn = fragmentingSocket{udpConn}
 		// quic-go sets the don't-fragment bit on its first use of the socket. An empty write without an address is one.
 		_, _ = e.transport.WriteTo(nil, (*net.UDPAddr)(nil))
-		allowFragmentation(udpConn)
+		udpbatch.AllowFragmentation(udpConn)
 	}
 	return e
 }
@@ -105,7 +107,7 @@ func (e *Endpoint) Accept(ctx context.Context) (*Conn, error) {
 		return nil, err
 	}
 	accepted.Context().Value(releaseHandshakeKey{}).(func())()
-	return newConn(accepted, &e.uplink), nil
+	return e.newConn(accepted), nil
 }
 
 // releaseHandshakeKey is the context key of the function that removes a connection from pendingHandshakeCount.

@@ -34,7 +34,7 @@ type dialer struct {
 	// cancel ends the loop. It is nil when none runs.
 	cancel       context.CancelFunc
 	failureCount int
-	// needsSessionUntil is how long a session is required although no urgent message waits for it.
+	// needsSessionUntil is how long a session is required although no message waits for it.
 	needsSessionUntil time.Time
 	// needsContact asks for one handshake, to learn whether the peer is reachable.
 	needsContact bool
@@ -49,13 +49,9 @@ func (d *dialer) stop() {
 	}
 }
 
-func (p *peer) needsConnection() bool {
-	return p.current == nil && (p.queuedBytes > 0 || time.Now().Before(p.keepConnectedUntil))
-}
-
 func (p *peer) needsHandshake() bool {
-	needsSession := !p.hasHealthySession() && (len(p.urgent.messages) > 0 || time.Now().Before(p.dialer.needsSessionUntil))
-	return (needsSession || p.needsConnection() || p.dialer.needsContact) && p.latestAddress != "" && !p.isRevoked
+	needsSession := !p.hasHealthySession() && (p.queuedBytes > 0 || time.Now().Before(p.dialer.needsSessionUntil))
+	return (needsSession || p.dialer.needsContact) && p.latestAddress != "" && !p.isRevoked
 }
 
 func (p *peer) dialIfNeeded() {
@@ -88,8 +84,8 @@ func (p *peer) requireSession(timeout time.Duration) {
 	p.dialIfNeeded()
 }
 
-// scheduleHandshake obtains a session, or checks that the peer still holds an unused one. It does so after a random
-// delay that grows with the cluster. A message does not wait for that delay.
+// scheduleHandshake runs verifySession after a random delay that grows with the cluster. A message does not wait for
+// that delay.
 func (p *peer) scheduleHandshake() {
 	if p.dialer.isScheduled || p.hasHealthySession() && time.Since(p.lastHeardTime) < authenticateTimeout {
 		return
@@ -99,9 +95,16 @@ func (p *peer) scheduleHandshake() {
 		p.transport.mutex.Lock()
 		defer p.transport.mutex.Unlock()
 		p.dialer.isScheduled = false
-		p.requireSession(authenticateTimeout)
-		p.sendPing()
+		p.verifySession()
 	})
+}
+
+// verifySession obtains a session, or checks that a peer which has been silent still holds it.
+func (p *peer) verifySession() {
+	p.requireSession(authenticateTimeout)
+	if now := time.Now(); now.Sub(p.lastHeardTime) >= pingInterval && now.Sub(p.lastPingTime) >= pingInterval {
+		p.sendProbe(nil, now)
+	}
 }
 
 // dialPlan is one round of the dial loop.
@@ -166,7 +169,8 @@ func isRefusal(err error) bool {
 	if transportErr, ok := errors.AsType[*quic.TransportError](err); ok {
 		return transportErr.ErrorCode.IsCryptoError()
 	}
-	return hasCloseCode(err, closeRevoked)
+	closeErr, ok := errors.AsType[*quic.ApplicationError](err)
+	return ok && closeErr.ErrorCode == closeRevoked
 }
 
 // logDialFailure warns of refusals, which may need an operator. Silent peers are routine.

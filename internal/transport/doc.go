@@ -1,15 +1,20 @@
 // Package transport implements platform.Network on one UDP socket.
 //
-// A message takes one of two routes to a peer:
+// Two nodes use QUIC only for a mutual TLS handshake, from which they export the keys of a session. A peer's name comes
+// from its certificate, and its disk and incarnation from the hello that follows the handshake. An address is only a
+// hint where to dial. A session has no goroutine, timer or keepalive, so a node keeps one with every peer that it has
+// ever used, and reaches it in half a round trip.
 //
-//   - A lane: a QUIC stream on the peer's connection, one for each priority. Connections are dialed on demand and
-//     closed when idle, because each holds goroutines and buffers.
-//   - Datagrams, sealed with the keys of a session. Every mutual TLS handshake exports a session, which outlives its
-//     connection and holds only keys. Heartbeats and small urgent messages take this route, so that a node reaches
-//     hundreds of peers in half a round trip, and never behind a congestion window.
+// All messages travel in packets that are sealed with those keys (wire.go, session.go):
 //
-// A peer's name comes from its certificate, and its disk and incarnation from the hello that opens each connection.
-// An address is only a hint where to dial.
+//   - Send puts a message in one of the peer's lanes, by priority (lane.go).
+//   - One scheduler cuts the lanes of all peers into packets, as the congestion windows allow (scheduler.go, transmit.go).
+//   - The receiver reassembles the messages (receive.go, reassembly.go) and passes them to the event loop (inbox.go).
+//   - It acknowledges ranges of packet numbers, in a packet that it sends anyway if there is one (ack.go).
+//   - The sender repeats the fragments of lost packets, and probes a silent peer at a steady rate (recovery.go).
 //
-// One mutex guards all peers, sessions and connections. Nothing waits for a peer or for the event loop while holding it.
+// Packet and message numbers belong to a pair of processes, not to a session. So a further handshake, whether for new
+// keys or from a simultaneous dial, loses and reorders nothing.
+//
+// One mutex guards all peers and sessions. Nothing waits for a peer or for the event loop while holding it.
 package transport

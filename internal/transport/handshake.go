@@ -2,24 +2,47 @@ package transport
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/apernet/quic-go"
+
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/pki"
 	"furrow.example/furrow/internal/radioquic"
+	"furrow.example/furrow/internal/udpbatch"
 )
 
-// After the TLS handshake, the dialer opens the control stream and sends its hello, and the acceptor answers with its
-// own. The dialer sends messages without waiting for the answer. The acceptor ignores a connection until the hello
-// arrives, so the surplus connections of a hedged dial have no effect.
+// After the TLS handshake, the dialer sends its hello on a stream, the acceptor answers with its own, and the dialer
+// closes the connection. The dialer sends messages without waiting for the answer. The acceptor ignores a connection
+// until the hello arrives, so the surplus connections of a hedged dial have no effect.
 //
 // The functions in this file take the mutex.
 
-const helloTimeout = 5 * time.Second
+const (
+	// protocolName is negotiated in the TLS handshake, which fails if the two nodes have none in common. Its version
+	// covers the hellos and the sealed packets.
+	protocolName = "furrow/1"
+	helloTimeout = 5 * time.Second
+)
 
-var errDialedSelf = errors.New("the peer has this node's name")
+// The QUIC application error codes with which a connection ends. The values are part of the wire format.
+const (
+	closeFinished quic.ApplicationErrorCode = iota
+	closeFailed
+	closeRevoked
+)
+
+var (
+	errDialedSelf      = errors.New("the peer has this node's name")
+	errRevoked         = errors.New("node credentials are revoked")
+	errSessionReplaced = errors.New("later handshakes have replaced the session")
+)
+
+// hello is encoded as two big-endian integers.
+type hello struct{ Disk, Incarnation uint64 }
 
 // connect dials the node expectedName, or any node if that is empty, and returns its name after its hello.
 func (t *Transport) connect(ctx context.Context, expectedName string, plan dialPlan) (name string, err error) {
@@ -27,7 +50,7 @@ func (t *Transport) connect(ctx context.Context, expectedName string, plan dialP
 	if err != nil {
 		return "", err
 	}
-	return t.establishConnection(conn, true)
+	return t.establishSession(conn, true)
 }
 
 func (t *Transport) acceptConnections() {
@@ -40,150 +63,134 @@ func (t *Transport) acceptConnections() {
 			return
 		}
 		t.goroutines.Go(func() {
-			if _, err := t.establishConnection(conn, false); err != nil {
-				t.logger.Debug("inbound connection failed", "address", conn.RemoteAddr(), "error", err)
+			if _, err := t.establishSession(conn, false); err != nil {
+				t.logger.Debug("inbound handshake failed", "address", conn.RemoteAddr(), "error", err)
 			}
 		})
 	}
 }
 
-// establishConnection exchanges hellos on conn and starts to serve it.
-func (t *Transport) establishConnection(conn *radioquic.Conn, isDialer bool) (name string, err error) {
-	c, err := t.registerConnection(conn, isDialer)
-	if err != nil {
-		return "", err
-	}
-	timeout := time.AfterFunc(helloTimeout, func() { closeConn(conn, closeProtocolError) })
-	if isDialer {
-		err = c.greetAcceptor()
-	} else {
-		err = c.greetDialer()
-	}
-	timeout.Stop()
-	if err != nil {
-		closeConn(conn, closeProtocolError)
-		c.unregister()
-		return "", fmt.Errorf("exchange hellos with node %q: %w", c.peer.name, err)
-	}
-	t.goroutines.Go(c.serve)
-	return c.peer.name, nil
-}
+// establishSession exchanges hellos on conn, and closes it.
+func (t *Transport) establishSession(conn *radioquic.Conn, isDialer bool) (name string, err error) {
+	t.connectionCount.Add(1)
+	defer t.connectionCount.Add(-1)
+	defer func() { closeConn(conn, err) }()
+	ctx, cancel := context.WithTimeout(t.ctx, helloTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { closeConn(conn, ctx.Err()) })()
 
-func (t *Transport) registerConnection(conn *radioquic.Conn, isDialer bool) (*connection, error) {
 	state := conn.ConnectionState().TLS
-	name := pki.GetPeerName(state)
-	if name == t.self.Name {
-		closeConn(conn, closeIdle)
-		return nil, errDialedSelf
+	if name = pki.GetPeerName(state); name == t.self.Name {
+		return "", errDialedSelf
 	}
 	secret, err := state.ExportKeyingMaterial(sessionExporterLabel, nil, sessionSecretBytes)
 	if err != nil {
-		closeConn(conn, closeProtocolError)
-		return nil, fmt.Errorf("export the session keys for node %q: %w", name, err)
+		return "", fmt.Errorf("export the session keys for node %q: %w", name, err)
 	}
-
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	p, now := t.getPeer(name), time.Now()
-	c := &connection{
-		peer:         p,
-		conn:         conn,
-		session:      newSession(p, conn.RemoteAddr(), secret, isDialer),
-		isDialer:     isDialer,
-		openTime:     now,
-		activityTime: now,
-		stopShutdown: context.AfterFunc(t.ctx, func() { closeConn(conn, closeShutdown) }),
+	var s *session
+	t.updatePeer(name, func(p *peer) { s = newSession(p, udpbatch.ConvertAddress(conn.RemoteAddr()), secret, isDialer) })
+	if isDialer {
+		err = t.greetAcceptor(conn, s)
+	} else {
+		err = t.greetDialer(conn, s)
 	}
-	p.connections = append(p.connections, c)
-	t.stats.ConnectionCount++
-	if p.isRevoked {
-		c.close(closeRevoked)
+	if err != nil {
+		t.updatePeer(name, func(p *peer) { p.removeSessions(func(other *session) bool { return other == s }) })
+		return "", fmt.Errorf("exchange hellos with node %q: %w", name, err)
 	}
-	return c, nil
+	return name, nil
 }
 
-func (c *connection) greetAcceptor() (err error) {
-	if c.control, err = c.conn.OpenStream(); err != nil {
-		return err
-	}
-	err = c.updateIfOpen(func() error { return c.sendHelloAndActivate(!c.peer.needsConnection()) })
+func (t *Transport) greetAcceptor(conn *radioquic.Conn, s *session) error {
+	stream, err := conn.OpenStream()
 	if err != nil {
 		return err
 	}
-	received, err := readHello(c.control)
+	if err := binary.Write(stream, binary.BigEndian, hello{t.self.Disk, t.self.Incarnation}); err != nil {
+		return err
+	}
+	if err := t.addSession(s, conn.ConnectionStats().MinRTT); err != nil {
+		return err
+	}
+	var received hello
+	if err := binary.Read(stream, binary.BigEndian, &received); err != nil {
+		return err
+	}
+	return t.confirmSession(s, received)
+}
+
+func (t *Transport) greetDialer(conn *radioquic.Conn, s *session) error {
+	stream, err := conn.AcceptStream(context.Background())
 	if err != nil {
 		return err
 	}
-	return c.updateIfOpen(func() error {
-		c.peer.recordHello(c, received.buildMember(c.peer.name))
-		if c.isSessionOnly && c.peer.needsConnection() {
-			c.upgrade()
-		} else if c.isSessionOnly {
-			c.close(closeIdle)
-		}
-		c.finishHandshake()
-		return nil
-	})
-}
-
-func (c *connection) greetDialer() (err error) {
-	if c.control, err = c.conn.AcceptStream(context.Background()); err != nil {
+	var received hello
+	if err := binary.Read(stream, binary.BigEndian, &received); err != nil {
 		return err
 	}
-	received, err := readHello(c.control)
-	if err != nil {
+	if err := t.addSession(s, conn.ConnectionStats().MinRTT); err != nil {
 		return err
 	}
-	return c.updateIfOpen(func() error {
-		c.peer.recordHello(c, received.buildMember(c.peer.name))
-		if err := c.sendHelloAndActivate(received.isSessionOnly); err != nil {
-			return err
-		}
-		c.finishHandshake()
-		return nil
-	})
-}
-
-// updateIfOpen runs update with the mutex held. If this node is closing c, it returns the reason instead.
-func (c *connection) updateIfOpen(update func() error) error {
-	mutex := &c.peer.transport.mutex
-	mutex.Lock()
-	if c.isClosing {
-		mutex.Unlock()
-		<-c.conn.Context().Done()
-		return context.Cause(c.conn.Context())
-	}
-	defer mutex.Unlock()
-	return update()
-}
-
-// sendHelloAndActivate starts to send on the session and, unless isSessionOnly, on the lanes. It needs the mutex.
-func (c *connection) sendHelloAndActivate(isSessionOnly bool) error {
-	self := c.peer.transport.self
-	if err := c.control.TryWriteAll(hello{self.Disk, self.Incarnation, isSessionOnly}.encode()); err != nil {
+	if err := t.confirmSession(s, received); err != nil {
 		return err
 	}
-	c.peer.addSession(c.session)
-	if c.isSessionOnly = isSessionOnly; !isSessionOnly {
-		c.peer.adoptConnection(c)
+	if err := binary.Write(stream, binary.BigEndian, hello{t.self.Disk, t.self.Incarnation}); err != nil {
+		return err
 	}
+	<-conn.Context().Done()
 	return nil
 }
 
-// finishHandshake needs the mutex.
-func (c *connection) finishHandshake() {
-	p := c.peer
-	p.dialer.needsContact = false
-	p.recordRTT(c.conn.ConnectionStats().MinRTT)
-	p.recordHeard(time.Now())
-	p.recordReachable()
-	if p.needsHandshake() {
-		p.skipDialBackoff()
-	} else {
-		p.restartDial() // ends a dial loop that has become redundant
+// addSession lets the peer send on s.
+func (t *Transport) addSession(s *session, roundTripTime time.Duration) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := s.peer
+	if p.isRevoked {
+		return errRevoked
 	}
+	if !p.hasHealthySession() {
+		p.retransmitFlight()
+	}
+	if len(p.sessions) == maxSessionsPerPeer {
+		oldest := p.sessions[0]
+		p.removeSessions(func(other *session) bool { return other == oldest })
+	}
+	p.sessions = append(p.sessions, s)
+	t.sessions[s.id] = s
+	p.lastHeardTime = time.Now()
+	p.recordRTT(roundTripTime)
+	p.path.RecordHandshake(roundTripTime)
+	p.activate()
+	return nil
 }
 
-func (h hello) buildMember(name string) ident.Member {
-	return ident.Member{Name: name, Disk: h.disk, Incarnation: h.incarnation}
+// confirmSession lets the peer receive on s. The hello proves that its sender holds the keys.
+func (t *Transport) confirmSession(s *session, received hello) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.sessions[s.id] != s {
+		return errSessionReplaced
+	}
+	p := s.peer
+	s.member = ident.Member{Name: p.name, Disk: received.Disk, Incarnation: received.Incarnation}
+	p.setMember(s.member)
+	p.latestAddress, p.dialer.needsContact = s.address.String(), false
+	t.stats.HandshakeCount++
+	t.handleEarlyPackets(s, time.Now())
+	p.activate()
+	p.recordReachable()
+	p.restartDial() // ends a dial loop that has become redundant
+	return nil
+}
+
+// closeConn tells the peer the result of the handshake, and returns when conn has ended.
+func closeConn(conn *radioquic.Conn, result error) {
+	code, reason := closeFinished, ""
+	if errors.Is(result, errRevoked) {
+		code, reason = closeRevoked, errRevoked.Error()
+	} else if result != nil {
+		code, reason = closeFailed, result.Error()
+	}
+	_ = conn.CloseWithError(code, reason) // It always returns nil.
 }

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxInboxBytes bounds each of the inbox's queues, apart from the one frame that each lane may be reading.
-	maxInboxBytes = 4 << 20
+	// At pauseInboxBytes, acks ask the peers to pause. At maxInboxBytes in one queue, packets for it are dropped.
+	pauseInboxBytes = 4 << 20
+	maxInboxBytes   = 3 * pauseInboxBytes
 	// maxLoopbackBytes is higher, because the event loop cannot wait for itself.
 	maxLoopbackBytes = 64 << 20
 	// messageOverheadBytes is charged for each queued message, so that empty messages are bounded too.
@@ -55,7 +56,6 @@ type inbox struct {
 	postDispatch func()
 
 	mutex           sync.Mutex
-	hasCapacity     sync.Cond
 	handlers        [serviceCount]handler
 	urgent, regular deliveryQueue
 	// isPosted means that dispatch is queued or running.
@@ -64,7 +64,6 @@ type inbox struct {
 
 func newInbox(post func(func())) *inbox {
 	b := &inbox{}
-	b.hasCapacity.L = &b.mutex
 	dispatch := b.dispatch
 	b.postDispatch = func() { post(dispatch) }
 	return b
@@ -83,33 +82,28 @@ func (b *inbox) selectQueue(class platform.Class) *deliveryQueue {
 	return &b.regular
 }
 
-// offer queues d, unless the queue of class holds limit bytes or more.
-func (b *inbox) offer(d delivery, class platform.Class, limit int) bool {
+// hasCapacity reports whether the queue of class holds less than limit bytes.
+func (b *inbox) hasCapacity(class platform.Class, limit int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	queue := b.selectQueue(class)
-	if b.isClosed || queue.queuedBytes >= limit {
-		return false
+	return b.selectQueue(class).queuedBytes < limit
+}
+
+func (b *inbox) push(d delivery, class platform.Class) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isClosed {
+		return
 	}
-	queue.push(d)
+	b.selectQueue(class).push(d)
 	if !b.isPosted {
 		b.isPosted = true
 		b.postDispatch()
-	}
-	return true
-}
-
-func (b *inbox) waitForCapacity(class platform.Class) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for !b.isClosed && b.selectQueue(class).queuedBytes >= maxInboxBytes {
-		b.hasCapacity.Wait()
 	}
 }
 
 // dispatch runs on the event loop.
 func (b *inbox) dispatch() {
-	defer b.hasCapacity.Broadcast()
 	for budget := dispatchBytes; budget > 0; {
 		next, handle, ok := b.takeNext()
 		if !ok {
@@ -147,5 +141,4 @@ func (b *inbox) close() {
 	defer b.mutex.Unlock()
 	b.isClosed = true
 	b.urgent, b.regular = deliveryQueue{}, deliveryQueue{}
-	b.hasCapacity.Broadcast()
 }

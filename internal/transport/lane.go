@@ -1,112 +1,192 @@
 package transport
 
 import (
-	"context"
-	"io"
-	"math"
-	"slices"
-	"sync"
 	"time"
 
 	"furrow.example/furrow/internal/platform"
 )
 
-// laneID selects a peer's queue and its stream. The values are part of the wire format.
+// laneID selects one of a peer's queues. Lower values are sent first. The values are part of the wire format.
 type laneID uint8
 
 const (
-	laneUrgent laneID = iota
+	// laneExpress carries small urgent messages. It sends each twice, and ignores the congestion windows.
+	laneExpress laneID = iota
+	laneUrgent
 	laneData
 	laneBulk
 	// laneLarge carries the messages of all classes that exceed maxOrderedBytes, so that they delay no smaller one.
+	// It alternates with laneBulk.
 	laneLarge
 	laneCount
 )
 
 const (
+	maxExpressBytes = 5600
 	maxOrderedBytes = 512 << 10
+	// laneWindowBytes bounds what a receiver holds for reassembly: a lane starts no message while its started
+	// messages have this size.
+	laneWindowBytes = 4 << 20
 	// Above maxTotalQueuedBytes over all peers, a lane holds only reservedLaneBytes. So the backlog of unreachable
 	// peers is bounded, and does not stop the traffic to the others.
 	maxTotalQueuedBytes = 64 << 20
 	reservedLaneBytes   = 64 << 10
-	// queueTimeout is how long frames wait for a connection.
+	// queueTimeout is how long messages wait for a peer that acknowledges nothing.
 	queueTimeout = 5 * time.Second
-	// batchBytes is the capacity of the pooled buffers in which small frames share one write.
-	batchBytes = 16 << 10
 )
 
 var laneSettings = [laneCount]struct {
-	class          platform.Class
-	maxQueuedBytes int
+	class                           platform.Class
+	maxMessageBytes, maxQueuedBytes int
 }{
-	laneUrgent: {platform.ClassUrgent, 4 << 20},
-	laneData:   {platform.ClassData, 16 << 20},
-	laneBulk:   {platform.ClassBulk, 16 << 20},
-	laneLarge:  {platform.ClassBulk, 2 * platform.MaxMessageBytes},
+	laneExpress: {platform.ClassUrgent, maxExpressBytes, 32 << 10},
+	laneUrgent:  {platform.ClassUrgent, maxOrderedBytes, 4 << 20},
+	laneData:    {platform.ClassData, maxOrderedBytes, 16 << 20},
+	laneBulk:    {platform.ClassBulk, maxOrderedBytes, 16 << 20},
+	laneLarge:   {platform.ClassBulk, platform.MaxMessageBytes, 2 * platform.MaxMessageBytes},
 }
 
-var batchPool = sync.Pool{New: func() any { return new([batchBytes]byte) }}
+// outgoingMessage is a message that its lane keeps until it and all earlier ones are acknowledged.
+type outgoingMessage struct {
+	encodedMessage
+	lane       laneID
+	sequence   uint64
+	ackedBytes rangeSet
+}
 
-func selectLane(class platform.Class, size int) laneID {
+func (m *outgoingMessage) size() int { return len(m.payload) + messageOverheadBytes }
+
+// selectFrom returns the span from offset to the end of m.
+func (m *outgoingMessage) selectFrom(offset uint64) span {
+	return span{message: m, interval: interval{offset, uint64(len(m.payload))}}
+}
+
+// span is a part of a message's payload.
+type span struct {
+	message *outgoingMessage
+	interval
+	// isCopy means that the same bytes are in flight in another packet, whose loss alone causes a retransmission.
+	isCopy bool
+}
+
+func (s span) isAcked() bool { return s.message.ackedBytes.covers(s.interval) }
+
+// lane is a queue of messages to one peer.
+type lane struct {
+	messages []*outgoingMessage
+	// firstSequence is the number of messages that have left the queue.
+	firstSequence uint64
+	// The first byte that has never been sent is at nextOffset in messages[nextIndex].
+	nextIndex  int
+	nextOffset uint64
+	// repeats are the retransmissions and copies, which precede new bytes.
+	repeats []span
+
+	// queuedBytes is the size of messages, and sentBytes that of messages[:nextIndex].
+	queuedBytes, sentBytes int
+}
+
+func (l *lane) push(id laneID, message encodedMessage) {
+	pushed := &outgoingMessage{encodedMessage: message, lane: id, sequence: l.firstSequence + uint64(len(l.messages))}
+	l.messages = append(l.messages, pushed)
+	l.queuedBytes += pushed.size()
+}
+
+func (l *lane) countUnsentBytes() int { return l.queuedBytes - l.sentBytes - int(l.nextOffset) }
+
+// peek returns the next span to send.
+func (l *lane) peek() (next span, found bool) {
+	for ; len(l.repeats) > 0; l.repeats = dropPrefix(l.repeats, 1) {
+		if !l.repeats[0].isAcked() {
+			return l.repeats[0], true
+		}
+	}
+	if l.nextIndex == len(l.messages) || l.sentBytes >= laneWindowBytes {
+		return span{}, false
+	}
+	return l.messages[l.nextIndex].selectFrom(l.nextOffset), true
+}
+
+// advance records that the span from peek has been sent up to the offset end.
+func (l *lane) advance(end uint64) {
+	switch {
+	case len(l.repeats) > 0 && end < l.repeats[0].end:
+		l.repeats[0].start = end
+	case len(l.repeats) > 0:
+		l.repeats = dropPrefix(l.repeats, 1)
+	case end < uint64(len(l.messages[l.nextIndex].payload)):
+		l.nextOffset = end
+	default:
+		l.sentBytes += l.messages[l.nextIndex].size()
+		l.nextIndex, l.nextOffset = l.nextIndex+1, 0
+	}
+}
+
+// releaseAcked removes the acknowledged messages at the head of the queue, and returns their size.
+func (l *lane) releaseAcked() (releasedBytes int) {
+	count := 0
+	for ; count < l.nextIndex && l.messages[count].selectFrom(0).isAcked(); count++ {
+		releasedBytes += l.messages[count].size()
+	}
+	l.messages = dropPrefix(l.messages, count)
+	l.firstSequence += uint64(count)
+	l.nextIndex -= count
+	l.queuedBytes -= releasedBytes
+	l.sentBytes -= releasedBytes
+	return releasedBytes
+}
+
+// rewind makes the lane send all its messages again, for a process that has received none of them.
+func (l *lane) rewind() {
+	for _, message := range l.messages {
+		message.ackedBytes = nil
+	}
+	*l = lane{messages: l.messages, firstSequence: l.firstSequence, queuedBytes: l.queuedBytes}
+}
+
+func (l *lane) discard() { *l = lane{firstSequence: l.firstSequence + uint64(len(l.messages))} }
+
+func (p *peer) selectLane(class platform.Class, size int) laneID {
 	switch {
 	case size > maxOrderedBytes:
 		return laneLarge
-	case class == platform.ClassUrgent:
-		return laneUrgent
 	case class == platform.ClassData:
 		return laneData
-	default:
+	case class != platform.ClassUrgent:
 		return laneBulk
+	case size <= maxExpressBytes && p.lanes[laneExpress].queuedBytes+size < laneSettings[laneExpress].maxQueuedBytes:
+		return laneExpress
+	default:
+		return laneUrgent
 	}
 }
 
-// lane is a queue of encoded frames. It has a writer goroutine only while it has frames and a connection.
-type lane struct {
-	// batches each hold whole frames, so that any batch can be the first on a new connection.
-	batches [][]byte
-	// queuedBytes includes the batch that is being written.
-	queuedBytes int
-	// progressTime is when the lane last became non-empty or completed a write.
-	progressTime time.Time
-	hasWriter    bool
-}
-
-func (l *lane) appendFrame(service platform.Service, message platform.Message, size int) {
-	frameSize, last := frameHeaderBytes+size, len(l.batches)-1
-	if last < 0 || cap(l.batches[last])-len(l.batches[last]) < frameSize {
-		l.batches = append(l.batches, allocateBatch(frameSize))
-		last++
-	}
-	l.batches[last] = appendFrame(l.batches[last], service, message, size)
-}
-
-func allocateBatch(minCapacity int) []byte {
-	if minCapacity > batchBytes {
-		return make([]byte, 0, minCapacity)
-	}
-	return batchPool.Get().(*[batchBytes]byte)[:0]
-}
-
-// enqueueFrame reports whether the lane had room for message.
-func (p *peer) enqueueFrame(id laneID, service platform.Service, message platform.Message, size int) bool {
-	l, limit := &p.lanes[id], laneSettings[id].maxQueuedBytes
+// enqueue reports whether the lane for message had room for it.
+func (p *peer) enqueue(class platform.Class, message encodedMessage) bool {
+	id := p.selectLane(class, len(message.payload))
+	limit := laneSettings[id].maxQueuedBytes
 	if p.transport.stats.QueuedBytes >= maxTotalQueuedBytes {
-		limit = reservedLaneBytes - size
+		limit = reservedLaneBytes - len(message.payload)
 	}
-	if l.queuedBytes >= limit {
+	if p.lanes[id].queuedBytes >= limit {
 		return false
 	}
-	if l.queuedBytes == 0 {
-		l.progressTime = time.Now()
+	if p.queuedBytes == 0 {
+		p.flight.progressTime = time.Now()
+		p.path.RecordIdleEnd(p.flight.progressTime)
 	}
-	l.appendFrame(service, message, size)
-	p.addQueuedBytes(l, frameHeaderBytes+size)
-	p.startWriter(id)
+	p.lanes[id].push(id, message)
+	p.addQueuedBytes(len(message.payload) + messageOverheadBytes)
 	return true
 }
 
+func (p *peer) addQueuedBytes(delta int) {
+	p.queuedBytes += delta
+	p.transport.stats.QueuedBytes += delta
+}
+
 func (p *peer) hasCongestedLane() bool {
-	for id := range laneCount {
+	for id := laneUrgent; id < laneCount; id++ {
 		if p.lanes[id].queuedBytes > laneSettings[id].maxQueuedBytes*3/4 {
 			return true
 		}
@@ -114,122 +194,10 @@ func (p *peer) hasCongestedLane() bool {
 	return false
 }
 
-func (p *peer) addQueuedBytes(l *lane, delta int) {
-	l.queuedBytes += delta
-	p.queuedBytes += delta
-	p.transport.stats.QueuedBytes += delta
-}
-
-func (p *peer) releaseBatch(l *lane, batch []byte) {
-	p.addQueuedBytes(l, -len(batch))
-	if cap(batch) == batchBytes {
-		batchPool.Put((*[batchBytes]byte)(batch[:batchBytes]))
-	}
-}
-
-// discardLanes drops the waiting frames of the lanes that have made no progress since cutoff.
-func (p *peer) discardLanes(cutoff time.Time) {
+func (p *peer) discardLanes() {
 	for id := range laneCount {
-		l := &p.lanes[id]
-		if len(l.batches) == 0 || l.progressTime.After(cutoff) {
-			continue
-		}
-		for _, batch := range l.batches {
-			p.releaseBatch(l, batch)
-		}
-		l.batches = nil
-		p.recordDrop()
+		p.lanes[id].discard()
 	}
-}
-
-func (p *peer) startWriter(id laneID) {
-	if l := &p.lanes[id]; !l.hasWriter && len(l.batches) > 0 && p.current != nil {
-		l.hasWriter = true
-		p.transport.startGoroutine(func() { p.runWriter(id) })
-	}
-}
-
-// runWriter takes the mutex, and releases it during each write.
-func (p *peer) runWriter(id laneID) {
-	mutex, l := &p.transport.mutex, &p.lanes[id]
-	mutex.Lock()
-	defer mutex.Unlock()
-	for len(l.batches) > 0 && p.current != nil {
-		c, batch := p.current, l.batches[0]
-		l.batches = slices.Delete(l.batches, 0, 1)
-		c.transferCount++
-		c.hasSentFrames = true
-		p.updatePriority()
-		mutex.Unlock()
-		err := c.writeBatch(id, batch)
-		mutex.Lock()
-		c.transferCount--
-		c.activityTime = time.Now()
-		p.releaseBatch(l, batch)
-		if err != nil {
-			c.close(closeProtocolError) // The connection has ended already, unless the peer has reset the stream.
-			continue
-		}
-		l.progressTime = c.activityTime
-	}
-	l.hasWriter = false
-	if p.queuedBytes > 0 && p.current != nil {
-		p.updatePriority()
-	}
-}
-
-// updatePriority lets the connection give way to other connections while it carries only bulk traffic.
-func (p *peer) updatePriority() {
-	p.current.conn.SetBackground(p.lanes[laneUrgent].queuedBytes+p.lanes[laneData].queuedBytes == 0)
-}
-
-// writeBatch returns when all but the last packet of batch has been transmitted. It runs without the mutex.
-func (c *connection) writeBatch(id laneID, batch []byte) error {
-	if c.streams[id] == nil {
-		stream, err := c.conn.OpenUniStreamSync(context.Background())
-		if err != nil {
-			return err
-		}
-		stream.SetPriority(int8(laneSettings[id].class), true)
-		if _, err := stream.Write([]byte{byte(id)}); err != nil {
-			return err
-		}
-		c.streams[id] = stream
-	}
-	_, err := c.streams[id].Write(batch)
-	return err
-}
-
-// readLane delivers the frames of stream until it fails. It takes the mutex.
-func (c *connection) readLane(stream io.Reader) error {
-	reader := &frameReader{stream: stream}
-	id, err := reader.readLaneID()
-	for err == nil {
-		err = c.readFrame(reader, laneSettings[id].class)
-	}
-	return err
-}
-
-func (c *connection) readFrame(reader *frameReader, class platform.Class) error {
-	service, size, err := reader.readHeader()
-	if err != nil {
-		return err
-	}
-	t := c.peer.transport
-	t.mutex.Lock()
-	c.transferCount++
-	t.mutex.Unlock()
-
-	t.inbox.waitForCapacity(class) // Meanwhile QUIC flow control stops the sender.
-	payload, err := reader.readPayload(size)
-
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	c.transferCount--
-	if err == nil && !c.peer.isRevoked {
-		c.activityTime = time.Now()
-		c.peer.recordHeard(c.activityTime)
-		t.inbox.offer(delivery{from: c.session.member, service: service, payload: payload}, class, math.MaxInt)
-	}
-	return err
+	p.addQueuedBytes(-p.queuedBytes)
+	p.resetFlight()
 }

@@ -8,14 +8,8 @@ import (
 const (
 	maintenanceInterval = time.Second
 
-	idleTimeout = 30 * time.Second
-	// Above softConnectionLimit connections, they are released after shortIdleTimeout.
-	softConnectionLimit = 96
-	shortIdleTimeout    = 12 * time.Second
-	// keepaliveInterval is below both idle timeouts, so that the peer leaves a kept connection open.
-	keepaliveInterval = 9 * time.Second
-	// retiredTimeout lets the last frames of a retired connection arrive, even through a fade.
-	retiredTimeout = 2 * time.Second
+	// reassemblyTimeout is the silence after which a peer has long discarded the messages that it had started.
+	reassemblyTimeout = 4 * queueTimeout
 
 	// For contactDuration after a drop, a peer is pinged or, without a session, dialed every contactInterval. So the
 	// reconnect listeners run even if neither node sends anything.
@@ -65,41 +59,33 @@ func (t *Transport) maintainPeers() {
 }
 
 func (p *peer) maintain(now time.Time) {
-	for _, c := range p.connections {
-		c.maintain(now)
+	if now.Sub(p.flight.progressTime) >= queueTimeout {
+		p.expireMessages(now)
 	}
-	if p.current == nil && p.queuedBytes > 0 {
-		p.discardLanes(now.Add(-queueTimeout))
+	if silence := now.Sub(p.lastHeardTime); silence >= reassemblyTimeout && !p.member.IsZero() {
+		for id := range laneCount {
+			p.reassemblers[id].discardMessages()
+		}
 	}
 	if p.dropTime.IsZero() || now.Sub(p.dropTime) > contactDuration {
 		return
 	}
-	p.sendPing()
+	p.sendProbe(nil, now)
 	if !p.hasHealthySession() && now.Sub(p.dialer.lastDialTime) >= contactInterval {
 		p.dialer.needsContact = true
 		p.dialIfNeeded()
 	}
 }
 
-func (c *connection) maintain(now time.Time) {
-	p, idleTime := c.peer, now.Sub(c.activityTime)
-	timeout := idleTimeout
-	if p.transport.stats.ConnectionCount > softConnectionLimit {
-		timeout = shortIdleTimeout
+// expireMessages releases what is kept for a peer that acknowledges nothing.
+func (p *peer) expireMessages(now time.Time) {
+	if p.queuedBytes == 0 { // Only unanswered pings are left.
+		p.removeSpans(p.nextPacketNumber, func(sent *sentSpan) bool { return now.Sub(sent.sendTime) > maxRTTSample })
+		return
 	}
-	switch {
-	case c != p.current:
-		if c.session.isConfirmed() && idleTime >= retiredTimeout && c.isQuiet() {
-			c.close(closeIdle)
-		}
-	case idleTime < maintenanceInterval || c.transferCount > 0:
-		p.recordRTT(c.conn.ConnectionStats().SmoothedRTT)
-	case now.Before(p.keepConnectedUntil):
-		if idleTime >= keepaliveInterval {
-			c.sendKeepalive()
-		}
-	case idleTime >= timeout:
-		c.activityTime = now
-		c.retire()
+	p.discardLanes()
+	p.recordDrop()
+	if s := p.sendingSession(); s != nil && s.address.String() != p.advertisedAddress {
+		p.suspectSessions() // A dial also tries the advertised address.
 	}
 }

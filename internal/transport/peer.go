@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/congestion"
 	"furrow.example/furrow/internal/ident"
-	"furrow.example/furrow/internal/platform"
 )
 
 const (
@@ -30,36 +30,32 @@ type peer struct {
 	// advertisedAddress comes from SetAddress. latestAddress comes from there or from a handshake, whichever was later.
 	advertisedAddress, latestAddress string
 	dialer                           dialer
-	keepConnectedUntil               time.Time
-
-	// connections includes the retired ones. current is the one on which lanes send, or nil.
-	connections []*connection
-	current     *connection
-	lanes       [laneCount]lane
-	queuedBytes int
-
-	// sessions all receive. The last one sends.
+	// sessions is ordered by age. All confirmed ones belong to member, and receive.
 	sessions []*session
-	urgent   urgentQueue
 
-	smoothedRTT   time.Duration
-	lastHeardTime time.Time
+	// The sending half.
+	lanes            [laneCount]lane
+	queuedBytes      int
+	nextPacketNumber uint64
+	flight           flight
+	path             congestion.Path
+	// unrequestedBytes is the part of the flight that was sent after the last request for an ack.
+	unrequestedBytes int
+	prefersLargeLane bool
+
+	// The receiving half.
+	received     receivedPackets
+	reassemblers [laneCount]reassembler
+
+	// The scheduler lists the peer if isActive, and visits it in each flush if isReady, or else at deadline.
+	isActive, isReady bool
+	deadline          time.Time
+	lastTurns         [classCount]uint64
+
+	latestRTT, smoothedRTT, rttVariation time.Duration
+	lastHeardTime, lastPingTime          time.Time
 	// dropTime is when a message was last dropped. It is zero once the reconnect listeners have been told.
 	dropTime time.Time
-}
-
-// send reports whether it has accepted message, whose encoding has the given size.
-func (p *peer) send(service platform.Service, class platform.Class, message platform.Message, size int) bool {
-	defer p.dialIfNeeded()
-	switch {
-	case class == platform.ClassHeartbeat:
-		p.sendHeartbeat(service, platform.Encode(message))
-	case class == platform.ClassUrgent && p.urgent.hasCapacity(size):
-		p.sendUrgent(service, platform.Encode(message))
-	default:
-		return p.enqueueFrame(selectLane(class, size), service, message, size)
-	}
-	return true
 }
 
 func (p *peer) setAddress(address string) {
@@ -70,12 +66,7 @@ func (p *peer) setAddress(address string) {
 	p.advertisedAddress, p.latestAddress = address, address
 	if hasMoved {
 		// The old address may stay silent, so do not wait for it to fail.
-		for _, s := range p.sessions {
-			s.isSuspect = true
-		}
-		if p.current != nil {
-			p.current.retire()
-		}
+		p.suspectSessions()
 		p.restartDial()
 	}
 	p.dialIfNeeded()
@@ -85,36 +76,29 @@ func (p *peer) revoke() {
 	p.isRevoked = true
 	p.dialer.stop()
 	p.removeSessions(func(*session) bool { return true })
-	for _, c := range p.connections {
-		c.close(closeRevoked)
-	}
-	p.discardLanes(time.Now())
-	p.urgent.removeMessages(func(*urgentMessage) bool { return true })
+	p.discardLanes()
 }
 
-// recordHello handles the hello that member sent on c, which proves that the peer holds the session of c.
-func (p *peer) recordHello(c *connection, member ident.Member) {
-	c.session.member = member
-	if member != p.member {
-		// Incarnations have no order, but only a running process completes a handshake: the other one has ended.
-		isObsolete := func(s *session) bool { return s.isConfirmed() && s.member != member }
-		p.member = member
-		p.removeSessions(isObsolete)
-		for _, other := range p.connections {
-			if isObsolete(other.session) {
-				other.close(closeReplaced)
-			}
-		}
+// setMember records which process has sent a hello. Incarnations have no order, but only a running process completes
+// a handshake: any other one has ended.
+func (p *peer) setMember(member ident.Member) {
+	hasRestarted := !p.member.IsZero() && member != p.member
+	if p.member = member; !hasRestarted {
+		return
 	}
-	p.latestAddress = c.session.address.String()
-	p.transport.stats.HandshakeCount++
+	p.removeSessions(func(s *session) bool { return s.isConfirmed() && s.member != member })
+	p.received, p.reassemblers = receivedPackets{}, [laneCount]reassembler{}
+	p.resetFlight()
+	for id := range laneCount {
+		p.lanes[id].rewind()
+	}
+	p.recordDrop() // The ended process may have acknowledged messages that it never handled.
 }
 
 // recordHeard notes authenticated traffic from the peer.
 func (p *peer) recordHeard(now time.Time) {
 	hasReturned := now.Sub(p.lastHeardTime) > outageThreshold
 	p.lastHeardTime = now
-	p.resumeUrgent()
 	if hasReturned {
 		p.skipDialBackoff()
 	}
@@ -143,7 +127,11 @@ func (p *peer) recordRTT(sample time.Duration) {
 	if sample <= 0 || sample > maxRTTSample {
 		return
 	}
-	p.smoothedRTT = cmp.Or(p.smoothedRTT, sample)
+	if p.smoothedRTT == 0 {
+		p.smoothedRTT, p.rttVariation = sample, sample/4
+	}
+	p.latestRTT = sample
+	p.rttVariation += ((sample - p.smoothedRTT).Abs() - p.rttVariation) / 8
 	p.smoothedRTT += (sample - p.smoothedRTT) / 4
 	p.transport.typicalRTT = cmp.Or(p.transport.typicalRTT, sample)
 }
@@ -152,28 +140,26 @@ func (p *peer) estimateRTT() time.Duration {
 	return cmp.Or(p.smoothedRTT, p.transport.typicalRTT, defaultRTT)
 }
 
-// sendingSession returns the session for new datagrams, or nil.
-func (p *peer) sendingSession() *session {
-	if len(p.sessions) == 0 {
-		return nil
+// sendingSession returns the session for new packets, or nil if there is none.
+func (p *peer) sendingSession() (newest *session) {
+	for _, s := range slices.Backward(p.sessions) {
+		if s.isConfirmed() && s.isHealthy() {
+			return s
+		}
+		newest = cmp.Or(newest, s)
 	}
-	return p.sessions[len(p.sessions)-1]
+	return newest
 }
 
 func (p *peer) hasHealthySession() bool {
 	s := p.sendingSession()
-	return s != nil && !s.isSuspect && s.sentCount < rekeyPacketCount
+	return s != nil && s.isHealthy()
 }
 
-func (p *peer) addSession(added *session) {
-	if len(p.sessions) == maxSessionsPerPeer {
-		oldest := p.sessions[0]
-		p.removeSessions(func(s *session) bool { return s == oldest })
+func (p *peer) suspectSessions() {
+	for _, s := range p.sessions {
+		s.isSuspect = s.isConfirmed()
 	}
-	p.sessions = append(p.sessions, added)
-	p.transport.sessions[added.id] = added
-	p.lastHeardTime = time.Now()
-	p.resendUrgent()
 }
 
 func (p *peer) removeSessions(isSelected func(*session) bool) {
@@ -181,8 +167,8 @@ func (p *peer) removeSessions(isSelected func(*session) bool) {
 		if !isSelected(s) {
 			return false
 		}
-		s.isSuspect = true
 		delete(p.transport.sessions, s.id)
 		return true
 	})
+	p.dialIfNeeded()
 }

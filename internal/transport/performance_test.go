@@ -21,7 +21,7 @@ func TestHeartbeatsAndSmallMessagesPassSaturatedLinks(t *testing.T) {
 	}{
 		"one flow":             {fieldLink, 1, false, 0.85},
 		"one flow, slow":       {slowLink, 1, false, 0.75},
-		"one flow, degraded":   {degradedLink, 1, false, 0.55},
+		"one flow, degraded":   {degradedLink, 1, false, 0.7},
 		"15 outbound":          {fieldLink, 15, false, 0.8},
 		"15 inbound":           {fieldLink, 15, true, 0.8},
 		"15 outbound degraded": {degradedLink, 15, false, 0.7},
@@ -34,8 +34,7 @@ func TestHeartbeatsAndSmallMessagesPassSaturatedLinks(t *testing.T) {
 				result := saturateFlows(flows, 10*time.Second)
 				t.Log("next 10 s:", result)
 				require.Greater(t, result.megabitsPerSecond*1e6, test.minUtilization*float64(test.link.BitsPerSecond))
-				// The jitter of the degraded link spans its whole queue, so there only heavy loss limits many flows.
-				require.Less(t, result.amplification, 1.1+6*test.link.Loss)
+				require.Less(t, result.amplification, 1.1+3*test.link.Loss)
 				require.Less(t, result.heartbeatLoss, 0.06+2*test.link.Loss)
 				pathDelay := test.link.RoundTripTime/2 + test.link.Jitter
 				require.Less(t, result.heartbeats.computeQuantile(0.5), pathDelay+radio.MaxQueueDelay*3/4)

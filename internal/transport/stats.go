@@ -17,14 +17,15 @@ type Counter struct {
 type Stats struct {
 	// Sent counts the messages to other nodes. It is indexed by platform.Service, then by platform.Class.
 	Sent [serviceCount][classCount]Counter
-	// DropCount counts the events that may have lost messages: full or expired queues, and failed connections.
+	// DropCount counts the events that may have lost messages: full or expired queues, and restarts of peers.
 	DropCount uint64
-	// ResentDatagramCount counts the copies of urgent datagrams after the first two.
-	ResentDatagramCount uint64
-	HandshakeCount      uint64
+	// PacketCount counts the sealed packets sent, and AckOnlyPacketCount those of them that carried nothing else.
+	PacketCount, AckOnlyPacketCount uint64
+	HandshakeCount                  uint64
 
+	// ConnectionCount is the number of QUIC connections, which exist only during a handshake.
 	ConnectionCount, SessionCount int
-	// QueuedBytes is the size of the messages that wait in lanes.
+	// QueuedBytes is the size of the messages that wait for transmission or for an ack.
 	QueuedBytes int
 }
 
@@ -47,6 +48,6 @@ func (s *Stats) recordSent(service platform.Service, class platform.Class, size 
 func (t *Transport) Stats() Stats {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.stats.SessionCount = len(t.sessions)
+	t.stats.SessionCount, t.stats.ConnectionCount = len(t.sessions), int(t.connectionCount.Load())
 	return t.stats
 }

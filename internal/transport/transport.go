@@ -8,15 +8,16 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"furrow.example/furrow/internal/congestion"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/pki"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/radioquic"
+	"furrow.example/furrow/internal/udpbatch"
 )
-
-const keepConnectedDuration = time.Minute
 
 // Config is what a Transport needs from its process.
 type Config struct {
@@ -34,14 +35,16 @@ type Transport struct {
 	self        ident.Member
 	credentials *pki.Credentials
 	socket      net.PacketConn
+	batchSocket udpbatch.Socket
 	endpoint    *radioquic.Endpoint
 	post        func(func())
 	logger      *slog.Logger
 	inbox       *inbox
-	startTime   time.Time
 	ctx         context.Context
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
+
+	connectionCount atomic.Int32
 
 	mutex              sync.Mutex
 	peers              map[string]*peer
@@ -51,7 +54,11 @@ type Transport struct {
 	typicalRTT         time.Duration
 	probeBudget        tokenBucket
 	stats              Stats
-	packetBuffer       [radioquic.MaxPacketBytes]byte
+	scheduler          scheduler
+	earlyPackets       []udpbatch.Packet
+	// content and sendBuffer are reused for each packet.
+	content    content
+	sendBuffer []byte
 }
 
 var _ platform.Network = (*Transport)(nil)
@@ -68,16 +75,17 @@ func New(config Config) (*Transport, error) {
 		post:           config.Post,
 		logger:         cmp.Or(config.Logger, slog.Default()),
 		inbox:          newInbox(config.Post),
-		startTime:      time.Now(),
+		batchSocket:    udpbatch.Adapt(config.Conn),
+		sendBuffer:     make([]byte, udpbatch.MaxSegmentCount*maxPacketBytes),
 		peers:          map[string]*peer{},
 		sessions:       map[sessionID]*session{},
 		addressLookups: map[string]*addressLookup{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.endpoint = radioquic.NewEndpoint(config.Conn, radioquic.Options{
-		ResetKey:       new(config.Credentials.DeriveSecret("furrow node stateless reset")),
-		DialSlotCount:  dialSlotCount,
-		HandleDatagram: t.handlePacket,
+	t.scheduler = scheduler{uplink: congestion.NewUplink(), timer: time.AfterFunc(time.Hour, t.handleTimer)}
+	t.endpoint = radioquic.NewEndpoint(&handshakeSocket{PacketConn: config.Conn, transport: t}, radioquic.Options{
+		ResetKey:      new(config.Credentials.DeriveSecret("furrow node stateless reset")),
+		DialSlotCount: dialSlotCount,
 	})
 	if err := t.endpoint.Listen(t.buildTLSConfig("")); err != nil {
 		return nil, errors.Join(err, t.Close())
@@ -87,10 +95,11 @@ func New(config Config) (*Transport, error) {
 	return t, nil
 }
 
-// Close ends all connections, notifies their peers, and waits for the transport's goroutines. Queued messages are lost.
+// Close ends all handshakes and waits for the transport's goroutines. Queued messages are lost.
 func (t *Transport) Close() error {
 	t.mutex.Lock()
 	t.cancel()
+	t.scheduler.timer.Stop()
 	t.mutex.Unlock()
 	t.inbox.close()
 	t.goroutines.Wait()
@@ -109,28 +118,36 @@ func (t *Transport) Send(to string, service platform.Service, class platform.Cla
 	size := message.SizeVT()
 	limit := platform.MaxMessageBytes
 	if class == platform.ClassHeartbeat {
-		limit = maxFragmentBytes
+		limit = platform.MaxHeartbeatBytes
 	}
 	if size > limit {
 		t.logger.Error("dropped oversized message", "to", to, "service", service, "class", class, "size", size, "limit", limit)
 		return
 	}
+	encoded := encodedMessage{service, platform.Encode(message)}
 	if to == t.self.Name {
-		t.inbox.offer(delivery{from: t.self, service: service, payload: platform.Encode(message)}, class, maxLoopbackBytes)
+		if t.inbox.hasCapacity(class, maxLoopbackBytes) {
+			t.inbox.push(delivery{t.self, service, encoded.payload}, class)
+		}
 		return
 	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.getPeer(to)
-	if p.isRevoked {
+	switch {
+	case p.isRevoked:
+		return
+	case class == platform.ClassHeartbeat:
+		p.sendHeartbeat(encoded)
+	case p.enqueue(class, encoded):
+		p.dialIfNeeded()
+		p.activate()
+	default:
+		p.recordDrop()
 		return
 	}
-	if p.send(service, class, message, size) {
-		t.stats.recordSent(service, class, size)
-	} else {
-		p.recordDrop()
-	}
+	t.stats.recordSent(service, class, size)
 }
 
 // Handle implements platform.Network.
@@ -157,19 +174,14 @@ func (t *Transport) Revoke(name string) { t.updatePeer(name, (*peer).revoke) }
 func (t *Transport) Authenticate(name string) { t.updatePeer(name, (*peer).scheduleHandshake) }
 
 // KeepConnected implements platform.Network.
-func (t *Transport) KeepConnected(name string) {
-	t.updatePeer(name, func(p *peer) {
-		p.keepConnectedUntil = time.Now().Add(keepConnectedDuration)
-		p.dialIfNeeded()
-	})
-}
+func (t *Transport) KeepConnected(name string) { t.updatePeer(name, (*peer).verifySession) }
 
 // IsConnected implements platform.Network.
 func (t *Transport) IsConnected(name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.peers[name]
-	return name == t.self.Name || p != nil && p.current != nil
+	return name == t.self.Name || p != nil && p.hasHealthySession()
 }
 
 // RoundTripTime implements platform.Network.
@@ -183,13 +195,15 @@ func (t *Transport) RoundTripTime(name string) time.Duration {
 }
 
 // QueuedBytes implements platform.Network.
-func (t *Transport) QueuedBytes(name string) int {
+func (t *Transport) QueuedBytes(name string) (unsentBytes int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if p := t.peers[name]; p != nil {
-		return p.queuedBytes
+		for id := range laneCount {
+			unsentBytes += p.lanes[id].countUnsentBytes()
+		}
 	}
-	return 0
+	return unsentBytes
 }
 
 // updatePeer runs update with the mutex held, unless name is this node.
@@ -206,7 +220,7 @@ func (t *Transport) updatePeer(name string, update func(*peer)) {
 func (t *Transport) getPeer(name string) *peer {
 	p := t.peers[name]
 	if p == nil {
-		p = &peer{transport: t, name: name}
+		p = &peer{transport: t, name: name, path: t.scheduler.uplink.NewPath()}
 		t.peers[name] = p
 	}
 	return p

@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testbed/radio"
+	"furrow.example/furrow/internal/udpbatch"
 )
 
 func TestPayloadsArriveIntactOverUDP(t *testing.T) {
@@ -20,8 +21,8 @@ func TestPayloadsArriveIntactOverUDP(t *testing.T) {
 	b.Handle(platform.ServiceLog, func(_ ident.Member, payload []byte) { received <- payload })
 	random := rand.NewChaCha8([32]byte{})
 	sizes := []int{
-		0, 1, maxFragmentBytes, maxFragmentBytes + 1, maxFragmentCount * maxFragmentBytes, maxFragmentCount*maxFragmentBytes + 1,
-		batchBytes - frameHeaderBytes, batchBytes, maxOrderedBytes + 1, platform.MaxMessageBytes,
+		0, 1, 1400, 1420, 1440, maxPacketBytes, maxExpressBytes, maxExpressBytes + 1,
+		udpbatch.MaxSegmentCount * maxPacketBytes, maxOrderedBytes, maxOrderedBytes + 1, platform.MaxMessageBytes,
 	}
 	for class := platform.ClassUrgent; class < classCount; class++ {
 		for _, size := range sizes {
@@ -123,11 +124,12 @@ func TestDialIsHedged(t *testing.T) {
 		// A single attempt would send at 0, 200 and 600 ms.
 		require.Less(t, a.deliverMessage(t, b, platform.ClassData, 1000).latency, 400*time.Millisecond)
 		time.Sleep(10 * time.Second)
-		require.Equal(t, 1, b.Stats().ConnectionCount)
+		require.Equal(t, 1, b.Stats().SessionCount)
+		require.Zero(t, b.Stats().ConnectionCount)
 	})
 }
 
-func TestSimultaneousDialsKeepOneConnectionAndLoseNothing(t *testing.T) {
+func TestSimultaneousDialsLoseAndReorderNothing(t *testing.T) {
 	for offset := time.Duration(0); offset < 80*time.Millisecond; offset += 7 * time.Millisecond {
 		runInVirtualTime(t, fieldLink, func(t *testing.T, cluster *testCluster) {
 			a, b := cluster.startPair()
@@ -140,25 +142,26 @@ func TestSimultaneousDialsKeepOneConnectionAndLoseNothing(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			for _, node := range []*testNode{a, b} {
 				require.Len(t, node.listReceipts(), 20, "offset %v", offset)
-				require.Equal(t, 1, node.Stats().ConnectionCount, "offset %v", offset)
+				require.True(t, slices.IsSortedFunc(node.listReceipts(), func(a, b receipt) int { return a.index - b.index }), "offset %v", offset)
+				require.Zero(t, node.Stats().ConnectionCount, "offset %v", offset)
 				require.Zero(t, node.Stats().DropCount, "offset %v", offset)
 			}
 		})
 	}
 }
 
-func TestIdleConnectionClosesUnlessKept(t *testing.T) {
+func TestIdleSessionSendsNothingAndStaysUsable(t *testing.T) {
 	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
 		a, b := cluster.startPair()
 		a.KeepConnected("b")
 		a.deliverMessage(t, b, platform.ClassData, 100)
-		time.Sleep(keepConnectedDuration - time.Second)
+		time.Sleep(time.Second)
+		packetCount := a.radio.Stats().SentPackets + b.radio.Stats().SentPackets
+		time.Sleep(time.Hour)
+		require.Equal(t, packetCount, a.radio.Stats().SentPackets+b.radio.Stats().SentPackets)
 		require.True(t, a.IsConnected("b") && b.IsConnected("a"))
+		require.Less(t, b.deliverMessage(t, a, platform.ClassData, 100).latency, 25*time.Millisecond)
 		require.EqualValues(t, 1, a.Stats().HandshakeCount)
-
-		time.Sleep(idleTimeout + 2*retiredTimeout)
-		require.Zero(t, a.Stats().ConnectionCount+b.Stats().ConnectionCount)
-		b.deliverMessage(t, a, platform.ClassData, 100)
 		require.Empty(t, a.listReconnects())
 	})
 }
@@ -181,6 +184,25 @@ func TestRestartedPeerIsReachedPromptly(t *testing.T) {
 			require.Equal(t, []string{"b"}, a.listReconnects(), "class %d", class)
 		})
 	}
+}
+
+func TestRestartedPeerReceivesTheUnacknowledgedMessagesIntact(t *testing.T) {
+	runInVirtualTime(t, fieldLink, func(t *testing.T, cluster *testCluster) {
+		a, b := cluster.startPair()
+		a.deliverMessage(t, b, platform.ClassData, 100)
+		expected := make([]byte, maxOrderedBytes)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(expected)
+		a.Send("b", platform.ServiceLog, platform.ClassData, encodedMessage{payload: expected})
+		last := a.sendMessage("b", platform.ClassData, 100)
+		time.Sleep(150 * time.Millisecond) // b has acknowledged about half of expected.
+		b.crash()
+		b = cluster.startProcess(b.credentials, b.port())
+		received := make(chan []byte, 1)
+		b.Handle(platform.ServiceLog, func(_ ident.Member, payload []byte) { received <- payload })
+		b.waitForMessage(t, a, last)
+		require.Len(t, received, 1)
+		require.True(t, bytes.Equal(expected, <-received))
+	})
 }
 
 func TestSwappedAddressesDeliverNothingToTheWrongNode(t *testing.T) {

@@ -1,29 +1,22 @@
-package radioquic
+package congestion
 
-import (
-	"time"
-
-	"github.com/apernet/quic-go/congestion"
-	"github.com/apernet/quic-go/monotime"
-)
-
-type byteCount = congestion.ByteCount
+import "time"
 
 const (
 	// initialWindow fills 20 Mbit/s at a 50 ms round trip, so that a transfer at failover needs no slow start.
 	initialWindow = 128 << 10
-	minWindow     = 4 * MaxPacketBytes
+	minWindow     = 4 * packetBytes
 	maxWindow     = 8 << 20
 
 	// Loss above heavyLossFraction, over at least lossSampleBytes, is taken as queue overflow. Less is radio noise.
 	heavyLossFraction = 0.15
-	lossSampleBytes   = 64 * MaxPacketBytes
+	lossSampleBytes   = 64 * packetBytes
 
 	// The limits of the factor by which a window changes in one round.
 	maxGrowthFactor = 2
 	minShrinkFactor = 0.25
 	// additiveIncrease favors small windows, so that the windows of senders who share a queue converge.
-	additiveIncrease = MaxPacketBytes / 2
+	additiveIncrease = packetBytes / 2
 )
 
 // window limits the bytes in flight through one bottleneck. It is resized once per round trip.
@@ -31,28 +24,35 @@ const (
 // Its signal is the delay ratio: the round-trip time that the path would have with the target queue, divided by the
 // measured one. Only the best ratio of a round counts, because a queue delays every packet and jitter only some.
 type window struct {
-	size byteCount
+	size int
 
-	roundStart     monotime.Time
+	roundStart     time.Time
 	bestDelayRatio float64
+	roundBytes     int
 	// isLimited records that a sender had to wait in this round. Otherwise delay says nothing about size.
 	isLimited bool
 
-	ackedBytes, lostBytes byteCount
-	overflowTime          monotime.Time
+	ackedBytes, lostBytes int
+	overflowTime          time.Time
 }
 
-func newWindow() window {
-	return window{size: initialWindow, roundStart: monotime.Now()}
+func newWindow(now time.Time) window {
+	return window{size: initialWindow, roundStart: now}
 }
 
 // recordAck adds one sample, and reports whether it ended the round.
-func (w *window) recordAck(now monotime.Time, roundTripTime time.Duration, delayRatio float64, ackedBytes byteCount) bool {
+func (w *window) recordAck(now time.Time, roundTripTime time.Duration, delayRatio float64, ackedBytes int) bool {
 	w.bestDelayRatio = max(w.bestDelayRatio, delayRatio)
 	w.ackedBytes += ackedBytes
+	w.roundBytes += ackedBytes
 	elapsed := now.Sub(w.roundStart)
 	if elapsed < roundTripTime {
 		return false
+	}
+	if w.isLimited && w.bestDelayRatio < 1 {
+		// Behind a queue, what is delivered is the sender's share of the link. This lets many senders that start
+		// together reach their shares in one round.
+		w.size = min(w.size, 2*w.roundBytes)
 	}
 	switch lossFraction := w.takeLossFraction(); {
 	case lossFraction > heavyLossFraction:
@@ -60,21 +60,21 @@ func (w *window) recordAck(now monotime.Time, roundTripTime time.Duration, delay
 		w.overflowTime = now
 	case !w.isLimited:
 		// What the window has measured becomes obsolete within about a second.
-		w.size += byteCount(float64(initialWindow-w.size) * min(1, elapsed.Seconds()))
+		w.size += int(float64(initialWindow-w.size) * min(1, elapsed.Seconds()))
 	case w.bestDelayRatio >= 1:
 		w.scale(w.bestDelayRatio + additiveIncrease/float64(w.size))
 	default:
 		// Half of the correction, because the next round still measures packets sent before it.
 		w.scale((1+w.bestDelayRatio)/2 + additiveIncrease/float64(w.size))
 	}
-	w.roundStart, w.bestDelayRatio, w.isLimited = now, 0, false
+	w.roundStart, w.bestDelayRatio, w.roundBytes, w.isLimited = now, 0, 0, false
 	return true
 }
 
 // resetIfIdle restores the initial size after a second without an acknowledgement.
-func (w *window) resetIfIdle(now monotime.Time) {
+func (w *window) resetIfIdle(now time.Time) {
 	if now.Sub(w.roundStart) > time.Second {
-		*w = newWindow()
+		*w = newWindow(now)
 	}
 }
 
@@ -90,9 +90,13 @@ func (w *window) takeLossFraction() float64 {
 
 func (w *window) scale(factor float64) {
 	factor = min(max(factor, minShrinkFactor), maxGrowthFactor)
-	w.size = min(max(byteCount(float64(w.size)*factor), minWindow), maxWindow)
+	w.size = min(max(int(float64(w.size)*factor), minWindow), maxWindow)
 }
 
-func (w *window) hasOverflowedRecently(now monotime.Time) bool {
+func (w *window) hasOverflowedRecently(now time.Time) bool {
 	return !w.overflowTime.IsZero() && now.Sub(w.overflowTime) < 3*time.Second
+}
+
+func (w *window) computePacingDelay(size int, roundTripTime time.Duration) time.Duration {
+	return time.Duration(float64(roundTripTime) * float64(size) / (pacingGain * float64(w.size)))
 }

@@ -1,14 +1,12 @@
-package radioquic
+package congestion
 
-import (
-	"time"
-
-	"github.com/apernet/quic-go/monotime"
-)
+import "time"
 
 const (
 	// targetQueueDelay is the standing queue that keeps a link busy.
-	targetQueueDelay = 25 * time.Millisecond
+	targetQueueDelay = 10 * time.Millisecond
+	// maxJitterAllowance keeps the target inside a radio's queue when the traffic of others has been taken for jitter.
+	maxJitterAllowance = 55 * time.Millisecond
 
 	// The periods after which the least round-trip time of the period replaces minRTT.
 	shortRebasePeriod   = time.Second
@@ -16,7 +14,7 @@ const (
 	minRebaseRoundCount = 3
 )
 
-// load classifies one round of a connection.
+// load classifies one round of a path.
 type load uint8
 
 const (
@@ -38,7 +36,7 @@ type baseline struct {
 
 	// The period is the current run of rounds with the same load.
 	periodLoad       load
-	periodStart      monotime.Time
+	periodStart      time.Time
 	periodMinRTT     time.Duration
 	periodRoundCount int
 }
@@ -46,7 +44,8 @@ type baseline struct {
 // computeTargetRTT returns the round-trip time with the target queue. A link that keeps packets in order delays a
 // dense train by nearly its worst jitter. Until jitter has been measured, the path's length stands in for it.
 func (b *baseline) computeTargetRTT() time.Duration {
-	return b.minRTT + max(targetQueueDelay+b.jitter*3/2, b.minRTT/3)
+	jitterAllowance := min(max(b.jitter*3/2, b.minRTT*2/5-targetQueueDelay), maxJitterAllowance)
+	return b.minRTT + max(targetQueueDelay+jitterAllowance, b.minRTT/4)
 }
 
 func (b *baseline) recordSample(sample time.Duration) {
@@ -54,7 +53,7 @@ func (b *baseline) recordSample(sample time.Duration) {
 }
 
 // finishRound reports whether the path has become much longer. Delay that persists without loadFull belongs to the path.
-func (b *baseline) finishRound(now monotime.Time, sample time.Duration, roundLoad load) (isLonger bool) {
+func (b *baseline) finishRound(now time.Time, sample time.Duration, roundLoad load) (isLonger bool) {
 	if roundLoad == loadLight {
 		b.jitter += (min(sample-b.minRTT, b.minRTT/2) - b.jitter) / 16
 	}
