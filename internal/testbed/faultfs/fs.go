@@ -99,7 +99,7 @@ func (f *FS) Open(path string) (vfs.File, error) {
 		return nil, err
 	}
 	f.files[path] = state
-	return &file{fileState: state, fs: f, backing: backing}, nil
+	return &file{fileState: state, fs: f, backing: optimizeForTmpfs(backing)}, nil
 }
 
 // Remove implements vfs.FS. A removal is durable at once.
