@@ -47,5 +47,6 @@ func New(env platform.Env, config Config) *Node {
 	n.Gateway = gateway.New(env, n.Control, n.Detector, n.Logs)
 	n.Query = query.New(env, n.Runner)
 	n.Overview = overview.New(env, n.Control, n.Query, n.Scheduler)
+	n.Scheduler.WatchProposedAssignments(n.Logs.OpenTentatively)
 	return n
 }

@@ -59,7 +59,7 @@ func (l *Log) assumeManifest(assumed *manifest.Manifest, commitIndex uint64) {
 }
 
 func (l *Log) advanceFailover() {
-	if l.phase == phaseFencing {
+	if l.phase == phaseFencing && !l.isTentative() {
 		l.finishFencing()
 	}
 	if l.phase == phaseAdopting {

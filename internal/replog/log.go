@@ -218,7 +218,7 @@ func (l *Log) handleReply(from ident.Member, message *replogpb.Message) {
 // applyRecord follows a change of the task's record.
 func (l *Log) applyRecord() {
 	switch record, found := l.service.control.State().Task(l.task); {
-	case !found || record.Epoch > l.epoch:
+	case !found || record.Epoch > l.epoch || record.Epoch == l.epoch && record.Owner != l.env.Self:
 		l.markFenced()
 	case record.Epoch == l.epoch:
 		l.witnesses.noteCommitted(record.Witnesses.Generation)
@@ -234,8 +234,12 @@ func (l *Log) markFenced() {
 }
 
 func (l *Log) reportFence() {
-	if l.isFenced {
-		l.Close()
+	if !l.isFenced {
+		return
+	}
+	l.Close()
+	if !l.isTentative() {
+		l.renewIfUnreplaced()
 		l.observer.OnFenced()
 	}
 }

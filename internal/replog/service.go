@@ -82,6 +82,10 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 // Open creates or takes over the log of a task that was assigned to this node with task.Epoch. An epoch can be opened
 // once: a second Log of the same epoch, like one of an older epoch, is fenced at once.
 func (s *Service) Open(task *controlstate.Task, observer Observer) *Log {
+	if log := s.logs[task.ID]; log != nil && log.isTentative() && log.epoch == task.Epoch {
+		log.confirm(task, observer)
+		return log
+	}
 	log := newLog(s, task, observer)
 	log.schedule()
 	if log.local.Accepted().Epoch >= task.Epoch || !log.local.Accept(log.nextVersion()) {

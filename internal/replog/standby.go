@@ -81,22 +81,16 @@ func (s *Service) warmConnections() {
 
 func (s *Service) warmTask(task *controlstate.Task) {
 	s.authenticate(task.Witnesses.Members)
-	isExcluded := func(member ident.Member) bool {
-		return member.Name == task.Owner.Name || member.Name == s.env.Self.Name
+	local, found := s.replicas.Find(task.ID)
+	if !found {
+		return
 	}
-	var survivors []ident.Member
-	if local, found := s.replicas.Find(task.ID); found {
-		if known, _ := local.KnownManifest(); known != nil {
-			for _, member := range known.LastSegment().Replicas {
-				if !isExcluded(member) && s.control.State().IsLive(member) {
-					survivors = append(survivors, member)
-					s.env.Network.KeepConnected(member.Name)
-				}
+	if known, _ := local.KnownManifest(); known != nil {
+		for _, member := range known.LastSegment().Replicas {
+			if member.Name != task.Owner.Name && member.Name != s.env.Self.Name && s.control.State().IsLive(member) {
+				s.env.Network.KeepConnected(member.Name)
 			}
 		}
-	}
-	for _, member := range s.placement.RankFollowers(task.ID, survivors, isExcluded) {
-		s.env.Network.KeepConnected(member.Name)
 	}
 }
 

@@ -38,7 +38,9 @@ func (p *proposer) proposeFailover(node *controlstate.Node) {
 	if p.canAct() {
 		failover := p.startPlan()
 		failover.markDown(node)
-		p.proposeSteps(failover.computeSteps())
+		steps := failover.computeSteps()
+		p.proposeSteps(steps)
+		p.sendIntents(steps, true)
 	}
 }
 

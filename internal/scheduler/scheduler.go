@@ -36,6 +36,7 @@ type Control interface {
 // Detector is the part of detector.Detector that the scheduler uses.
 type Detector interface {
 	Health(name string) detector.Health
+	Watch(listener func(name string, health detector.Health))
 	WatchVerdicts(listener func(detector.Verdict))
 }
 
@@ -49,6 +50,8 @@ type Scheduler struct {
 
 	dueNodes     *delayQueue[string]
 	duePipelines *delayQueue[ident.PipelineID]
+
+	assignmentListeners []func(*controlstate.Task)
 }
 
 // New starts the scheduler.
@@ -66,7 +69,9 @@ func New(env platform.Env, control Control, detector Detector) *Scheduler {
 		s.proposer.proposePlan(func(p *plan) { p.reviewPipelines(ids...) })
 	})
 	control.Watch(s.handleChange)
+	detector.Watch(s.handleSuspicion)
 	detector.WatchVerdicts(s.handleVerdict)
+	platform.HandleMessages(env, platform.ServiceScheduler, s.handleIntent)
 	return s
 }
 

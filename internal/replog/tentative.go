@@ -1,0 +1,52 @@
+package replog
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/controlstate"
+)
+
+// renewalDelay is how long a fenced owner waits to learn of its successor, and how often it then asks for a new epoch.
+const renewalDelay = 2 * time.Second
+
+// OpenTentatively starts the first round of a failover whose assignment has been proposed but has not committed.
+//
+// That round is safe for any node at any time: a fence only stops earlier epochs, and the copied entries are immutable
+// and named by the epoch that created them. The Log stays in phaseFencing, and so neither appends nor publishes a
+// manifest, until Open confirms that expected.Epoch belongs to this node.
+func (s *Service) OpenTentatively(expected *controlstate.Task) {
+	if s.logs[expected.ID] != nil || expected.Witnesses.Generation == 0 || s.replicas.GetOrCreate(expected.ID).Accepted().Epoch >= expected.Epoch {
+		return
+	}
+	log := s.Open(expected, nil)
+	if standby, found := s.control.State().Node(expected.Standby); found && !log.isFenced {
+		candidate := log.addFollower(standby.Member)
+		candidate.urgentBytes = recoveryUrgentBytes
+		log.followers = append(log.followers, candidate)
+	}
+}
+
+func (l *Log) isTentative() bool { return l.observer == nil }
+
+// confirm continues a tentative Log with the committed assignment. Its fence counts only for the assigned witnesses.
+func (l *Log) confirm(task *controlstate.Task, observer Observer) {
+	l.observer = observer
+	if fenced := l.witnesses.current; fenced.Generation != task.Witnesses.Generation || !slices.Equal(fenced.Members, task.Witnesses.Members) {
+		l.witnesses = newWitnessClient(&l.session, task.Witnesses, l.service.proposer)
+	}
+	l.schedule()
+}
+
+// renewIfUnreplaced gives a fenced owner a new epoch if the task's record keeps naming it. The fence then came from a
+// tentative failover whose assignment did not commit.
+func (l *Log) renewIfUnreplaced() {
+	l.env.Clock.AfterFunc(renewalDelay, func() {
+		control := l.service.control
+		if record, found := control.State().Task(l.task); found && record.Epoch == l.epoch && record.Owner == l.env.Self {
+			renewal := controlstate.Assign{Task: l.task, Epoch: l.epoch, Owner: l.env.Self, Standby: record.Standby}
+			l.trace("epoch renewal proposed")
+			control.Propose(0, []controlstate.Operation{renewal}, renewalDelay, func([]error, error) { l.renewIfUnreplaced() })
+		}
+	})
+}
