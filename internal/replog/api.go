@@ -38,7 +38,7 @@ type Observer interface {
 
 // PressureObserver is an optional extension of Observer, for owners that do not poll Log.IsDiskPressured.
 type PressureObserver interface {
-	// OnDiskPressure runs when IsDiskPressured has become true.
+	// OnDiskPressure runs when IsDiskPressured has become true, or is still true after a trim.
 	OnDiskPressure()
 }
 

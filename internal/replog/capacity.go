@@ -53,9 +53,18 @@ func (l *Log) HasCapacity() bool {
 // HasCheckpointCapacity is HasCapacity for entries that lead to a trim, such as checkpoints and cursors. They are
 // exempt from the quota.
 func (l *Log) HasCheckpointCapacity() bool {
-	hasCapacity := l.isWithinWindow() && l.findDisk(isAlmostFull) == ""
+	hasCapacity := l.isWithinWindow() && l.findDisk(l.isAlmostFull) == ""
 	l.noteBlocked(&l.capacity.isCheckpointBlocked, hasCapacity)
 	return hasCapacity
+}
+
+// IsWithinQuota is the part of HasCapacity that concerns disk space.
+func (l *Log) IsWithinQuota() bool { return l.findDisk(l.exceedsQuota) == "" }
+
+// IsWithinReserve reports whether all three disks allow a task whose progress frees other logs to retain byteCount
+// besides its checkpoint, even beyond the quota.
+func (l *Log) IsWithinReserve(byteCount int64) bool {
+	return l.findDisk(func(usage platform.DiskUsage) bool { return byteCount >= computeReserve(usage) }) == ""
 }
 
 // IsDiskPressured reports whether this log holds a large share of a filling disk, and should be trimmed soon.
@@ -79,8 +88,8 @@ func (l *Log) exceedsQuota(usage platform.DiskUsage) bool {
 	return l.RetainedBytes() >= computeQuota(usage)
 }
 
-func isAlmostFull(usage platform.DiskUsage) bool {
-	return computeFreeBytes(usage, checkpointPercent) <= 0
+func (l *Log) isAlmostFull(usage platform.DiskUsage) bool {
+	return computeFreeBytes(usage, computeCheckpointPercent(l.task)) <= 0
 }
 
 // findDisk returns the name of a replica whose disk, with the entries on their way to it, satisfies condition, or "".
@@ -137,7 +146,7 @@ func (l *Log) reportCapacity() {
 		}
 	}
 	if l.isAdopted() && (state.isBlocked || state.isCheckpointBlocked) {
-		if name := l.findDisk(isAlmostFull); name != "" {
+		if name := l.findDisk(l.isAlmostFull); name != "" {
 			l.pollDisk(name)
 		} else if name := l.findDisk(l.exceedsQuota); name != "" {
 			l.pollDisk(name)

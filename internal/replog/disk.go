@@ -1,6 +1,9 @@
 package replog
 
-import "furrow.example/furrow/internal/platform"
+import (
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+)
 
 // The levels of a disk, in percent of its capacity. Each kind of write stops below the level of the kinds that can
 // free its space.
@@ -8,11 +11,16 @@ const (
 	// fillingPercent is where logs with a large share are asked to checkpoint.
 	fillingPercent = 60
 	// sharedPercent is the part of the disk of which one log can take most.
-	sharedPercent = 75
+	sharedPercent = 70
+	// quotaPercent is where even an empty log is beyond its quota.
+	quotaPercent = 82
 	// repairPercent is where a node stops accepting copies of closed segments.
-	repairPercent = 88
-	// checkpointPercent is where owners stop appending anything. The rest is for the writes that are in flight.
-	checkpointPercent = 95
+	repairPercent = 82
+	// reservePercent is where the reserve of consuming tasks ends.
+	reservePercent = 85
+	// The checkpoints of each log stop at a level of its own in this range. The rest is for the writes in flight.
+	minCheckpointPercent = 88
+	maxCheckpointPercent = 98
 
 	// maxDiskBytes keeps the arithmetic on reported sizes from overflowing.
 	maxDiskBytes = 1 << 55
@@ -25,18 +33,33 @@ func computeFreeBytes(usage platform.DiskUsage, percent int64) int64 {
 // computeQuota returns how many bytes one log may retain on a disk before its appends block.
 //
 // The quota is proportional to the free space, so the largest logs block first, and always leave space for the
-// others, without any node knowing all logs of the disk. The second term keeps a small quota beyond sharedPercent:
-// the consumers of blocked logs must be able to append, or nothing would ever be trimmed.
+// others, without any node knowing all logs of the disk. The second term keeps small logs moving when a repair has
+// taken the disk beyond sharedPercent.
 func computeQuota(usage platform.DiskUsage) int64 {
 	const factor = 4
-	return max(computeFreeBytes(usage, sharedPercent)*factor, computeFreeBytes(usage, checkpointPercent)/factor)
+	return max(computeFreeBytes(usage, sharedPercent)*factor, computeFreeBytes(usage, quotaPercent)/factor)
+}
+
+// computeReserve returns how many bytes a consuming task's log may retain on a disk besides its checkpoint. Like the
+// quota it is proportional to the free space, so that all reserves together leave the space for checkpoints.
+func computeReserve(usage platform.DiskUsage) int64 {
+	const divisor = 6
+	return computeFreeBytes(usage, reservePercent) / divisor
+}
+
+// computeCheckpointPercent returns the level at which the checkpoints of task stop. A checkpoint frees space only when
+// it is complete. At one common level, concurrent checkpoints could all stop halfway; with different levels, some wait
+// while the others complete.
+func computeCheckpointPercent(task ident.TaskID) int64 {
+	const levelCount = maxCheckpointPercent - minCheckpointPercent + 1
+	return minCheckpointPercent + int64((uint64(task.Pipeline())+uint64(task.StageIndex()+task.Partition()))%levelCount)
 }
 
 // computeDiskWindow returns how many uncommitted bytes one log may have on a disk. Owners learn of each other's writes
 // one round trip late, so the windows of all logs together must fit in the free space.
 func computeDiskWindow(usage platform.DiskUsage) int64 {
 	const concurrentWindowCount = 128
-	return max(computeFreeBytes(usage, checkpointPercent)/concurrentWindowCount, 0)
+	return max(computeFreeBytes(usage, maxCheckpointPercent)/concurrentWindowCount, 0)
 }
 
 // isPressured reports whether a log that retains retainedBytes should free space before it blocks.

@@ -118,6 +118,7 @@ func (l *Log) Trim(firstIndex uint64) {
 	if firstIndex > l.CommitIndex()+1 {
 		panic(fmt.Sprintf("trim the log of task %v: firstIndex %d exceeds commitIndex %d + 1", l.task, firstIndex, l.CommitIndex()))
 	}
+	l.capacity.isPressured = false
 	l.trim(firstIndex)
 	l.schedule()
 }

@@ -77,9 +77,14 @@ func (c *checkpointer) isDue(replay backlog) bool {
 	if task.env.Clock.Now() < c.earliestTime {
 		return false
 	}
+	// The last space of a disk is for the checkpoints that free space in their own log.
+	allowsTrim := task.outbox.NeedsCheckpointToTrim()
+	if !allowsTrim && !task.log.IsWithinQuota() && !task.throttle.hasReserve(0) {
+		return false
+	}
 	interval := getIntervalBytes(c.checkpointBytes)
 	logBytes := task.writer.BytesSinceCheckpoint()
-	if logBytes >= interval || task.throttle.isBlocked && logBytes > 0 && task.outbox.NeedsCheckpointToTrim() {
+	if logBytes >= interval || task.throttle.isBlocked && logBytes > 0 && allowsTrim {
 		return true
 	}
 	if replay.stepCount == 0 {
@@ -89,7 +94,7 @@ func (c *checkpointer) isDue(replay backlog) bool {
 	return replay.inputBytes >= interval ||
 		replay.handlerTime >= minReplayTime+time.Duration(c.checkpointBytes)*(replayTimePerMiB>>20) ||
 		demand.IsBlocked ||
-		demand.IsDiskFilling && replay.inputBytes >= interval/intervalFactor ||
+		demand.IsDiskFilling && allowsTrim && replay.inputBytes >= interval/intervalFactor ||
 		demand.RetainedBytes >= retentionFactor*interval
 }
 

@@ -8,8 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/gateway"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/runner"
+	"furrow.example/furrow/internal/simulator"
 	"furrow.example/furrow/task"
 )
 
@@ -48,5 +51,44 @@ func TestFullDisksBlockThePublisherAndDrain(t *testing.T) {
 
 		f.startConsumer()
 		f.requireResults()
+	}
+}
+
+// The checkpoints of many tasks and the repairs after two failures compete for the space that stalled logs leave.
+func TestFullDisksDrainWithManyCheckpointsAndRepairs(t *testing.T) {
+	const pipelineCount, messageCount = 16, 60
+	f := startChainWithoutConsumer(t, 1, "handler: number")
+	for _, host := range f.World.Hosts() {
+		host.DiskCapacity = 10 << 20
+	}
+	var pipelines []*controlstate.Pipeline
+	for index := range pipelineCount {
+		pipeline, err := f.Submit(fmt.Sprintf(`{name: p%d, stages: [{name: a, handler: identity},
+  {name: b, inputs: [a], handler: number, config: {state_bytes: 60000}},
+  {name: c, inputs: [b], handler: number, config: {state_bytes: 250000}}]}`, index))
+		require.NoError(t, err)
+		pipelines = append(pipelines, pipeline)
+	}
+	f.World.RunFor(2 * time.Second)
+	for _, pipeline := range pipelines {
+		producer := f.NewProducer(ident.NewTaskID(pipeline.ID, 0, 0), "producer")
+		for index := range time.Duration(messageCount) {
+			f.World.After(index*100*time.Millisecond, func() { producer.Publish("key", make([]byte, 30_000)) })
+		}
+	}
+	f.World.RunFor(8 * time.Second)
+	require.Equal(t, runner.StateBlocked, f.GetTaskStatus(ident.NewTaskID(pipelines[0].ID, 2, 0)).State)
+	for _, host := range f.World.Hosts()[:2] {
+		host.Crash()
+		f.World.RunFor(5 * time.Second)
+	}
+
+	var consumers []*simulator.Consumer
+	for _, pipeline := range pipelines {
+		consumers = append(consumers, f.NewConsumer(ident.NewTaskID(pipeline.ID, 2, 0), gateway.OutputResults, "consumer"))
+	}
+	for index, consumer := range consumers {
+		f.pipeline = pipelines[index]
+		f.waitUntil("all results arrive", func() bool { return len(consumer.Results) == messageCount })
 	}
 }

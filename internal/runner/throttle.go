@@ -7,8 +7,10 @@ import (
 )
 
 const (
-	// reserveBytes is how much a consuming task's log may hold beyond its checkpoint on a full disk.
-	reserveBytes = 128 << 10
+	// minReserveBytes is how much a consuming task's log may hold beyond its checkpoint on any disk that takes checkpoints.
+	minReserveBytes = 4 << 10
+	// reserveBatchBytes bounds the inputs of a batch on a filling disk.
+	reserveBatchBytes = 64 << 10
 	// blockedInterval is the time between two requests of a blocked task for the release of its outputs.
 	blockedInterval = 500 * time.Millisecond
 )
@@ -39,23 +41,34 @@ func newThrottle(task *ownedTask) *throttle {
 
 // getBatchBytes returns how many bytes of inputs the task may process now, and updates isBlocked.
 func (t *throttle) getBatchBytes() int {
-	log := t.task.log
-	checkpointBytes := t.task.checkpointer.checkpointBytes
-	// The eighth covers what the log adds to each entry of the checkpoint.
-	excessBytes := log.RetainedBytes() - checkpointBytes - checkpointBytes/8
-	isIdle := t.task.isLogOpen && log.UncommittedBytes() == 0
-
+	log, wasBlocked := t.task.log, t.isBlocked
 	t.isBlocked = false
 	switch {
+	case log.HasCapacity() && log.IsDiskPressured():
+		return reserveBatchBytes
 	case log.HasCapacity():
 		return maxBatchBytes
-	case isIdle && excessBytes < reserveBytes && t.task.inbox.HasUpstream() && log.HasCheckpointCapacity():
-		return reserveBytes / 2
-	case isIdle:
+	case !t.task.isLogOpen || log.UncommittedBytes() > 0:
+	case t.hasReserve(reserveBatchBytes) && log.HasCheckpointCapacity():
+		return reserveBatchBytes
+	case t.hasReserve(0) && log.HasCheckpointCapacity():
+		return minReserveBytes
+	default:
 		t.isBlocked = true
+		if !wasBlocked {
+			t.task.outbox.RequestRelease(true)
+		}
 		t.alarm.FireWithin(blockedInterval)
 	}
 	return 0
+}
+
+// hasReserve reports whether the task consumes other logs, and would be within its reserve after addedBytes.
+func (t *throttle) hasReserve(addedBytes int64) bool {
+	checkpointBytes := t.task.checkpointer.checkpointBytes
+	// The eighth covers what the log adds to each entry of the checkpoint.
+	excessBytes := t.task.log.RetainedBytes() + addedBytes - checkpointBytes - checkpointBytes/8
+	return t.task.inbox.HasUpstream() && (excessBytes < minReserveBytes || t.task.log.IsWithinReserve(excessBytes))
 }
 
 func (t *throttle) stop() { t.alarm.Stop() }

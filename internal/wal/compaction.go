@@ -2,14 +2,17 @@ package wal
 
 import "furrow.example/furrow/internal/platform"
 
-// capacityPercent is the share of the files that live records may fill. At that level, compaction copies about two
-// bytes for each byte that it frees.
-const capacityPercent = 65
+// capacityPercent is the share of the files that live records may fill. Logs stop growing at 85% of the capacity, where
+// compaction copies about two bytes for each byte that it frees.
+const capacityPercent = 75
 
 // Usage implements platform.Store.
 func (s *Store) Usage() platform.DiskUsage {
 	segmentBytes := s.pool.segmentBytes
 	unreservedBytes := (s.countFreeSegments() - reserveSegments + 1) * segmentBytes
+	if s.countFreeSegments() > reserveSegments { // Compaction keeps up, so garbage is as good as free space.
+		unreservedBytes += s.countGarbageBytes()
+	}
 	return platform.DiskUsage{
 		LiveBytes:     s.index.liveBytes,
 		CapacityBytes: min(s.pool.usableFileCount.Load()*segmentBytes*capacityPercent/100, s.index.liveBytes+max(0, unreservedBytes)),
@@ -28,16 +31,21 @@ func (s *Store) compact() {
 	}
 }
 
-// isWorthCompacting holds when the log is mostly garbage, or when files are running out and one can be gained.
-func (s *Store) isWorthCompacting() bool {
-	closed, segmentBytes := s.segments[:len(s.segments)-1], s.pool.segmentBytes
+func (s *Store) countGarbageBytes() int64 {
+	closed := s.segments[:len(s.segments)-1]
 	garbageBytes := s.segments[len(closed)].usedBytes - s.index.liveBytes
 	for _, current := range closed {
 		// The space that a segment wastes because the next record did not fit would be wasted again.
 		garbageBytes += max(current.usedBytes, current.header.FileBytes-maxRecordBytes)
 	}
+	return garbageBytes
+}
+
+// isWorthCompacting holds when the log is mostly garbage, or when files are running out and one can be gained.
+func (s *Store) isWorthCompacting() bool {
+	garbageBytes, segmentBytes := s.countGarbageBytes(), s.pool.segmentBytes
 	isShortOfFiles := s.countFreeSegments() < 2*reserveSegments
-	return len(closed) > 0 && garbageBytes > segmentBytes && (isShortOfFiles || garbageBytes > s.index.liveBytes+2*segmentBytes)
+	return len(s.segments) > 1 && garbageBytes > segmentBytes && (isShortOfFiles || garbageBytes > s.index.liveBytes+2*segmentBytes)
 }
 
 func (s *Store) releaseOldestSegment() {
