@@ -97,10 +97,7 @@ func (p *processor) startBatch(maxBytes int) {
 		for index, result := range results {
 			p.encoder.encodeResult(batch[index].step, steps[index], result)
 		}
-		if err == nil && (needsSnapshot || p.isSnapshotSmallerThanInput(batch)) {
-			if published := batch[0].step.GetPublished(); published != nil {
-				published.Payload = nil // Only a replay would need it.
-			}
+		if needsSnapshot && err == nil {
 			p.takeSnapshot(func(snapshot []byte) { p.appendCheckpoint(batch[0].step, snapshot) })
 			return
 		}
@@ -109,13 +106,6 @@ func (p *processor) startBatch(maxBytes int) {
 			p.appendFailure(batch[len(results)], err)
 		}
 	})
-}
-
-// isSnapshotSmallerThanInput reports whether the state should commit with the step, instead of the published message
-// that replay would otherwise need in this log. Only a single step can commit together with a snapshot.
-func (p *processor) isSnapshotSmallerThanInput(batch []*pendingStep) bool {
-	checkpointer, inputBytes := p.task.checkpointer, int64(len(batch[0].step.GetPublished().GetPayload()))
-	return len(batch) == 1 && checkpointer.checkpointBytes > 0 && 2*checkpointer.checkpointBytes < inputBytes && checkpointer.canStart()
 }
 
 func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration) {
