@@ -38,5 +38,5 @@ measure how much of the charge reached the device. The remaining 1.9 is the part
   are immutable and checksummed, so the intact ones are kept.
 - **Every start opens a new segment, with a new checksum salt.** Appending after a torn write could make its later
   sectors valid again.
-- **Live data may fill 65% of the limit.** The rest pays for compaction (about two bytes copied per byte freed at that
+- **Live data may fill 65% of the limit** (75% since testbed-findings.md). The rest pays for compaction (about two bytes copied per byte freed at that
   level) and for three prewritten files that keep votes and deletions writable on a full file system.
