@@ -54,6 +54,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
+	startCollectorTuning()
 	d := &Daemon{config: config, Loop: eventloop.New(config.System.WallTime)}
 	defer func() { err = errors.Join(err, d.closeResources()) }()
 	for _, start := range []func() error{d.loadCredentials, d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
