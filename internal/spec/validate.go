@@ -26,7 +26,8 @@ const (
 )
 
 var (
-	namePattern   = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM_.-]{0,62}$`)
+	// namePattern leaves out the length limit, because a counted repetition of these classes compiles to 1.5 MiB.
+	namePattern   = regexp.MustCompile(`^[\pL\pN][\pL\pN\pM_.-]*$`)
 	sha256Pattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 )
 
@@ -98,7 +99,7 @@ func checkName(name string) *violation {
 	switch {
 	case name == "":
 		return newViolation("name", "name is missing")
-	case !namePattern.MatchString(name):
+	case !namePattern.MatchString(name) || len([]rune(name)) > 63:
 		return newViolation("name", "name %.80q must be up to 63 letters, digits, '_', '.' and '-', starting with a letter or digit", name)
 	}
 	return nil
