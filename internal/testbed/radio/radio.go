@@ -77,6 +77,7 @@ func (r *Radio) SetConditions(conditions Conditions) {
 func (r *Radio) SetConnected(isConnected bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.deliverDuePackets(r.now()) // Packets that wait for the rest of their train meet the earlier state.
 	r.isDisconnected = !isConnected
 }
 
@@ -84,6 +85,7 @@ func (r *Radio) SetConnected(isConnected bool) {
 func (r *Radio) SetBlocked(inbound, outbound []netip.AddrPort) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.deliverDuePackets(r.now())
 	r.blockedInbound, r.blockedOutbound = buildAddressSet(inbound), buildAddressSet(outbound)
 }
 
