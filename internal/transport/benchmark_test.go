@@ -103,17 +103,13 @@ func readCPUTime(b *testing.B) time.Duration {
 
 // BenchmarkMemoryPerPeer measures the live heap and stacks of one end.
 func BenchmarkMemoryPerPeer(b *testing.B) {
-	for name, class := range map[string]platform.Class{"session": platform.ClassUrgent, "connection": platform.ClassData} {
-		b.Run(name, func(b *testing.B) {
-			flows := newTestCluster(b, radio.Conditions{}).useLoopback().startStar(200, false)
-			initialBytes := measureLiveBytes()
-			for _, f := range flows {
-				f.from.deliverMessage(b, f.to, class, 100)
-				f.to.deliverMessage(b, f.from, class, 100)
-			}
-			b.ReportMetric((measureLiveBytes()-initialBytes)/1024/float64(2*len(flows)), "KiB/peer")
-		})
+	flows := newTestCluster(b, radio.Conditions{}).useLoopback().startStar(200, false)
+	initialBytes := measureLiveBytes()
+	for _, f := range flows {
+		f.from.deliverMessage(b, f.to, platform.ClassData, 100)
+		f.to.deliverMessage(b, f.from, platform.ClassData, 100)
 	}
+	b.ReportMetric((measureLiveBytes()-initialBytes)/1024/float64(2*len(flows)), "KiB/peer")
 }
 
 func measureLiveBytes() float64 {
