@@ -1,6 +1,8 @@
 # Publish throughput on loopback
 
-The goal is about 60,000 acknowledged 4 KiB messages a second on three nodes. It is missed by a factor of six.
+The goal is about 60,000 acknowledged 4 KiB messages a second on three nodes. It is missed: we reach about 25,000.
+
+## With QUIC streams between nodes
 
 All figures are single runs of 60,000 messages on 8 cores that other work shared, so they only locate the bottleneck.
 The cluster rows come from `go test ./test/e2e -run XXX -bench Publish -benchtime 60000x`.
@@ -17,7 +19,23 @@ In the last run the client used 74 µs of CPU per message, and the nodes about 4
 samples, UDP sends and receives 23%, the event loop 7%, and the API's reading and decoding 5%.
 
 So the cost is per packet, and a payload crosses QUIC four times: client to standby, standby to owner, and owner to both
-followers. More partitions do not help. Nothing has been changed for this yet. Candidates, none measured:
+followers. More partitions do not help. The candidates were:
 
 - Larger packets where the path allows them. Loopback has an MTU of 64 KiB, and these runs used 1,500 bytes.
 - Append to the standby by reference, since it has just forwarded the payload. That also saves radio bytes.
+
+## With sealed packets
+
+Runs of 100,000 messages, with a load average of 4 to 10 from other work.
+
+| Change | Messages/s | CPU µs per message, client included |
+| --- | --- | --- |
+| Sealed packets with segmentation and receive offload; one partition | 22,800; 24,300 | |
+| The same, three partitions, on a busier host | 16,700; 20,500 | 310; 275 |
+| `GOGC` 400 while collections are under 50 ms apart, alternating with the row above | 23,200; 25,800 | 239; 212 |
+
+Offload replaced larger packets, because it also works on real networks.
+
+The goal would take 13 cores at this cost. It is also at the limit of the disk, which writes 1.4 GB/s: three replicas
+write 740 MB/s, and prewriting doubles that while nothing consumes the results and the WAL grows. Of the samples, the client
+has over 20%, the event loops 20%, prewriting 12%, receiving from nodes 11% and commits 7%.

@@ -8,11 +8,13 @@ receiver when the packet reaches its socket.
 
 ## Design (`internal/testbed/radio`)
 
-- The sender never waits. It writes the packet's uplink delay and its own link conditions in a 20-byte header, and the
+- The sender never waits. It writes the packet's uplink delay and its own link conditions in a 22-byte header, and the
   receiver holds the packet for the whole delay. The header has only durations, so machines need no common clock.
 - On Linux a node's sockets are not registered with the Go runtime, so an arriving packet wakes no thread. The radio's one
   timer reads them with `recvmmsg`, at least once per path delay, and takes arrival times from the kernel.
 - Deliveries within 1 ms of a wakeup share it.
+- Up to six packets of one write share a datagram. Each is still lost, delayed and queued by itself, but it may wait for
+  the wakeup of the last one, as with receive offload.
 - Client radios use a blocked goroutine instead, because thousands of them in one process should not poll.
 
 A packet costs one `sendto`, and a share of one wakeup and one `recvmmsg`. In the profile of `BenchmarkFieldLoad`, the

@@ -1,5 +1,7 @@
 # Congestion control on a lossy radio
 
+This is the first version. The controller is now in `internal/congestion`; `transport-sealed-packets.md` has the later changes.
+
 ## Problem
 
 Stock quic-go takes loss for congestion: one connection gets 4.6 of 20 Mbit/s at 1% loss, and 0.5 on a degraded link.

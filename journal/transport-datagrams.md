@@ -1,5 +1,7 @@
 # Datagrams beside QUIC
 
+This is the first design. `transport-sealed-packets.md` extends these datagrams to all traffic between nodes.
+
 ## Problem
 
 A voter talks to all 600 nodes, and a standby must reach about 90 witnesses at failover. At 177 KiB of RSS per idle QUIC
