@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,9 +84,24 @@ func TestAllFaultsOnTwoWorkers(t *testing.T) {
 	require.Equal(t, []int{0, 0}, []int{<-exitCodes, <-exitCodes})
 	require.Len(t, result.Machines, 2)
 	require.Len(t, result.Faults, 14)
+	require.Greater(t, len(result.FaultLog), len(result.Faults), "churn")
+	require.GreaterOrEqual(t, result.Checked.AlteredDisks, int64(3))
+	require.Zero(t, result.Faults[12].Failover.Count, "a drained node has no task when it stops")
 	require.Positive(t, result.Control.WithoutQuorumMS)
 	require.Positive(t, result.Checked.SubmissionsWithoutQuorum)
 	require.NotNil(t, result.Faults[9].RefuseSubmissionsMS, "the smaller side of the partition must refuse")
+}
+
+func TestEachFaultHasAnEffectOnThreeNodes(t *testing.T) {
+	skipIfShort(t)
+	t.Parallel()
+	result := runScenario(t, "testdata/three_nodes.yaml")
+	require.InEpsilon(t, 40.5*(62+4*3), result.Messages.Scheduled, 0.08, "load_burst")
+	for _, fault := range result.Faults[1:] {
+		require.True(t, slices.ContainsFunc(result.Timeline, func(second report.Second) bool {
+			return fault.At <= second.At && second.At+1 <= fault.End && second.Latency.Count == 0
+		}), "results arrived in every second of %s", fault.Action)
+	}
 }
 
 func TestInvalidArgumentsAreErrors(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+
+	"furrow.example/furrow/internal/wal"
 )
 
 // validator collects every problem of a scenario, so that one run shows them all.
@@ -50,7 +52,8 @@ func (v *validator) validateNodes() {
 	for index, class := range v.scenario.Nodes {
 		v.require(class.Class != "", "nodes[%d].class is missing", index)
 		v.require(class.Count > 0, "nodes[%d].count %d must be positive", index, class.Count)
-		v.require(class.DiskLimit > 0, "nodes[%d].disk_limit %d must be positive", index, class.DiskLimit)
+		v.require(class.DiskLimit >= wal.MinLimitBytes, "nodes[%d].disk_limit %d is below the minimum of %d bytes",
+			index, class.DiskLimit, wal.MinLimitBytes)
 		v.require(class.FsyncDelay >= 0, "nodes[%d].fsync_delay %v is negative", index, class.FsyncDelay)
 		v.require(class.Uptime == nil || *class.Uptime != RandomDuration{}, "nodes[%d].uptime must be positive", index)
 		v.classSizes[class.Class] += class.Count

@@ -1,12 +1,17 @@
 package worker
 
 import (
+	"errors"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/testbed/faultfs"
+	"furrow.example/furrow/internal/testbed/nodeproc"
 	"furrow.example/furrow/internal/testbed/scenario"
 	"furrow.example/furrow/internal/testbed/workload"
 )
@@ -54,4 +59,30 @@ func TestTestbedsSkipThePortsOfEachOthersStoppedNodes(t *testing.T) {
 	require.Greater(t, secondAddresses.Peer.Port(), firstAddresses.API.Port())
 	require.NoError(t, first.close())
 	require.NoError(t, second.close())
+}
+
+func TestEachReturnPreparesItsDisk(t *testing.T) {
+	const earlier, later = "the earlier content", "a later content ..."
+	contents := map[scenario.Return]string{}
+	for _, disk := range []scenario.Return{scenario.IntactDisk, scenario.StaleDisk, scenario.EmptyDisk, scenario.CorruptDisk} {
+		node := &hostedNode{config: nodeproc.Config{DataDirectory: t.TempDir(), RollbackDirectory: t.TempDir()}}
+		fs, err := faultfs.New(faultfs.Config{
+			DataDirectory: node.config.DataDirectory, RollbackDirectory: node.config.RollbackDirectory, OnSynced: func([]byte) {},
+		})
+		require.NoError(t, err)
+		path := filepath.Join(node.config.DataDirectory, "file")
+		file, err := fs.Open(path)
+		require.NoError(t, err)
+		for _, content := range []string{earlier, later} {
+			_, err = file.WriteAt([]byte(content), 0)
+			require.NoError(t, errors.Join(err, file.Sync(), fs.SetConditions(faultfs.Conditions{KeepsRollback: true})))
+		}
+		require.NoError(t, errors.Join(file.Close(), node.prepareDisk(disk, 1)))
+		if content, err := os.ReadFile(path); err == nil {
+			contents[disk] = string(content)
+		}
+	}
+	require.NotContains(t, []string{earlier, later}, contents[scenario.CorruptDisk])
+	delete(contents, scenario.CorruptDisk)
+	require.Equal(t, map[scenario.Return]string{scenario.IntactDisk: later, scenario.StaleDisk: earlier}, contents)
 }
