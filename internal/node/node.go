@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/internal/placement"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/query"
+	"furrow.example/furrow/internal/relay"
 	"furrow.example/furrow/internal/replog"
 	"furrow.example/furrow/internal/runner"
 	"furrow.example/furrow/internal/scheduler"
@@ -43,6 +44,9 @@ func New(env platform.Env, config Config) *Node {
 	n.Detector = detector.New(env, n.Control)
 	n.Placement = placement.New(env, n.Control, n.Detector)
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector)
+
+	// The parts above choose among many peers, and must see links as they are. Those below need particular nodes.
+	env.Network = relay.NewNetwork(env, n.Control.State())
 	n.Logs = replog.New(env, n.Control, n.Detector, n.Placement, diskmark.New(env, n.Control.State()))
 	n.Runner = runner.New(env, n.Control, n.Detector, n.Logs, config.Launcher)
 	n.Gateway = gateway.New(env, n.Control, n.Detector, n.Logs)
