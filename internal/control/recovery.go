@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/ident"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	// maxGenerationStep bounds the random increase of the generation. If both sides of a partition are recovered,
 	// they almost certainly draw different generations, and the higher one replaces the other when they meet.
 	maxGenerationStep = 4096
+	// maxListedTaskCount bounds the tasks that a report names.
+	maxListedTaskCount = 20
 )
 
 // RecoveryReport describes a forced recovery, or what one would do.
@@ -35,8 +39,9 @@ type RecoveryReport struct {
 }
 
 // ForceRecovery ends a permanent quorum loss. It merges the views of all reachable nodes, and makes this node the only
-// voter of a higher generation, which replaces the old one on every node that hears of it. It fails with CONFLICT if a
-// quorum answers. With isDryRun it only reports.
+// voter of a higher generation, which replaces the old one on every node that hears of it. Each task then resumes from its
+// surviving witnesses and replicas. It fails with CONFLICT if a quorum answers and no task has lost its witness
+// majority. With isDryRun it only reports.
 func (s *Service) ForceRecovery(isDryRun bool, done func(RecoveryReport, error)) {
 	attempt := &recovery{Service: s, isDryRun: isDryRun, done: done}
 	var names []string
@@ -92,7 +97,7 @@ func (r *recovery) mergeViews(deadline time.Duration) {
 		epoch := r.state.ConfigEpoch()
 		r.CheckQuorum(func(hasQuorum bool) {
 			switch {
-			case hasQuorum || r.state.ConfigEpoch() != epoch:
+			case hasQuorum && len(r.listEndangeredTasks()) == 0 || r.state.ConfigEpoch() != epoch:
 				r.fail(errcode.Conflict, "the cluster has a quorum of the voters %v", listNames(r.state.Voters()))
 			case slices.ContainsFunc(r.state.Nodes(), isUnsurveyed):
 				// The merged view names further members, which may know more.
@@ -147,9 +152,31 @@ func (r *recovery) buildReport() RecoveryReport {
 		fmt.Sprintf("Submissions, updates, deletions and revocations that none of the %d reachable nodes has seen are undone. "+
 			"The stored messages of a pipeline whose submission is undone are deleted.", len(report.ReachableNodes)),
 		"A task whose last witness change is undone may resume from an older log, without its latest acknowledged messages.",
-		"Task logs are not recovered: a task that has lost all its replicas, or most of its witnesses, stays data_unavailable.",
+		"A task that has lost all three replicas, or whose recovered log lacks messages that a connected consumer or " +
+			"producer has seen, stays data_unavailable.",
 		fmt.Sprintf("If the missing voters %v are still running in another partition, "+
 			"whatever that partition has accepted is discarded when it reconnects.", report.MissingVoters),
 	}
+	if tasks := r.listEndangeredTasks(); len(tasks) > 0 {
+		report.PossibleLosses = append(report.PossibleLosses, fmt.Sprintf(
+			"%d tasks have lost their witness majority, among them %s. Each resumes from the newest replica set that a "+
+				"reachable node knows, and loses its latest acknowledged messages if only missing nodes knew a newer one.",
+			len(tasks), strings.Join(tasks[:min(len(tasks), maxListedTaskCount)], ", ")))
+	}
 	return report
+}
+
+// listEndangeredTasks names the tasks of whose witnesses no majority has answered, as pipeline/stage/partition.
+func (r *recovery) listEndangeredTasks() (names []string) {
+	for _, pipeline := range r.state.Pipelines() {
+		for _, task := range r.state.TasksOfPipeline(pipeline.ID) {
+			missing := slices.DeleteFunc(slices.Clone(task.Witnesses.Members), func(witness ident.Member) bool {
+				return r.replies[witness.Name].member.HasSameDisk(witness)
+			})
+			if len(missing) > 0 && 2*len(missing) >= len(task.Witnesses.Members) {
+				names = append(names, fmt.Sprintf("%s/%s/%d", pipeline.Spec.Name, pipeline.Spec.Stages[task.ID.StageIndex()].Name, task.ID.Partition()))
+			}
+		}
+	}
+	return names
 }

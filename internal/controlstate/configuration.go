@@ -18,8 +18,11 @@ func (s *State) ConfigEpoch() uint64 { return s.configEpoch }
 // Generation returns the cluster generation, which only a forced recovery raises.
 func (s *State) Generation() uint64 { return GenerationOf(s.configEpoch) }
 
-// GenerationOf returns the cluster generation of a configuration epoch or task epoch.
+// GenerationOf returns the cluster generation of a configuration epoch, task epoch or witness generation.
 func GenerationOf(epoch uint64) uint64 { return epoch >> generationShift }
+
+// TruncateToGeneration returns the value that precedes all epochs of the same cluster generation as epoch.
+func TruncateToGeneration(epoch uint64) uint64 { return GenerationOf(epoch) << generationShift }
 
 // Voters returns the voters of the consensus configuration, in the configuration's order.
 func (s *State) Voters() []ident.Member { return s.voters }

@@ -197,7 +197,7 @@ func (l *Log) finishCopying() {
 	if len(complete) >= followerCount && l.findEnd(l.synced) >= adoptedIndex {
 		l.phase = phasePublishing
 		l.openSegment(complete[:followerCount])
-		if l.failover.isCreation {
+		if !l.witnesses.exist() {
 			l.witnesses.moveTo(l.service.placement.ChooseWitnesses())
 		}
 	}
@@ -207,7 +207,7 @@ func (l *Log) finishPublishing() {
 	if !l.witnesses.isLatestDurable() {
 		return
 	}
-	l.phase = phaseOpen
+	l.phase, l.isSalvaging = phaseOpen, false
 	l.commitIndex = l.failover.adoptedIndex
 	l.trace("log opened")
 	l.service.reviewAlarm.FireWithin(reviewDelay)

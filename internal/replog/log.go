@@ -75,6 +75,7 @@ func newLog(service *Service, task *controlstate.Task, observer Observer) *Log {
 		service:  service,
 		observer: observer,
 	}
+	l.isSalvaging = isSalvage(task)
 	l.alarm = platform.NewAlarm(l.env.Clock, l.schedule)
 	l.witnesses = newWitnessClient(&l.session, task.Witnesses, service.proposer)
 	l.fetcher = &fetcher{session: &l.session, content: &l.content, listSources: l.listSources}
@@ -121,6 +122,7 @@ func (l *Log) Trim(firstIndex uint64) {
 	}
 	l.capacity.isPressured = false
 	l.trim(firstIndex)
+	l.env.Logger.Debug("log trimmed", "task", l.task, "first_index", firstIndex)
 	l.schedule()
 }
 

@@ -42,7 +42,7 @@ func (s *server) serve(from string, message *replogpb.Message) (isRequest bool) 
 	case *replogpb.Message_FenceReplica:
 		s.serveFenceReplica(origin)
 	case *replogpb.Message_FenceWitness:
-		s.serveFenceWitness(origin)
+		s.serveFenceWitness(origin, body.FenceWitness.GetIsSalvage())
 	case *replogpb.Message_StoreManifest:
 		s.serveStoreManifest(origin, body.StoreManifest)
 	case *replogpb.Message_Release:
@@ -150,7 +150,7 @@ func (s *server) serveFenceReplica(origin request) {
 	s.reply(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
 
-func (s *server) serveFenceWitness(origin request) {
+func (s *server) serveFenceWitness(origin request, isSalvage bool) {
 	if s.rejectIfDeleted(origin) {
 		return
 	}
@@ -158,6 +158,11 @@ func (s *server) serveFenceWitness(origin request) {
 	if !isAccepted {
 		s.reject(origin)
 		return
+	}
+	if local, found := s.replicas.Find(origin.task); found && isSalvage {
+		if known, _ := local.KnownManifest(); known != nil && known.Version.IsAfter(manifest.DecodeVersion(stored.GetVersion())) {
+			stored = known.Encode()
+		}
 	}
 	reply := &replogpb.Message_FenceWitnessReply{FenceWitnessReply: &replogpb.FenceWitnessReply{Manifest: stored}}
 	s.replyAfterSync(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})

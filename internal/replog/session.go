@@ -17,7 +17,7 @@ const (
 	overdueAttemptCount = 3
 	// absenceTimeout is how long a Down node is awaited when only restarted nodes have replied. Its reply is exact, and
 	// disk marks are not, so the wait covers a short outage and the spread of boot times.
-	absenceTimeout = 8 * time.Second
+	absenceTimeout = 7 * time.Second
 )
 
 // session is what the parts of one Log share: its identity, its way to other nodes and its one timer.
@@ -31,6 +31,8 @@ type session struct {
 	marks    DiskMarks
 	// alarm schedules the Log. Each Log.advance registers all deadlines that still matter.
 	alarm *platform.Alarm
+	// isSalvaging is set from the start of a failover after a forced recovery until the log is open.
+	isSalvaging bool
 }
 
 // send addresses message as a request of this owner.
@@ -68,7 +70,7 @@ func (s *session) recordAttempt(request *retry, timeout time.Duration) {
 // isLost reports whether request should stop waiting for member. A node without a record may be running, so every
 // member gets the time to reply.
 func (s *session) isLost(request *retry, member ident.Member) bool {
-	return request.isOverdue() && s.peers.isLost(member)
+	return request.isOverdue() && s.peers.isLost(member) || s.isAbandoned(request, member)
 }
 
 // isAbsent reports whether request has waited so long for member that the disk marks of restarted members may take the

@@ -16,7 +16,8 @@ const renewalDelay = 2 * time.Second
 // and named by the epoch that created them. The Log stays in phaseFencing, and so neither appends nor publishes a
 // manifest, until Open confirms that expected.Epoch belongs to this node.
 func (s *Service) OpenTentatively(expected *controlstate.Task) {
-	if s.logs[expected.ID] != nil || expected.Witnesses.Generation == 0 || s.replicas.GetOrCreate(expected.ID).Accepted().Epoch >= expected.Epoch {
+	if s.logs[expected.ID] != nil || expected.Witnesses.Generation == 0 || isSalvage(expected) ||
+		s.replicas.GetOrCreate(expected.ID).Accepted().Epoch >= expected.Epoch {
 		return
 	}
 	log := s.Open(expected, nil)

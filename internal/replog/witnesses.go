@@ -52,7 +52,8 @@ func (r *witnessRound) restart() {
 }
 
 func newWitnessClient(session *session, committed controlstate.WitnessSet, proposer *witnessProposer) *witnessClient {
-	c := &witnessClient{session: session, proposer: proposer, current: newWitnessRound(committed), lastGeneration: committed.Generation}
+	c := &witnessClient{session: session, proposer: proposer, current: newWitnessRound(committed)}
+	c.lastGeneration = max(committed.Generation, controlstate.TruncateToGeneration(session.epoch))
 	if c.exist() {
 		c.fence = newWitnessRound(committed)
 	}
@@ -65,17 +66,23 @@ func (c *witnessClient) exist() bool { return c.current.Generation > 0 }
 func (c *witnessClient) handleFenceReply(from ident.Member, reply *replogpb.FenceWitnessReply) {
 	stored, isValid := manifest.Decode(reply.GetManifest())
 	isValid = isValid && stored.Version.Epoch < c.epoch
-	if c.fence == nil || !isValid && reply.GetManifest() != nil || !c.fence.replies.Record(from) {
+	if c.fence == nil || !isValid && reply.GetManifest() != nil || !c.fence.replies.Record(from) && !c.isSalvaging {
 		return
 	}
 	if isValid && (c.latest == nil || stored.Version.IsAfter(c.latest.Version)) {
 		c.latest = stored
+		if c.isSalvaging {
+			c.fence.request = retry{} // The replicas that it names get their time to reply.
+		}
 	}
 }
 
 // finishFence returns the highest manifest of a fenced quorum, or nil while there is none.
 func (c *witnessClient) finishFence() *manifest.Manifest {
-	if c.latest == nil || !c.fence.replies.HasFenceQuorum(c.newEvidence(c.fence)) {
+	switch {
+	case c.latest == nil,
+		c.isSalvaging && !c.finishSalvage(),
+		!c.isSalvaging && !c.fence.replies.HasFenceQuorum(c.newEvidence(c.fence)):
 		return nil
 	}
 	c.fence = nil
@@ -105,6 +112,7 @@ func (c *witnessClient) moveTo(members []ident.Member) {
 	c.next = nil
 	if !haveSameMembers(c.current.Members, members) {
 		c.lastGeneration++
+		c.env.Logger.Debug("witness change started", "task", c.task, "generation", c.lastGeneration)
 		c.next = newWitnessRound(controlstate.WitnessSet{Generation: c.lastGeneration, Members: slices.Clone(members)})
 	}
 }
@@ -161,7 +169,11 @@ func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {
 // sendRequests repeats each unfinished round to the members that have not replied.
 func (c *witnessClient) sendRequests() {
 	if c.fence != nil && c.startAttempt(&c.fence.request) {
-		c.sendToMissing(c.fence, &replogpb.Message{Body: &replogpb.Message_FenceWitness{FenceWitness: &replogpb.FenceWitness{}}})
+		request := &replogpb.Message{Body: &replogpb.Message_FenceWitness{FenceWitness: &replogpb.FenceWitness{IsSalvage: c.isSalvaging}}}
+		c.sendToMissing(c.fence, request)
+		if c.isSalvaging {
+			c.askReplicas(request)
+		}
 	}
 	if c.isPublished() && c.exist() {
 		c.sendManifest(c.current)

@@ -731,7 +731,9 @@ func (*FenceReplica) Descriptor() ([]byte, []int) {
 
 // FenceWitness makes a witness reject lower epochs and report its manifest.
 type FenceWitness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The receiver reports the manifest that it was sent as a replica instead, if that is higher.
+	IsSalvage     bool `protobuf:"varint,1,opt,name=is_salvage,json=isSalvage,proto3" json:"is_salvage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,13 @@ func (x *FenceWitness) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FenceWitness.ProtoReflect.Descriptor instead.
 func (*FenceWitness) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FenceWitness) GetIsSalvage() bool {
+	if x != nil {
+		return x.IsSalvage
+	}
+	return false
 }
 
 // FenceWitnessReply is sent when the fence epoch is fsynced.
@@ -1663,8 +1672,10 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x01(\v2\x19.furrow.replog.v1.EntriesR\aentries\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\"\x0e\n" +
-	"\fFenceReplica\"\x0e\n" +
-	"\fFenceWitness\"K\n" +
+	"\fFenceReplica\"-\n" +
+	"\fFenceWitness\x12\x1d\n" +
+	"\n" +
+	"is_salvage\x18\x01 \x01(\bR\tisSalvage\"K\n" +
 	"\x11FenceWitnessReply\x126\n" +
 	"\bmanifest\x18\x01 \x01(\v2\x1a.furrow.replog.v1.ManifestR\bmanifest\"g\n" +
 	"\rStoreManifest\x12\x1e\n" +

@@ -734,6 +734,16 @@ func (m *FenceWitness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSalvage {
+		i--
+		if m.IsSalvage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1832,6 +1842,9 @@ func (m *FenceWitness) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.IsSalvage {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3619,6 +3632,26 @@ func (m *FenceWitness) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: FenceWitness: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSalvage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSalvage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
