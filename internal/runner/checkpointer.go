@@ -107,6 +107,7 @@ func (c *checkpointer) start(step *steplogpb.Step, snapshot []byte, hasSnapshot 
 	checkpoint := &steplogpb.Checkpoint{HasSnapshot: hasSnapshot, SnapshotBytes: uint64(len(snapshot)), Data: firstChunk}
 	record := c.task.writer.Append(&steplogpb.Record{Step: step, Checkpoint: checkpoint})
 
+	c.task.env.Logger.Debug("checkpoint started", "task", c.task.id, "index", record.Index)
 	c.uncommittedCount++
 	c.index, c.inputs, c.unsent = record.Index, c.task.writer.State().CopyInputs(), snapshot[len(firstChunk):]
 	c.lastChunkIndex, c.chunkCredit = record.LastIndex, 0

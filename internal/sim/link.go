@@ -17,6 +17,8 @@ type Link struct {
 	// RetransmitFor is how long messages other than heartbeats are retransmitted, once per round trip, as the real
 	// transport does. With zero, every lost transmission is a lost message.
 	RetransmitFor time.Duration
+	// BytesPerSecond, if not zero, limits what each host sends as ClassData and ClassBulk. ClassData goes first.
+	BytesPerSecond int64
 }
 
 type route struct{ from, to string }

@@ -40,6 +40,8 @@ type network struct {
 	handlers           map[platform.Service]func(ident.Member, []byte)
 	reconnectListeners []func(string)
 	peers              map[string]*peer
+	// dataEndTime and bulkEndTime are when the queued messages of each class will have been sent.
+	dataEndTime, bulkEndTime time.Duration
 }
 
 // peer is what a sender tracks per receiver.
@@ -115,7 +117,22 @@ func (n *network) startTransmission(packet Packet, isLate bool) {
 	if isLate {
 		extraDelay = world.DrawDuration(lateDelayFactor * world.Link.Delay)
 	}
-	n.transmit(sent, extraDelay)
+	n.transmit(sent, extraDelay+n.reserveBandwidth(packet))
+}
+
+// reserveBandwidth returns the time until packet has left the sender.
+func (n *network) reserveBandwidth(packet Packet) time.Duration {
+	now, rate := n.world.now, n.world.Link.BytesPerSecond
+	if rate == 0 || packet.Class < platform.ClassData {
+		return 0
+	}
+	duration := time.Duration(len(packet.Payload)) * time.Second / time.Duration(rate)
+	n.bulkEndTime = max(now, n.bulkEndTime) + duration
+	if packet.Class == platform.ClassBulk {
+		return n.bulkEndTime - now
+	}
+	n.dataEndTime = max(now, n.dataEndTime) + duration
+	return n.dataEndTime - now
 }
 
 // transmit makes one attempt. A link that is cut afterwards does not stop a message that is already on its way.
@@ -193,7 +210,7 @@ func (n *network) RoundTripTime(string) time.Duration {
 	return max(time.Millisecond, 2*n.world.Link.Delay+n.world.Link.Jitter)
 }
 
-// Simulated links have no addresses, handshakes or bandwidth limit.
+// Simulated links have no addresses or handshakes, and report no queue.
 
 func (*network) SetAddress(_, _ string)  {}
 func (*network) Authenticate(string)     {}

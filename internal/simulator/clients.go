@@ -108,10 +108,13 @@ type Consumer struct {
 	Results []gateway.Result
 	// Violation is set when a subscription skips or repeats a sequence number.
 	Violation error
+	// IsStalled withholds acknowledgements, so that the task retains its results.
+	IsStalled bool
 
-	task   ident.TaskID
-	output gateway.Output
-	name   string
+	task              ident.TaskID
+	output            gateway.Output
+	name              string
+	acknowledgedCount int
 }
 
 // NewConsumer returns a consumer that starts at the task's first result.
@@ -143,6 +146,7 @@ func (c *Consumer) subscribe() {
 		}
 	})
 	c.cancels = append(c.cancels, subscription.Close)
+	c.acknowledgeResults()
 }
 
 func (c *Consumer) receiveResults(subscription *gateway.Subscription, results []gateway.Result) {
@@ -154,5 +158,16 @@ func (c *Consumer) receiveResults(subscription *gateway.Subscription, results []
 		subscription.Release(result.Size())
 	}
 	c.lastProgress = c.cluster.World.Now()
-	c.cancels = append(c.cancels, c.node.Gateway.Acknowledge(c.task, c.output, c.name, uint64(len(c.Results)), func(error) {}))
+	c.acknowledgeResults()
+}
+
+func (c *Consumer) acknowledgeResults() {
+	if !c.IsStalled && c.acknowledgedCount < len(c.Results) {
+		count := len(c.Results)
+		c.cancels = append(c.cancels, c.node.Gateway.Acknowledge(c.task, c.output, c.name, uint64(count), func(err error) {
+			if err == nil {
+				c.acknowledgedCount = max(c.acknowledgedCount, count)
+			}
+		}))
+	}
 }

@@ -52,6 +52,8 @@ type Cluster struct {
 	handlers  task.Registry
 	nodes     map[string]*node.Node
 	events    *eventHooks
+	// incarnations holds every node that has run.
+	incarnations []*node.Node
 }
 
 // StartCluster bootstraps a cluster on RadioLink and waits until it is healthy. If the environment variable
@@ -95,6 +97,7 @@ func (c *Cluster) AddNode() *sim.Host {
 			}},
 			Launcher: executor.NewSimulatedLauncher(env.Clock, c.handlers),
 		})
+		c.incarnations = append(c.incarnations, c.nodes[name])
 	})
 	host.Start()
 	return host

@@ -9,6 +9,12 @@ import (
 
 const maxFaultDuration = 3 * time.Second
 
+// targetEvents are the protocol steps at which a round may concentrate faults.
+var targetEvents = []string{
+	"voters changed", "recovering instance", "task acquired", "log fenced", "replicas changed", "witness change started",
+	"checkpoint started", "log trimmed",
+}
+
 // faultBudget bounds the faults of one round, so that the promises and liveness must hold afterwards.
 type faultBudget struct {
 	// lostDiskCount is how many disks may be wiped, corrupted or gone for good.
@@ -18,6 +24,10 @@ type faultBudget struct {
 	// canRestart allows any number of restarts on intact disks.
 	canRestart bool
 }
+
+// excessiveBudget exceeds the promises. It has no stale disks: the rollback of every copy within one disk mark
+// interval is undetectable.
+var excessiveBudget = faultBudget{lostDiskCount: 6, canRestart: true}
 
 // drawFaultBudget allows two lost or stale disks in all. A quorum with restarted voters needs two more members, so
 // fewer than nine voters cannot always combine restarts with lost disks.
@@ -39,16 +49,26 @@ type faultInjector struct {
 	isActive bool
 	// stepFaultChance is the probability that a protocol event or message triggers a fault on its node.
 	stepFaultChance float64
-	oldDisks        map[string]sim.DiskImage
-	isRetired       map[string]bool
-	counts          map[string]int
+	// The next targetCount occurrences of targetEvent, roughly, each trigger a fault.
+	targetEvent string
+	targetCount int
+	oldDisks    map[string]sim.DiskImage
+	isRetired   map[string]bool
+	counts      map[string]int
 }
 
 func newFaultInjector(cluster *Cluster, counts map[string]int) *faultInjector {
 	f := &faultInjector{
 		cluster: cluster, world: cluster.World, oldDisks: map[string]sim.DiskImage{}, isRetired: map[string]bool{}, counts: counts,
 	}
-	cluster.OnEvent(func(host, _ string) { f.injectAtStep(host, f.stepFaultChance) })
+	cluster.OnEvent(func(host, message string) {
+		f.injectAtStep(host, f.stepFaultChance)
+		if f.isActive && message == f.targetEvent && f.targetCount > 0 && f.world.DrawChance(0.5) {
+			f.targetCount--
+			f.counts["fault at: "+message]++
+			f.injectAtStep(host, 1)
+		}
+	})
 	f.world.Intercept = func(packet sim.Packet) bool {
 		if f.isActive && packet.Class != platform.ClassHeartbeat {
 			f.injectAtStep(packet.From.Name, f.stepFaultChance/50)
@@ -64,10 +84,11 @@ func (f *faultInjector) injectAtStep(name string, chance float64) {
 	}
 }
 
-// runRound injects faults for duration and then ends them all.
-func (f *faultInjector) runRound(duration time.Duration) {
+// runRound injects faults within budget for duration, and then ends them all.
+func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	random := f.world.Random
-	f.budget = drawFaultBudget(f.world, len(f.cluster.DrawActiveNode().Control.State().Voters()))
+	f.budget = budget
+	f.targetEvent, f.targetCount = drawElement(random, targetEvents...), random.IntN(6)
 	f.isActive, f.stepFaultChance = true, drawElement(random, 0, 0.01, 0.05)
 	meanInterval := drawElement(random, 300*time.Millisecond, time.Second, 2*time.Second)
 	for end := f.world.Now() + duration; f.world.Now() < end; f.world.RunFor(f.world.DrawDuration(2 * meanInterval)) {
@@ -76,6 +97,10 @@ func (f *faultInjector) runRound(duration time.Duration) {
 			f.oldDisks[copied.Name] = copied.CopyDisk()
 		}
 		f.injectFault(f.drawHost())
+		if budget == excessiveBudget {
+			f.startFault(lostDisk, f.drawHost())
+			f.startFault(lostDisk, f.drawHost())
+		}
 	}
 
 	f.isActive = false
@@ -103,6 +128,8 @@ type faultKind struct {
 	start func(f *faultInjector, host *sim.Host) (end func())
 }
 
+var lostDisk = faultKind{"lost disk", (*faultInjector).loseDisk}
+
 var faultKinds = []faultKind{
 	{"disconnect", (*faultInjector).disconnectHost},
 	{"disconnect", (*faultInjector).disconnectHost},
@@ -116,14 +143,17 @@ var faultKinds = []faultKind{
 	{"power loss", (*faultInjector).cutPower},
 	{"fleet power loss", (*faultInjector).cutAllPower},
 	{"stale disk", (*faultInjector).rollBackDisk},
-	{"lost disk", (*faultInjector).loseDisk},
+	lostDisk,
 }
 
 func (f *faultInjector) injectFault(host *sim.Host) {
+	f.startFault(drawElement(f.world.Random, faultKinds...), host)
+}
+
+func (f *faultInjector) startFault(kind faultKind, host *sim.Host) {
 	if !f.isActive || f.isRetired[host.Name] {
 		return
 	}
-	kind := drawElement(f.world.Random, faultKinds...)
 	if end := kind.start(f, host); end != nil {
 		duration := f.world.DrawDuration(f.world.DrawDuration(2 * maxFaultDuration))
 		f.counts["fault: "+kind.name]++

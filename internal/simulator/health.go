@@ -1,10 +1,13 @@
 package simulator
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/node"
 )
 
 // WaitUntilHealthy runs the world until the cluster can take any two further losses: every active node is a member,
@@ -58,4 +61,19 @@ func (c *Cluster) countInactive(members []ident.Member) (count int) {
 		}
 	}
 	return count
+}
+
+// isQuorumDestroyed reports whether lost disks leave the newest configuration without a possible quorum. Two losses can
+// do that after absent nodes have made the cluster shrink its voters.
+func (c *Cluster) isQuorumDestroyed() bool {
+	voters := slices.MaxFunc(c.ListActiveNodes(), func(a, b *node.Node) int {
+		return cmp.Compare(a.Control.State().ConfigEpoch(), b.Control.State().ConfigEpoch())
+	}).Control.State().Voters()
+	diskCount, majority := 0, len(voters)/2+1
+	for _, voter := range voters {
+		if current := c.nodes[voter.Name]; c.isActive(current) && current.Env.Self.HasSameDisk(voter) {
+			diskCount++
+		}
+	}
+	return len(voters)-c.countInactive(voters) < majority && diskCount < min(len(voters), majority+2)
 }

@@ -92,25 +92,33 @@ func (h *history) listAccepted(id ident.TaskID) (steps []*step) {
 	return steps
 }
 
-// checkComplete checks every task, once all results have been delivered.
-func (h *history) checkComplete() {
+// checkHistory checks every task. Unless isComplete, a task may have received only a prefix of its inputs.
+func (h *history) checkHistory(isComplete bool) {
 	for stageIndex, stage := range h.pipeline.Spec.Stages {
 		for _, id := range ListTasks(h.pipeline, stageIndex) {
 			steps := h.listAccepted(id)
+			if !isComplete && h.hasPartitionedReader(stageIndex) {
+				continue // The outputs for a stalled partition are not accepted, which leaves gaps in steps.
+			}
 			h.checkStateChain(id, steps)
 			if len(stage.Inputs) == 0 {
-				h.checkEdge(id, id, h.published[id], steps)
+				h.checkEdge(id, id, h.published[id], steps, isComplete)
 			}
 			for _, input := range stage.Inputs {
 				inputIndex, _ := spec.FindStage(h.pipeline.Spec, input)
 				for _, sender := range ListTasks(h.pipeline, inputIndex) {
 					h.checkEdge(sender, id, slices.DeleteFunc(h.listAccepted(sender), func(sent *step) bool {
 						return task.SelectPartition(sent.key, int(stage.Parallelism)) != id.Partition()
-					}), steps)
+					}), steps, isComplete)
 				}
 			}
 		}
 	}
+}
+
+func (h *history) hasPartitionedReader(stageIndex int) bool {
+	stages := h.pipeline.Spec.Stages
+	return slices.ContainsFunc(spec.ListReaders(h.pipeline.Spec, stageIndex), func(reader int) bool { return stages[reader].Parallelism > 1 })
 }
 
 func (h *history) checkStateChain(id ident.TaskID, steps []*step) {
@@ -123,12 +131,15 @@ func (h *history) checkStateChain(id ident.TaskID, steps []*step) {
 	}
 }
 
-func (h *history) checkEdge(sender, receiver ident.TaskID, sent, receiverSteps []*step) {
+func (h *history) checkEdge(sender, receiver ident.TaskID, sent, receiverSteps []*step, isComplete bool) {
 	var received []*step
 	for _, next := range receiverSteps {
 		if next.input.task == sender {
 			received = append(received, next.input)
 		}
+	}
+	if !isComplete {
+		sent = sent[:min(len(sent), len(received))]
 	}
 	if !slices.Equal(sent, received) {
 		h.reportViolation("P2: on the edge from %v to %v\nsent     %v\nreceived %v", sender, receiver, sent, received)

@@ -10,7 +10,7 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-const probeInterval = 2 * time.Second
+const probeInterval = time.Second
 
 // probe is a submission made during faults, with what its submitter was told.
 type probe struct {

@@ -1,18 +1,17 @@
 package simulator
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"runtime/debug"
-	"slices"
+	"strings"
 	"time"
 
 	"furrow.example/furrow/internal/gateway"
 	"furrow.example/furrow/internal/ident"
-	"furrow.example/furrow/internal/platform"
-	"furrow.example/furrow/internal/sim"
 	"furrow.example/furrow/internal/spec"
 	"furrow.example/furrow/task"
 )
@@ -21,6 +20,11 @@ const (
 	roundCount       = 2
 	maxRoundDuration = 8 * time.Second
 	publishInterval  = 150 * time.Millisecond
+	// excessiveSettleTime outlasts the errors that end by themselves.
+	excessiveSettleTime = 12 * time.Second
+
+	fifteenVoterNodeCount = 46
+	smallDiskBytes        = 4 << 20
 )
 
 // TrialResult describes one run of RunTrial.
@@ -41,6 +45,10 @@ type trial struct {
 	consumers []*Consumer
 	probes    []*probe
 	counts    map[string]int
+
+	hasSmallDisks bool
+	// pendingActionDeadline is when the last operator action has been answered or has timed out.
+	pendingActionDeadline time.Duration
 }
 
 // RunTrial draws a cluster, a pipeline and rounds of faults from seed. It checks safety throughout, and liveness
@@ -53,16 +61,23 @@ func RunTrial(seed uint64) (result TrialResult) {
 		}
 	}()
 	err := t.run(seed)
+	for _, incarnation := range t.cluster.incarnations {
+		t.addCounters("epaxos: ", reflect.ValueOf(incarnation.Control.ConsensusCounters()))
+	}
 	return TrialResult{Counts: t.counts, Digest: t.cluster.World.Traffic().Digest, Err: errors.Join(t.violation, err)}
 }
 
 func (t *trial) run(seed uint64) (err error) {
 	random := rand.New(rand.NewPCG(seed, 1))
-	handlers := (&workload{history: t.history, liveInstances: map[[2]uint64]*tracedTask{}}).newRegistry()
+	handlers := (&workload{history: t.history, liveInstances: map[instanceKey]*tracedTask{}}).newRegistry()
 	nodeCount := drawElement(random, 3, 4, 5, 7, 9, 9, 10, 13)
+	if random.IntN(100) == 0 {
+		nodeCount = fifteenVoterNodeCount
+	}
 	if t.cluster, err = StartCluster(Options{Seed: seed, NodeCount: nodeCount, Handlers: handlers}); err != nil {
 		return err
 	}
+	t.counts[fmt.Sprintf("clusters of %02d nodes", nodeCount)]++
 	pipelineFile := drawPipelineFile(random)
 	t.cluster.events.logger.Info("TRIAL", "nodes", nodeCount, "pipeline", pipelineFile)
 	if t.pipeline, err = t.cluster.Submit(pipelineFile); err != nil {
@@ -72,19 +87,89 @@ func (t *trial) run(seed uint64) (err error) {
 	t.cluster.OnEvent(func(_, message string) { t.counts[message]++ })
 	t.startClients()
 
+	if random.IntN(5) == 0 {
+		t.useSmallDisks()
+	}
+	if random.IntN(2) == 0 {
+		t.repeatDuringFaults(operatorInterval, t.runOperatorAction)
+	}
+
 	for round := range roundCount {
-		t.faults.runRound(t.cluster.World.DrawDuration(maxRoundDuration))
-		err := t.cluster.WaitUntil(func() error { return errors.Join(t.cluster.checkHealth(), t.checkDelivered()) })
-		if err != nil {
-			return fmt.Errorf("liveness, %d nodes, round %d: %w%s", nodeCount, round, err, t.cluster.DescribeTasks(t.pipeline))
-		}
-		t.checkResults()
-		t.checkComplete()
-		if err := t.checkProbes(); err != nil || t.violation != nil {
-			return err
+		if err := t.runRound(); err != nil || t.violation != nil {
+			return errors.Join(fmt.Errorf("%d nodes, round %d", nodeCount, round), err)
 		}
 	}
+	if random.IntN(8) == 0 {
+		return t.runExcessiveRound()
+	}
 	return nil
+}
+
+// runRound requires all promises, and a healthy cluster once the faults have ended.
+func (t *trial) runRound() error {
+	world := t.cluster.World
+	t.stallConsumers(t.hasSmallDisks && world.DrawChance(0.7))
+	t.faults.runRound(world.DrawDuration(maxRoundDuration), drawFaultBudget(world, len(t.cluster.DrawActiveNode().Control.State().Voters())))
+	t.stallConsumers(false)
+	checkRecovered := func() error { return cmp.Or(t.undoOperatorActions(), t.checkDelivered(), t.cluster.checkHealth()) }
+	err := t.cluster.WaitUntil(checkRecovered)
+	if err != nil && t.cluster.isQuorumDestroyed() {
+		if err = t.forceRecovery(); err == nil {
+			err = t.cluster.WaitUntil(checkRecovered)
+		}
+	}
+	t.checkResults()
+	t.checkHistory(err == nil)
+	if err != nil {
+		return fmt.Errorf("liveness: %w%s", errors.Join(err, t.cluster.checkHealth()), t.cluster.DescribeTasks(t.pipeline))
+	}
+	return t.checkProbes()
+}
+
+// runExcessiveRound destroys more disks than the promises cover. Delivery may then stop, but only with an explicit
+// error, and what is delivered must have no gap.
+func (t *trial) runExcessiveRound() error {
+	t.faults.runRound(t.cluster.World.DrawDuration(maxRoundDuration/2), excessiveBudget)
+	t.cluster.World.RunFor(excessiveSettleTime)
+	err := t.cluster.WaitUntil(func() error {
+		if err := t.checkDelivered(); err != nil && !t.hasExplicitError() {
+			return errors.Join(t.undoOperatorActions(), err)
+		}
+		return nil
+	})
+	t.checkResults()
+	t.checkHistory(t.checkDelivered() == nil)
+	if err != nil {
+		return fmt.Errorf("silent stall beyond the promises: %w%s", err, t.cluster.DescribeTasks(t.pipeline))
+	}
+	return nil
+}
+
+func (t *trial) useSmallDisks() {
+	t.hasSmallDisks = true
+	for _, host := range t.cluster.World.Hosts() {
+		host.DiskCapacity = smallDiskBytes
+	}
+}
+
+func (t *trial) stallConsumers(isStalled bool) {
+	for _, consumer := range t.consumers {
+		if consumer.IsStalled && strings.Contains(t.cluster.GetTaskStatus(consumer.task).Reason, "too full") {
+			t.counts["backpressure"]++
+		}
+		consumer.IsStalled = isStalled
+	}
+}
+
+// addCounters adds each uint64 field of a struct, and of the structs within it, to the counts.
+func (t *trial) addCounters(prefix string, counters reflect.Value) {
+	for field, value := range counters.Fields() {
+		if value.Kind() == reflect.Struct {
+			t.addCounters(prefix, value)
+		} else {
+			t.counts[prefix+field.Name] += int(value.Uint())
+		}
+	}
 }
 
 func (t *trial) startClients() {
@@ -114,91 +199,13 @@ func (t *trial) repeatDuringFaults(meanInterval time.Duration, action func()) {
 func (t *trial) publishMessage() {
 	random := t.cluster.World.Random
 	paddingBytes := drawElement(random, 0, 0, 0, 100, 40_000)
-	if random.IntN(200) == 0 {
+	if t.hasSmallDisks {
+		paddingBytes = drawElement(random, 0, 60_000, 60_000)
+	} else if random.IntN(200) == 0 {
 		paddingBytes = 400_000
 	}
 	key := fmt.Sprint("key", random.IntN(8))
 	tasks := ListTasks(t.pipeline, drawElement(random, spec.ListSources(t.pipeline.Spec)...))
 	id := tasks[task.SelectPartition(key, len(tasks))]
 	t.producers[id].Publish(key, t.addStep(&step{task: id, key: key}).encodePayload(paddingBytes))
-}
-
-// checkThreeCopies looks for a message that was just acknowledged, or for an output that replaces it, in synced data.
-// It skips messages that may have been trimmed, and runs in which a disk has lost data.
-func (t *trial) checkThreeCopies(message gateway.Message) {
-	published := t.findStep(message.Payload)
-	if t.counts["fault: stale disk"]+t.counts["fault: lost disk"] > 0 || t.accepted[published.task][published] != nil ||
-		len(spec.ListReaders(t.pipeline.Spec, published.task.StageIndex())) == 0 {
-		return
-	}
-	var markers [][]byte
-	for _, candidate := range t.steps[published.index:] {
-		if candidate == published || candidate.input == published {
-			markers = append(markers, candidate.encodePayload(0))
-		}
-	}
-	copyCount := 0
-	for _, host := range t.cluster.World.Hosts() {
-		if containsAnyMarker(host.SyncedDisk(), markers) {
-			copyCount++
-		}
-	}
-	if t.counts["checked acknowledgement"]++; copyCount < 3 {
-		t.reportViolation("P1: message %v was acknowledged with %d synced copies", published, copyCount)
-	}
-}
-
-func containsAnyMarker(disk *sim.DiskImage, markers [][]byte) bool {
-	for _, stream := range disk.ListStreams(platform.SpaceEntries) {
-		for _, index := range slices.Backward(disk.ListIndexes(stream)) {
-			value, _ := disk.Get(stream, index)
-			if slices.ContainsFunc(markers, func(marker []byte) bool { return bytes.Contains(value, marker) }) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// checkDelivered returns an error until every message is acknowledged and has produced all its results.
-func (t *trial) checkDelivered() error {
-	expectedCount, actualCount := 0, 0
-	for id, messages := range t.published {
-		if producer := t.producers[id]; producer.PendingCount() > 0 {
-			return errors.Join(fmt.Errorf("%d messages to %v are unacknowledged", producer.PendingCount(), id), producer.LastError)
-		}
-		expectedCount += len(messages) * t.countPaths(id.StageIndex())
-	}
-	var lastErrors []error
-	for _, consumer := range t.consumers {
-		actualCount += len(consumer.Results)
-		lastErrors = append(lastErrors, consumer.LastError)
-	}
-	if actualCount < expectedCount {
-		return errors.Join(fmt.Errorf("%d of %d results have arrived", actualCount, expectedCount), errors.Join(lastErrors...))
-	}
-	return nil
-}
-
-// countPaths returns the number of results that one input of the stage yields.
-func (t *trial) countPaths(stageIndex int) (count int) {
-	for _, reader := range spec.ListReaders(t.pipeline.Spec, stageIndex) {
-		count += t.countPaths(reader)
-	}
-	return max(1, count)
-}
-
-func (t *trial) checkResults() {
-	for _, consumer := range t.consumers {
-		if consumer.Violation != nil {
-			t.reportViolation("%w", consumer.Violation)
-		}
-		var received []*step
-		for _, result := range consumer.Results {
-			received = append(received, t.acceptOutput(result.Payload))
-		}
-		if expected := t.listAccepted(consumer.task); !slices.Equal(expected, received) {
-			t.reportViolation("P2: results of task %v\nexpected %v\nreceived %v", consumer.task, expected, received)
-		}
-	}
 }

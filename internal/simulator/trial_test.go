@@ -5,9 +5,11 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +20,12 @@ import (
 
 const defaultSeedCount = 100
 
+// A trial allocates much and retains little, so frequent collections would take a large share of its time.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	m.Run()
+}
+
 func readEnvironmentNumber(t *testing.T, name string, defaultValue int) uint64 {
 	number, err := strconv.ParseUint(cmp.Or(os.Getenv(name), strconv.Itoa(defaultValue)), 10, 64)
 	require.NoError(t, err)
@@ -27,14 +35,17 @@ func readEnvironmentNumber(t *testing.T, name string, defaultValue int) uint64 {
 // To see one seed's faults and logs: FURROW_SIM_LOG=1 FURROW_SIM_SEEDS=1 FURROW_SIM_FIRST_SEED=N go test -run RandomFaults -v.
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	firstSeed, seedCount := readEnvironmentNumber(t, "FURROW_SIM_FIRST_SEED", 1), readEnvironmentNumber(t, "FURROW_SIM_SEEDS", defaultSeedCount)
+	maxFailureCount := readEnvironmentNumber(t, "FURROW_SIM_MAX_FAILURES", 1000)
+	var failureCount atomic.Uint64
 	var mutex sync.Mutex
 	totals := map[string]int{}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := firstSeed; seed < firstSeed+seedCount; seed++ {
+	for seed := firstSeed; seed < firstSeed+seedCount && failureCount.Load() < maxFailureCount; seed++ {
 		group.Go(func() error {
 			result := simulator.RunTrial(seed)
 			if result.Err != nil {
+				failureCount.Add(1)
 				t.Errorf("seed %d: %v", seed, result.Err)
 			}
 			mutex.Lock()
@@ -52,7 +63,10 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	if seedCount >= defaultSeedCount {
 		for _, name := range []string{
 			"fault: stale disk", "fault: lost disk", "fault: fleet power loss", "checked acknowledgement", "probe answered ",
-			"probe answered NO_QUORUM", "task restored", "replicas changed", "voters changed",
+			"probe answered NO_QUORUM", "task restored", "replicas changed", "voters changed", "route changed",
+			"fault at: voters changed", "fault at: checkpoint started", "fault at: log trimmed", "fault at: witness change started",
+			"operator: drain", "operator: pause", "operator: update", "explicit error: no quorum",
+			"epaxos: FoundAccepted", "epaxos: Validations", "epaxos: RestartActivations",
 		} {
 			require.Positive(t, totals[name], name)
 		}

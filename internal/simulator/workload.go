@@ -38,8 +38,15 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 // workload provides handlers that record their steps in a history.
 type workload struct {
 	*history
-	// liveInstances holds, for each task and epoch, the instance that has run steps outside replay.
-	liveInstances map[[2]uint64]*tracedTask
+	// liveInstances holds, for each task, epoch and revision, the instance that has run steps outside replay.
+	liveInstances map[instanceKey]*tracedTask
+}
+
+type instanceKey struct {
+	task  ident.TaskID
+	epoch uint64
+	// revision is the setting that each update of the pipeline changes.
+	revision string
 }
 
 func (w *workload) newRegistry() task.Registry {
@@ -79,11 +86,11 @@ func (t *tracedTask) Process(ctx task.Context, message task.Message) error {
 		ctx.Emit(message.Key, nil)
 		return nil
 	}
-	instanceKey := [2]uint64{uint64(id), ctx.Epoch()}
-	if other := t.liveInstances[instanceKey]; other != nil && other != t {
+	key := instanceKey{task: id, epoch: ctx.Epoch(), revision: t.config.Settings["revision"]}
+	if other := t.liveInstances[key]; other != nil && other != t {
 		t.reportViolation("P3: task %v was restarted within epoch %d", id, ctx.Epoch())
 	}
-	t.liveInstances[instanceKey], t.isLive = t, true
+	t.liveInstances[key], t.isLive = t, true
 	ctx.Emit(message.Key, t.addStep(current).encodePayload(len(message.Payload)))
 	return nil
 }
