@@ -1,6 +1,6 @@
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build release cross-build test-tools test lint test-unit test-processes generate simulate
+.PHONY: build release cross-build test-tools test lint test-unit test-processes generate simulate defects
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -36,6 +36,10 @@ FIRST_SEED ?= 1000
 
 simulate:
 	FURROW_SIM_SEEDS=$(SEEDS) FURROW_SIM_FIRST_SEED=$(FIRST_SEED) go test -v -timeout 0 -run RandomFaults ./internal/simulator
+
+# Plants each defect of test/defects in a build overlay, and requires its check to fail.
+defects:
+	go test -v -count 1 -timeout 30m ./test/defects -plant
 
 generate: $(addprefix $(TOOLS)/,buf protoc-gen-go protoc-gen-go-vtproto protoc-gen-connect-go)
 	$(TOOLS)/buf generate
