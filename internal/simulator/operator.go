@@ -40,7 +40,8 @@ func (t *trial) runOperatorAction() {
 	case "update":
 		updated := proto.CloneOf(pipeline.Spec)
 		for _, stage := range updated.Stages {
-			stage.Config["revision"] = fmt.Sprint(pipeline.Revision + 1)
+			stateBytes, _ := splitParameters(stage.Config)
+			stage.Config["parameters"] = fmt.Sprintf("%s@%d", stateBytes, pipeline.Revision+1)
 		}
 		t.submitAction(through, controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: updated})
 	}

@@ -24,11 +24,17 @@ func drawPipelineFile(random *rand.Rand) string {
 				inputs = append(inputs, fmt.Sprint("s", earlier))
 			}
 		}
-		fmt.Fprintf(&file, "- {name: s%d, inputs: [%s], handler: %s, parallelism: %d, checkpoint: %s, standby: %t, config: {state_bytes: %d}}\n",
+		fmt.Fprintf(&file, "- {name: s%d, inputs: [%s], handler: %s, parallelism: %d, checkpoint: %s, standby: %t, config: {parameters: %d@0}}\n",
 			index, strings.Join(inputs, ", "), drawElement(random, "stateful", "stateful", "stateless"), drawElement(random, 1, 1, 2),
 			drawElement(random, "auto", "auto", "auto", "auto", "every_step"), random.IntN(4) == 0, drawElement(random, 0, 0, 100, 40_000))
 	}
 	return file.String()
+}
+
+// splitParameters parses a stage's only setting. The encoding of a map with several entries is not deterministic.
+func splitParameters(settings map[string]string) (stateBytes, revision string) {
+	stateBytes, revision, _ = strings.Cut(settings["parameters"], "@")
+	return stateBytes, revision
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {
@@ -43,16 +49,16 @@ type workload struct {
 }
 
 type instanceKey struct {
-	task  ident.TaskID
-	epoch uint64
-	// revision is the setting that each update of the pipeline changes.
+	task     ident.TaskID
+	epoch    uint64
 	revision string
 }
 
 func (w *workload) newRegistry() task.Registry {
 	return task.Registry{
 		"stateful": func(config task.Config) (task.Task, error) {
-			stateBytes, err := strconv.Atoi(config.Settings["state_bytes"])
+			stateSize, _ := splitParameters(config.Settings)
+			stateBytes, err := strconv.Atoi(stateSize)
 			return &tracedTask{workload: w, config: config, isStateful: true, padding: make([]byte, stateBytes)}, err
 		},
 		"stateless": func(config task.Config) (task.Task, error) {
@@ -86,7 +92,8 @@ func (t *tracedTask) Process(ctx task.Context, message task.Message) error {
 		ctx.Emit(message.Key, nil)
 		return nil
 	}
-	key := instanceKey{task: id, epoch: ctx.Epoch(), revision: t.config.Settings["revision"]}
+	_, revision := splitParameters(t.config.Settings)
+	key := instanceKey{task: id, epoch: ctx.Epoch(), revision: revision}
 	if other := t.liveInstances[key]; other != nil && other != t {
 		t.reportViolation("P3: task %v was restarted within epoch %d", id, ctx.Epoch())
 	}

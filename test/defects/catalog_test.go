@@ -96,6 +96,6 @@ var catalog = []defect{
 		file:     "internal/epaxos/acceptor.go",
 		original: "target.promisedBallot = promised",
 		mutated:  "target.promisedBallot, target.acceptedBallot = promised, promised",
-		check:    check{"internal/epaxos", "TestFaultCase16SuccessiveRecoveries", "Error"},
+		check:    check{"internal/epaxos", "TestFaultCase16SuccessiveRecoveries", "is committed as both"},
 	},
 }
