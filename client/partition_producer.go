@@ -88,7 +88,7 @@ func (q *partitionProducer) run() {
 	p := q.producer
 	err := ErrClosed
 	if q.confirmRepetition() {
-		supervisor := streamSupervisor{client: p.client, runAttempt: q.runAttempt, onRetry: q.recordRetry}
+		supervisor := streamSupervisor{client: p.client, runAttempt: q.runAttempt, onRetry: q.recordRetry, hasBackup: true}
 		err = supervisor.run(p.lifetime)
 	}
 

@@ -22,12 +22,16 @@ type streamSupervisor struct {
 	runAttempt func(*streamAttempt) error
 	// onRetry receives each error after which the stream is reopened.
 	onRetry func(error)
+	// hasBackup enables the backup stream; see maintainBackup.
+	hasBackup bool
 
-	events    chan streamEvent
-	attempts  sync.WaitGroup
-	route     *furrowv1.Route
-	current   *streamAttempt
-	candidate *streamAttempt
+	events     chan streamEvent
+	attempts   sync.WaitGroup
+	route      *furrowv1.Route
+	current    *streamAttempt
+	candidate  *streamAttempt
+	backup     *streamAttempt
+	nextBackup time.Time
 	// Without a quorum every node is detached, and all clients search. The delay keeps their handshakes rare.
 	searchDelay time.Duration
 	nextSearch  time.Time
@@ -37,6 +41,9 @@ type streamSupervisor struct {
 type streamAttempt struct {
 	*exchange
 	report func(streamEvent)
+	gate   sendGate
+	// backupRoute is the last route that the attempt received as the backup stream. It belongs to the supervisor.
+	backupRoute *furrowv1.Route
 }
 
 // streamEvent is a route that an attempt received, or the error that ended it.
@@ -79,7 +86,7 @@ func (s *streamSupervisor) runUntilFailure(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		s.current = s.startAttempt(ctx, address)
+		s.activateStream(ctx, &s.current, address)
 	}
 	for {
 		var recheck <-chan time.Time
@@ -87,8 +94,12 @@ func (s *streamSupervisor) runUntilFailure(ctx context.Context) error {
 			if s.client.endpoints.isExcluded(address) || time.Now().Before(s.nextSearch) {
 				recheck = time.After(minExclusion)
 			} else {
-				s.candidate = s.startAttempt(ctx, address)
+				s.activateStream(ctx, &s.candidate, address)
+				continue // A reused backup stream has its own route.
 			}
+		}
+		if !s.maintainBackup(ctx) {
+			recheck = time.After(minExclusion)
 		}
 		select {
 		case <-ctx.Done():
@@ -104,6 +115,8 @@ func (s *streamSupervisor) runUntilFailure(ctx context.Context) error {
 
 func (s *streamSupervisor) handleEvent(event streamEvent) error {
 	switch {
+	case event.attempt == s.backup:
+		s.handleBackupEvent(event)
 	case event.attempt == s.current && event.err != nil:
 		s.current, s.candidate = s.candidate, nil
 		return event.err
@@ -166,8 +179,9 @@ func (s *streamSupervisor) chooseAddress(ctx context.Context) (string, error) {
 	return s.client.FindLiveNode(ctx)
 }
 
-func (s *streamSupervisor) startAttempt(ctx context.Context, address string) *streamAttempt {
+func (s *streamSupervisor) startAttempt(ctx context.Context, address string, isSending bool) *streamAttempt {
 	attempt := &streamAttempt{exchange: s.client.startExchange(ctx, address, s.client.endpoints.getSilenceTimeout())}
+	attempt.gate.isOpen = isSending
 	attempt.report = func(event streamEvent) {
 		event.attempt = attempt
 		select {
@@ -196,7 +210,7 @@ func runStream[Request, Response any, ResponsePointer interface {
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		// Receive reports the cause of a failed Send.
-		for request := first; request != nil && stream.Send(request) == nil; {
+		for request := first; request != nil && stream.Send(request) == nil && attempt.gate.waitUntilOpen(ctx); {
 			request = nextRequest(ctx)
 		}
 		_ = stream.CloseRequest()

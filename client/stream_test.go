@@ -114,6 +114,27 @@ func TestStreamsFollowRouteWithoutPause(t *testing.T) {
 	})
 }
 
+func TestProducerSendsToFallbackNodeThatPrefersItself(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		producer, err := cluster.newClient().NewProducer(cluster.ctx, client.ProducerConfig{})
+		require.NoError(t, err)
+		require.NoError(t, producer.Publish(cluster.ctx, newMessage(0), nil))
+		time.Sleep(time.Second)
+		cluster.nodes[0].radio.SetConnected(false)
+		cluster.runLocked(func() { cluster.preferredNode = 2 })
+
+		startTime := time.Now()
+		require.NoError(t, producer.Publish(cluster.ctx, newMessage(0), nil))
+		require.NoError(t, producer.Flush(cluster.ctx))
+		require.Less(t, time.Since(startTime), 300*time.Millisecond, "the producer waited for the silence timeout")
+
+		time.Sleep(2 * time.Second)
+		require.NoError(t, producer.Publish(cluster.ctx, newMessage(0), nil))
+		require.NoError(t, producer.Flush(cluster.ctx))
+		cluster.runLocked(func() { require.Equal(t, []int{3, 1}, []int{cluster.receivedCount, cluster.nodes[2].streamCount}) })
+	})
+}
+
 func TestStreamsLeaveMinorityPartition(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		measureLongestPause(t, cluster, func() {

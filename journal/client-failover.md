@@ -2,7 +2,7 @@
 
 ## Problem
 
-A lost node is silent, and a stopped one answers later. Clients use a task's standby as their gateway, so some losses
+A lost node is silent, and a stopped one answers later. Clients use a task's owner or standby as their gateway, so some losses
 take the client's node too, and the client's reaction adds to the failover that a user sees. Also, `NO_QUORUM` must mean
 that a submission never takes effect.
 
@@ -34,6 +34,25 @@ every 10 ms (`go test -v -run Streams ./client`):
 
 The last figure is above the 700 ms target for the median failover. Shorter keepalives would reduce it and cost packets
 on each of 2,000 streams; that was not measured.
+
+## Which node a producer uses
+
+Producers first used the standby, which then already held the unacknowledged messages at a failover. It forwarded each
+payload to the owner, and `radio_amplification` on `field_peak` was about 4.1.
+
+A producer now sends to the owner, and keeps an idle backup stream to the standby. When the standby suspects the owner, it
+pushes a route that prefers itself, and the producer sends on both streams until the suspicion ends or the owner's stream
+times out. Suspicion comes about 160 ms before the verdict, which leaves time for a retransmission. Its cost is a second
+copy of the messages of a long fade. Consumers' routes are still polled: a push would move them to the next standby just
+when the first result of a failover is due.
+
+One pair of simultaneous runs: `smoke` with 14 nodes for 30 s, in which six hosts of `ingest` are disconnected. The host
+was at 91% CPU, so the runs show only that failover is not slower.
+
+| Producer's node | `radio_amplification` | `delivery` bytes | `failover_ms` p50, max (samples) | `latency_ms` p50 |
+| --- | --- | --- | --- | --- |
+| Standby | 4.27 | 13.4 MB | 708, 1,634 (10) | 658 |
+| Owner | 4.02 | 5.7 MB | 679, 979 (12) | 612 |
 
 ## Wrong guesses
 

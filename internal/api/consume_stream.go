@@ -51,8 +51,8 @@ func (s *server) ConsumeStream(
 		return err
 	}
 	c := &consumeSession{
-		session: s.newSession(ctx, task), consumer: first.GetConsumer(), output: selectOutput(first.GetDeadLetters()),
-		cursorChanged: newSignal(),
+		session: s.newSession(ctx, task, s.node.Gateway.SelectConsumerNodes), consumer: first.GetConsumer(),
+		output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(),
 	}
 	c.results = s.subscribe(task, c.output, c.consumer, first.AfterSequence, c.changed, c.fail)
 	defer c.results.unsubscribe()

@@ -41,12 +41,18 @@ type server struct {
 	loop   *eventloop.Loop
 	node   *node.Node
 	logger *slog.Logger
+
+	routePusher routePusher
 }
 
 // NewHandler returns the handler of the API, gRPC reflection, /metrics, /healthz and the dashboard. Only /healthz
 // and the dashboard's static files need no token.
 func NewHandler(config Config) http.Handler {
-	s := &server{loop: config.Loop, node: config.Node, logger: config.Logger}
+	s := &server{loop: config.Loop, node: config.Node, logger: config.Logger, routePusher: routePusher{}}
+	s.loop.Post(func() {
+		s.node.Control.Watch(s.routePusher.handleControlChange)
+		s.node.Detector.Watch(s.routePusher.handleHealthChange)
+	})
 	authorizer := authorizer{tokens: newTokenVerifier(config), errorWriter: connect.NewErrorWriter()}
 	mux := http.NewServeMux()
 	handleProtected := func(pattern string, handler http.Handler) { mux.Handle(pattern, authorizer.wrapHandler(handler)) }

@@ -53,12 +53,16 @@ func (s *server) PublishStream(
 		return err
 	}
 	p := &publishSession{
-		session:  s.newSession(ctx, task),
+		session:  s.newSession(ctx, task, s.node.Gateway.SelectProducerNodes),
 		producer: first.GetProducer(),
 		window:   semaphore.NewWeighted(publishWindowBytes),
 		cancels:  map[*furrowv1.PublishStreamRequest]func(){},
 	}
-	defer s.loop.Post(p.cancelBatches)
+	s.loop.Post(func() { s.routePusher.addTracker(p.routes) })
+	defer s.loop.Post(func() {
+		s.routePusher.removeTracker(p.routes)
+		p.cancelBatches()
+	})
 	return serveStream(p.session, stream, p, first)
 }
 

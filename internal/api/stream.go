@@ -8,10 +8,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"furrow.example/furrow/internal/api/wire"
-	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/ident"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -25,6 +23,7 @@ type session struct {
 	// fail ends the stream with an error. Any goroutine may call it.
 	fail    context.CancelCauseFunc
 	changed signal
+	routes  *routeTracker
 }
 
 // streamProtocol is what publish and consume streams do differently.
@@ -36,9 +35,11 @@ type streamProtocol[Request, Response any] interface {
 	isSettled() bool
 }
 
-func (s *server) newSession(ctx context.Context, task ident.TaskID) *session {
+func (s *server) newSession(ctx context.Context, task ident.TaskID, selectNodes nodeSelector) *session {
 	ctx, fail := context.WithCancelCause(ctx)
-	return &session{server: s, task: task, ctx: ctx, fail: fail, changed: newSignal()}
+	created := &session{server: s, task: task, ctx: ctx, fail: fail, changed: newSignal()}
+	created.routes = &routeTracker{session: created, selectNodes: selectNodes}
+	return created
 }
 
 // signal wakes one goroutine. Notifications that it has not received yet merge into one.
@@ -67,7 +68,6 @@ func serveStream[Request, Response any](
 		s.changed.notify()
 	}()
 
-	routes := routeTracker{session: s}
 	keepalive := time.NewTimer(0)
 	defer keepalive.Stop()
 	for {
@@ -80,7 +80,7 @@ func serveStream[Request, Response any](
 		}
 		// These are read first, so that what precedes an end or a failure is still sent.
 		isEnding, failure := hasRequestsEnded.Load(), context.Cause(s.ctx)
-		route := routes.pollChange()
+		route := s.routes.takeChange()
 		if response, isEmpty := protocol.takeResponse(route); isKeepaliveDue || route != nil || !isEmpty {
 			if err := stream.Send(response); err != nil {
 				return err
@@ -102,42 +102,4 @@ func receiveRequests[Request, Response any](
 		}
 	}
 	return err
-}
-
-// routeTracker tells a stream's client about changes of the task's route.
-type routeTracker struct {
-	*session
-	route    *furrowv1.Route
-	pollTime time.Time
-}
-
-// pollChange returns the route if the client does not have it yet. It asks the event loop once per keepalive interval,
-// so a node whose loop hangs also stops its keepalives.
-func (t *routeTracker) pollChange() *furrowv1.Route {
-	if time.Since(t.pollTime) < wire.KeepaliveInterval {
-		return nil
-	}
-	t.pollTime = time.Now()
-	var route *furrowv1.Route
-	if err := t.loop.Call(t.ctx, func() { route = t.findRoute() }); err != nil || proto.Equal(route, t.route) {
-		return nil
-	}
-	t.route = route
-	return route
-}
-
-// findRoute runs on the event loop.
-func (s *session) findRoute() *furrowv1.Route {
-	state := s.node.Control.State()
-	getAddress := func(name string) string {
-		if node, found := state.Node(name); found && s.node.Detector.Health(name) != detector.Failed {
-			return node.APIAddress
-		}
-		return ""
-	}
-	route := &furrowv1.Route{PreferredAddress: getAddress(s.node.Gateway.PreferredNode(s.task)), IsDetached: !s.node.Control.IsConnected()}
-	if task, found := state.Task(s.task); found {
-		route.FallbackAddress = getAddress(task.Owner.Name)
-	}
-	return route
 }

@@ -60,17 +60,27 @@ func New(env platform.Env, control proxy.Control, detector Detector, logs steplo
 	return g
 }
 
-// PreferredNode returns the node whose gateway clients should use for task, or "" if it has none. The standby is
-// preferred: it reads results from its own replica, and it is the owner after a failover, so clients need not move.
-func (g *Gateway) PreferredNode(task ident.TaskID) string {
+// SelectConsumerNodes returns the nodes whose gateways consumers of task should use. Either may be "". The standby is
+// preferred: it reads results from its own replica, and it is the owner after a failover.
+func (g *Gateway) SelectConsumerNodes(task ident.TaskID) (preferred, fallback string) {
 	record, found := g.control.State().Task(task)
 	switch {
 	case !found:
-		return ""
+		return "", ""
 	case record.Standby != "" && g.detector.Health(record.Standby) != detector.Failed:
-		return record.Standby
+		return record.Standby, record.Owner.Name
 	}
-	return record.Owner.Name
+	return record.Owner.Name, ""
+}
+
+// SelectProducerNodes returns the nodes whose gateways producers of task should use. Either may be "". The owner is
+// preferred, because any other node forwards each payload. From the first suspicion of the owner it is the standby, so
+// that the unacknowledged messages arrive there before the assignment does.
+func (g *Gateway) SelectProducerNodes(task ident.TaskID) (preferred, fallback string) {
+	if record, found := g.control.State().Task(task); found && g.detector.Health(record.Owner.Name) == detector.Alive {
+		return record.Owner.Name, record.Standby
+	}
+	return g.SelectConsumerNodes(task)
 }
 
 // sendRequest sends a request whose order among others does not matter.
