@@ -17,6 +17,8 @@ const (
 	backoffsPerReconfiguration = 4
 	// maxDeferral bounds how long failovers postpone a reconfiguration.
 	maxDeferral = 2 * time.Second
+	// shrinkDeferral is how long a failed voter without a replacement may return. Fewer voters tolerate fewer losses.
+	shrinkDeferral = 10 * time.Second
 )
 
 // voterKeeper reconfigures the voters whenever they differ from chooseVoters.
@@ -44,7 +46,8 @@ func (k *voterKeeper) reviewVoters() {
 	if !slices.Contains(k.state.Voters(), k.env.Self) {
 		return
 	}
-	if _, isChanged := k.findNewVoters(); !isChanged {
+	newVoters, isChanged := k.findNewVoters()
+	if !isChanged {
 		k.outdatedEpoch = 0
 		k.alarm.Reset(voterReviewInterval)
 		return
@@ -55,7 +58,7 @@ func (k *voterKeeper) reviewVoters() {
 		k.nextAttemptAt = now + time.Duration(k.rankSelf("/voters"))*attemptTime
 	}
 	k.alarm.Reset(k.getBackoff())
-	if k.shouldDefer(now) {
+	if k.shouldDefer(now, len(newVoters) < len(k.state.Voters())) {
 		k.nextAttemptAt = max(k.nextAttemptAt, now+time.Duration(k.rankSelf("/voters"))*attemptTime)
 		return
 	}
@@ -76,10 +79,11 @@ func (k *voterKeeper) findNewVoters() (voters []ident.Member, isChanged bool) {
 	return voters, !slices.Equal(voters, slices.SortedFunc(slices.Values(k.state.Voters()), ident.Member.Compare))
 }
 
-// shouldDefer reports whether failovers are probably in progress, which the barrier would delay, and the quorum would
-// survive the loss of another voter.
-func (k *voterKeeper) shouldDefer(now time.Duration) bool {
+// shouldDefer reports whether the quorum would survive the loss of another voter, and there is a reason to wait:
+// failovers are probably in progress, which the barrier would delay, or a failed node may return.
+func (k *voterKeeper) shouldDefer(now time.Duration, isShrinking bool) bool {
 	isBusy := k.proposer.pendingFailoverCount > 0 || k.history.hasFailureWithin(2*k.getBackoff())
 	hasSpareVoter := 2*(len(detector.RankVoters(k.state, ""))-1) > len(k.state.Voters())
-	return isBusy && hasSpareVoter && now-k.outdatedAt < maxDeferral
+	mayRegrow := isShrinking && k.history.hasFailureWithin(shrinkDeferral)
+	return hasSpareVoter && (isBusy && now-k.outdatedAt < maxDeferral || mayRegrow && now-k.outdatedAt < shrinkDeferral)
 }
