@@ -31,6 +31,8 @@ const (
 // baseline estimates the round-trip time that a path has without a queue.
 type baseline struct {
 	minRTT time.Duration
+	// assumedQueueDelay is how far minRTT is below every sample, because the path started behind a full uplink.
+	assumedQueueDelay time.Duration
 	// jitter is the mean excess over minRTT under light load.
 	jitter time.Duration
 
@@ -49,6 +51,7 @@ func (b *baseline) computeTargetRTT() time.Duration {
 }
 
 func (b *baseline) recordSample(sample time.Duration) {
+	b.assumedQueueDelay = min(b.assumedQueueDelay, max(0, sample-b.minRTT))
 	b.minRTT, b.periodMinRTT = min(b.minRTT, sample), min(b.periodMinRTT, sample)
 }
 
@@ -66,7 +69,7 @@ func (b *baseline) finishRound(now time.Time, sample time.Duration, roundLoad lo
 			return false
 		}
 		isLonger = b.periodMinRTT > 2*b.minRTT
-		b.minRTT = b.periodMinRTT
+		b.minRTT, b.assumedQueueDelay = b.periodMinRTT, 0
 	}
 	b.periodLoad, b.periodStart, b.periodMinRTT, b.periodRoundCount = roundLoad, now, sample, 1
 	return isLonger

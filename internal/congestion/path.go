@@ -131,6 +131,10 @@ func (p *Path) RecordAck(now time.Time, ackedBytes int, sample, smoothedRTT time
 		p.RecordHandshake(sample)
 	}
 	p.baseline.recordSample(sample)
+	if p.uplink.queueDelay == 0 {
+		// Delay that outlasts the uplink's queue belongs to the path. Too low a minRTT would keep the window minimal.
+		p.baseline.minRTT, p.baseline.assumedQueueDelay = p.baseline.minRTT+p.baseline.assumedQueueDelay, 0
+	}
 	target, roundLoad := p.baseline.computeTargetRTT(), p.classifyLoad(now)
 	roundDuration := max(smoothedRTT, minRoundDuration)
 
@@ -149,6 +153,7 @@ func (p *Path) RecordHandshake(sample time.Duration) {
 	if p.baseline.minRTT == 0 {
 		// A path that starts behind a full uplink must not take that queue for a part of its length.
 		p.baseline.minRTT = max(sample-p.uplink.queueDelay, sample/2)
+		p.baseline.assumedQueueDelay = sample - p.baseline.minRTT
 	}
 }
 
