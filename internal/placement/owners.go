@@ -62,9 +62,19 @@ func (p *Planner) listLikelyReplicas(task *controlstate.Task) []string {
 		names = append(names, consumer.Owner.Name)
 	}
 	if node, found := p.state.Node(task.Owner.Name); found && node.Member.IsRestartOf(task.Owner) {
-		names = append(names, task.Owner.Name)
+		if !p.hasFleetRestarted(task) {
+			return append(names, task.Owner.Name)
+		}
+		// The standby has nothing prepared either, and this way no log of the fleet needs a repair.
+		return slices.Insert(names, 0, task.Owner.Name)
 	}
 	return names
+}
+
+// hasFleetRestarted takes the witnesses of task as a sample of the fleet.
+func (p *Planner) hasFleetRestarted(task *controlstate.Task) bool {
+	ended := slices.DeleteFunc(slices.Clone(task.Witnesses.Members), p.state.IsLive)
+	return 2*len(ended) > len(task.Witnesses.Members)
 }
 
 func (p *Planner) newOwnerSearch(task *controlstate.Task, isAllowed func(*controlstate.Node) bool) search {

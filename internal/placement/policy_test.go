@@ -202,6 +202,17 @@ func TestFailoverPrefersStandbyThenLikelyReplicas(t *testing.T) {
 	require.NotContains(t, conditions, chooseOwner().Name)
 }
 
+func TestRestartedOwnerKeepsItsTaskAfterAFleetRestart(t *testing.T) {
+	c := newAssignedCluster(20)
+	restarted := c.restartNode(newMember(0))
+	record, _ := c.state.Task(producerTask)
+	task := *record
+	task.Witnesses.Members = listMembers(5, 6, 7)
+	c.restartNode(newMember(5))
+	c.restartNode(newMember(6))
+	require.Equal(t, restarted, NewPlanner(c.state, func(string) Condition { return Stable }).ChooseOwner(&task).Member)
+}
+
 func BenchmarkRankFollowers(b *testing.B) {
 	c, current := newAssignedCluster(600), listMembers(1, 2)
 	for b.Loop() {
