@@ -12,6 +12,9 @@ const (
 	// The cluster is quiet when no node has joined for quietJoinWindow, and none has failed for quietFailureWindow.
 	quietJoinWindow    = 20 * time.Second
 	quietFailureWindow = time.Minute
+	// A move leaves a task without a started standby for its startup time, twice. Such a task therefore moves only when
+	// no node has joined or failed for startedStandbyQuietWindow.
+	startedStandbyQuietWindow = 10 * time.Minute
 
 	// maxSourceCount bounds the nodes that one round inspects, and maxCandidateCount the tasks of each.
 	maxSourceCount    = 32
@@ -68,7 +71,9 @@ func (r *rebalancer) startRound() {
 
 // drawCandidates returns a random range of the tasks of source.
 func (r *rebalancer) drawCandidates(source *controlstate.Node) []*controlstate.Task {
-	tasks := r.state.TasksOwnedBy(source.Member.Name)
+	tasks := slices.DeleteFunc(slices.Clone(r.state.TasksOwnedBy(source.Member.Name)), func(task *controlstate.Task) bool {
+		return placement.FindStage(r.state, task.ID).GetStandby() && r.history.hasChangeWithin(startedStandbyQuietWindow)
+	})
 	if len(tasks) > maxCandidateCount {
 		return tasks[r.env.Random.IntN(len(tasks)-maxCandidateCount+1):][:maxCandidateCount]
 	}
