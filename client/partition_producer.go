@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"time"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/producerhash"
@@ -18,6 +19,8 @@ type pendingMessage struct {
 	Message
 	previousHash uint64
 	done         func(error)
+	// offset is the total size of the messages before this one.
+	offset int64
 }
 
 // partitionProducer is the part of a Producer that serves one task. Producer.mutex guards its fields.
@@ -33,8 +36,10 @@ type partitionProducer struct {
 	repeated []func(error)
 	// isRefused limits streams to one message, so that a task that refuses messages is not sent the whole window
 	// again at each retry.
-	isRefused bool
-	sendable  condition
+	isRefused     bool
+	sendable      condition
+	enqueuedBytes int64
+	window        sendWindow
 
 	// callbackMutex keeps callbacks in order while two streams overlap. It is acquired before Producer.mutex.
 	callbackMutex sync.Mutex
@@ -49,7 +54,8 @@ func (q *partitionProducer) enqueueMessage(message Message, done func(error)) er
 		p.streams.Go(q.run)
 	}
 	if q.last.sequence > q.stored.sequence {
-		q.pending = append(q.pending, pendingMessage{message, previous.hash, done})
+		q.pending = append(q.pending, pendingMessage{message, previous.hash, done, q.enqueuedBytes})
+		q.enqueuedBytes += int64(message.getSize())
 		p.pendingBytes += message.getSize()
 		q.sendable.broadcast()
 		return nil
@@ -167,7 +173,7 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, sentSequence uint6
 			allowed = allowed[:min(1, len(allowed))]
 		}
 		unsent = allowed[min(sentSequence-q.stored.sequence, uint64(len(allowed))):]
-		return len(unsent) > 0
+		return len(unsent) > 0 && unsent[0].offset-q.pending[0].offset < q.window.getLimitBytes()
 	}
 	if !q.sendable.waitUntil(ctx, &q.producer.mutex, hasUnsent) {
 		return nil
@@ -210,9 +216,8 @@ func (q *partitionProducer) removeAcknowledged(sequence uint64) (callbacks []fun
 		q.stored = producerPosition{sequence, q.pending[0].previousHash}
 	}
 	q.producer.lastRetry = nil
-	if q.isRefused {
-		q.isRefused = false
-		q.sendable.broadcast()
-	}
+	q.isRefused = false
+	q.window.recordAcknowledgement(windowBytes, time.Now())
+	q.sendable.broadcast()
 	return callbacks, windowBytes
 }

@@ -9,6 +9,10 @@ import (
 const (
 	minWindowBytes = 256 << 10
 	maxWindowBytes = 4 << 20
+	// The logs of a node share its link. When together they have nodeWindowBytes uncommitted, guaranteedWindowBytes takes
+	// the place of minWindowBytes, so that a backlog of many logs queues for less than the follower timeout.
+	nodeWindowBytes       = 512 << 10
+	guaranteedWindowBytes = 32 << 10
 	// windowInterval is the queueing delay that a log may cause beyond that of minWindowBytes.
 	windowInterval = 100 * time.Millisecond
 	// diskPollInterval is how often a blocked log asks for the usage of the disk that blocks it.
@@ -58,6 +62,13 @@ func (l *Log) HasCheckpointCapacity() bool {
 	return hasCapacity
 }
 
+// CountFreeWindowBytes returns the unused part of the send window.
+func (l *Log) CountFreeWindowBytes() int64 {
+	otherBytes := l.service.uncommittedBytes - l.uncommittedBytes
+	baseBytes := min(max(nodeWindowBytes-otherBytes, guaranteedWindowBytes), minWindowBytes)
+	return l.capacity.window.limitBytes() - minWindowBytes + baseBytes - l.uncommittedBytes
+}
+
 // IsWithinQuota is the part of HasCapacity that concerns disk space.
 func (l *Log) IsWithinQuota() bool { return l.findDisk(l.exceedsQuota) == "" }
 
@@ -81,7 +92,7 @@ func (l *Log) noteBlocked(isBlocked *bool, hasCapacity bool) {
 
 func (l *Log) isWithinWindow() bool {
 	exceedsDiskWindow := func(usage platform.DiskUsage) bool { return l.uncommittedBytes > computeDiskWindow(usage) }
-	return l.isAdopted() && l.uncommittedBytes < l.capacity.window.limitBytes() && l.findDisk(exceedsDiskWindow) == ""
+	return l.isAdopted() && l.CountFreeWindowBytes() > 0 && l.findDisk(exceedsDiskWindow) == ""
 }
 
 func (l *Log) exceedsQuota(usage platform.DiskUsage) bool {

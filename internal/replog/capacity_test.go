@@ -105,3 +105,21 @@ func TestIdleOwnerLearnsOfPressureOnFollower(t *testing.T) {
 	c.RunFor(2 * sweepInterval)
 	require.Equal(t, 1, owner.pressureCount)
 }
+
+func TestLogsOfOneNodeShareASendWindow(t *testing.T) {
+	const logCount, entryBytes = 16, 4096
+	c := newCluster(t, 1, 3, logCount)
+	var owners []*testOwner
+	for _, h := range c.histories {
+		owners = append(owners, h.openOn("n0", ""))
+	}
+	var totalBytes int64
+	for _, owner := range owners {
+		for owner.log.HasCapacity() {
+			owner.log.Append(make([]byte, entryBytes))
+		}
+		require.GreaterOrEqual(t, owner.log.UncommittedBytes(), int64(guaranteedWindowBytes))
+		totalBytes += owner.log.UncommittedBytes()
+	}
+	require.Less(t, totalBytes, int64(nodeWindowBytes+logCount*(guaranteedWindowBytes+entryBytes)))
+}

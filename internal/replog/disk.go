@@ -8,6 +8,9 @@ import (
 // The levels of a disk, in percent of its capacity. Each kind of write stops below the level of the kinds that can
 // free its space.
 const (
+	// plannedCopyPercent is the level up to which a planned change of followers may fill a disk. Its distance from
+	// sharedPercent keeps logs from moving back and forth when all disks fill.
+	plannedCopyPercent = 50
 	// fillingPercent is where logs with a large share are asked to checkpoint.
 	fillingPercent = 60
 	// sharedPercent is the part of the disk of which one log can take most.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
@@ -161,7 +162,7 @@ func (l *Log) reviewFollowers() {
 		if existing := l.findFollower(candidate.Name); existing != nil {
 			return l.isFull(existing)
 		}
-		isExcluded := l.isDoubtful(candidate.Name)
+		isExcluded := l.isDoubtful(candidate.Name) || l.hasTimedOutRecently(candidate.Name) || l.isTooFullForPlannedCopy(candidate.Name)
 		if isExcluded && l.detector.Health(candidate.Name) != detector.Failed {
 			l.service.reviewAlarm.FireWithin(reviewRetryDelay)
 		}
@@ -199,6 +200,21 @@ func (l *Log) isDoubtful(name string) bool {
 	return l.detector.Health(name) != detector.Alive ||
 		observed.timeoutTime > max(oldest, observed.answerTime) ||
 		observed.usageTime > oldest && !hasRoom(observed.usage, l.RetainedBytes())
+}
+
+// hasTimedOutRecently keeps a congested follower, which still answers probes, from being replaced and taken back in turn.
+func (l *Log) hasTimedOutRecently(name string) bool {
+	return l.env.Clock.Now()-l.peers.get(name).timeoutTime < 2*reviewRetryDelay
+}
+
+func (l *Log) isTooFullForPlannedCopy(name string) bool {
+	isDraining := func(f *follower) bool {
+		node, found := l.service.control.State().Node(f.member.Name)
+		return found && node.Status == controlstate.NodeDraining
+	}
+	observed := l.peers.get(name)
+	return observed.usageTime > l.env.Clock.Now()-observationLifetime &&
+		computeFreeBytes(observed.usage, plannedCopyPercent) < l.RetainedBytes() && !slices.ContainsFunc(l.followers, isDraining)
 }
 
 // hasAnsweredRecently is false for the nodes that fell silent together with a follower that has timed out.

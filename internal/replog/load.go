@@ -37,9 +37,10 @@ func startLoadReporter(env platform.Env, control Control, listLogs func() []*Log
 }
 
 // measureLoad ends one interval. The time before the first full interval is skipped, because a new owner commits a backlog.
+// So is the time on a filling disk, where the rate follows the free space and not the demand.
 func (l *Log) measureLoad() (operation controlstate.SetLoad, hasChanged bool) {
 	previous := l.loadSample
-	l.loadSample = loadSample{isSet: l.phase == phaseOpen, committedBytes: l.committedBytes}
+	l.loadSample = loadSample{isSet: l.phase == phaseOpen && !l.IsDiskPressured(), committedBytes: l.committedBytes}
 	record, found := l.service.control.State().Task(l.task)
 	if !found || !previous.isSet {
 		return operation, false

@@ -8,6 +8,7 @@ import (
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/replog/manifest"
+	"furrow.example/furrow/internal/replog/replica"
 	"furrow.example/furrow/internal/replog/replogpb"
 )
 
@@ -89,6 +90,7 @@ func (l *Log) Append(data []byte) (index uint64) {
 		panic(fmt.Sprintf("append %d bytes to the log of task %v in phase %s", len(data), l.task, l.formatPhase()))
 	}
 	l.appendEntry(l.epoch, data)
+	l.service.uncommittedBytes += int64(replica.MeasureEntry(data))
 	l.schedule()
 	return l.lastIndex
 }
@@ -159,6 +161,7 @@ func (l *Log) Close() {
 		return
 	}
 	l.phase = phaseClosed
+	l.service.uncommittedBytes -= l.uncommittedBytes
 	l.alarm.Stop()
 	l.fetcher.cancelAll()
 	l.service.repairs.remove(l)

@@ -49,7 +49,9 @@ func (l *Log) findCommittableIndex() uint64 {
 }
 
 func (l *Log) commitEntries(commitIndex uint64) {
-	l.capacity.window.recordCommit(l.commit(commitIndex), l.env.Clock.Now())
+	byteCount := l.commit(commitIndex)
+	l.service.uncommittedBytes -= byteCount
+	l.capacity.window.recordCommit(byteCount, l.env.Clock.Now())
 	l.local.NoteCommit(l.epoch, commitIndex)
 	l.observer.OnCommit(commitIndex)
 }

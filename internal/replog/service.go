@@ -39,6 +39,8 @@ type Service struct {
 
 	logs      map[ident.TaskID]*Log
 	scheduled []*Log
+	// uncommittedBytes is the sum over logs.
+	uncommittedBytes int64
 
 	flushAlarm  *platform.Alarm
 	reviewAlarm *platform.Alarm

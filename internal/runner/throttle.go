@@ -45,9 +45,9 @@ func (t *throttle) getBatchBytes() int {
 	t.isBlocked = false
 	switch {
 	case log.HasCapacity() && log.IsDiskPressured():
-		return reserveBatchBytes
+		return int(min(log.CountFreeWindowBytes(), reserveBatchBytes))
 	case log.HasCapacity():
-		return maxBatchBytes
+		return int(min(log.CountFreeWindowBytes(), maxBatchBytes))
 	case !t.task.isLogOpen || log.UncommittedBytes() > 0:
 	case t.hasReserve(reserveBatchBytes) && log.HasCheckpointCapacity():
 		return reserveBatchBytes
