@@ -28,6 +28,7 @@ import (
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/pki"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/subprocess"
 	"furrow.example/furrow/internal/transport"
 	"furrow.example/furrow/internal/wal"
 )
@@ -140,6 +141,7 @@ func (d *Daemon) startNode() (err error) {
 	d.resources = append(d.resources, d.Transport)
 
 	env := platform.Env{Self: self, Clock: d.Loop, Network: d.Transport, Store: d.Store, Random: random, Logger: config.Logger}
+	subprocesses := subprocess.Config{Directory: filepath.Join(config.DataDirectory, "tasks")}
 	d.Node = node.New(env, node.Config{
 		Control: control.Config{JoinAddresses: config.Join, Node: controlstate.Node{
 			Member:      self,
@@ -152,7 +154,7 @@ func (d *Daemon) startNode() (err error) {
 			DiskLimit:   config.DiskLimit,
 			Handlers:    slices.Sorted(maps.Keys(config.Handlers)),
 		}},
-		Launcher: executor.NewLauncher(d.Loop.Post, executor.NewInProcessFactory(config.Handlers)),
+		Launcher: executor.NewLauncher(d.Loop.Post, subprocess.NewFactory(subprocesses, executor.NewInProcessFactory(config.Handlers))),
 	})
 	return nil
 }

@@ -2,12 +2,16 @@
 package executor
 
 import (
+	"errors"
 	"time"
 
 	"furrow.example/furrow/internal/ident"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
+
+// ErrEndedWhileIdle is an error of Instance.Process that no step has caused: the instance had ended before the call.
+var ErrEndedWhileIdle = errors.New("instance ended between messages")
 
 // Launcher starts task instances.
 type Launcher interface {

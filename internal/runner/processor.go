@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"errors"
 	"strings"
 	"time"
 
@@ -93,6 +94,10 @@ func (p *processor) startBatch(maxBytes int) {
 	startTime := task.env.Clock.Now()
 	p.instance.Process(steps, func(results []executor.Result, err error) {
 		p.isBusy = false
+		if errors.Is(err, executor.ErrEndedWhileIdle) {
+			task.supervisor.handleInstanceError("call the task", err)
+			return
+		}
 		task.scheduleAdvance()
 		for index, result := range results {
 			p.encoder.encodeResult(batch[index].step, steps[index], result)

@@ -1,0 +1,63 @@
+package subprocess
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+
+	"furrow.example/furrow/sdk/python"
+)
+
+// privatePrefixes match the node's configuration, and what systemd passes to the node alone.
+var privatePrefixes = []string{"FURROW_", "CREDENTIALS_DIRECTORY=", "NOTIFY_SOCKET=", "LISTEN_FD", "LISTEN_PID=", "PWD="}
+
+// buildEnvironment returns the variables of a task. Among those of one name, the last takes effect.
+func buildEnvironment(inherited []string, pythonPath string) []string {
+	// A fixed hash seed makes the iteration order of sets of strings repeat in replay.
+	environment := []string{"PYTHONUNBUFFERED=1", "PYTHONHASHSEED=0"}
+	for _, variable := range inherited {
+		if path, found := strings.CutPrefix(variable, "PYTHONPATH="); found && path != "" {
+			pythonPath += string(os.PathListSeparator) + path
+		} else if !slices.ContainsFunc(privatePrefixes, func(prefix string) bool { return strings.HasPrefix(variable, prefix) }) {
+			environment = append(environment, variable)
+		}
+	}
+	return append(environment, "PYTHONPATH="+pythonPath, socketVariable+"=3")
+}
+
+// markInheritedDescriptors sets close-on-exec on what the node's parent passed to it. Go sets that flag only on the
+// descriptors that it opens.
+var markInheritedDescriptors = sync.OnceFunc(func() {
+	entries, _ := os.ReadDir("/dev/fd")
+	for _, entry := range entries {
+		if descriptor, err := strconv.Atoi(entry.Name()); err == nil && descriptor > syscall.Stderr {
+			syscall.CloseOnExec(descriptor)
+		}
+	}
+})
+
+// pythonInstaller writes the embedded Python package once per node process, so that it matches the node's version.
+type pythonInstaller struct {
+	directory   string
+	mutex       sync.Mutex
+	isInstalled bool
+}
+
+func (i *pythonInstaller) installPackage() (pythonPath string, err error) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if !i.isInstalled {
+		if err := os.RemoveAll(i.directory); err != nil {
+			return "", err
+		}
+		if err := os.CopyFS(i.directory, python.Files); err != nil {
+			return "", err
+		}
+		i.isInstalled = true
+	}
+	return filepath.Abs(i.directory)
+}

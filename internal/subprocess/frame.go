@@ -1,0 +1,118 @@
+package subprocess
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"furrow.example/furrow/task"
+)
+
+const (
+	protocolVersion = 1
+	// socketVariable names the environment variable that holds the descriptor of the task's socket.
+	socketVariable = "FURROW_TASK_FD"
+
+	frameHeaderBytes = 5
+	maxFrameBytes    = task.MaxSnapshotBytes
+)
+
+// Frame types. The node sends the upper-case ones, and the task answers each with the lower-case one or frameError.
+const (
+	frameStart    = 'S'
+	frameStarted  = 's'
+	frameProcess  = 'P'
+	frameResult   = 'p'
+	frameSnapshot = 'C'
+	frameState    = 'c'
+	frameRestore  = 'R'
+	frameRestored = 'r'
+	frameError    = 'e'
+)
+
+var errProtocol = errors.New("subprocess protocol violation")
+
+func writeFrame(writer io.Writer, frameType byte, body []byte) error {
+	frame := make(encoder, 0, frameHeaderBytes+len(body))
+	frame = append(frame, frameType)
+	frame.writeBytes(body)
+	_, err := writer.Write(frame)
+	return err
+}
+
+func readFrame(reader io.Reader) (frameType byte, body []byte, err error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return 0, nil, err
+	}
+	size := binary.LittleEndian.Uint32(header[1:])
+	if size > maxFrameBytes {
+		return 0, nil, fmt.Errorf("%w: frame %q of %d bytes exceeds the limit of %d", errProtocol, header[0], size, maxFrameBytes)
+	}
+	body = make([]byte, size)
+	_, err = io.ReadFull(reader, body)
+	return header[0], body, err
+}
+
+// encoder is the body of a frame under construction.
+type encoder []byte
+
+func (e *encoder) writeUint32(value int)    { *e = binary.LittleEndian.AppendUint32(*e, uint32(value)) }
+func (e *encoder) writeUint64(value uint64) { *e = binary.LittleEndian.AppendUint64(*e, value) }
+func (e *encoder) writeString(value string) { e.writeBytes([]byte(value)) }
+
+func (e *encoder) writeBytes(value []byte) {
+	e.writeUint32(len(value))
+	*e = append(*e, value...)
+}
+
+func (e *encoder) writeBool(value bool) {
+	if value {
+		*e = append(*e, 1)
+	} else {
+		*e = append(*e, 0)
+	}
+}
+
+// decoder reads the body of a frame. Past the end it returns zero values, and checkEnd fails.
+type decoder struct {
+	data        []byte
+	isTruncated bool
+}
+
+func (d *decoder) readRaw(size uint64) []byte {
+	if size > uint64(len(d.data)) {
+		d.data, d.isTruncated = nil, true
+		return nil
+	}
+	value := d.data[:size:size]
+	d.data = d.data[size:]
+	return value
+}
+
+func (d *decoder) readInteger(size uint64) uint64 {
+	var value [8]byte
+	copy(value[:], d.readRaw(size))
+	return binary.LittleEndian.Uint64(value[:])
+}
+
+func (d *decoder) readBool() bool     { return d.readInteger(1) != 0 }
+func (d *decoder) readUint32() uint64 { return d.readInteger(4) }
+func (d *decoder) readUint64() uint64 { return d.readInteger(8) }
+func (d *decoder) readBytes() []byte  { return d.readRaw(d.readUint32()) }
+func (d *decoder) readString() string { return string(d.readBytes()) }
+
+func readList[Element any](d *decoder, readElement func() Element) (elements []Element) {
+	for count := d.readUint32(); count > 0 && !d.isTruncated; count-- {
+		elements = append(elements, readElement())
+	}
+	return elements
+}
+
+func (d *decoder) checkEnd() error {
+	if d.isTruncated || len(d.data) > 0 {
+		return fmt.Errorf("%w: the fields of a frame do not match its length", errProtocol)
+	}
+	return nil
+}

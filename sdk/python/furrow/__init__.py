@@ -1,0 +1,6 @@
+"""Write Furrow tasks in Python. See furrow.testing for unit tests, and furrow.client to publish and consume."""
+
+from furrow._context import Config, Context, Message, Output, RecordError
+from furrow._task import Task, stateful, stateless
+
+__all__ = ["Config", "Context", "Message", "Output", "RecordError", "Task", "stateful", "stateless"]

@@ -1,0 +1,144 @@
+"""The inputs and the effects of one step."""
+
+import pickle
+import random
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta, timezone
+from typing import NamedTuple, TypeVar, cast
+
+START_TIMER = "furrow.start"
+_UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+
+Value = TypeVar("Value")
+
+
+@dataclass(frozen=True)
+class Config:
+    """Identifies a task. settings is the config map of its stage."""
+
+    pipeline: str = ""
+    stage: str = ""
+    partition: int = 0
+    parallelism: int = 1
+    settings: Mapping[str, str] = field(default_factory=dict)
+
+
+class Message(NamedTuple):
+    """One input of a task.
+
+    id is the same in every retry and replay. stage is empty for published messages. timer is empty unless the message
+    is the expiry of the timer of that name.
+    """
+
+    id: str = ""
+    key: str = ""
+    payload: bytes = b""
+    stage: str = ""
+    timer: str = ""
+
+
+class Output(NamedTuple):
+    """An emitted message. An empty stage addresses every stage that reads this one."""
+
+    key: str
+    payload: bytes
+    stage: str = ""
+
+
+class Record(NamedTuple):
+    value: bytes
+    error: str
+
+
+class Step(NamedTuple):
+    message: Message
+    time_ns: int
+    seed: int
+    epoch: int
+    is_replay: bool = False
+    records: Sequence[Record] = ()
+
+
+class Effects:
+    """What one step commits. A delay of None cancels its timer."""
+
+    def __init__(self) -> None:
+        self.outputs: list[Output] = []
+        self.timer_delays_ns: dict[str, int | None] = {}
+        self.records: list[Record] = []
+
+
+class RecordError(Exception):
+    """The function given to Context.record raised an exception, in this run or in the logged one."""
+
+
+class ReplayError(BaseException):
+    """A replay diverged from the log. It is no Exception, so that a handler does not catch it by accident."""
+
+
+class Context:
+    """A handler's access to the runtime. Its effects commit together, and not at all if the handler raises.
+
+    epoch is a fencing token that is greater in each later instance of the task. is_replay means that the step is
+    already logged, so its outputs are discarded.
+    """
+
+    def __init__(self, config: Config, step: Step, effects: Effects) -> None:
+        self.config = config
+        self.epoch = step.epoch
+        self.is_replay = step.is_replay
+        self._step = step
+        self._effects = effects
+        self._random: random.Random | None = None
+
+    def emit(self, key: str, payload: bytes | bytearray | memoryview | str, *, stage: str = "") -> None:
+        """Send payload to stage, or to every stage that reads this one. A str is encoded as UTF-8."""
+        if not isinstance(key, str):
+            raise TypeError(f"key {key!r} must be a str")
+        self._effects.outputs.append(Output(key, encode_payload(payload), stage))
+
+    def set_timer(self, name: str, delay_seconds: float) -> None:
+        """Set or replace a durable timer. When it expires, the handler receives a message whose timer is name."""
+        self._effects.timer_delays_ns[name] = max(0, round(delay_seconds * 1e9))
+
+    def cancel_timer(self, name: str) -> None:
+        """Remove a timer, if it is set."""
+        self._effects.timer_delays_ns[name] = None
+
+    def now(self) -> datetime:
+        """Return the time, in UTC, at which this step was first run."""
+        return _UNIX_EPOCH + timedelta(microseconds=self._step.time_ns // 1000)
+
+    def rand(self) -> random.Random:
+        """Return a generator whose seed is logged."""
+        if self._random is None:
+            self._random = random.Random(self._step.seed)
+        return self._random
+
+    def record(self, compute: Callable[[], Value]) -> Value:
+        """Return a copy of the picklable result of compute, and log it. A replay returns the logged result."""
+        index = len(self._effects.records)
+        if not self.is_replay:
+            try:
+                record = Record(pickle.dumps(compute()), "")
+            except Exception as error:
+                record = Record(b"", f"{type(error).__name__}: {error}")
+        elif index < len(self._step.records):
+            record = self._step.records[index]
+        else:
+            raise ReplayError(f"replay calls record more than the {index} times that are logged")
+        self._effects.records.append(record)
+        if record.error:
+            raise RecordError(record.error)
+        return cast(Value, pickle.loads(record.value))
+
+
+def encode_payload(payload: bytes | bytearray | memoryview | str) -> bytes:
+    if isinstance(payload, bytes):
+        return payload
+    if isinstance(payload, str):
+        return payload.encode()
+    if isinstance(payload, bytearray | memoryview):
+        return bytes(payload)
+    raise TypeError(f"payload must be bytes or str, not {type(payload).__name__}")
