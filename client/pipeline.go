@@ -69,6 +69,11 @@ func (c *Client) DeletePipeline(ctx context.Context, name string) error {
 	return err
 }
 
+// GetTaskLogs returns the recent stdout and stderr of a subprocess task.
+func (c *Client) GetTaskLogs(ctx context.Context, request *furrowv1.GetTaskLogsRequest) (*furrowv1.TaskLogs, error) {
+	return callIdempotent(ctx, c, c.rpc.GetTaskLogs, request)
+}
+
 // MoveTask migrates one partition of a stage to the named node.
 func (c *Client) MoveTask(ctx context.Context, pipeline, stage string, partition uint32, node string) error {
 	request := &furrowv1.MoveTaskRequest{Pipeline: pipeline, Stage: stage, Partition: partition, Node: node}

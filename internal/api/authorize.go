@@ -35,6 +35,7 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceListNodesProcedure:         pki.RoleRead,
 	rpc.FurrowServiceListPipelinesProcedure:     pki.RoleRead,
 	rpc.FurrowServiceGetPipelineStatusProcedure: pki.RoleRead,
+	rpc.FurrowServiceGetTaskLogsProcedure:       pki.RoleRead,
 	rpc.FurrowServiceFetchProcedure:             pki.RoleRead,
 	rpc.FurrowServiceAcknowledgeProcedure:       pki.RoleRead,
 	rpc.FurrowServiceDeleteConsumerProcedure:    pki.RoleRead,

@@ -10,7 +10,7 @@ import (
 )
 
 func newTaskCommand(connector *connector) *cobra.Command {
-	return newGroupCommand("task", "Operate on one task of a pipeline", newMoveCommand(connector))
+	return newGroupCommand("task", "Operate on one task of a pipeline", newLogsCommand(connector), newMoveCommand(connector))
 }
 
 func newMoveCommand(connector *connector) *cobra.Command {

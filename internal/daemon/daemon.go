@@ -29,6 +29,7 @@ import (
 	"furrow.example/furrow/internal/pki"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/subprocess"
+	"furrow.example/furrow/internal/tasklog"
 	"furrow.example/furrow/internal/transport"
 	"furrow.example/furrow/internal/wal"
 )
@@ -141,7 +142,8 @@ func (d *Daemon) startNode() (err error) {
 	d.resources = append(d.resources, d.Transport)
 
 	env := platform.Env{Self: self, Clock: d.Loop, Network: d.Transport, Store: d.Store, Random: random, Logger: config.Logger}
-	subprocesses := subprocess.Config{Directory: filepath.Join(config.DataDirectory, "tasks")}
+	taskLogs := &tasklog.Store{}
+	subprocesses := subprocess.Config{Directory: filepath.Join(config.DataDirectory, "tasks"), OpenOutput: taskLogs.OpenOutput}
 	d.Node = node.New(env, node.Config{
 		Control: control.Config{JoinAddresses: config.Join, Node: controlstate.Node{
 			Member:      self,
@@ -156,5 +158,6 @@ func (d *Daemon) startNode() (err error) {
 		}},
 		Launcher: executor.NewLauncher(d.Loop.Post, subprocess.NewFactory(subprocesses, executor.NewInProcessFactory(config.Handlers))),
 	})
+	d.Node.Query.ReadLogs = taskLogs.ReadLogs
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/query/querypb"
 	"furrow.example/furrow/internal/runner"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 const (
@@ -29,6 +30,9 @@ type Runner interface {
 
 // Service answers the queries of other nodes, and runs those of this node.
 type Service struct {
+	// ReadLogs, if not nil, returns the output of a task on this node.
+	ReadLogs func(ident.TaskID, *furrowv1.TaskLogCursor) *furrowv1.TaskLogs
+
 	env      platform.Env
 	runner   Runner
 	requests map[uint64]*pendingRequest

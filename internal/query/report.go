@@ -30,6 +30,10 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 			report.HealthyTasks = append(report.HealthyTasks, uint64(status.Task))
 		}
 	}
+	if request.LogTask != nil && s.ReadLogs != nil {
+		report.Logs = s.ReadLogs(ident.TaskID(request.GetLogTask()), request.GetLogCursor())
+		report.Logs.Node = s.env.Self.Name
+	}
 	envelope := &querypb.Envelope{RequestId: requestID, Body: &querypb.Envelope_Report{Report: report}}
 	class := platform.ClassUrgent
 	if envelope.SizeVT() > maxUrgentReportBytes {

@@ -7,6 +7,7 @@
 package querypb
 
 import (
+	v1 "furrow.example/furrow/proto/furrow/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -123,7 +124,10 @@ type Request struct {
 	// Selects the tasks with a replica on one of these nodes.
 	ReplicaNodes []string `protobuf:"bytes,3,rep,name=replica_nodes,json=replicaNodes,proto3" json:"replica_nodes,omitempty"`
 	// Selects every task.
-	AllTasks      bool `protobuf:"varint,4,opt,name=all_tasks,json=allTasks,proto3" json:"all_tasks,omitempty"`
+	AllTasks bool `protobuf:"varint,4,opt,name=all_tasks,json=allTasks,proto3" json:"all_tasks,omitempty"`
+	// Asks for the output of this task that follows log_cursor.
+	LogTask       *uint64           `protobuf:"fixed64,5,opt,name=log_task,json=logTask,proto3,oneof" json:"log_task,omitempty"`
+	LogCursor     *v1.TaskLogCursor `protobuf:"bytes,6,opt,name=log_cursor,json=logCursor,proto3" json:"log_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +190,20 @@ func (x *Request) GetAllTasks() bool {
 	return false
 }
 
+func (x *Request) GetLogTask() uint64 {
+	if x != nil && x.LogTask != nil {
+		return *x.LogTask
+	}
+	return 0
+}
+
+func (x *Request) GetLogCursor() *v1.TaskLogCursor {
+	if x != nil {
+		return x.LogCursor
+	}
+	return nil
+}
+
 // Report is what a node says about itself.
 type Report struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -193,6 +211,7 @@ type Report struct {
 	DiskCapacityBytes int64                  `protobuf:"varint,2,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
 	Tasks             []*TaskStatus          `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	HealthyTasks      []uint64               `protobuf:"fixed64,4,rep,packed,name=healthy_tasks,json=healthyTasks,proto3" json:"healthy_tasks,omitempty"`
+	Logs              *v1.TaskLogs           `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -251,6 +270,13 @@ func (x *Report) GetTasks() []*TaskStatus {
 func (x *Report) GetHealthyTasks() []uint64 {
 	if x != nil {
 		return x.HealthyTasks
+	}
+	return nil
+}
+
+func (x *Report) GetLogs() *v1.TaskLogs {
+	if x != nil {
+		return x.Logs
 	}
 	return nil
 }
@@ -392,23 +418,28 @@ var File_furrow_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\"\x9a\x01\n" +
+	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\x90\x01\n" +
+	"\x04body\"\xf6\x01\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
 	"\rreplica_nodes\x18\x03 \x03(\tR\freplicaNodes\x12\x1b\n" +
-	"\tall_tasks\x18\x04 \x01(\bR\ballTasks\"\xb8\x01\n" +
+	"\tall_tasks\x18\x04 \x01(\bR\ballTasks\x12\x1e\n" +
+	"\blog_task\x18\x05 \x01(\x06H\x00R\alogTask\x88\x01\x01\x127\n" +
+	"\n" +
+	"log_cursor\x18\x06 \x01(\v2\x18.furrow.v1.TaskLogCursorR\tlogCursorB\v\n" +
+	"\t_log_task\"\xe1\x01\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x1b.furrow.query.v1.TaskStatusR\x05tasks\x12#\n" +
-	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\"\x80\x03\n" +
+	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\x12'\n" +
+	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\"\x80\x03\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -442,20 +473,24 @@ func file_furrow_query_v1_query_proto_rawDescGZIP() []byte {
 
 var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_furrow_query_v1_query_proto_goTypes = []any{
-	(*Envelope)(nil),   // 0: furrow.query.v1.Envelope
-	(*Request)(nil),    // 1: furrow.query.v1.Request
-	(*Report)(nil),     // 2: furrow.query.v1.Report
-	(*TaskStatus)(nil), // 3: furrow.query.v1.TaskStatus
+	(*Envelope)(nil),         // 0: furrow.query.v1.Envelope
+	(*Request)(nil),          // 1: furrow.query.v1.Request
+	(*Report)(nil),           // 2: furrow.query.v1.Report
+	(*TaskStatus)(nil),       // 3: furrow.query.v1.TaskStatus
+	(*v1.TaskLogCursor)(nil), // 4: furrow.v1.TaskLogCursor
+	(*v1.TaskLogs)(nil),      // 5: furrow.v1.TaskLogs
 }
 var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	1, // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
 	2, // 1: furrow.query.v1.Envelope.report:type_name -> furrow.query.v1.Report
-	3, // 2: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
+	3, // 3: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
+	5, // 4: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_furrow_query_v1_query_proto_init() }
@@ -467,6 +502,7 @@ func file_furrow_query_v1_query_proto_init() {
 		(*Envelope_Request)(nil),
 		(*Envelope_Report)(nil),
 	}
+	file_furrow_query_v1_query_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

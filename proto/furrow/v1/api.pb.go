@@ -24,7 +24,7 @@ var File_furrow_v1_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto2\xa3\x0f\n" +
+	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1cfurrow/v1/task_log_api.proto2\xe6\x0f\n" +
 	"\rFurrowService\x12C\n" +
 	"\bDiscover\x12\x1a.furrow.v1.DiscoverRequest\x1a\x1b.furrow.v1.DiscoverResponse\x12F\n" +
 	"\tBootstrap\x12\x1b.furrow.v1.BootstrapRequest\x1a\x1c.furrow.v1.BootstrapResponse\x12P\n" +
@@ -43,7 +43,8 @@ const file_furrow_v1_api_proto_rawDesc = "" +
 	"\x11GetPipelineStatus\x12#.furrow.v1.GetPipelineStatusRequest\x1a\x19.furrow.v1.PipelineStatus\x12^\n" +
 	"\x11SetPipelinePaused\x12#.furrow.v1.SetPipelinePausedRequest\x1a$.furrow.v1.SetPipelinePausedResponse\x12U\n" +
 	"\x0eDeletePipeline\x12 .furrow.v1.DeletePipelineRequest\x1a!.furrow.v1.DeletePipelineResponse\x12C\n" +
-	"\bMoveTask\x12\x1a.furrow.v1.MoveTaskRequest\x1a\x1b.furrow.v1.MoveTaskResponse\x12@\n" +
+	"\bMoveTask\x12\x1a.furrow.v1.MoveTaskRequest\x1a\x1b.furrow.v1.MoveTaskResponse\x12A\n" +
+	"\vGetTaskLogs\x12\x1d.furrow.v1.GetTaskLogsRequest\x1a\x13.furrow.v1.TaskLogs\x12@\n" +
 	"\aPublish\x12\x19.furrow.v1.PublishRequest\x1a\x1a.furrow.v1.PublishResponse\x12L\n" +
 	"\vGetProducer\x12\x1d.furrow.v1.GetProducerRequest\x1a\x1e.furrow.v1.GetProducerResponse\x12U\n" +
 	"\x0eForgetProducer\x12 .furrow.v1.ForgetProducerRequest\x1a!.furrow.v1.ForgetProducerResponse\x12:\n" +
@@ -71,37 +72,39 @@ var file_furrow_v1_api_proto_goTypes = []any{
 	(*SetPipelinePausedRequest)(nil),  // 14: furrow.v1.SetPipelinePausedRequest
 	(*DeletePipelineRequest)(nil),     // 15: furrow.v1.DeletePipelineRequest
 	(*MoveTaskRequest)(nil),           // 16: furrow.v1.MoveTaskRequest
-	(*PublishRequest)(nil),            // 17: furrow.v1.PublishRequest
-	(*GetProducerRequest)(nil),        // 18: furrow.v1.GetProducerRequest
-	(*ForgetProducerRequest)(nil),     // 19: furrow.v1.ForgetProducerRequest
-	(*FetchRequest)(nil),              // 20: furrow.v1.FetchRequest
-	(*AcknowledgeRequest)(nil),        // 21: furrow.v1.AcknowledgeRequest
-	(*DeleteConsumerRequest)(nil),     // 22: furrow.v1.DeleteConsumerRequest
-	(*PublishStreamRequest)(nil),      // 23: furrow.v1.PublishStreamRequest
-	(*ConsumeStreamRequest)(nil),      // 24: furrow.v1.ConsumeStreamRequest
-	(*DiscoverResponse)(nil),          // 25: furrow.v1.DiscoverResponse
-	(*BootstrapResponse)(nil),         // 26: furrow.v1.BootstrapResponse
-	(*ClusterStatus)(nil),             // 27: furrow.v1.ClusterStatus
-	(*RecoverClusterResponse)(nil),    // 28: furrow.v1.RecoverClusterResponse
-	(*ListNodesResponse)(nil),         // 29: furrow.v1.ListNodesResponse
-	(*DrainNodeResponse)(nil),         // 30: furrow.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),        // 31: furrow.v1.RevokeNodeResponse
-	(*RevokeTokenResponse)(nil),       // 32: furrow.v1.RevokeTokenResponse
-	(*Overview)(nil),                  // 33: furrow.v1.Overview
-	(*Pipeline)(nil),                  // 34: furrow.v1.Pipeline
-	(*ListPipelinesResponse)(nil),     // 35: furrow.v1.ListPipelinesResponse
-	(*PipelineStatus)(nil),            // 36: furrow.v1.PipelineStatus
-	(*SetPipelinePausedResponse)(nil), // 37: furrow.v1.SetPipelinePausedResponse
-	(*DeletePipelineResponse)(nil),    // 38: furrow.v1.DeletePipelineResponse
-	(*MoveTaskResponse)(nil),          // 39: furrow.v1.MoveTaskResponse
-	(*PublishResponse)(nil),           // 40: furrow.v1.PublishResponse
-	(*GetProducerResponse)(nil),       // 41: furrow.v1.GetProducerResponse
-	(*ForgetProducerResponse)(nil),    // 42: furrow.v1.ForgetProducerResponse
-	(*FetchResponse)(nil),             // 43: furrow.v1.FetchResponse
-	(*AcknowledgeResponse)(nil),       // 44: furrow.v1.AcknowledgeResponse
-	(*DeleteConsumerResponse)(nil),    // 45: furrow.v1.DeleteConsumerResponse
-	(*PublishStreamResponse)(nil),     // 46: furrow.v1.PublishStreamResponse
-	(*ConsumeStreamResponse)(nil),     // 47: furrow.v1.ConsumeStreamResponse
+	(*GetTaskLogsRequest)(nil),        // 17: furrow.v1.GetTaskLogsRequest
+	(*PublishRequest)(nil),            // 18: furrow.v1.PublishRequest
+	(*GetProducerRequest)(nil),        // 19: furrow.v1.GetProducerRequest
+	(*ForgetProducerRequest)(nil),     // 20: furrow.v1.ForgetProducerRequest
+	(*FetchRequest)(nil),              // 21: furrow.v1.FetchRequest
+	(*AcknowledgeRequest)(nil),        // 22: furrow.v1.AcknowledgeRequest
+	(*DeleteConsumerRequest)(nil),     // 23: furrow.v1.DeleteConsumerRequest
+	(*PublishStreamRequest)(nil),      // 24: furrow.v1.PublishStreamRequest
+	(*ConsumeStreamRequest)(nil),      // 25: furrow.v1.ConsumeStreamRequest
+	(*DiscoverResponse)(nil),          // 26: furrow.v1.DiscoverResponse
+	(*BootstrapResponse)(nil),         // 27: furrow.v1.BootstrapResponse
+	(*ClusterStatus)(nil),             // 28: furrow.v1.ClusterStatus
+	(*RecoverClusterResponse)(nil),    // 29: furrow.v1.RecoverClusterResponse
+	(*ListNodesResponse)(nil),         // 30: furrow.v1.ListNodesResponse
+	(*DrainNodeResponse)(nil),         // 31: furrow.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),        // 32: furrow.v1.RevokeNodeResponse
+	(*RevokeTokenResponse)(nil),       // 33: furrow.v1.RevokeTokenResponse
+	(*Overview)(nil),                  // 34: furrow.v1.Overview
+	(*Pipeline)(nil),                  // 35: furrow.v1.Pipeline
+	(*ListPipelinesResponse)(nil),     // 36: furrow.v1.ListPipelinesResponse
+	(*PipelineStatus)(nil),            // 37: furrow.v1.PipelineStatus
+	(*SetPipelinePausedResponse)(nil), // 38: furrow.v1.SetPipelinePausedResponse
+	(*DeletePipelineResponse)(nil),    // 39: furrow.v1.DeletePipelineResponse
+	(*MoveTaskResponse)(nil),          // 40: furrow.v1.MoveTaskResponse
+	(*TaskLogs)(nil),                  // 41: furrow.v1.TaskLogs
+	(*PublishResponse)(nil),           // 42: furrow.v1.PublishResponse
+	(*GetProducerResponse)(nil),       // 43: furrow.v1.GetProducerResponse
+	(*ForgetProducerResponse)(nil),    // 44: furrow.v1.ForgetProducerResponse
+	(*FetchResponse)(nil),             // 45: furrow.v1.FetchResponse
+	(*AcknowledgeResponse)(nil),       // 46: furrow.v1.AcknowledgeResponse
+	(*DeleteConsumerResponse)(nil),    // 47: furrow.v1.DeleteConsumerResponse
+	(*PublishStreamResponse)(nil),     // 48: furrow.v1.PublishStreamResponse
+	(*ConsumeStreamResponse)(nil),     // 49: furrow.v1.ConsumeStreamResponse
 }
 var file_furrow_v1_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.FurrowService.Discover:input_type -> furrow.v1.DiscoverRequest
@@ -121,41 +124,43 @@ var file_furrow_v1_api_proto_depIdxs = []int32{
 	14, // 14: furrow.v1.FurrowService.SetPipelinePaused:input_type -> furrow.v1.SetPipelinePausedRequest
 	15, // 15: furrow.v1.FurrowService.DeletePipeline:input_type -> furrow.v1.DeletePipelineRequest
 	16, // 16: furrow.v1.FurrowService.MoveTask:input_type -> furrow.v1.MoveTaskRequest
-	17, // 17: furrow.v1.FurrowService.Publish:input_type -> furrow.v1.PublishRequest
-	18, // 18: furrow.v1.FurrowService.GetProducer:input_type -> furrow.v1.GetProducerRequest
-	19, // 19: furrow.v1.FurrowService.ForgetProducer:input_type -> furrow.v1.ForgetProducerRequest
-	20, // 20: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
-	21, // 21: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
-	22, // 22: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
-	23, // 23: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
-	24, // 24: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
-	25, // 25: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
-	26, // 26: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
-	27, // 27: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
-	28, // 28: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
-	29, // 29: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
-	30, // 30: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
-	31, // 31: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
-	32, // 32: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
-	33, // 33: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
-	34, // 34: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
-	34, // 35: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
-	34, // 36: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
-	35, // 37: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
-	36, // 38: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
-	37, // 39: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
-	38, // 40: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
-	39, // 41: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
-	40, // 42: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
-	41, // 43: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
-	42, // 44: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
-	43, // 45: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
-	44, // 46: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
-	45, // 47: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
-	46, // 48: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
-	47, // 49: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
-	25, // [25:50] is the sub-list for method output_type
-	0,  // [0:25] is the sub-list for method input_type
+	17, // 17: furrow.v1.FurrowService.GetTaskLogs:input_type -> furrow.v1.GetTaskLogsRequest
+	18, // 18: furrow.v1.FurrowService.Publish:input_type -> furrow.v1.PublishRequest
+	19, // 19: furrow.v1.FurrowService.GetProducer:input_type -> furrow.v1.GetProducerRequest
+	20, // 20: furrow.v1.FurrowService.ForgetProducer:input_type -> furrow.v1.ForgetProducerRequest
+	21, // 21: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
+	22, // 22: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
+	23, // 23: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
+	24, // 24: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
+	25, // 25: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
+	26, // 26: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
+	27, // 27: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
+	28, // 28: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
+	29, // 29: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
+	30, // 30: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
+	31, // 31: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
+	32, // 32: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
+	33, // 33: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
+	34, // 34: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
+	35, // 35: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
+	35, // 36: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
+	35, // 37: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
+	36, // 38: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
+	37, // 39: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
+	38, // 40: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
+	39, // 41: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
+	40, // 42: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
+	41, // 43: furrow.v1.FurrowService.GetTaskLogs:output_type -> furrow.v1.TaskLogs
+	42, // 44: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
+	43, // 45: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
+	44, // 46: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
+	45, // 47: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
+	46, // 48: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
+	47, // 49: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
+	48, // 50: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
+	49, // 51: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
+	26, // [26:52] is the sub-list for method output_type
+	0,  // [0:26] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -170,6 +175,7 @@ func file_furrow_v1_api_proto_init() {
 	file_furrow_v1_message_api_proto_init()
 	file_furrow_v1_overview_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
+	file_furrow_v1_task_log_api_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

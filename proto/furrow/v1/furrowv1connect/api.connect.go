@@ -79,6 +79,9 @@ const (
 	FurrowServiceDeletePipelineProcedure = "/furrow.v1.FurrowService/DeletePipeline"
 	// FurrowServiceMoveTaskProcedure is the fully-qualified name of the FurrowService's MoveTask RPC.
 	FurrowServiceMoveTaskProcedure = "/furrow.v1.FurrowService/MoveTask"
+	// FurrowServiceGetTaskLogsProcedure is the fully-qualified name of the FurrowService's GetTaskLogs
+	// RPC.
+	FurrowServiceGetTaskLogsProcedure = "/furrow.v1.FurrowService/GetTaskLogs"
 	// FurrowServicePublishProcedure is the fully-qualified name of the FurrowService's Publish RPC.
 	FurrowServicePublishProcedure = "/furrow.v1.FurrowService/Publish"
 	// FurrowServiceGetProducerProcedure is the fully-qualified name of the FurrowService's GetProducer
@@ -139,6 +142,8 @@ type FurrowServiceClient interface {
 	DeletePipeline(context.Context, *connect.Request[v1.DeletePipelineRequest]) (*connect.Response[v1.DeletePipelineResponse], error)
 	// MoveTask migrates a task to another node.
 	MoveTask(context.Context, *connect.Request[v1.MoveTaskRequest]) (*connect.Response[v1.MoveTaskResponse], error)
+	// GetTaskLogs returns the recent stdout and stderr of a subprocess task.
+	GetTaskLogs(context.Context, *connect.Request[v1.GetTaskLogsRequest]) (*connect.Response[v1.TaskLogs], error)
 	// Publish returns when all of its messages are fsynced on three nodes.
 	Publish(context.Context, *connect.Request[v1.PublishRequest]) (*connect.Response[v1.PublishResponse], error)
 	// GetProducer returns what each partition has stored of a producer.
@@ -270,6 +275,12 @@ func NewFurrowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(furrowServiceMethods.ByName("MoveTask")),
 			connect.WithClientOptions(opts...),
 		),
+		getTaskLogs: connect.NewClient[v1.GetTaskLogsRequest, v1.TaskLogs](
+			httpClient,
+			baseURL+FurrowServiceGetTaskLogsProcedure,
+			connect.WithSchema(furrowServiceMethods.ByName("GetTaskLogs")),
+			connect.WithClientOptions(opts...),
+		),
 		publish: connect.NewClient[v1.PublishRequest, v1.PublishResponse](
 			httpClient,
 			baseURL+FurrowServicePublishProcedure,
@@ -340,6 +351,7 @@ type furrowServiceClient struct {
 	setPipelinePaused *connect.Client[v1.SetPipelinePausedRequest, v1.SetPipelinePausedResponse]
 	deletePipeline    *connect.Client[v1.DeletePipelineRequest, v1.DeletePipelineResponse]
 	moveTask          *connect.Client[v1.MoveTaskRequest, v1.MoveTaskResponse]
+	getTaskLogs       *connect.Client[v1.GetTaskLogsRequest, v1.TaskLogs]
 	publish           *connect.Client[v1.PublishRequest, v1.PublishResponse]
 	getProducer       *connect.Client[v1.GetProducerRequest, v1.GetProducerResponse]
 	forgetProducer    *connect.Client[v1.ForgetProducerRequest, v1.ForgetProducerResponse]
@@ -435,6 +447,11 @@ func (c *furrowServiceClient) MoveTask(ctx context.Context, req *connect.Request
 	return c.moveTask.CallUnary(ctx, req)
 }
 
+// GetTaskLogs calls furrow.v1.FurrowService.GetTaskLogs.
+func (c *furrowServiceClient) GetTaskLogs(ctx context.Context, req *connect.Request[v1.GetTaskLogsRequest]) (*connect.Response[v1.TaskLogs], error) {
+	return c.getTaskLogs.CallUnary(ctx, req)
+}
+
 // Publish calls furrow.v1.FurrowService.Publish.
 func (c *furrowServiceClient) Publish(ctx context.Context, req *connect.Request[v1.PublishRequest]) (*connect.Response[v1.PublishResponse], error) {
 	return c.publish.CallUnary(ctx, req)
@@ -511,6 +528,8 @@ type FurrowServiceHandler interface {
 	DeletePipeline(context.Context, *connect.Request[v1.DeletePipelineRequest]) (*connect.Response[v1.DeletePipelineResponse], error)
 	// MoveTask migrates a task to another node.
 	MoveTask(context.Context, *connect.Request[v1.MoveTaskRequest]) (*connect.Response[v1.MoveTaskResponse], error)
+	// GetTaskLogs returns the recent stdout and stderr of a subprocess task.
+	GetTaskLogs(context.Context, *connect.Request[v1.GetTaskLogsRequest]) (*connect.Response[v1.TaskLogs], error)
 	// Publish returns when all of its messages are fsynced on three nodes.
 	Publish(context.Context, *connect.Request[v1.PublishRequest]) (*connect.Response[v1.PublishResponse], error)
 	// GetProducer returns what each partition has stored of a producer.
@@ -638,6 +657,12 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(furrowServiceMethods.ByName("MoveTask")),
 		connect.WithHandlerOptions(opts...),
 	)
+	furrowServiceGetTaskLogsHandler := connect.NewUnaryHandler(
+		FurrowServiceGetTaskLogsProcedure,
+		svc.GetTaskLogs,
+		connect.WithSchema(furrowServiceMethods.ByName("GetTaskLogs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	furrowServicePublishHandler := connect.NewUnaryHandler(
 		FurrowServicePublishProcedure,
 		svc.Publish,
@@ -722,6 +747,8 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 			furrowServiceDeletePipelineHandler.ServeHTTP(w, r)
 		case FurrowServiceMoveTaskProcedure:
 			furrowServiceMoveTaskHandler.ServeHTTP(w, r)
+		case FurrowServiceGetTaskLogsProcedure:
+			furrowServiceGetTaskLogsHandler.ServeHTTP(w, r)
 		case FurrowServicePublishProcedure:
 			furrowServicePublishHandler.ServeHTTP(w, r)
 		case FurrowServiceGetProducerProcedure:
@@ -813,6 +840,10 @@ func (UnimplementedFurrowServiceHandler) DeletePipeline(context.Context, *connec
 
 func (UnimplementedFurrowServiceHandler) MoveTask(context.Context, *connect.Request[v1.MoveTaskRequest]) (*connect.Response[v1.MoveTaskResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.MoveTask is not implemented"))
+}
+
+func (UnimplementedFurrowServiceHandler) GetTaskLogs(context.Context, *connect.Request[v1.GetTaskLogsRequest]) (*connect.Response[v1.TaskLogs], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.GetTaskLogs is not implemented"))
 }
 
 func (UnimplementedFurrowServiceHandler) Publish(context.Context, *connect.Request[v1.PublishRequest]) (*connect.Response[v1.PublishResponse], error) {
