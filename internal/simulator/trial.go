@@ -129,8 +129,14 @@ func (t *trial) runRound() error {
 // runExcessiveRound destroys more disks than the promises cover. Delivery may then stop, but only with an explicit
 // error, and what is delivered must have no gap.
 func (t *trial) runExcessiveRound() error {
-	t.faults.runRound(t.cluster.World.DrawDuration(maxRoundDuration/2), excessiveBudget)
-	t.cluster.World.RunFor(excessiveSettleTime)
+	world := t.cluster.World
+	if duration := world.DrawDuration(maxRoundDuration / 2); world.DrawChance(0.4) {
+		t.faults.runRound(duration, excessiveBudget)
+	} else {
+		world.After(world.DrawDuration(duration), t.destroyReplicas)
+		t.faults.runRound(duration, faultBudget{})
+	}
+	world.RunFor(excessiveSettleTime)
 	err := t.cluster.WaitUntil(func() error {
 		if err := t.checkDelivered(); err != nil && !t.hasExplicitError() {
 			return errors.Join(t.undoOperatorActions(), err)
@@ -143,6 +149,18 @@ func (t *trial) runExcessiveRound() error {
 		return fmt.Errorf("silent stall beyond the promises: %w%s", err, t.cluster.DescribeTasks(t.pipeline))
 	}
 	return nil
+}
+
+// destroyReplicas wipes or corrupts all replicas of one task. Random losses destroy the quorum first.
+func (t *trial) destroyReplicas() {
+	world := t.cluster.World
+	id := drawElement(world.Random, ListTasks(t.pipeline, world.Random.IntN(len(t.pipeline.Spec.Stages)))...)
+	for _, name := range t.cluster.GetTaskStatus(id).Replicas {
+		host := world.Host(name)
+		drawElement(world.Random, host.WipeDisk, host.CorruptDisk)()
+		t.faults.startHost(host)
+		t.counts["fault: lost disk"]++
+	}
 }
 
 func (t *trial) useSmallDisks() {
