@@ -62,11 +62,15 @@ func (l *Log) HasCheckpointCapacity() bool {
 	return hasCapacity
 }
 
-// CountFreeWindowBytes returns the unused part of the send window.
+// CountFreeWindowBytes returns the unused part of the send window, or of the smallest disk window if that is less.
 func (l *Log) CountFreeWindowBytes() int64 {
 	otherBytes := l.service.uncommittedBytes - l.uncommittedBytes
 	baseBytes := min(max(nodeWindowBytes-otherBytes, guaranteedWindowBytes), minWindowBytes)
-	return l.capacity.window.limitBytes() - minWindowBytes + baseBytes - l.uncommittedBytes
+	limitBytes := l.capacity.window.limitBytes() - minWindowBytes + baseBytes
+	for _, usage := range l.iterateDisks {
+		limitBytes = min(limitBytes, max(1, computeDiskWindow(usage)))
+	}
+	return limitBytes - l.uncommittedBytes
 }
 
 // IsWithinQuota is the part of HasCapacity that concerns disk space.
@@ -91,8 +95,7 @@ func (l *Log) noteBlocked(isBlocked *bool, hasCapacity bool) {
 }
 
 func (l *Log) isWithinWindow() bool {
-	exceedsDiskWindow := func(usage platform.DiskUsage) bool { return l.uncommittedBytes > computeDiskWindow(usage) }
-	return l.isAdopted() && l.CountFreeWindowBytes() > 0 && l.findDisk(exceedsDiskWindow) == ""
+	return l.isAdopted() && l.CountFreeWindowBytes() > 0
 }
 
 func (l *Log) exceedsQuota(usage platform.DiskUsage) bool {
@@ -103,19 +106,28 @@ func (l *Log) isAlmostFull(usage platform.DiskUsage) bool {
 	return computeFreeBytes(usage, computeCheckpointPercent(l.task)) <= 0
 }
 
-// findDisk returns the name of a replica whose disk, with the entries on their way to it, satisfies condition, or "".
+// findDisk returns the name of a replica whose disk satisfies condition, or "".
 func (l *Log) findDisk(condition func(platform.DiskUsage) bool) string {
-	if condition(l.env.Store.Usage()) {
-		return l.env.Self.Name
+	for name, usage := range l.iterateDisks {
+		if condition(usage) {
+			return name
+		}
+	}
+	return ""
+}
+
+// iterateDisks yields the name and the disk usage of each replica, with the entries on their way to it.
+func (l *Log) iterateDisks(yield func(string, platform.DiskUsage) bool) {
+	if !yield(l.env.Self.Name, l.env.Store.Usage()) {
+		return
 	}
 	for _, f := range l.followers {
 		usage := l.peers.get(f.member.Name).usage
 		usage.LiveBytes += l.uncommittedBytes
-		if condition(usage) {
-			return f.member.Name
+		if !yield(f.member.Name, usage) {
+			return
 		}
 	}
-	return ""
 }
 
 // isFull reports whether the disk of f holds the log back, so that another follower would help.
