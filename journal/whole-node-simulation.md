@@ -1,0 +1,36 @@
+# Whole-node simulation
+
+## What the trials reach
+
+A trial draws 3 to 13 nodes (46, with 15 voters, once in 100), a pipeline, and two rounds of faults. Each round aims faults at one
+protocol step. Half of the trials add drains, moves, updates and pauses, a fifth use 4 MiB disks with stalled consumers, and an
+eighth end with losses beyond the promises, after which only a gap-free prefix and an explicit error are required.
+
+A trial costs 0.24 CPU seconds. The profile is flat: EPaxos messages 21%, allocation 27%, compression of control snapshots 8%.
+The only change was a higher garbage collection threshold, whose gain was not measured by itself.
+
+In 600 seeds, the EPaxos rules `AbortedAfterWait` and `AbortedByCommittedConflict` were never reached, and two others four times
+each. They depend on the package's own tests.
+
+## Bugs
+
+| Found by | Cause | Fix |
+| --- | --- | --- |
+| 4 of 400 seeds never regained a quorum | A short absence shrank the voters within a second, for example from five to three. Two lost disks then destroyed the quorum. | A failure shrinks the voters only after 10 s, unless the next loss would end the quorum. Forced recoveries fell from 10 in 600 seeds to 1 in 300. |
+| 1 seed stalled forever with 4.75 MB on 4 MiB disks | The disk window only decided whether a batch could start. After a pause, four logs started full batches at once, and followers refused them. | The disk window also bounds the batch. |
+| `TestSeedReproducesTheRun` | A stage config with two keys is encoded in random order, which changed the size of a compressed snapshot. | Trials use one key. |
+
+Never shrinking was rejected: five voters with one gone cannot restart after a power loss, and three can. Two losses can therefore
+still destroy a quorum. A trial proves that from the disks, runs a forced recovery, and then requires every promise.
+
+The disk fix still admits one message per log beyond the window. Many logs with messages of several percent of a disk could
+overfill it in the same way.
+
+## Wrong guesses
+
+Random losses beyond the promises ended in `data_unavailable` once in 600 seeds, and without a quorum 42 times. Destroying the
+replicas of one task reaches it 16 times in 300.
+
+## Planted defects
+
+`make defects` plants 13, and each is caught. The random trials are the named check of six. The others name directed tests.
