@@ -9,7 +9,12 @@ import (
 	"furrow.example/furrow/internal/rendezvous"
 )
 
-const followerCount = 2
+const (
+	followerCount = 2
+	// substituteSampleSize is small because the control state does not record substitutes. A node that looks idle would
+	// otherwise collect them without ever looking busier.
+	substituteSampleSize = 2
+)
 
 // The costs of a follower that has no other role in the task. Each outweighs all earlier ones and any load.
 const (
@@ -127,7 +132,7 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 	env, state := c.policy.env, c.policy.state
 	key, nodes := rendezvous.Key(task), state.Nodes()
 	var best cheapest
-	for offset, conflictFreeCount := 0, 0; offset < len(nodes) && conflictFreeCount < sampleSize; offset++ {
+	for offset, conflictFreeCount := 0, 0; offset < len(nodes) && conflictFreeCount < substituteSampleSize; offset++ {
 		node := nodes[permuteIndex(key, offset, len(nodes))]
 		if !c.isUsable(node) {
 			continue
@@ -141,7 +146,7 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 			conflictFreeCount++
 		}
 		if isNewcomer && (best.node == nil || cost <= best.cost) {
-			cost += 1 + sumLoads(state.TasksOwnedBy(name)) + sumLoads(state.TasksWithStandby(name))
+			cost += 1 + getVoterLoad(state, name) + sumLoads(state.TasksOwnedBy(name)) + sumLoads(state.TasksWithStandby(name))
 		}
 		best.offer(node, cost, key.Score(name))
 	}

@@ -38,7 +38,7 @@ type Planner struct {
 
 // nodeLoad sums the roles of one node, planned ones included.
 type nodeLoad struct {
-	// owned and standby are sums of controlstate.Task.Load.
+	// owned and standby are sums of controlstate.Task.Load. owned includes the node's vote.
 	owned, standby int
 	reserved       reservation
 }
@@ -106,6 +106,14 @@ func (l *nodeLoad) countOwnedTask(task *controlstate.Task, stage *furrowv1.Stage
 	l.reserved = l.reserved.addTasks(stage, delta)
 }
 
+// getVoterLoad returns the load of the named node's vote, if it has one. A voter's work grows with the cluster, and a
+// queue on its link delays every failover.
+func getVoterLoad(state *controlstate.State, name string) int {
+	const nodesPerTask = 50
+	isVoter := slices.ContainsFunc(state.Voters(), func(voter ident.Member) bool { return voter.Name == name })
+	return costIf(isVoter, len(state.Nodes())/nodesPerTask*controlstate.MinLoad)
+}
+
 func sumLoads(tasks []*controlstate.Task) (sum int) {
 	for _, task := range tasks {
 		sum += task.Load()
@@ -116,7 +124,7 @@ func sumLoads(tasks []*controlstate.Task) (sum int) {
 func (p *Planner) getLoad(name string) *nodeLoad {
 	load := p.loads[name]
 	if load == nil {
-		load = &nodeLoad{standby: sumLoads(p.state.TasksWithStandby(name))}
+		load = &nodeLoad{owned: getVoterLoad(p.state, name), standby: sumLoads(p.state.TasksWithStandby(name))}
 		for _, task := range p.state.TasksOwnedBy(name) {
 			load.countOwnedTask(task, FindStage(p.state, task.ID), 1)
 		}

@@ -18,7 +18,7 @@ const (
 
 	// maxSourceCount bounds the nodes that one round inspects, and maxCandidateCount the tasks of each.
 	maxSourceCount    = 32
-	maxCandidateCount = 16
+	maxCandidateCount = 6
 	// nodesPerMove is the cluster size that allows a round one more concurrent move.
 	nodesPerMove = 15
 	// churnLoadFactor is the multiple of the mean load from which a node is relieved while the cluster is not quiet.
@@ -43,15 +43,10 @@ func (r *rebalancer) startRound() {
 		return
 	}
 	nodes := placement.ListUpNodes(r.state)
-	sources := make([]*controlstate.Node, min(len(nodes), maxSourceCount))
-	for index := range sources {
-		r.nextSourceIndex = (r.nextSourceIndex + 1) % len(nodes)
-		sources[index] = nodes[r.nextSourceIndex]
-	}
 	isQuiet := !r.history.hasChangeWithin(quietJoinWindow) && !r.history.hasFailureWithin(quietFailureWindow)
 	planner := r.newPlanner()
 	var moves []move
-	for _, source := range sources {
+	for _, source := range r.chooseSources(planner, nodes) {
 		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
 			moves = append(moves, planned)
 		}
@@ -67,6 +62,20 @@ func (r *rebalancer) startRound() {
 		}
 		r.mover.startMove(planned, warmupTime, func(error) { r.activeMoveCount-- })
 	}
+}
+
+// chooseSources returns the most loaded nodes, and then others in turn: the most loaded may have nothing to give away.
+func (r *rebalancer) chooseSources(planner *placement.Planner, nodes []*controlstate.Node) []*controlstate.Node {
+	sources := slices.SortedStableFunc(slices.Values(nodes), func(a, b *controlstate.Node) int {
+		return planner.GetOwnedLoad(b.Member.Name) - planner.GetOwnedLoad(a.Member.Name)
+	})[:min(len(nodes), maxSourceCount/2)]
+	for range min(len(nodes), maxSourceCount/2) {
+		r.nextSourceIndex = (r.nextSourceIndex + 1) % len(nodes)
+		if next := nodes[r.nextSourceIndex]; !slices.Contains(sources, next) {
+			sources = append(sources, next)
+		}
+	}
+	return sources
 }
 
 // drawCandidates returns a random range of the tasks of source.
