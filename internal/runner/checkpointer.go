@@ -10,7 +10,7 @@ import (
 const (
 	// A checkpoint is due after intervalFactor times its own size in inputs or log entries, and at least
 	// minIntervalBytes. A larger factor saves radio bytes, and lengthens the transfer of inputs in a failover.
-	intervalFactor   = 2
+	intervalFactor   = 3
 	minIntervalBytes = 128 << 10
 	// A checkpoint is also due when replay would take minReplayTime plus replayTimePerMiB of checkpoint size.
 	minReplayTime    = 100 * time.Millisecond

@@ -46,7 +46,7 @@ func TestFirstOutputCommitsWithinTwoRoundsOfTheAssignment(t *testing.T) {
 
 func TestReplayNeedsNoDeliveryAfterTheAssignment(t *testing.T) {
 	// The smaller state is prefetched at the suspicion, and the larger one continuously.
-	for _, stateBytes := range []int{250_000, 2_000_000} {
+	for _, stateBytes := range []int{100_000, 2_000_000} {
 		f := startChain(t, 1, fmt.Sprintf("handler: number, standby: true, config: {state_bytes: %d}", stateBytes))
 		f.publish(40, 4000)
 		f.publish(100, stateBytes/60)

@@ -11,8 +11,8 @@ import (
 
 const (
 	// maxOnDemandBytes is the largest checkpoint interval whose inputs are fetched only when the owner is suspected.
-	// A 20 Mbit/s link carries that much between the suspicion and the assignment.
-	maxOnDemandBytes = 768 << 10
+	// The spare half of a 20 Mbit/s link carries that much between the suspicion and the assignment.
+	maxOnDemandBytes = 320 << 10
 	// maxStandbyConnections bounds the connections that one standby holds open.
 	maxStandbyConnections = 16
 )
