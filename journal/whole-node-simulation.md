@@ -9,15 +9,15 @@ eighth end with losses beyond the promises, after which only a gap-free prefix a
 A trial costs 0.24 CPU seconds. The profile is flat: EPaxos messages 21%, allocation 27%, compression of control snapshots 8%.
 The only change was a higher garbage collection threshold, whose gain was not measured by itself.
 
-In 600 seeds, the EPaxos rules `AbortedAfterWait` and `AbortedByCommittedConflict` were never reached, and two others four times
-each. They depend on the package's own tests.
+In 1,000 seeds, the rarest EPaxos rules were `AbortedAfterWait` (once) and `AbortedByCommittedConflict` (four times), so
+they depend mostly on the tests of package `epaxos`.
 
 ## Bugs
 
 | Found by | Cause | Fix |
 | --- | --- | --- |
-| 4 of 400 seeds never regained a quorum | A short absence shrank the voters within a second, for example from five to three. Two lost disks then destroyed the quorum. | A failure shrinks the voters only after 10 s, unless the next loss would end the quorum. Forced recoveries fell from 10 in 600 seeds to 1 in 300. |
-| 1 seed stalled forever with 4.75 MB on 4 MiB disks | The disk window only decided whether a batch could start. After a pause, four logs started full batches at once, and followers refused them. | The disk window also bounds the batch. |
+| 4 of 400 seeds never regained a quorum | A short absence shrank the voters within a second, for example from five to three. Two lost disks then destroyed the quorum. | A failure shrinks the voters only after 10 s, unless the next loss would end the quorum. Forced recoveries fell from 10 in 600 seeds to 3 in 1,000. |
+| 2 of 1,000 seeds stalled forever with more than 4 MiB on 4 MiB disks | The disk window only decided whether a batch could start. After a pause, four logs started full batches at once, and followers refused them. | The disk window also bounds the batch. |
 | `TestSeedReproducesTheRun` | A stage config with two keys is encoded in random order, which changed the size of a compressed snapshot. | Trials use one key. |
 
 Never shrinking was rejected: five voters with one gone cannot restart after a power loss, and three can. Two losses can therefore
