@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	loadInterval = 10 * time.Second
+	loadInterval = 5 * time.Second
 	// loadChangeFactor is the ratio to the recorded load from which a measurement is worth a consensus command.
 	loadChangeFactor = 1.6
 )

@@ -20,7 +20,7 @@ const (
 	maxRepairWriteBytes = 16 << 10
 	// repairDelayRoundTrips is how long after a change of followers the repair starts. The failure that caused the
 	// change also causes failovers, which need the same links until then.
-	repairDelayRoundTrips = 8
+	repairDelayRoundTrips = 11
 	// repairTimeout is the time without progress after which repair bytes count as lost.
 	repairTimeout = time.Second
 )

@@ -20,7 +20,7 @@ const (
 	// chunkBytes is the size of a snapshot's entries. A step waits for at most this much on each link.
 	chunkBytes = 32 << 10
 	// failoverRoundTrips is how long after a failover no checkpoint competes with the first outputs.
-	failoverRoundTrips = 8
+	failoverRoundTrips = 11
 )
 
 // backlog describes the steps that a recovery would have to replay.
