@@ -26,10 +26,11 @@ var ErrClosed = errors.New("furrow client: closed")
 
 // Client is a connection to a cluster. It is safe for concurrent use, and sends nothing while it is unused.
 type Client struct {
-	config    Config
-	rpc       furrowv1connect.FurrowServiceClient
-	transport *radioquic.HTTP3Transport
-	endpoints *endpointSet
+	config      Config
+	rpc         furrowv1connect.FurrowServiceClient
+	artifactRPC furrowv1connect.ArtifactServiceClient
+	transport   *radioquic.HTTP3Transport
+	endpoints   *endpointSet
 	// ownSocket is nil if the caller supplied Config.PacketConn.
 	ownSocket net.PacketConn
 
@@ -64,6 +65,7 @@ func New(config Config) (*Client, error) {
 	// The host is a placeholder that exchangeRouter replaces, so that one set of stubs serves all nodes.
 	c.rpc = furrowv1connect.NewFurrowServiceClient(exchangeRouter{}, "https://"+pki.APIServerName,
 		connect.WithAcceptCompression("gzip", nil, nil))
+	c.artifactRPC = furrowv1connect.NewArtifactServiceClient(exchangeRouter{}, "https://"+pki.APIServerName)
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }

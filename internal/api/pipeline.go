@@ -24,6 +24,9 @@ func (s *server) SubmitPipeline(
 	if err != nil {
 		return nil, err
 	}
+	if err := s.replicateArtifacts(ctx, definition); err != nil {
+		return respondToMutation[furrowv1.Pipeline](nil, err)
+	}
 	requestID := hashRequestID("submit", request.Msg.GetRequestId())
 	id := ident.NewPipelineID(requestID)
 	result := s.submitOperation(ctx, requestID, controlstate.CreatePipeline{ID: id, Spec: definition})
@@ -68,6 +71,9 @@ func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePip
 	if err := spec.CheckUpdate(current.Spec, definition); err != nil {
 		return nil, err
 	}
+	if err := s.replicateArtifacts(ctx, definition); err != nil {
+		return nil, err
+	}
 	update := controlstate.UpdatePipeline{ID: current.ID, Revision: cmp.Or(request.GetRevision(), current.Revision), Spec: definition}
 	if err := s.submitOperation(ctx, hashRequestID("update "+definition.GetName(), request.GetRequestId()), update); err != nil {
 		return nil, err
@@ -88,7 +94,8 @@ func decodeDefinition(definition *furrowv1.PipelineSpec, yaml string) (*furrowv1
 			return nil, err
 		}
 		if len(file.ArtifactPaths) > 0 {
-			return nil, errcode.New(errcode.InvalidSpec, "yaml names the artifact paths %q, which a node cannot read", file.ArtifactPaths)
+			return nil, errcode.New(errcode.InvalidSpec,
+				"yaml names the artifact paths %q, which a node cannot read; call UploadArtifact and write sha256:HASH", file.ArtifactPaths)
 		}
 		definition = file.Pipeline
 	}

@@ -39,7 +39,7 @@ func newPipelineCommand(connector *connector, handlers task.Registry) *cobra.Com
 		}),
 		addJSONFlag(&cobra.Command{
 			Use: "update FILE", Short: "Replace a pipeline's definition, and keep its messages and state", Args: requireArguments(1),
-			RunE: connector.withClient(updatePipeline),
+			RunE: connector.withDefinition(updatePipeline),
 		}),
 		addJSONFlag(&cobra.Command{
 			Use: "list", Short: "List the pipelines", Args: requireArguments(0), RunE: connector.withClient(listPipelines),
@@ -87,18 +87,6 @@ func parsePipelineFile(command *cobra.Command, path string) (*spec.File, error) 
 	return file, nil
 }
 
-// loadDefinition returns the definition in the file that the command names, ready for submission.
-func loadDefinition(in *invocation) (*furrowv1.PipelineSpec, error) {
-	file, err := parsePipelineFile(in.Command, in.arguments[0])
-	if err != nil {
-		return nil, err
-	}
-	if len(file.ArtifactPaths) > 0 {
-		return nil, errcode.New(errcode.InvalidSpec, "%s names the artifacts %q, which this version cannot upload", in.arguments[0], file.ArtifactPaths)
-	}
-	return file.Pipeline, nil
-}
-
 func countTasks(definition *furrowv1.PipelineSpec) (count uint32) {
 	for _, stage := range definition.GetStages() {
 		count += stage.GetParallelism()
@@ -110,6 +98,10 @@ func validatePipeline(command *cobra.Command, path string, handlers task.Registr
 	file, err := parsePipelineFile(command, path)
 	if err != nil {
 		return err
+	}
+	if _, err := packArtifacts(file, path); err != nil {
+		// The artifact may be the output of a later build step.
+		command.PrintErrln("furrow: warning:", err)
 	}
 	definition := file.Pipeline
 	for _, stage := range definition.GetStages() {
@@ -128,11 +120,7 @@ func newSubmitCommand(connector *connector) *cobra.Command {
 	var requestID string
 	command := addJSONFlag(&cobra.Command{
 		Use: "submit FILE", Short: "Create a pipeline from a file, or from standard input for -", Args: requireArguments(1),
-		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
-			definition, err := loadDefinition(in)
-			if err != nil {
-				return err
-			}
+		RunE: connector.withDefinition(func(ctx context.Context, in *invocation, definition *furrowv1.PipelineSpec) error {
 			requestID = cmp.Or(requestID, rand.Text())
 			pipeline, err := in.client.SubmitPipeline(ctx, definition, requestID)
 			if errcode.Of(err) == errcode.OutcomeUnknown {
@@ -147,11 +135,7 @@ func newSubmitCommand(connector *connector) *cobra.Command {
 	return command
 }
 
-func updatePipeline(ctx context.Context, in *invocation) error {
-	definition, err := loadDefinition(in)
-	if err != nil {
-		return err
-	}
+func updatePipeline(ctx context.Context, in *invocation, definition *furrowv1.PipelineSpec) error {
 	pipeline, err := in.client.UpdatePipeline(ctx, definition)
 	if err != nil {
 		return err

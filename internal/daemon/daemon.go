@@ -144,6 +144,11 @@ func (d *Daemon) startNode() (err error) {
 	env := platform.Env{Self: self, Clock: d.Loop, Network: d.Transport, Store: d.Store, Random: random, Logger: config.Logger}
 	taskLogs := &tasklog.Store{}
 	subprocesses := subprocess.Config{Directory: filepath.Join(config.DataDirectory, "tasks"), OpenOutput: taskLogs.OpenOutput}
+	artifacts, err := d.newArtifactCache()
+	if err != nil {
+		return err
+	}
+	subprocesses.PrepareArtifact = artifacts.PrepareDirectory
 	d.Node = node.New(env, node.Config{
 		Control: control.Config{JoinAddresses: config.Join, Node: controlstate.Node{
 			Member:      self,

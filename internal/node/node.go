@@ -2,6 +2,7 @@
 package node
 
 import (
+	"furrow.example/furrow/internal/artifact"
 	"furrow.example/furrow/internal/control"
 	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/diskmark"
@@ -31,6 +32,7 @@ type Node struct {
 	Placement *placement.Policy
 	Scheduler *scheduler.Scheduler
 	Logs      *replog.Service
+	Artifacts *artifact.Service
 	Runner    *runner.Service
 	Gateway   *gateway.Gateway
 	Query     *query.Service
@@ -48,6 +50,7 @@ func New(env platform.Env, config Config) *Node {
 	// The parts above choose among many peers, and must see links as they are. Those below need particular nodes.
 	env.Network = relay.NewNetwork(env, n.Control.State())
 	n.Logs = replog.New(env, n.Control, n.Detector, n.Placement, diskmark.New(env, n.Control.State()))
+	n.Artifacts = artifact.New(env, n.Control)
 	n.Runner = runner.New(env, n.Control, n.Detector, n.Logs, config.Launcher)
 	n.Gateway = gateway.New(env, n.Control, n.Detector, n.Logs)
 	n.Query = query.New(env, n.Runner)

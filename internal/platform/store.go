@@ -22,6 +22,7 @@ const (
 	// SpaceCache holds copies that can be fetched again.
 	SpaceCache
 	SpaceDiskMark
+	SpaceArtifact
 )
 
 // Stream names a sparse sequence of records. The owner of Space chooses the meaning of ID.

@@ -16,7 +16,7 @@ import (
 
 // File is a parsed pipeline file.
 type File struct {
-	// Pipeline is normalized. Its stages name no artifact until the caller has uploaded ArtifactPaths.
+	// Pipeline is normalized. The stages in ArtifactPaths name no artifact until the caller has uploaded it.
 	Pipeline *furrowv1.PipelineSpec
 	// ArtifactPaths maps stage names to the artifact paths as written, which are relative to the file.
 	ArtifactPaths map[string]string
@@ -80,7 +80,11 @@ func (f *File) addStage(stage fields) {
 	}
 	f.Pipeline.Stages = append(f.Pipeline.Stages, parsed)
 	if path := stage.getText("artifact"); path != "" {
-		f.ArtifactPaths[parsed.Name] = path
+		if hash, isUploaded := strings.CutPrefix(path, "sha256:"); isUploaded && hash != "" {
+			parsed.Artifact = hash
+		} else {
+			f.ArtifactPaths[parsed.Name] = path
+		}
 		if len(parsed.Command) == 0 {
 			stage.reader.fail(stage.getLine("artifact"), "artifact requires command")
 		}

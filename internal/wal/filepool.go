@@ -41,7 +41,6 @@ type filePool struct {
 	fs           vfs.FS
 	directory    string
 	segmentBytes int64
-	maxFileCount int64
 	// usableFileCount is how many files the disk limit and the free space allow in all.
 	usableFileCount atomic.Int64
 	wakeup          chan struct{}
@@ -51,6 +50,8 @@ type filePool struct {
 	spares    []*segmentFile
 	obsolete  []*segmentFile
 	usedCount int64
+	// limitBytes is Options.LimitBytes minus the reservations.
+	limitBytes int64
 }
 
 func newFilePool(options Options, segmentBytes int64, usedCount int) *filePool {
@@ -58,12 +59,12 @@ func newFilePool(options Options, segmentBytes int64, usedCount int) *filePool {
 		fs:           options.FS,
 		directory:    options.Directory,
 		segmentBytes: segmentBytes,
-		maxFileCount: options.LimitBytes/segmentBytes - 1, // The remainder is for directories and the node's small files.
+		limitBytes:   options.LimitBytes,
 		wakeup:       make(chan struct{}, 1),
 		hasSpare:     make(chan struct{}, 1),
 		usedCount:    int64(usedCount),
 	}
-	pool.usableFileCount.Store(pool.maxFileCount)
+	pool.usableFileCount.Store(pool.getMaxFileCount())
 	return pool
 }
 
@@ -107,7 +108,7 @@ func (p *filePool) returnFile(file *segmentFile) {
 	defer p.mutex.Unlock()
 	p.usedCount--
 	// A busy store keeps more spares, because creating a file writes it once more.
-	isNeeded := int64(len(p.spares)) <= 2*reserveSegments+p.usedCount && p.usedCount+int64(len(p.spares)) < p.maxFileCount
+	isNeeded := int64(len(p.spares)) <= 2*reserveSegments+p.usedCount && p.usedCount+int64(len(p.spares)) < p.getMaxFileCount()
 	if isNeeded && file.size == p.segmentBytes {
 		p.spares = append(p.spares, file)
 		signal(p.hasSpare)
@@ -137,19 +138,18 @@ func (p *filePool) run(ctx context.Context) error {
 func (p *filePool) adjustFiles() error {
 	p.mutex.Lock()
 	obsolete, spareCount, fileCount := p.obsolete, len(p.spares), p.usedCount+int64(len(p.spares))
+	maxFileCount := p.getMaxFileCount()
 	p.obsolete = nil
 	p.mutex.Unlock()
-	for _, file := range obsolete {
-		if err := errors.Join(file.Close(), p.fs.Remove(file.path)); err != nil {
-			return err
-		}
+	if err := p.removeFiles(obsolete); err != nil {
+		return err
 	}
 
 	freeBytes, err := p.fs.FreeBytes(p.directory)
 	if err != nil {
 		return err
 	}
-	usableFileCount := min(p.maxFileCount, fileCount+freeBytes/p.segmentBytes)
+	usableFileCount := min(maxFileCount, fileCount+freeBytes/p.segmentBytes)
 	p.usableFileCount.Store(usableFileCount)
 	// Without any spare, the limit yields: a store that was opened with a lower limit must compact to get below it.
 	if spareCount >= reserveSegments || fileCount >= usableFileCount && spareCount > 0 {

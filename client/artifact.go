@@ -1,0 +1,22 @@
+package client
+
+import (
+	"context"
+
+	"furrow.example/furrow/internal/archive"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// PackArtifact returns the reproducible tar.gz archive of a directory's content, or of one file. It fails with
+// TOO_LARGE above 64 MiB compressed or 256 MiB unpacked.
+func PackArtifact(path string) ([]byte, error) { return archive.Pack(path) }
+
+// UploadArtifact returns the value for StageSpec.Artifact, once three nodes have fsynced the tar.gz archive in content.
+// The cluster deletes an archive that no pipeline has referenced for ten minutes.
+func (c *Client) UploadArtifact(ctx context.Context, content []byte) (hash string, err error) {
+	if err := archive.CheckSize(len(content)); err != nil {
+		return "", err
+	}
+	response, err := callMutation(ctx, c, c.artifactRPC.UploadArtifact, &furrowv1.UploadArtifactRequest{Archive: content})
+	return response.GetHash(), err
+}
