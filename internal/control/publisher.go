@@ -16,6 +16,8 @@ const (
 	// maxQueuedBytes is the transport queue beyond which a peer gets no catch-up data: its request is probably a
 	// repetition whose answer is still queued.
 	maxQueuedBytes = 4 << 20
+	// answerTimePerByte is how long an answer to a Fetch may take. It allows for 1 Mbit/s.
+	answerTimePerByte = 8 * time.Microsecond
 	// snapshotRetention is how long a snapshot stays available after its last use.
 	snapshotRetention = 2 * chunkTimeout
 	// maxOfferedSnapshots lets downloads finish while newer snapshots are offered.
@@ -27,7 +29,9 @@ type publisher struct {
 	local
 	// childDeadlines holds the end of each child's subscription.
 	childDeadlines map[string]time.Duration
-	broadcastAlarm *platform.Alarm
+	// answerDeadlines holds, for each peer, until when the entries that it last fetched may still be queued.
+	answerDeadlines map[string]time.Duration
+	broadcastAlarm  *platform.Alarm
 	// snapshots is ordered from oldest to newest.
 	snapshots []*offeredSnapshot
 }
@@ -40,7 +44,7 @@ type offeredSnapshot struct {
 }
 
 func newPublisher(shared local) *publisher {
-	p := &publisher{local: shared, childDeadlines: map[string]time.Duration{}}
+	p := &publisher{local: shared, childDeadlines: map[string]time.Duration{}, answerDeadlines: map[string]time.Duration{}}
 	p.broadcastAlarm = platform.NewAlarm(shared.env.Clock, p.broadcast)
 	return p
 }
@@ -81,11 +85,17 @@ func (p *publisher) sendEntries(to string, entries *controlpb.Entries) {
 
 func (p *publisher) handleFetch(from string, fetch *controlpb.Fetch) {
 	position := view.DecodePosition(fetch.GetPosition())
-	if position.Covers(p.view.Position()) || p.env.Network.QueuedBytes(from) > maxQueuedBytes {
+	now, queuedBytes := p.env.Clock.Now(), p.env.Network.QueuedBytes(from)
+	maps.DeleteFunc(p.answerDeadlines, func(_ string, deadline time.Duration) bool { return now >= deadline })
+	// A lagging peer fetches once per reply timeout. Another copy of the backlog would only delay the first.
+	_, hasRecentAnswer := p.answerDeadlines[from]
+	if position.Covers(p.view.Position()) || queuedBytes > maxQueuedBytes || hasRecentAnswer && queuedBytes > 0 {
 		return
 	}
 	if entries, found := p.view.ListEntriesAfter(position); found {
-		p.sendEntries(from, &controlpb.Entries{Base: fetch.GetPosition(), Entries: entries})
+		answer := &controlpb.Entries{Base: fetch.GetPosition(), Entries: entries}
+		p.answerDeadlines[from] = now + time.Duration(answer.SizeVT())*answerTimePerByte
+		p.sendEntries(from, answer)
 	} else if p.view.Position().Covers(position) {
 		p.sendChunk(from, p.offerSnapshot(position), 0)
 	}
