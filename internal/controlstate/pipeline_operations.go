@@ -22,7 +22,7 @@ func (o CreatePipeline) addKeys(keys *ConflictKeys) {
 }
 
 func (o CreatePipeline) apply(state *State) verdict {
-	pipeline := Pipeline{ID: o.ID, Spec: o.Spec, Revision: 1}
+	pipeline := Pipeline{ID: o.ID, Spec: state.interner.internSpec(o.Spec), Revision: 1}
 	if result := state.checkNewPipeline(&pipeline); result != succeeded {
 		return result
 	}
@@ -68,7 +68,7 @@ func (o UpdatePipeline) apply(state *State) verdict {
 		return topologyChanged
 	}
 	updated := *pipeline
-	updated.Spec, updated.Revision = o.Spec, o.Revision+1
+	updated.Spec, updated.Revision = state.interner.internSpec(o.Spec), o.Revision+1
 	state.storePipeline(updated)
 	return succeeded
 }

@@ -50,6 +50,7 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	state.voters, state.fencedAddresses = ident.DecodeMembers(snapshot.GetVoters()), snapshot.GetFencedAddresses()
 	for _, encoded := range snapshot.GetNodes() {
 		node := decodeNode(encoded)
+		node.Labels = state.interner.internMap(node.Labels)
 		state.nodes.put(node.Member.Name, node)
 	}
 	for _, name := range snapshot.GetRevokedNames() {
@@ -79,6 +80,7 @@ func (s *State) decodePipelines(snapshot *controlstatepb.Snapshot) error {
 		if s.checkNewPipeline(pipeline) != succeeded {
 			return fmt.Errorf("pipeline %x is invalid or repeated", pipeline.ID)
 		}
+		pipeline.Spec = s.interner.internSpec(pipeline.Spec)
 		s.indexPipeline(pipeline)
 		for _, id := range pipeline.listAllTaskIDs() {
 			if len(tasks) == 0 || tasks[0].ID != id {

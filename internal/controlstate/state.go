@@ -28,7 +28,8 @@ type State struct {
 	// Submissions have their own history, so that the cluster's own requests cannot evict those of users.
 	proposals, submissions requestHistory
 
-	change Change
+	interner mapInterner
+	change   Change
 }
 
 // NewState returns the state of a node that knows no cluster.
@@ -110,6 +111,7 @@ func (s *State) Overlay(task *Task) {
 
 func (s *State) storeNode(node Node) {
 	node.Version++
+	node.Labels = s.interner.internMap(node.Labels)
 	s.nodes.put(node.Member.Name, &node)
 	s.change.Nodes = append(s.change.Nodes, node.Member.Name)
 }

@@ -1,9 +1,11 @@
 package daemon
 
 import (
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 	"time"
 )
@@ -11,35 +13,79 @@ import (
 const (
 	defaultGCPercent = 100
 	busyGCPercent    = 400
-	// The two intervals are further apart than the two percentages, so that a steady load keeps one setting.
-	busyGCInterval = 50 * time.Millisecond
-	idleGCInterval = 500 * time.Millisecond
-	// minBusyCount consecutive short intervals are more than one large message or snapshot causes.
-	minBusyCount = 8
+	// A node is busy from busyBytesPerSecond of allocation, several times what a saturated radio causes, until
+	// idleBytesPerSecond. The rate is measured over at least rateInterval, so that one snapshot has no effect.
+	busyBytesPerSecond = 160 << 20
+	idleBytesPerSecond = 40 << 20
+	rateInterval       = 500 * time.Millisecond
+
+	// memoryBudgetBytes is the runtime's share of 64 MiB. The resident part of the executable takes the rest.
+	memoryBudgetBytes = 36 << 20
+	// largeHeapBytes is the size beyond which each live byte may have one byte of garbage, as by default.
+	largeHeapBytes = 24 << 20
 )
 
-// startCollectorTuning trades memory for CPU only while garbage collections are frequent. That takes far more traffic
-// than a radio carries, so a node in the field keeps its small heap. An operator's GOGC takes precedence.
+// startCollectorTuning adapts the garbage collector after each collection. An operator's GOGC or GOMEMLIMIT disables it.
 var startCollectorTuning = sync.OnceFunc(func() {
-	if os.Getenv("GOGC") == "" {
-		tuneAfterNextCollection(0)
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		tuneCollector(&collectorPolicy{rateStart: readHeapSample()})
 	}
 })
 
-func tuneAfterNextCollection(busyCount int) {
-	runtime.AddCleanup(new(*byte), func(previousCollection time.Time) {
-		switch interval, isBusy := time.Since(previousCollection), busyCount == minBusyCount; {
-		case isBusy && interval > idleGCInterval:
-			busyCount = 0
-			debug.SetGCPercent(defaultGCPercent)
-		case isBusy:
-		case interval > busyGCInterval:
-			busyCount = 0
-		default:
-			if busyCount++; busyCount == minBusyCount {
-				debug.SetGCPercent(busyGCPercent)
-			}
-		}
-		tuneAfterNextCollection(busyCount)
-	}, time.Now())
+func tuneCollector(policy *collectorPolicy) {
+	percent, limitBytes := policy.chooseSettings(readHeapSample())
+	if percent != policy.percent { // Each call stops the world.
+		debug.SetGCPercent(percent)
+	}
+	if limitBytes != policy.limitBytes {
+		debug.SetMemoryLimit(limitBytes)
+	}
+	policy.percent, policy.limitBytes = percent, limitBytes
+	runtime.AddCleanup(new(*byte), tuneCollector, policy)
+}
+
+// collectorPolicy keeps a node within memoryBudgetBytes while that costs little CPU, and trades memory for CPU while
+// the node is busy. The limit always stays above the live heap, so the collector never runs continuously.
+type collectorPolicy struct {
+	rateStart heapSample
+	isBusy    bool
+	// percent and limitBytes are the runtime's current settings.
+	percent    int
+	limitBytes int64
+}
+
+func (p *collectorPolicy) chooseSettings(sample heapSample) (percent int, limitBytes int64) {
+	if elapsed := sample.time.Sub(p.rateStart.time); elapsed >= rateInterval {
+		rate := float64(sample.allocatedBytes-p.rateStart.allocatedBytes) / elapsed.Seconds()
+		p.isBusy, p.rateStart = rate >= busyBytesPerSecond || p.isBusy && rate > idleBytesPerSecond, sample
+	}
+	if p.isBusy {
+		return busyGCPercent, math.MaxInt64
+	}
+	garbageBytes := max(sample.liveBytes/4, sample.liveBytes-largeHeapBytes)
+	return defaultGCPercent, max(memoryBudgetBytes, sample.overheadBytes+sample.liveBytes+garbageBytes)
+}
+
+type heapSample struct {
+	time time.Time
+	// allocatedBytes is cumulative.
+	allocatedBytes, liveBytes int64
+	// overheadBytes is the stacks and the runtime's metadata, which count toward the memory limit.
+	overheadBytes int64
+}
+
+func readHeapSample() heapSample {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"},
+		{Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	heapBytes := getValue(3) + getValue(4) + getValue(5) + getValue(6)
+	return heapSample{time: time.Now(), allocatedBytes: getValue(0), liveBytes: getValue(1), overheadBytes: getValue(2) - heapBytes}
 }

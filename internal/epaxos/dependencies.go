@@ -25,10 +25,28 @@ func (s prefixSet) addAll(other prefixSet) {
 	}
 }
 
+func (s prefixSet) addSparse(other sparsePrefixSet) {
+	for _, id := range other {
+		s.add(id)
+	}
+}
+
+// sparsePrefixSet is a prefixSet as the last instance of each coordinator that has any. Most keys have only one.
+type sparsePrefixSet []InstanceID
+
+func (s sparsePrefixSet) add(id InstanceID) sparsePrefixSet {
+	index := slices.IndexFunc(s, func(last InstanceID) bool { return last.Coordinator == id.Coordinator })
+	if index < 0 {
+		return append(s, id)
+	}
+	s[index].Index = max(s[index].Index, id.Index)
+	return s
+}
+
 // conflictIndex finds the known instances that conflict with a command. It never forgets an instance, even if the
 // instance is aborted: recovery relies on a voter reporting every conflict that it has ever seen.
 type conflictIndex struct {
-	readers, writers map[uint64]prefixSet
+	readers, writers map[uint64]sparsePrefixSet
 	// universal holds the instances that conflict with every command: Nop and Reconfigure.
 	universal prefixSet
 	all       prefixSet
@@ -36,8 +54,8 @@ type conflictIndex struct {
 
 func newConflictIndex(voterCount int) *conflictIndex {
 	return &conflictIndex{
-		readers:   map[uint64]prefixSet{},
-		writers:   map[uint64]prefixSet{},
+		readers:   map[uint64]sparsePrefixSet{},
+		writers:   map[uint64]sparsePrefixSet{},
 		universal: make(prefixSet, voterCount),
 		all:       make(prefixSet, voterCount),
 	}
@@ -58,12 +76,9 @@ func (c *conflictIndex) addCommand(id InstanceID, command Command) {
 	c.addKeys(c.writers, command.Writes, id)
 }
 
-func (c *conflictIndex) addKeys(instancesByKey map[uint64]prefixSet, keys []uint64, id InstanceID) {
+func (c *conflictIndex) addKeys(instancesByKey map[uint64]sparsePrefixSet, keys []uint64, id InstanceID) {
 	for _, key := range keys {
-		if instancesByKey[key] == nil {
-			instancesByKey[key] = make(prefixSet, len(c.all))
-		}
-		instancesByKey[key].add(id)
+		instancesByKey[key] = instancesByKey[key].add(id)
 	}
 }
 
@@ -74,11 +89,11 @@ func (c *conflictIndex) findConflicts(command Command) prefixSet {
 	}
 	conflicts := slices.Clone(c.universal)
 	for _, key := range command.Reads {
-		conflicts.addAll(c.writers[key])
+		conflicts.addSparse(c.writers[key])
 	}
 	for _, key := range command.Writes {
-		conflicts.addAll(c.writers[key])
-		conflicts.addAll(c.readers[key])
+		conflicts.addSparse(c.writers[key])
+		conflicts.addSparse(c.readers[key])
 	}
 	return conflicts
 }

@@ -67,6 +67,7 @@ func (t *resourceTracker) addUsage(node string, usage *history.Usage) {
 		t.bytesByZone[t.zones[node]] += byteCount
 	}
 	if link := t.links[node]; link != nil {
+		link.PeakRSSBytes = max(link.PeakRSSBytes, usage.PeakRSSBytes)
 		link.Received += usage.ReceivedBytes
 		link.OverflowPackets += usage.OverflowPackets
 		for purpose, byteCount := range usage.SentBytes {

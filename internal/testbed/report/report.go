@@ -86,6 +86,7 @@ type Link struct {
 	Received        int64            `json:"received"`
 	OverflowPackets int64            `json:"overflow_packets"`
 	ByPurpose       map[string]int64 `json:"by_purpose"`
+	PeakRSSBytes    int64            `json:"peak_rss_bytes"`
 }
 
 // Control describes the control plane.

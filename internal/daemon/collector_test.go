@@ -1,0 +1,35 @@
+package daemon
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestMemoryLimitFollowsLiveHeap(t *testing.T) {
+	for liveMiB, expectedMiB := range map[int64]int64{4: 36, 24: 36, 32: 46, 1024: 2030} {
+		_, limitBytes := new(collectorPolicy).chooseSettings(heapSample{liveBytes: liveMiB << 20, overheadBytes: 6 << 20})
+		require.Equal(t, expectedMiB<<20, limitBytes, "live heap of %d MiB", liveMiB)
+	}
+}
+
+func TestOnlySustainedAllocationRaisesGCPercent(t *testing.T) {
+	var policy collectorPolicy
+	var sample heapSample
+	for index, step := range []struct {
+		elapsed         time.Duration
+		allocatedMiB    int64
+		expectedPercent int
+	}{
+		{50 * time.Millisecond, 50, defaultGCPercent},
+		{time.Second, 50, defaultGCPercent},
+		{time.Second, 500, busyGCPercent},
+		{time.Second, 100, busyGCPercent},
+		{time.Second, 10, defaultGCPercent},
+	} {
+		sample.time, sample.allocatedBytes = sample.time.Add(step.elapsed), sample.allocatedBytes+step.allocatedMiB<<20
+		percent, _ := policy.chooseSettings(sample)
+		require.Equal(t, step.expectedPercent, percent, "step %d", index)
+	}
+}
