@@ -31,6 +31,8 @@ nfpms:
     contents:
       - {src: deploy/agent.yaml, dst: /etc/furrow/agent.yaml, type: config|noreplace}
       - {src: deploy/furrow.service, dst: /lib/systemd/system/furrow.service}
+      - {src: sdk/python/furrow/*.py, dst: /usr/lib/python3/dist-packages/furrow/}
+      - {src: sdk/python/furrow/py.typed, dst: /usr/lib/python3/dist-packages/furrow/py.typed}
       - {src: deploy/prometheus/*.yaml, dst: /usr/share/doc/furrow/examples/}
       - {src: LICENSE, dst: /usr/share/doc/furrow/copyright}
       - {src: bin/completions/furrow.bash, dst: /usr/share/bash-completion/completions/furrow}
