@@ -1,6 +1,6 @@
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build release cross-build test-tools test lint test-unit test-processes generate simulate defects
+.PHONY: build release cross-build test-tools test lint test-python test-unit test-processes generate simulate defects
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -16,10 +16,22 @@ cross-build:
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -trimpath ./... || exit; \
 	done
 
-test: lint cross-build test-unit test-processes
+test: lint cross-build test-python test-unit test-processes
 
 lint: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners ./...
+
+PYTHON_TOOLS := $(CURDIR)/bin/python-tools
+
+test-python: $(PYTHON_TOOLS)/bin/mypy
+	.ci/install-packages python3
+	$(PYTHON_TOOLS)/bin/ruff check .
+	$(PYTHON_TOOLS)/bin/ruff format --check .
+	$(PYTHON_TOOLS)/bin/mypy --strict --python-version 3.10 sdk/python/furrow examples
+	cd sdk/python && python3 -m unittest discover -s tests
+
+$(PYTHON_TOOLS)/bin/mypy:
+	.ci/install-python-tools $(PYTHON_TOOLS)
 
 test-unit:
 	go test -race -timeout 20m $$(go list ./... | grep -v /furrow/test/)

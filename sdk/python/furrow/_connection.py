@@ -1,0 +1,94 @@
+"""Idempotent calls of the Connect JSON API, with failover between nodes."""
+
+import http.client
+import json
+import socket
+import ssl
+import time
+from collections import deque
+from collections.abc import Sequence
+from typing import Any
+
+_SERVER_NAME = "furrow.internal"
+_RETRYABLE_CODES = {"BACKPRESSURE", "DATA_UNAVAILABLE", "INSUFFICIENT_REPLICAS", "OUTCOME_UNKNOWN", "UNAVAILABLE"}
+_MAX_ADDRESS_COUNT = 32
+# Each timeout of a call lengthens the next one, so that a large request completes on a slow link.
+_INITIAL_SILENCE_TIMEOUT_SECONDS = 3.0
+
+
+class FurrowError(Exception):
+    """An error with a stable code, such as NOT_FOUND."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+
+
+class Connection:
+    def __init__(
+        self, addresses: Sequence[str], token: str, authority: str, timeout_seconds: float, use_discovery: bool
+    ) -> None:
+        if not addresses or isinstance(addresses, str):
+            raise ValueError(f"addresses {addresses!r} must be a list with at least one HOST:PORT")
+        self._addresses = deque(addresses)
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._timeout_seconds = timeout_seconds
+        self._use_discovery = use_discovery
+        self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._tls.load_verify_locations(cadata=authority)
+        self._http: http.client.HTTPConnection | None = None
+
+    def close(self) -> None:
+        if self._http is not None:
+            self._http.close()
+        self._http = None
+
+    def call_procedure(self, procedure: str, request: dict[str, Any]) -> Any:
+        """Repeat request, on other nodes if necessary, until it has a final answer or the timeout has passed."""
+        deadline = time.monotonic() + self._timeout_seconds
+        silence_timeout, retry_delay = _INITIAL_SILENCE_TIMEOUT_SECONDS, 0.01
+        while True:
+            try:
+                connection = self._connect(min(silence_timeout, max(0.1, deadline - time.monotonic())))
+                return self._send_request(connection, procedure, request)
+            except (OSError, http.client.HTTPException) as error:
+                last_error = FurrowError("UNAVAILABLE", f"node at {self._addresses[0]} did not answer: {error}")
+                if isinstance(error, TimeoutError):
+                    silence_timeout *= 1.5
+            except FurrowError as error:
+                if error.code not in _RETRYABLE_CODES:
+                    raise
+                last_error = error
+            self.close()
+            self._addresses.rotate(-1)
+            if time.monotonic() + retry_delay > deadline:
+                raise last_error
+            time.sleep(retry_delay)
+            retry_delay = min(0.5, 2 * retry_delay)
+
+    def _connect(self, timeout_seconds: float) -> http.client.HTTPConnection:
+        if self._http is None or self._http.sock is None:
+            self._http = http.client.HTTPConnection(self._addresses[0], timeout=timeout_seconds)
+            self._http.auto_open = 0  # An automatic reconnection would not use TLS.
+            tcp = socket.create_connection((self._http.host, self._http.port), timeout_seconds)
+            tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self._http.sock = self._tls.wrap_socket(tcp, server_hostname=_SERVER_NAME)
+            if self._use_discovery:
+                response = self._send_request(self._http, "Discover", {"addressCount": _MAX_ADDRESS_COUNT})
+                addresses = dict.fromkeys([self._addresses[0], *response.get("addresses", []), *self._addresses])
+                self._addresses = deque(list(addresses)[: 2 * _MAX_ADDRESS_COUNT])
+        if self._http.sock is not None:
+            self._http.sock.settimeout(timeout_seconds)
+        return self._http
+
+    def _send_request(self, connection: http.client.HTTPConnection, procedure: str, request: dict[str, Any]) -> Any:
+        connection.request("POST", f"/furrow.v1.FurrowService/{procedure}", json.dumps(request).encode(), self._headers)
+        response = connection.getresponse()
+        body = response.read()
+        if response.status == http.HTTPStatus.OK:
+            return json.loads(body)
+        if code := response.getheader("Furrow-Error-Code"):
+            raise FurrowError(code, json.loads(body)["message"].removeprefix(f"{code}: "))
+        # Connect refuses these requests before they reach a handler.
+        code = {400: "INVALID_ARGUMENT", 404: "INVALID_ARGUMENT", 429: "TOO_LARGE"}.get(response.status, "UNAVAILABLE")
+        raise FurrowError(code, f"HTTP status {response.status}: {body[:300].decode(errors='replace')}")

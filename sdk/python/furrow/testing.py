@@ -1,0 +1,76 @@
+"""Run a task without a cluster, for unit tests."""
+
+from typing import Any
+
+from furrow._context import START_TIMER, Config, Message, Output, Step, encode_payload
+from furrow._instance import Instance
+from furrow._task import Task
+
+
+class Driver:
+    """Calls a task as a node would, with a virtual clock that starts in 1970 and repeatable random numbers."""
+
+    def __init__(self, task: Task[Any], config: Config | None = None) -> None:
+        self._task = task
+        self._config = config or Config()
+        self._instance = Instance(task, self._config)
+        self._snapshot = self._instance.take_snapshot()
+        self._logged_steps: list[Step] = []
+        self._deadlines_ns = {START_TIMER: 0} if self._instance.has_start else {}
+        self._time_ns = 0
+        self._step_count = 0
+        self._epoch = 1
+
+    @property
+    def state(self) -> Any:
+        """The task's current state."""
+        return self._instance.state
+
+    def process(self, payload: bytes | str, key: str = "", stage: str = "") -> list[Output]:
+        """Run the timers that are due and then one message. If the handler raises, the state is rolled back."""
+        return self.advance_time(0) + self._run_step(Message(key=key, payload=encode_payload(payload), stage=stage))
+
+    def advance_time(self, seconds: float) -> list[Output]:
+        """Run the timers that expire within seconds."""
+        end_ns = self._time_ns + round(seconds * 1e9)
+        outputs = []
+        while due := [(deadline, name) for name, deadline in self._deadlines_ns.items() if deadline <= end_ns]:
+            self._time_ns, name = min(due)
+            del self._deadlines_ns[name]
+            outputs += self._run_step(Message(timer=name))
+        self._time_ns = end_ns
+        return outputs
+
+    def fail_over(self) -> None:
+        """Recover in a new instance by replay, and then once more from a snapshot of the result."""
+        self._replay_log()
+        self.update_code(self._task)
+        self._epoch += 1
+
+    def update_code(self, task: Task[Any]) -> None:
+        """Pass the state to another version of the task, as `furrow pipeline update` does."""
+        self._task, self._snapshot, self._logged_steps = task, self._instance.take_snapshot(), []
+        self._replay_log()
+
+    def _replay_log(self) -> None:
+        self._instance = Instance(self._task, self._config)
+        self._instance.restore_snapshot(self._snapshot)
+        for step in self._logged_steps:
+            self._instance.run_step(step)
+
+    def _run_step(self, message: Message) -> list[Output]:
+        self._step_count += 1
+        step = Step(message._replace(id=str(self._step_count)), self._time_ns, self._step_count, self._epoch)
+        try:
+            effects = self._instance.run_step(step)
+        except Exception:
+            self._replay_log()
+            raise
+        if not self._instance.is_stateless:
+            self._logged_steps.append(step._replace(is_replay=True, records=effects.records))
+        for name, delay_ns in effects.timer_delays_ns.items():
+            if delay_ns is None:
+                self._deadlines_ns.pop(name, None)
+            else:
+                self._deadlines_ns[name] = self._time_ns + delay_ns
+        return effects.outputs
