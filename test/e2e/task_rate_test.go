@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"furrow.example/furrow/client"
+	"furrow.example/furrow/internal/devcluster"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// BenchmarkTaskRate measures 32-byte messages from a producer through one stateful task to a consumer, on three nodes.
+// Use -benchtime 500000x.
+func BenchmarkTaskRate(b *testing.B) {
+	goTaskPath := filepath.Join(b.TempDir(), "gotask")
+	output, err := exec.Command("go", "build", "-o", goTaskPath, "./testdata/gotask").CombinedOutput()
+	require.NoError(b, err, "%s", output)
+	for _, stage := range []*furrowv1.StageSpec{
+		{Name: "in-process", Handler: "count"},
+		{Name: "go-subprocess", Command: []string{goTaskPath}},
+		{Name: "python", Command: []string{"python3", getCountScriptPath(b)}},
+	} {
+		b.Run(stage.Name, func(b *testing.B) { measureTaskRate(b, stage) })
+	}
+}
+
+func startLoadPipeline(b *testing.B, connection *client.Client, stages ...*furrowv1.StageSpec) (*client.Producer, *client.Consumer) {
+	_, err := connection.SubmitPipeline(b.Context(), &furrowv1.PipelineSpec{Name: "load", Stages: stages}, "")
+	require.NoError(b, err)
+	producer, err := connection.NewProducer(b.Context(), client.ProducerConfig{Pipeline: "load"})
+	require.NoError(b, err)
+	consumer, err := connection.NewConsumer(b.Context(), client.ConsumerConfig{Pipeline: "load", Name: "reader"})
+	require.NoError(b, err)
+	return producer, consumer
+}
+
+func measureTaskRate(b *testing.B, stage *furrowv1.StageSpec) {
+	cluster, err := devcluster.Start(b.Context(), devcluster.Config{Directory: b.TempDir(), NodeCount: 3, Executable: furrowPath})
+	require.NoError(b, err)
+	defer func() { require.NoError(b, cluster.Stop()) }()
+	connection, err := client.New(cluster.ClientConfig())
+	require.NoError(b, err)
+	defer connection.Close()
+	producer, consumer := startLoadPipeline(b, connection, stage)
+
+	message := client.Message{Payload: []byte(strings.Repeat("x", 32))}
+	group, ctx := errgroup.WithContext(b.Context())
+	group.Go(func() (err error) {
+		for index := 0; index <= b.N && err == nil; index++ {
+			err = producer.Publish(ctx, message, nil)
+		}
+		return err
+	})
+	for index := range b.N + 1 {
+		result, err := consumer.Receive(ctx)
+		if err != nil {
+			b.Fatal(err)
+		}
+		consumer.Acknowledge(result)
+		switch index {
+		case 0:
+			b.ResetTimer() // Excludes the placement and the start of the task.
+		case b.N:
+			require.Equal(b, fmt.Sprintf("%d %s", b.N+1, message.Payload), string(result.Payload))
+		}
+	}
+	b.StopTimer()
+	require.NoError(b, group.Wait())
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "messages/s")
+}

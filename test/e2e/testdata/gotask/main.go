@@ -1,0 +1,11 @@
+// Command gotask runs the stock handler count as a subprocess.
+package main
+
+import (
+	"os"
+
+	"furrow.example/furrow/internal/handlers"
+	"furrow.example/furrow/task/taskprocess"
+)
+
+func main() { os.Exit(taskprocess.Main(handlers.Stock()["count"])) }
