@@ -64,6 +64,7 @@ type Path struct {
 	uplink   *Uplink
 	window   window
 	baseline baseline
+	reverse  reverseDelay
 
 	bytesInFlight int
 	isStalled     bool
@@ -143,6 +144,8 @@ func (p *Path) RecordAck(now time.Time, ackedBytes int, sample, smoothedRTT time
 	// While the uplink window limits the sender, the path shows no queue, and its window would grow without bound.
 	p.window.size = min(p.window.size, max(initialWindow, p.uplink.foregroundLimit()))
 	if hasRoundEnded && p.baseline.finishRound(now, sample, roundLoad) {
+		// The delay of the acknowledgements belongs to the longer path too.
+		p.baseline.minRTT, p.reverse.excess = p.baseline.minRTT+p.reverse.discount, 0
 		// The windows have shrunk for a queue that did not exist.
 		p.window.size, p.uplink.window.size = initialWindow, max(p.uplink.window.size, initialWindow)
 	}

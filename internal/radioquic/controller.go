@@ -2,6 +2,7 @@ package radioquic
 
 import (
 	"sync"
+	"time"
 
 	quiccongestion "github.com/apernet/quic-go/congestion"
 	"github.com/apernet/quic-go/monotime"
@@ -9,7 +10,15 @@ import (
 	"furrow.example/furrow/internal/congestion"
 )
 
-const pacingBurstBytes = 64 << 10
+const (
+	pacingBurstBytes = 64 << 10
+	// unmeasuredRTT is what quic-go reports until its first sample.
+	unmeasuredRTT = 100 * time.Millisecond
+)
+
+// IsMeasured reports whether a round-trip time of a QUIC connection is a measurement. A congestion window that took the
+// library's default for the length of a longer path would stay minimal.
+func IsMeasured(roundTripTime time.Duration) bool { return roundTripTime != unmeasuredRTT }
 
 type (
 	byteCount    = quiccongestion.ByteCount
@@ -80,15 +89,24 @@ func (c *controller) OnPacketAcked(_ packetNumber, size, _ byteCount, now monoti
 	c.progressTime = now
 	c.path.SetStalled(false)
 	c.setBytesInFlight(c.path.BytesInFlight() - int(size))
+	if !IsMeasured(c.stats.MinRTT()) {
+		return
+	}
 	c.path.RecordHandshake(c.stats.MinRTT())
-	c.path.RecordAck(now.ToTime(), int(size), c.stats.LatestRTT(), c.stats.SmoothedRTT())
+	c.path.RecordAck(now.ToTime(), int(size), c.estimateForwardRTT(), c.stats.SmoothedRTT())
 }
 
 func (c *controller) OnCongestionEvent(_ packetNumber, lostBytes, _ byteCount) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.setBytesInFlight(c.path.BytesInFlight() - int(lostBytes))
-	c.path.RecordLoss(int(lostBytes), c.stats.LatestRTT())
+	c.path.RecordLoss(int(lostBytes), c.estimateForwardRTT())
+}
+
+// estimateForwardRTT attributes half of the queueing delay to the acknowledgement, because QUIC's have no timestamp.
+// With all of it, client traffic would yield entirely to the traffic between nodes, which counts only its own direction.
+func (c *controller) estimateForwardRTT() time.Duration {
+	return (c.stats.MinRTT() + c.stats.LatestRTT()) / 2
 }
 
 // The pacer uses only state that the connection's goroutine writes, so it needs no lock.

@@ -3,6 +3,8 @@ package transport
 import (
 	"slices"
 	"time"
+
+	"furrow.example/furrow/internal/congestion"
 )
 
 const (
@@ -60,5 +62,5 @@ func (r *receivedPackets) takeAck(now time.Time) ack {
 	}
 	r.reportedEnds = [...]uint64{r.reportedEnds[1], r.reportedEnds[2], r.numbers.end()}
 	r.ackDeadline = time.Time{}
-	return ack{packets: r.numbers[first:], delay: now.Sub(r.arrivalTime)}
+	return ack{packets: r.numbers[first:], delay: now.Sub(r.arrivalTime), sendTime: congestion.NewTimestamp(now)}
 }

@@ -159,8 +159,10 @@ func (t *Transport) addSession(s *session, roundTripTime time.Duration) error {
 	p.sessions = append(p.sessions, s)
 	t.sessions[s.id] = s
 	p.lastHeardTime = time.Now()
-	p.recordRTT(roundTripTime)
-	p.path.RecordHandshake(roundTripTime)
+	if radioquic.IsMeasured(roundTripTime) {
+		p.recordRTT(roundTripTime)
+		p.path.RecordHandshake(roundTripTime)
+	}
 	p.activate()
 	return nil
 }

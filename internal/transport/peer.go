@@ -53,7 +53,9 @@ type peer struct {
 	lastTurns         [classCount]uint64
 
 	latestRTT, smoothedRTT, rttVariation time.Duration
-	lastHeardTime, lastPingTime          time.Time
+	// forwardRTT is latestRTT without most of the queueing delay of the ack. It controls the windows.
+	forwardRTT                  time.Duration
+	lastHeardTime, lastPingTime time.Time
 	// dropTime is when a message was last dropped. It is zero once the reconnect listeners have been told.
 	dropTime time.Time
 }
@@ -130,7 +132,7 @@ func (p *peer) recordRTT(sample time.Duration) {
 	if p.smoothedRTT == 0 {
 		p.smoothedRTT, p.rttVariation = sample, sample/4
 	}
-	p.latestRTT = sample
+	p.latestRTT, p.forwardRTT = sample, sample
 	p.rttVariation += ((sample - p.smoothedRTT).Abs() - p.rttVariation) / 8
 	p.smoothedRTT += (sample - p.smoothedRTT) / 4
 	p.transport.typicalRTT = cmp.Or(p.transport.typicalRTT, sample)

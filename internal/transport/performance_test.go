@@ -78,6 +78,36 @@ func TestJitterIsNotTakenForAQueue(t *testing.T) {
 	})
 }
 
+func TestFullDownlinkDoesNotSlowTheUplink(t *testing.T) {
+	runInVirtualTime(t, degradedLink, func(t *testing.T, cluster *testCluster) {
+		flows := cluster.startStar(8, false)
+		outbound, inbound := flows[:4], flows[4:]
+		for index, f := range inbound {
+			inbound[index] = flow{f.to, f.from}
+			f.to.learnAddress(f.from)
+		}
+		for _, f := range flows {
+			for range 30 { // Each path learns its length without a queue.
+				f.from.deliverMessage(t, f.to, platform.ClassData, 1000)
+			}
+		}
+		inboundResult := make(chan saturationResult)
+		go func() { inboundResult <- saturateFlows(inbound, 8*time.Second) }()
+		for _, result := range []saturationResult{saturateFlows(outbound, 8*time.Second), <-inboundResult} {
+			require.Greater(t, result.megabitsPerSecond, 10.0)
+		}
+	})
+}
+
+func TestEveryNewSessionFillsALongPath(t *testing.T) {
+	runInVirtualTime(t, degradedLink, func(t *testing.T, cluster *testCluster) {
+		for _, f := range cluster.startStar(3, true) {
+			require.Greater(t, saturateFlows([]flow{f}, 4*time.Second).megabitsPerSecond, 2.0)
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
 func TestFreshAndIdleConnectionsNeedNoSlowStart(t *testing.T) {
 	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
 		a, b := cluster.startPair()

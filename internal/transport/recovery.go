@@ -78,6 +78,7 @@ func (p *peer) handleAck(received ack, isPaused bool, now time.Time) {
 	hasProgress := !newest.sendTime.IsZero()
 	if hasProgress && newest.packetNumber >= f.ackedEnd {
 		p.recordRTT(now.Sub(newest.sendTime) - received.delay)
+		p.forwardRTT = p.path.DiscountReverseDelay(p.latestRTT, received.sendTime, now)
 	}
 	f.ackedEnd, f.isPaused = ackedEnd, isPaused
 	p.detectLosses(now)
@@ -86,7 +87,9 @@ func (p *peer) handleAck(received ack, isPaused bool, now time.Time) {
 	}
 	f.progressTime = now
 	p.path.SetStalled(false)
-	p.path.RecordAck(now, ackedBytes, p.latestRTT, p.smoothedRTT)
+	if p.forwardRTT > 0 {
+		p.path.RecordAck(now, ackedBytes, p.forwardRTT, p.smoothedRTT)
+	}
 	for id := range laneCount {
 		p.addQueuedBytes(-p.lanes[id].releaseAcked())
 	}
@@ -122,7 +125,7 @@ func (p *peer) detectLosses(now time.Time) {
 		}
 		return isLost
 	})
-	p.path.RecordLoss(lostBytes, p.latestRTT)
+	p.path.RecordLoss(lostBytes, p.forwardRTT)
 }
 
 func (p *peer) repeatSpan(repeated span, isCopy bool) {

@@ -5,13 +5,14 @@ import (
 	"math"
 	"time"
 
+	"furrow.example/furrow/internal/congestion"
 	"furrow.example/furrow/internal/platform"
 )
 
 // The plaintext of a sealed packet. Sizes are in bytes, and a field without one is a uvarint.
 //
 //	content:    flags (1) | ack, if flagAck | heartbeat, if flagHeartbeat, or else fragment ...
-//	ack:        delay in microseconds | interval count | (distance from the previous interval | length) ...
+//	ack:        timestamp (2) | delay in microseconds | interval count | (distance from the previous interval | length) ...
 //	heartbeat:  service (1) | payload
 //	fragment:   lane | service (1) | first sequence | sequence - first sequence | message size | offset | length (2) | data
 const (
@@ -40,7 +41,8 @@ type content struct {
 type ack struct {
 	packets rangeSet
 	// delay is the time since the arrival of the newest packet that had fragments or flagAckRequest.
-	delay time.Duration
+	delay    time.Duration
+	sendTime congestion.Timestamp
 }
 
 // fragment is a part of a message. Each one describes the whole message, so that they can arrive in any order.
@@ -54,6 +56,7 @@ type fragment struct {
 }
 
 func (a ack) appendTo(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(a.sendTime))
 	buffer = binary.AppendUvarint(buffer, uint64(min(a.delay.Microseconds(), math.MaxUint32)))
 	buffer = binary.AppendUvarint(buffer, uint64(len(a.packets)))
 	var previousEnd uint64
@@ -79,6 +82,7 @@ func (c *content) decode(plaintext []byte) bool {
 	d := decoder{rest: plaintext}
 	*c = content{flags: d.readByte(), ack: ack{packets: c.ack.packets[:0]}, fragments: c.fragments[:0]}
 	if c.flags&flagAck != 0 {
+		c.ack.sendTime = congestion.Timestamp(d.readByte())<<8 | congestion.Timestamp(d.readByte())
 		c.ack.delay = time.Duration(d.readUvarint(math.MaxUint32)) * time.Microsecond
 		for range d.readUvarint(maxAckIntervals) {
 			start := c.ack.packets.end() + d.readUvarint(maxCounter)

@@ -1,0 +1,48 @@
+package congestion
+
+import "time"
+
+// maxClockDriftDivisor is the inverse of the largest relative drift of two monotonic clocks.
+const maxClockDriftDivisor = 10_000
+
+// maxCountedReverseDelay keeps a long queue of acknowledgements from doubling the jitter of the packets.
+const maxCountedReverseDelay = 25 * time.Millisecond
+
+var timestampOrigin = time.Now()
+
+// Timestamp is a monotonic time in milliseconds. It wraps around, and its origin differs between processes.
+type Timestamp uint16
+
+// NewTimestamp returns the Timestamp of now.
+func NewTimestamp(now time.Time) Timestamp { return Timestamp(now.Sub(timestampOrigin).Milliseconds()) }
+
+// reverseDelay finds the part of a round trip that an acknowledgement spent in queues. A smaller window cannot shorten
+// those, so a node whose downlink is full would otherwise stop using its uplink. The zero value is ready.
+type reverseDelay struct {
+	// lastOffset is the last difference between the timestamps of receipt and transmission.
+	lastOffset Timestamp
+	lastTime   time.Time
+	// discount is the part of excess that was taken from the last sample.
+	excess, discount time.Duration
+}
+
+// measureExcess returns how much longer than the fastest one an acknowledgement has travelled.
+func (r *reverseDelay) measureExcess(sent Timestamp, now time.Time, roundTripTime time.Duration) time.Duration {
+	offset := NewTimestamp(now) - sent
+	change := time.Duration(int16(offset-r.lastOffset)) * time.Millisecond
+	r.excess = max(0, r.excess+change-now.Sub(r.lastTime)/maxClockDriftDivisor)
+	if r.excess >= roundTripTime { // The peer's clock has stopped or restarted.
+		r.excess = 0
+	}
+	r.lastOffset, r.lastTime = offset, now
+	return r.excess
+}
+
+// DiscountReverseDelay returns sample with at most as much queueing delay of the acknowledgement, which left at sent,
+// as the packet itself had. The targets are for delay in both directions, and hold unchanged when that is symmetric.
+func (p *Path) DiscountReverseDelay(sample time.Duration, sent Timestamp, now time.Time) time.Duration {
+	reverseExcess := p.reverse.measureExcess(sent, now, sample)
+	forwardExcess := max(0, sample-reverseExcess-p.baseline.minRTT)
+	p.reverse.discount = max(0, reverseExcess-min(forwardExcess, maxCountedReverseDelay))
+	return sample - p.reverse.discount
+}
