@@ -19,6 +19,8 @@ const (
 	pollInterval          = 50 * time.Millisecond
 	progressInterval      = 10 * time.Second
 	maxUnrecoveredDetails = 100
+	// maxMoveTime bounds the time between the last report of a moved task's old owner and the first of its new one.
+	maxMoveTime = 5 * time.Second
 )
 
 var errTimeout = errors.New("timed out")
@@ -168,29 +170,52 @@ func (r *run) printStatusPeriodically() {
 // waitForDelivery ends the measured period when everything is delivered, recovered and repaired, or at the deadline.
 func (r *run) waitForDelivery() error {
 	faultsEnd := r.now()
-	return r.waitUntil(worker.DeliveryTimeout+workerTimeout, func() bool {
+	var stopped []*checker.TaskStopped
+	err := r.waitUntil(worker.DeliveryTimeout+workerTimeout, func() bool {
 		e := r.evaluation
 		isComplete := e.position > faultsEnd && e.isComplete() && len(r.fleet.listStoppedTasks()) == 0 && r.prober.findControlStall(faultsEnd) == nil
 		if !isComplete && e.position < e.deliveryEnd {
 			return false
 		}
 		e.deliveryEnd, r.prober.isStopped = min(e.deliveryEnd, e.position), true
-		r.recordUnrecovered(faultsEnd)
+		stopped = r.fleet.listStoppedTasks()
+		if stall := r.prober.findControlStall(faultsEnd); stall != nil {
+			r.record(r.now(), "", stall)
+		}
 		r.result.MeasuredSeconds = (r.now() - r.measurementStart).Round(time.Millisecond).Seconds()
 		r.setMeasured(false)
 		return true
 	})
+	if err != nil {
+		return err
+	}
+	return r.waitForMoves(stopped)
 }
 
-func (r *run) recordUnrecovered(faultsEnd time.Duration) {
-	if stall := r.prober.findControlStall(faultsEnd); stall != nil {
-		r.record(r.now(), "", stall)
+// waitForMoves records the tasks of stopped as unrecovered, except those that the deadline has caught in a move: they
+// were running shortly before it, and are again shortly after it.
+func (r *run) waitForMoves(stopped []*checker.TaskStopped) error {
+	deadline := r.now()
+	wasRunningAfter := func(task *checker.TaskStopped, instant time.Duration) bool {
+		return r.tasks.Get(task.Task).WasRunningAt > instant
 	}
-	for _, stopped := range r.fleet.listStoppedTasks() {
-		r.record(r.now(), "", stopped)
-		if r.result.UnrecoveredTasks++; r.result.UnrecoveredTasks <= maxUnrecoveredDetails {
-			r.result.UnrecoveredDetails = append(r.result.UnrecoveredDetails, stopped.Detail)
-		}
+	return r.waitUntil(workerTimeout, func() bool {
+		stopped = slices.DeleteFunc(stopped, func(task *checker.TaskStopped) bool {
+			hasResumed := wasRunningAfter(task, deadline)
+			isUnrecovered := !hasResumed && !wasRunningAfter(task, r.now()-maxMoveTime)
+			if isUnrecovered {
+				r.recordUnrecovered(task)
+			}
+			return hasResumed || isUnrecovered
+		})
+		return len(stopped) == 0
+	})
+}
+
+func (r *run) recordUnrecovered(stopped *checker.TaskStopped) {
+	r.record(r.now(), "", stopped)
+	if r.result.UnrecoveredTasks++; r.result.UnrecoveredTasks <= maxUnrecoveredDetails {
+		r.result.UnrecoveredDetails = append(r.result.UnrecoveredDetails, stopped.Detail)
 	}
 }
 

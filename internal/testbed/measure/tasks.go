@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/runner"
 	"furrow.example/furrow/internal/testbed/history"
 	"furrow.example/furrow/internal/testbed/workload"
 )
@@ -22,7 +23,9 @@ type Task struct {
 	// Status is the latest report of the owner, made at ReportedAt.
 	Status     history.TaskStatus
 	ReportedAt time.Duration
-	InputCount uint64
+	// WasRunningAt is the time of the latest report, of any owner, that the task runs.
+	WasRunningAt time.Duration
+	InputCount   uint64
 }
 
 // ListReplicas returns the current replica set.
@@ -90,6 +93,9 @@ func (t *TaskTable) Observe(record checker.Record) {
 			if id, found := t.resolveID(status.Task, status.Pipeline); found && status.Epoch >= t.tasks[id].Epoch {
 				t.setOwner(id, record.Node, status.Epoch)
 				t.tasks[id].Status, t.tasks[id].ReportedAt = status, record.Time
+				if status.State == runner.StateRunning {
+					t.tasks[id].WasRunningAt = record.Time
+				}
 			}
 		}
 	}

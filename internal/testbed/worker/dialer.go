@@ -28,7 +28,7 @@ func (d *Dialer) Dial(ctx context.Context, access Access, seed uint64, config cl
 	if remote, err := netip.ParseAddrPort(access.APIAddresses[0]); err == nil && remote.Addr().IsLoopback() {
 		local.IP = remote.Addr().AsSlice() // A run on one machine opens no socket on its other interfaces.
 	}
-	socket, err := net.ListenUDP("udp", local)
+	socket, err := listenForClient(local)
 	if err != nil {
 		return nil, err
 	}

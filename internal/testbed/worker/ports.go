@@ -70,3 +70,17 @@ func (a *portAllocator) close() (err error) {
 	}
 	return err
 }
+
+// listenForClient returns a socket on an ephemeral port that cannot be that of a stopped node, on a host whose
+// ephemeral range includes the ports of nodes.
+func listenForClient(local *net.UDPAddr) (*net.UDPConn, error) {
+	for {
+		socket, err := net.ListenUDP("udp", local)
+		if err != nil || socket.LocalAddr().(*net.UDPAddr).Port%portsPerNode == 0 {
+			return socket, err
+		}
+		if err := socket.Close(); err != nil {
+			return nil, err
+		}
+	}
+}
