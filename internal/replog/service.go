@@ -20,6 +20,9 @@ const (
 	reviewDelay = 500 * time.Millisecond
 	// reviewRetryDelay is the interval between attempts at a planned change whose candidate is not ready.
 	reviewRetryDelay = 5 * time.Second
+	// witnessSpreadPerNode spreads the witness replacements after a dropout, each a consensus command, over a time that
+	// grows with the cluster.
+	witnessSpreadPerNode = 10 * time.Millisecond
 )
 
 // Service hosts the replicas and witnesses of one node, and the logs that the node owns.
@@ -42,9 +45,10 @@ type Service struct {
 	// uncommittedBytes is the sum over logs.
 	uncommittedBytes int64
 
-	flushAlarm  *platform.Alarm
-	reviewAlarm *platform.Alarm
-	warmAlarm   *platform.Alarm
+	flushAlarm   *platform.Alarm
+	reviewAlarm  *platform.Alarm
+	warmAlarm    *platform.Alarm
+	witnessAlarm *platform.Alarm
 }
 
 // New loads this node's replicas and witness records and starts to serve them.
@@ -60,6 +64,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 	}
 	s.flushAlarm = platform.NewAlarm(env.Clock, s.flush)
 	s.reviewAlarm = platform.NewAlarm(env.Clock, s.reviewMembers)
+	s.witnessAlarm = platform.NewAlarm(env.Clock, s.reviewWitnesses)
 	s.warmAlarm = platform.NewAlarm(env.Clock, s.warmConnections)
 	s.outbox = newOutbox(env, s.flushAlarm)
 	s.peers = newPeerTable(env, control, s.outbox)
@@ -181,15 +186,21 @@ func (s *Service) handleReconnect(name string) {
 	}
 }
 
-// reviewMembers starts the planned changes of followers and witnesses.
+// reviewMembers starts the planned changes of followers, and schedules those of witnesses.
 func (s *Service) reviewMembers() {
-	if len(s.logs) == 0 {
-		return
+	for _, log := range s.listLogs() {
+		log.review = reviewDue
+		log.schedule()
 	}
+	if len(s.logs) > 0 && !s.witnessAlarm.IsPending() {
+		s.witnessAlarm.Reset(time.Duration(s.env.Random.IntN(len(s.control.State().Nodes())+1)) * witnessSpreadPerNode)
+	}
+}
+
+func (s *Service) reviewWitnesses() {
 	preferred := s.placement.ChooseWitnesses()
 	for _, log := range s.listLogs() {
 		log.witnesses.moveTo(preferred)
-		log.review = reviewDue
 		log.schedule()
 	}
 }
