@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/internal/control/controlpb"
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/sim"
 )
 
@@ -97,4 +98,30 @@ func TestLearnerCatchesUpByEntriesOrChunkedSnapshot(t *testing.T) {
 	require.Empty(t, chunkOffsets, "retained entries continue across a barrier")
 	missPipelines(4, 30)
 	require.Greater(t, len(chunkOffsets), 10)
+}
+
+// congestedNetwork always has a byte queued.
+type congestedNetwork struct{ platform.Network }
+
+func (congestedNetwork) QueuedBytes(string) int { return 1 }
+
+func TestRepeatedFetchWaitsForQueuedAnswer(t *testing.T) {
+	c := startCluster(t, 1, 3, 1)
+	publisher := c.services["n0"].publisher
+	fetch := &controlpb.Fetch{Position: publisher.view.Position().Encode()}
+	c.mustPropose("n0", c.newLargeCreation(1, 200<<10))
+	c.RunFor(5 * time.Second)
+	publisher.env.Network = congestedNetwork{publisher.env.Network}
+	answerCount := 0
+	c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool {
+		if envelope.GetEntries() != nil {
+			answerCount++
+		}
+		return true
+	})
+	for range 10 {
+		publisher.handleFetch("n1", fetch)
+		c.RunFor(minReplyTimeout)
+	}
+	require.Equal(t, 2, answerCount)
 }

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -23,6 +22,8 @@ const (
 	memoryBudgetBytes = 36 << 20
 	// largeHeapBytes is the size beyond which each live byte may have one byte of garbage, as by default.
 	largeHeapBytes = 24 << 20
+	// busyGarbageBytes keeps busyGCPercent from multiplying a heap that holds large messages.
+	busyGarbageBytes = 128 << 20
 )
 
 // startCollectorTuning adapts the garbage collector after each collection. An operator's GOGC or GOMEMLIMIT disables it.
@@ -59,11 +60,12 @@ func (p *collectorPolicy) chooseSettings(sample heapSample) (percent int, limitB
 		rate := float64(sample.allocatedBytes-p.rateStart.allocatedBytes) / elapsed.Seconds()
 		p.isBusy, p.rateStart = rate >= busyBytesPerSecond || p.isBusy && rate > idleBytesPerSecond, sample
 	}
+	usedBytes := sample.overheadBytes + sample.liveBytes
 	if p.isBusy {
-		return busyGCPercent, math.MaxInt64
+		return busyGCPercent, usedBytes + max(sample.liveBytes, busyGarbageBytes)
 	}
 	garbageBytes := max(sample.liveBytes/4, sample.liveBytes-largeHeapBytes)
-	return defaultGCPercent, max(memoryBudgetBytes, sample.overheadBytes+sample.liveBytes+garbageBytes)
+	return defaultGCPercent, max(memoryBudgetBytes, usedBytes+garbageBytes)
 }
 
 type heapSample struct {
