@@ -33,7 +33,12 @@ func newStandbySet(shared *dependencies, failures Detector) *standbySet {
 	s.tickAlarm = platform.NewAlarm(s.env.Clock, s.tick)
 	proxy.DeleteCache(s.env.Store)
 	failures.Watch(func(string, detector.Health) { s.checkOwners() })
-	s.handleChange(controlstate.Change{}) // A restarted node may still be named in its stored control state.
+	// A restarted node may still be named in its stored control state.
+	var stored controlstate.Change
+	for _, record := range s.control.State().TasksWithStandby(s.env.Self.Name) {
+		stored.Tasks = append(stored.Tasks, record.ID)
+	}
+	s.handleChange(stored)
 	return s
 }
 
@@ -48,52 +53,60 @@ func (s *standbySet) promote(id ident.TaskID) preparation {
 	return promoted.preparation
 }
 
+// handleChange runs for every command of the cluster, so it visits all standbys only when a node has changed.
 func (s *standbySet) handleChange(change controlstate.Change) {
-	state := s.control.State()
-	for _, existing := range s.listStandbys() {
-		if record, found := state.Task(existing.id); !found || !s.isStandbyOf(record) {
-			existing.closeInbox()
-			existing.closeInstance()
-			delete(s.standbys, existing.id)
+	pipelines := slices.Clone(change.Pipelines)
+	for _, id := range change.Tasks {
+		s.reconcileStandby(id)
+		pipelines = append(pipelines, id.Pipeline())
+	}
+	slices.Sort(pipelines)
+	for _, pipeline := range slices.Compact(pipelines) {
+		for _, record := range s.control.State().TasksOfPipeline(pipeline) {
+			if existing := s.standbys[record.ID]; existing != nil {
+				s.renew(existing)
+				s.checkOwner(existing)
+			}
 		}
 	}
-	for _, record := range state.TasksWithStandby(s.env.Self.Name) {
-		if !s.isStandbyOf(record) {
-			continue
-		}
-		isNew := s.standbys[record.ID] == nil
-		if isNew {
-			s.standbys[record.ID] = newStandby(s.dependencies, record.ID)
-			s.tickAlarm.FireWithin(standbyTickInterval)
-		}
-		if isNew || affectsPipeline(change, record.ID.Pipeline()) {
-			s.renew(s.standbys[record.ID])
-		}
+	if len(change.Nodes) > 0 {
+		s.checkOwners()
 	}
-	s.checkOwners()
+}
+
+func (s *standbySet) reconcileStandby(id ident.TaskID) {
+	record, found := s.control.State().Task(id)
+	switch existing, isStandby := s.standbys[id], found && s.isStandbyOf(record); {
+	case existing == nil && isStandby:
+		s.standbys[id] = newStandby(s.dependencies, id)
+		s.tickAlarm.FireWithin(standbyTickInterval)
+	case existing != nil && !isStandby:
+		existing.closeInbox()
+		existing.closeInstance()
+		delete(s.standbys, id)
+	}
 }
 
 func (s *standbySet) isStandbyOf(record *controlstate.Task) bool {
 	return record.Standby == s.env.Self.Name && record.Owner != s.env.Self
 }
 
-func affectsPipeline(change controlstate.Change, pipeline ident.PipelineID) bool {
-	index, _ := slices.BinarySearch(change.Tasks, ident.NewTaskID(pipeline, 0, 0))
-	return index < len(change.Tasks) && change.Tasks[index].Pipeline() == pipeline || slices.Contains(change.Pipelines, pipeline)
+func (s *standbySet) checkOwners() {
+	for _, existing := range s.listStandbys() {
+		s.checkOwner(existing)
+	}
 }
 
-func (s *standbySet) checkOwners() {
+func (s *standbySet) checkOwner(existing *standby) {
 	state := s.control.State()
-	for _, existing := range s.listStandbys() {
-		record, found := state.Task(existing.id)
-		if !found || !s.isStandbyOf(record) {
-			continue // The detector has seen a change that handleChange is about to see.
-		}
-		owner, found := state.Node(record.Owner.Name)
-		isHealthy := found && owner.Member == record.Owner && owner.Status == controlstate.NodeUp &&
-			s.detector.Health(owner.Member.Name) == detector.Alive
-		existing.setTakeoverLikely(!isHealthy)
+	record, found := state.Task(existing.id)
+	if !found || !s.isStandbyOf(record) {
+		return // The detector has seen a change that handleChange is about to see.
 	}
+	owner, found := state.Node(record.Owner.Name)
+	isHealthy := found && owner.Member == record.Owner && owner.Status == controlstate.NodeUp &&
+		s.detector.Health(owner.Member.Name) == detector.Alive
+	existing.setTakeoverLikely(!isHealthy)
 }
 
 func (s *standbySet) tick() {
