@@ -1,0 +1,90 @@
+# What the testbed's scenarios found
+
+Runs marked *third* used a copy of the scenario with 20 nodes, a third of the load and shorter times, on a shared 8-core
+host. Runs marked *full* used the scenario file on a machine of its own. Several fixes landed together, so a gain is
+attributed to one of them only where a test isolates it.
+
+## Bugs in Furrow
+
+### 1. Full disks never drained
+
+Found by `small_disks` (third, 16 MiB disks): 160 of 165 tasks were still blocked two minutes after the consumers had
+resumed, the last stages "until its next checkpoint". Checkpoints stopped at 95% of a disk, and four things could fill it
+that far: the second term of the quota, a fixed reserve of 128 KiB for each consuming task, repairs, and checkpoints that
+a blocked task took only to release its upstream log.
+
+Fix: each kind of write stops well below the checkpoints; the reserve is proportional to the free space; a task beyond its
+reserve takes only checkpoints that let its own log be trimmed; and each log's checkpoints stop at a different level, so
+that concurrent ones cannot all stop halfway. The WAL's capacity rose from 65% to 75% of its files, which keeps the level
+at which logs stop about where it was, and it no longer counts reclaimable garbage against the capacity.
+`TestFullDisksDrainWithManyCheckpointsAndRepairs` deadlocks without the fix.
+
+### 2. Followers were replaced and taken back in turn
+
+Found by `small_disks` (third): about 3,400 changes of replica sets in 160 s, and 772 MB of repair beside 1,135 MB of
+appends. A log left a full follower for one that was nearly as full, and placement moved it back. `quorum_loss` showed the
+same cycle, every 5 s, with a congested follower, which misses the timeout but answers probes.
+
+Fix: a planned change needs a disk that stays below 50%, and a node that has not timed out for 10 s. Logs under disk
+pressure no longer report their rate, which had kept the rebalancer moving about one task a second.
+
+### 3. A backlog queued for longer than the follower timeout
+
+Found by `quorum_loss`: delivery resumed 22 s (third) and 29 s (full, two seeds) after the power's return. A task checked
+its window of 256 KiB and then appended a batch of up to 1 MiB of inputs, which a stateful source logs twice. Seven such
+logs on a node queue over 10 s of its radio. Producers also sent their whole 8 MiB window again on each new stream.
+
+Fix: a batch fits the free window; the logs of a node share 512 KiB; a producer's stream has a window that follows the
+commit rate. Windows under contention are proportional to each log's usual rate, because backlogs are.
+
+### 4. A power cut moved every task
+
+After a restart of the fleet, every task went to its standby, so every log needed a repair while the backlog drained. A
+restarted owner now keeps its task if most of the task's witnesses have restarted too.
+
+### 5. Congestion windows stayed minimal on long paths
+
+Found by `degraded_radio` (full): failover p99 of 25 s and 55 s, and one seed missed the delivery deadline. In a third, one
+pipeline delivered 128 KiB every 5 s on an idle network, which is four packets a round trip. A session took its first
+minimum round-trip time from quic-go, which reports 100 ms until it has a sample. On a path of 150 ms, the rest looked like
+a queue. At 40 ms the first sample replaces the value, so no other scenario showed it. Fix: ignore that default.
+
+Wrong guess: that the low minimum came from subtracting the uplink's queue when a path starts. A unit test shows that this
+can happen, and it is fixed too, but printing the estimate in the failing test gave exactly 100 ms.
+
+### 6. A full downlink stopped the uplink
+
+Found while reproducing bug 5 in virtual time. A node with four inbound and four outbound flows on the degraded radio
+received 18.4 Mbit/s and sent 1.9: acknowledgements queued behind the inbound data, and the window took that for its own
+queue. Acknowledgements now carry a timestamp of 2 bytes, which separates the directions: 15.7 and 15.2 Mbit/s.
+
+Discounting all of the reverse delay failed an existing test: after a path grew from 40 to 85 ms, the window shrank too
+slowly ever to be recognized as minimal. So up to 25 ms of reverse delay still count, where the forward delay is as long.
+The cost on the 40 ms radio with both directions full is a p99 heartbeat delay of 128 ms instead of 86 ms. QUIC's
+acknowledgements have no timestamp, so client connections count half of the delay.
+
+### 7. Rebalancing discarded started standbys
+
+Found by `heavy_tasks` (third): a failover of 19.9 s, not listed as a lost standby, whose instance had started half a
+second before the fault. A move first makes its target the standby. Stages with `standby: true` now move only after 10
+minutes without a change of membership.
+
+### 8. An acknowledged message was on no disk
+
+An optimization committed a small state instead of the published input. Every run with 4 KiB messages then failed the
+sampled check of P1. It was reverted.
+
+## Audit of the testbed
+
+| Finding | Change |
+| --- | --- |
+| A loss beyond the promises was reported as a violation. | It is excused if the fault log shows it and the cluster gave an explicit error. The repair time is fixed at 10 s, so that a repair that never ends excuses nothing. |
+| A run passed although the control plane had not recovered, as long as all tasks ran. | A submission must be accepted after the faults, and every node must be a member. |
+| The coordinator had no test, and `all_faults` would have passed with faults that do nothing. | Tests of each selector, each action's conditions and each return, and `three_nodes`, in which clients must see each outage. |
+| Generated seed 5 failed because the deadline fell 1.2 s after a planned move, and statuses are sampled once a second. | A task that ran just before the deadline and runs again within 5 s of that report is not unrecovered. Messages keep the strict deadline. |
+| With four testbeds on one machine, two nodes found their port taken. The likely cause, not confirmed, is an ephemeral range that includes the nodes' ports. | Client sockets take only ports that no node can have. |
+| A `disk_limit` below 16 MiB failed only when nodes started. | `validate` reports it. |
+
+The definitions of the figures were read against their code, and none subtracts anything. Two choices are generous, and
+both are visible in `failover_details`: a failover is left out if the quorum is lost at any time before its first output,
+however long it had taken by then; and a move is a false failover only if its proposer does not report it as planned.
