@@ -13,6 +13,9 @@ const (
 	// the place of minWindowBytes, so that a backlog of many logs queues for less than the follower timeout.
 	nodeWindowBytes       = 512 << 10
 	guaranteedWindowBytes = 32 << 10
+	// A weighted window holds weightedWindowTime of the log's usual rate, and at most maxDiskWindowCount disk windows.
+	weightedWindowTime = 750 * time.Millisecond
+	maxDiskWindowCount = 4
 	// windowInterval is the queueing delay that a log may cause beyond that of minWindowBytes.
 	windowInterval = 100 * time.Millisecond
 	// diskPollInterval is how often a blocked log asks for the usage of the disk that blocks it.
@@ -64,13 +67,27 @@ func (l *Log) HasCheckpointCapacity() bool {
 
 // CountFreeWindowBytes returns the unused part of the send window, or of the smallest disk window if that is less.
 func (l *Log) CountFreeWindowBytes() int64 {
-	otherBytes := l.service.uncommittedBytes - l.uncommittedBytes
-	baseBytes := min(max(nodeWindowBytes-otherBytes, guaranteedWindowBytes), minWindowBytes)
+	weightedBytes, otherBytes := l.computeWeightedWindow(), l.service.uncommittedBytes-l.uncommittedBytes
+	baseBytes := weightedBytes
+	if !l.IsDiskPressured() {
+		baseBytes = min(max(nodeWindowBytes-otherBytes, guaranteedWindowBytes, weightedBytes), minWindowBytes)
+	}
 	limitBytes := l.capacity.window.limitBytes() - minWindowBytes + baseBytes
 	for _, usage := range l.iterateDisks {
-		limitBytes = min(limitBytes, max(1, computeDiskWindow(usage)))
+		diskBytes := computeDiskWindow(usage)
+		limitBytes = min(limitBytes, max(1, diskBytes, min(weightedBytes, maxDiskWindowCount*diskBytes)))
 	}
 	return limitBytes - l.uncommittedBytes
+}
+
+// computeWeightedWindow returns a window in proportion to the log's usual rate. Backlogs are in that proportion too, so
+// with equal windows the busiest log would catch up long after all others.
+func (l *Log) computeWeightedWindow() int64 {
+	var bytesPerSecond int64
+	if record, found := l.service.control.State().Task(l.task); found {
+		bytesPerSecond = int64(record.Load()) << 10
+	}
+	return min(max(bytesPerSecond*weightedWindowTime.Milliseconds()/1000, guaranteedWindowBytes/2), minWindowBytes)
 }
 
 // IsWithinQuota is the part of HasCapacity that concerns disk space.

@@ -94,7 +94,7 @@ func (c *checkpointer) isDue(replay backlog) bool {
 	return replay.inputBytes >= interval ||
 		replay.handlerTime >= minReplayTime+time.Duration(c.checkpointBytes)*(replayTimePerMiB>>20) ||
 		demand.IsBlocked ||
-		demand.IsDiskFilling && allowsTrim && replay.inputBytes >= interval/intervalFactor ||
+		demand.IsDiskFilling && allowsTrim && replay.inputBytes >= interval*3/4 ||
 		demand.RetainedBytes >= retentionFactor*interval
 }
 
@@ -122,7 +122,8 @@ func (c *checkpointer) addChunkCredit(stepBytes int) {
 
 func (c *checkpointer) appendChunks() {
 	log := c.task.log
-	for c.hasUnsentChunks() && log.HasCheckpointCapacity() && (log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes) {
+	isUrgent := c.hasUnsentChunks() && log.IsDiskPressured() // Steps wait for the space that the checkpoint frees.
+	for c.hasUnsentChunks() && log.HasCheckpointCapacity() && (isUrgent || log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes) {
 		size := min(len(c.unsent), chunkBytes)
 		chunk := &steplogpb.SnapshotChunk{CheckpointIndex: c.index, Data: c.unsent[:size]}
 		c.lastChunkIndex = c.task.writer.Append(&steplogpb.Record{SnapshotChunk: chunk}).LastIndex

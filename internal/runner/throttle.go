@@ -9,8 +9,8 @@ import (
 const (
 	// minReserveBytes is how much a consuming task's log may hold beyond its checkpoint on any disk that takes checkpoints.
 	minReserveBytes = 4 << 10
-	// reserveBatchBytes bounds the inputs of a batch on a filling disk.
-	reserveBatchBytes = 64 << 10
+	// reserveBatchBytes is the batch near the end of the reserve. A checkpoint is then quicker than smaller batches.
+	reserveBatchBytes = 32 << 10
 	// blockedInterval is the time between two requests of a blocked task for the release of its outputs.
 	blockedInterval = 500 * time.Millisecond
 )
@@ -44,14 +44,14 @@ func (t *throttle) getBatchBytes() int {
 	log, wasBlocked := t.task.log, t.isBlocked
 	t.isBlocked = false
 	switch {
-	case log.HasCapacity() && log.IsDiskPressured():
-		return int(min(log.CountFreeWindowBytes(), reserveBatchBytes))
 	case log.HasCapacity():
 		return int(min(log.CountFreeWindowBytes(), maxBatchBytes))
 	case !t.task.isLogOpen || log.UncommittedBytes() > 0:
+	case t.hasReserve(log.CountFreeWindowBytes()) && log.HasCheckpointCapacity():
+		return int(min(log.CountFreeWindowBytes(), maxBatchBytes))
 	case t.hasReserve(reserveBatchBytes) && log.HasCheckpointCapacity():
 		return reserveBatchBytes
-	case t.hasReserve(0) && log.HasCheckpointCapacity():
+	case t.countExcessBytes() < minReserveBytes && t.hasReserve(0) && log.HasCheckpointCapacity():
 		return minReserveBytes
 	default:
 		t.isBlocked = true
@@ -65,10 +65,15 @@ func (t *throttle) getBatchBytes() int {
 
 // hasReserve reports whether the task consumes other logs, and would be within its reserve after addedBytes.
 func (t *throttle) hasReserve(addedBytes int64) bool {
+	excessBytes := t.countExcessBytes() + addedBytes
+	return t.task.inbox.HasUpstream() && (excessBytes < minReserveBytes || t.task.log.IsWithinReserve(excessBytes))
+}
+
+// countExcessBytes returns what the log holds besides its checkpoint.
+func (t *throttle) countExcessBytes() int64 {
 	checkpointBytes := t.task.checkpointer.checkpointBytes
 	// The eighth covers what the log adds to each entry of the checkpoint.
-	excessBytes := t.task.log.RetainedBytes() + addedBytes - checkpointBytes - checkpointBytes/8
-	return t.task.inbox.HasUpstream() && (excessBytes < minReserveBytes || t.task.log.IsWithinReserve(excessBytes))
+	return t.task.log.RetainedBytes() - checkpointBytes - checkpointBytes/8
 }
 
 func (t *throttle) stop() { t.alarm.Stop() }
