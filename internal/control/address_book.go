@@ -45,7 +45,7 @@ func (b *addressBook) applyChange(change controlstate.Change) {
 	}
 	for _, name := range voters {
 		if change.Voters || slices.Contains(change.Nodes, name) && !b.isDown(name) {
-			b.env.Network.Authenticate(name)
+			b.env.Network.ScheduleHandshake(name)
 		}
 	}
 }

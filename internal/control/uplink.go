@@ -141,7 +141,7 @@ func (u *uplink) measureHeight(member ident.Member) int {
 
 // pollPeer polls a voter's fellow voter or a learner's parent.
 func (u *uplink) pollPeer(name string) {
-	u.env.Network.KeepConnected(name)
+	u.env.Network.EnsureSession(name)
 	u.send(name, platform.ClassHeartbeat, u.wrapPoll(&controlpb.Poll{IsChild: u.findVoterIndex() < 0}))
 }
 

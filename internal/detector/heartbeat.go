@@ -52,7 +52,7 @@ func (s *heartbeatSender) replaceObservers(chosen []ident.Member) {
 	for _, member := range chosen {
 		if !slices.Contains(s.observers, member) {
 			added = append(added, member)
-			s.env.Network.Authenticate(member.Name)
+			s.env.Network.ScheduleHandshake(member.Name)
 		}
 	}
 	for _, member := range s.observers {

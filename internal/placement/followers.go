@@ -18,7 +18,7 @@ const (
 
 // The costs of a follower that has no other role in the task. Each outweighs all earlier ones and any load.
 const (
-	costFollowerNotConnected = 1 << (iota + 24)
+	costFollowerWithoutSession = 1 << (iota + 24)
 	costFollowerSameZone
 	costFollowerSuspected
 	costFollowerDraining
@@ -126,7 +126,7 @@ func (c *followerChoice) locateConsumer(id ident.TaskID) string {
 }
 
 // findSubstitute returns the least loaded of a sample of the remaining nodes, or nil. A log is stalled during a
-// replacement, so an open connection matters then. For a new log it would only attract replicas to the nodes through
+// replacement, so an existing session matters then. For a new log it would only attract replicas to the nodes through
 // which others joined.
 func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *controlstate.Node {
 	env, state := c.policy.env, c.policy.state
@@ -141,7 +141,7 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 		cost := costIf(node.Status == controlstate.NodeDraining, costFollowerDraining) +
 			costIf(c.isSuspectedNewcomer(node), costFollowerSuspected) +
 			costIf(slices.Contains(c.zones, node.Zone), costFollowerSameZone) +
-			costIf(isNewcomer && isReplacement && !env.Network.IsConnected(name), costFollowerNotConnected)
+			costIf(isNewcomer && isReplacement && !env.Network.HasSession(name), costFollowerWithoutSession)
 		if cost == 0 {
 			conflictFreeCount++
 		}

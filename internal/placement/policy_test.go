@@ -58,7 +58,7 @@ func (c *testCluster) State() *controlstate.State               { return c.state
 func (c *testCluster) Watch(listener func(controlstate.Change)) { c.listener = listener }
 func (c *testCluster) Health(name string) detector.Health       { return c.health[name] }
 
-func (c *testCluster) IsConnected(name string) bool {
+func (c *testCluster) HasSession(name string) bool {
 	return slices.ContainsFunc(c.connected, func(member ident.Member) bool { return member.Name == name })
 }
 

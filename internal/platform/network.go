@@ -69,15 +69,16 @@ type Network interface {
 
 	// SetAddress records where the named node listens. A node that has sent a message can be answered without it.
 	SetAddress(name, address string)
-	// Revoke closes and refuses all connections of the named node.
+	// Revoke discards the sessions of the named node, and refuses its handshakes.
 	Revoke(name string)
-	// Authenticate completes a handshake with the named node within a few seconds, unless one is cached, so that
-	// messages between the two need no connection setup.
-	Authenticate(name string)
-	// KeepConnected is Authenticate without the delay, for a node that is about to be sent messages.
-	KeepConnected(name string)
-	// IsConnected reports whether a message to the named node needs no handshake.
-	IsConnected(name string) bool
+	// ScheduleHandshake is EnsureSession after a random delay of up to a few seconds, for a node that the whole cluster
+	// may contact at once.
+	ScheduleHandshake(name string)
+	// EnsureSession obtains session keys for the named node, or checks that it still holds them, so that a later
+	// message needs no handshake. A session has no keepalive, and lasts until either node restarts.
+	EnsureSession(name string)
+	// HasSession reports whether a message to the named node needs no handshake.
+	HasSession(name string) bool
 	// RoundTripTime returns the smoothed round-trip time to the named node. For "" or an unmeasured node it returns
 	// the typical value over all peers.
 	RoundTripTime(name string) time.Duration

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// maxUrgentReportBytes is about one packet. A report of that size needs no connection; a larger one must not
-	// compete with failovers.
+	// maxUrgentReportBytes is about one packet. A larger report must not compete with failovers.
 	maxUrgentReportBytes = 1000
 	maxReasonBytes       = 2000
 )

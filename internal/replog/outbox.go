@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// maxUrgentBatchBytes keeps a batch within one packet, which the network sends without a connection.
+	// maxUrgentBatchBytes keeps a batch within one packet, so that the loss of another packet cannot delay it.
 	maxUrgentBatchBytes = 900
 	// maxBatchBytes keeps a batch within the size up to which the network preserves order.
 	maxBatchBytes = 384 << 10

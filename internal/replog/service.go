@@ -47,7 +47,7 @@ type Service struct {
 
 	flushAlarm   *platform.Alarm
 	reviewAlarm  *platform.Alarm
-	warmAlarm    *platform.Alarm
+	sessionAlarm *platform.Alarm
 	witnessAlarm *platform.Alarm
 }
 
@@ -65,7 +65,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 	s.flushAlarm = platform.NewAlarm(env.Clock, s.flush)
 	s.reviewAlarm = platform.NewAlarm(env.Clock, s.reviewMembers)
 	s.witnessAlarm = platform.NewAlarm(env.Clock, s.reviewWitnesses)
-	s.warmAlarm = platform.NewAlarm(env.Clock, s.warmConnections)
+	s.sessionAlarm = platform.NewAlarm(env.Clock, s.checkSessions)
 	s.outbox = newOutbox(env, s.flushAlarm)
 	s.peers = newPeerTable(env, control, s.outbox)
 	s.proposer = newWitnessProposer(env, control, s.listLogs)
@@ -85,7 +85,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 	env.Network.OnReconnect(s.handleReconnect)
 	control.Watch(s.handleControlChange)
 	detector.Watch(s.handleHealthChange)
-	s.warmAlarm.Reset(warmDelay)
+	s.sessionAlarm.Reset(sessionCheckDelay)
 	return s
 }
 
@@ -167,7 +167,7 @@ func (s *Service) handleControlChange(change controlstate.Change) {
 		}
 	}
 	s.reviewAlarm.FireWithin(reviewDelay)
-	s.warmAlarm.FireWithin(warmDelay)
+	s.sessionAlarm.FireWithin(sessionCheckDelay)
 }
 
 func (s *Service) handleHealthChange(_ string, health detector.Health) {

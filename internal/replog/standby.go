@@ -8,16 +8,16 @@ import (
 )
 
 const (
-	// warmDelay combines the control changes of one burst into one pass over the standby tasks.
-	warmDelay = time.Second
-	// warmInterval renews platform.Network.KeepConnected before it expires.
-	warmInterval = 30 * time.Second
+	// sessionCheckDelay combines the control changes of one burst into one pass over the standby tasks.
+	sessionCheckDelay = time.Second
+	// sessionCheckInterval bounds how long a session that its peer has lost stays unnoticed.
+	sessionCheckInterval = 30 * time.Second
 )
 
-// Prepare sets up the connections that a failover of task to this node would use. It changes no stored state.
+// Prepare obtains the network sessions that a failover of task to this node would use. It changes no stored state.
 func (s *Service) Prepare(task ident.TaskID) {
 	if record, found := s.control.State().Task(task); found {
-		s.warmTask(record)
+		s.prepareSessions(record)
 	}
 }
 
@@ -64,23 +64,23 @@ func (s *Service) ReadLocalCommitted(task ident.TaskID, index uint64) (Entry, bo
 	return Entry{Index: index, Epoch: epoch, Data: data}, found
 }
 
-// warmConnections keeps handshakes off the failover path of the tasks for which this node is the standby, and off the
+// checkSessions keeps handshakes off the failover path of the tasks for which this node is the standby, and off the
 // follower replacements of those that it owns.
-func (s *Service) warmConnections() {
+func (s *Service) checkSessions() {
 	standbyTasks := s.control.State().TasksWithStandby(s.env.Self.Name)
 	for _, task := range standbyTasks {
-		s.warmTask(task)
+		s.prepareSessions(task)
 	}
 	for _, log := range s.listLogs() {
-		s.authenticate(log.witnesses.current.Members)
+		s.scheduleHandshakes(log.witnesses.current.Members)
 	}
 	if len(standbyTasks) > 0 || len(s.logs) > 0 {
-		s.warmAlarm.Reset(warmInterval)
+		s.sessionAlarm.Reset(sessionCheckInterval)
 	}
 }
 
-func (s *Service) warmTask(task *controlstate.Task) {
-	s.authenticate(task.Witnesses.Members)
+func (s *Service) prepareSessions(task *controlstate.Task) {
+	s.scheduleHandshakes(task.Witnesses.Members)
 	local, found := s.replicas.Find(task.ID)
 	if !found {
 		return
@@ -88,17 +88,17 @@ func (s *Service) warmTask(task *controlstate.Task) {
 	if known, _ := local.KnownManifest(); known != nil {
 		for _, member := range known.LastSegment().Replicas {
 			if member.Name != task.Owner.Name && member.Name != s.env.Self.Name && s.control.State().IsLive(member) {
-				s.env.Network.KeepConnected(member.Name)
+				s.env.Network.EnsureSession(member.Name)
 			}
 		}
 	}
 }
 
-func (s *Service) authenticate(members []ident.Member) {
+func (s *Service) scheduleHandshakes(members []ident.Member) {
 	for _, member := range members {
 		node, found := s.control.State().Node(member.Name)
 		if found && node.Status != controlstate.NodeDown && member.Name != s.env.Self.Name {
-			s.env.Network.Authenticate(member.Name)
+			s.env.Network.ScheduleHandshake(member.Name)
 		}
 	}
 }

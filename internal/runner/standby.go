@@ -13,8 +13,8 @@ const (
 	// maxOnDemandBytes is the largest checkpoint interval whose inputs are fetched only when the owner is suspected.
 	// The spare half of a 20 Mbit/s link carries that much between the suspicion and the assignment.
 	maxOnDemandBytes = 320 << 10
-	// maxStandbyConnections bounds the connections that one standby holds open.
-	maxStandbyConnections = 16
+	// maxStandbySessions bounds the nodes whose sessions one standby checks.
+	maxStandbySessions = 16
 )
 
 // preparation is what a standby passes to the task when this node is assigned. Its fields may be nil.
@@ -50,15 +50,15 @@ func newStandby(shared *dependencies, id ident.TaskID) *standby {
 	}
 }
 
-// keepConnected holds connections to the owners of the task's upstream and downstream tasks.
-func (s *standby) keepConnected() {
+// ensureSessions obtains network sessions with the owners of the task's upstream and downstream tasks.
+func (s *standby) ensureSessions() {
 	state := s.control.State()
 	var nodes []string
 	for _, neighbor := range slices.Concat(state.UpstreamTasks(s.id), state.DownstreamTasks(s.id)) {
 		node := s.proxy.Locate(neighbor).Node
-		if node != "" && node != s.env.Self.Name && len(nodes) < maxStandbyConnections && !slices.Contains(nodes, node) {
+		if node != "" && node != s.env.Self.Name && len(nodes) < maxStandbySessions && !slices.Contains(nodes, node) {
 			nodes = append(nodes, node)
-			s.env.Network.KeepConnected(node)
+			s.env.Network.EnsureSession(node)
 		}
 	}
 }
@@ -82,7 +82,7 @@ func (s *standby) setTakeoverLikely(isLikely bool) {
 	s.isTakeoverLikely = isLikely
 	if isLikely {
 		s.logs.Prepare(s.id)
-		s.keepConnected()
+		s.ensureSessions()
 	}
 	switch {
 	case s.isCaching:

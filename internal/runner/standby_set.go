@@ -15,7 +15,7 @@ import (
 const (
 	// standbyTickInterval is the period of the one timer that all standbys of a node share.
 	standbyTickInterval = 2 * time.Second
-	// ticksPerRenewal is the number of ticks after which connections are renewed, and failed launches repeated.
+	// ticksPerRenewal is the number of ticks after which sessions are checked, and failed launches repeated.
 	ticksPerRenewal = 15
 )
 
@@ -125,7 +125,7 @@ func (s *standbySet) tick() {
 func (s *standbySet) renew(existing *standby) {
 	pipeline, _ := s.control.State().Pipeline(existing.id.Pipeline())
 	existing.keepInstanceLaunched(pipeline)
-	existing.keepConnected()
+	existing.ensureSessions()
 }
 
 func (s *standbySet) listStandbys() []*standby {

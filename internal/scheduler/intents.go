@@ -51,7 +51,7 @@ func (s *Scheduler) handleIntent(_ ident.Member, intent *schedulerpb.Intent) {
 		return
 	}
 	if intent.Standby != "" {
-		env.Network.KeepConnected(intent.Standby)
+		env.Network.EnsureSession(intent.Standby)
 	}
 	if !intent.IsProposed {
 		return

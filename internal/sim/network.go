@@ -212,8 +212,8 @@ func (n *network) RoundTripTime(string) time.Duration {
 
 // Simulated links have no addresses or handshakes, and report no queue.
 
-func (*network) SetAddress(_, _ string)  {}
-func (*network) Authenticate(string)     {}
-func (*network) KeepConnected(string)    {}
-func (*network) IsConnected(string) bool { return true }
-func (*network) QueuedBytes(string) int  { return 0 }
+func (*network) SetAddress(_, _ string)   {}
+func (*network) ScheduleHandshake(string) {}
+func (*network) EnsureSession(string)     {}
+func (*network) HasSession(string) bool   { return true }
+func (*network) QueuedBytes(string) int   { return 0 }

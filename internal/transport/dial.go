@@ -25,7 +25,7 @@ const (
 	// handshakeSpacing is the mean time between the handshakes at a node to which the whole cluster authenticates,
 	// as it does to a new voter.
 	handshakeSpacing = 5 * time.Millisecond
-	// authenticateTimeout is how long Authenticate keeps dialing.
+	// authenticateTimeout is how long ScheduleHandshake keeps dialing.
 	authenticateTimeout = 15 * time.Second
 )
 

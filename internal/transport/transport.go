@@ -170,14 +170,14 @@ func (t *Transport) SetAddress(name, address string) {
 // Revoke implements platform.Network.
 func (t *Transport) Revoke(name string) { t.updatePeer(name, (*peer).revoke) }
 
-// Authenticate implements platform.Network.
-func (t *Transport) Authenticate(name string) { t.updatePeer(name, (*peer).scheduleHandshake) }
+// ScheduleHandshake implements platform.Network.
+func (t *Transport) ScheduleHandshake(name string) { t.updatePeer(name, (*peer).scheduleHandshake) }
 
-// KeepConnected implements platform.Network.
-func (t *Transport) KeepConnected(name string) { t.updatePeer(name, (*peer).verifySession) }
+// EnsureSession implements platform.Network.
+func (t *Transport) EnsureSession(name string) { t.updatePeer(name, (*peer).verifySession) }
 
-// IsConnected implements platform.Network.
-func (t *Transport) IsConnected(name string) bool {
+// HasSession implements platform.Network.
+func (t *Transport) HasSession(name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	p := t.peers[name]

@@ -77,7 +77,7 @@ func TestLargeMessageDoesNotDelaySmallOnes(t *testing.T) {
 func TestAuthenticatedPeersNeedNoConnection(t *testing.T) {
 	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
 		a, b := cluster.startPair()
-		a.Authenticate("b")
+		a.ScheduleHandshake("b")
 		time.Sleep(200 * time.Millisecond)
 		require.Zero(t, a.Stats().ConnectionCount+b.Stats().ConnectionCount)
 		time.Sleep(time.Hour)
@@ -94,7 +94,7 @@ func TestWholeClusterAuthenticatesToOneNode(t *testing.T) {
 		flows := cluster.startStar(200, true)
 		hub := flows[0].to
 		for _, f := range flows {
-			f.from.Authenticate("hub") // A leaf knows only one peer, so it does not delay its handshake.
+			f.from.ScheduleHandshake("hub") // A leaf knows only one peer, so it does not delay its handshake.
 		}
 		start, peakConnectionCount := time.Now(), 0
 		waitUntil(t, func() bool {
@@ -153,13 +153,13 @@ func TestSimultaneousDialsLoseAndReorderNothing(t *testing.T) {
 func TestIdleSessionSendsNothingAndStaysUsable(t *testing.T) {
 	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
 		a, b := cluster.startPair()
-		a.KeepConnected("b")
+		a.EnsureSession("b")
 		a.deliverMessage(t, b, platform.ClassData, 100)
 		time.Sleep(time.Second)
 		packetCount := a.radio.Stats().SentPackets + b.radio.Stats().SentPackets
 		time.Sleep(time.Hour)
 		require.Equal(t, packetCount, a.radio.Stats().SentPackets+b.radio.Stats().SentPackets)
-		require.True(t, a.IsConnected("b") && b.IsConnected("a"))
+		require.True(t, a.HasSession("b") && b.HasSession("a"))
 		require.Less(t, b.deliverMessage(t, a, platform.ClassData, 100).latency, 25*time.Millisecond)
 		require.EqualValues(t, 1, a.Stats().HandshakeCount)
 		require.Empty(t, a.listReconnects())
