@@ -139,24 +139,3 @@ func TestCheckQuorum(t *testing.T) {
 	c.hosts[3].Resume()
 	require.True(t, c.checkQuorum(0))
 }
-
-func TestConfirmStoredCountsCopies(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	confirmStored := func(copyCount int) bool {
-		return c.awaitAnswer(func(done func(bool)) {
-			c.nodes[0].group.ConfirmStored(1, InstanceID{0, 1}, copyCount, 2*time.Second, done)
-		})
-	}
-	c.filterMessages(func(_, to int, envelope *epaxospb.Envelope) bool { return to != 2 || envelope.GetProbe() != nil })
-	c.executeWrite(0, 0)
-	require.True(t, confirmStored(2))
-	require.False(t, confirmStored(3))
-	c.healNetwork()
-	require.True(t, confirmStored(3))
-	_, isStored := c.hosts[2].SyncedDisk().Get(newStream(streamCommands, 1, 0), 1)
-	require.True(t, isStored)
-
-	c.proposeReconfigure(0, 0, 1, 2)
-	c.waitForVoters(time.Second, 0, 1, 2)
-	require.True(t, confirmStored(3), "after the epoch has ended")
-}

@@ -15,27 +15,6 @@ func (g *Group) CheckQuorum(timeout time.Duration, done func(hasQuorum bool)) {
 	g.beginProbe(g.Config, timeout, (*probeResult).hasQuorum, func(result *probeResult) { done(result.hasQuorum()) })
 }
 
-// ConfirmStored reports whether, within timeout, copyCount voters have fsynced an instance that has been executed.
-// If there are fewer voters, all must have. It sends no message if a majority is that many.
-func (g *Group) ConfirmStored(epoch uint64, id InstanceID, copyCount int, timeout time.Duration, done func(isStored bool)) {
-	voterCount := len(g.config.Voters)
-	if epoch == g.config.Epoch && newQuorums(voterCount).majority >= min(copyCount, voterCount) {
-		g.env.Clock.AfterFunc(0, func() { done(true) })
-		return
-	}
-	isStored := func(result *probeResult) bool {
-		holderCount := 0
-		for _, reply := range result.replies {
-			// The voters of a later epoch hold the instance's effect in their snapshots.
-			if result.config.Epoch > epoch || (result.config.Epoch == epoch && reply.committed.contains(id)) {
-				holderCount++
-			}
-		}
-		return holderCount > 0 && holderCount >= min(copyCount, len(result.config.Voters))
-	}
-	g.beginProbe(g.Config, timeout, isStored, func(result *probeResult) { done(isStored(result)) })
-}
-
 // progress is the durable state of a voter at some time after the start of a probe.
 type progress struct {
 	member           ident.Member

@@ -133,23 +133,23 @@ func TestFaultCase07FaultAtEachStepOfReconfigure(t *testing.T) {
 		"partition": func(c *cluster, index int) { c.world.Isolate(c.hosts[index].Name) },
 	}
 	for name, injectFault := range faults {
-		for _, victim := range []int{0, 1, 3, 5} {
+		for _, failedIndex := range []int{0, 1, 3, 5} {
 			for delay := time.Duration(0); delay <= 10*round; delay += syncDelay {
-				t.Run(fmt.Sprintf("%s/node=%d/delay=%v", name, victim, delay), func(t *testing.T) {
+				t.Run(fmt.Sprintf("%s/node=%d/delay=%v", name, failedIndex, delay), func(t *testing.T) {
 					c := newCluster(t, 1, 5, 7)
 					c.executeWrite(4, 1)
 					image := c.hosts[4].CopyDisk()
 					c.proposeReconfigure(0, 0, 1, 2, 5, 6)
 					c.proposeWrite(2, 0)
 					c.world.RunFor(delay)
-					injectFault(c, victim)
+					injectFault(c, failedIndex)
 					c.world.RunFor(3 * time.Second)
 
 					c.hosts[4].RestoreDisk(image)
 					c.hosts[4].Start()
 					c.healNetwork()
 					c.forbidVotes(4, 1)
-					c.hosts[victim].Start()
+					c.hosts[failedIndex].Start()
 					c.world.RunFor(3 * time.Second)
 					c.executeWrite(2, 0)
 					c.waitForVoters(10*time.Second, 2, 6)

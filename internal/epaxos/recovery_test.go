@@ -134,7 +134,7 @@ func TestDeadCoordinatorBlocksExecutionForFewRounds(t *testing.T) {
 	c.world.RunFor(roundTripTime / 2)
 	c.hosts[1].Crash()
 	latency := c.executeWrite(0, 0)
-	t.Logf("latency behind a dead coordinator: %v", latency)
+	t.Logf("latency behind a crashed coordinator: %v", latency)
 	require.LessOrEqual(t, latency, 7*round)
 	require.True(t, c.history.hasExecuted(blocking))
 	require.EqualValues(t, 1, c.sumCounters(func(counters Counters) uint64 { return counters.Recoveries }))

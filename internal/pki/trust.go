@@ -48,9 +48,6 @@ func ParseTrust(encoded []byte) (*Trust, error) {
 	return newTrust(parsed.certificates[0]), nil
 }
 
-// LoadTrust reads a file that holds the output of Trust.Encode.
-func LoadTrust(path string) (*Trust, error) { return loadFile(path, ParseTrust) }
-
 // APIClientTLS returns a TLS configuration that accepts the API of any node of the cluster.
 func (t *Trust) APIClientTLS() *tls.Config {
 	return &tls.Config{
