@@ -13,6 +13,10 @@ import (
 	"github.com/apernet/quic-go/http3"
 )
 
+// maxHeaderBytes replaces the default of 1 MiB. quic-go allocates the announced size of each stream's headers before it
+// reads them, and so before any token is checked.
+const maxHeaderBytes = 8 << 10
+
 // HTTP3Server serves HTTP/3 on one socket.
 type HTTP3Server struct {
 	endpoint *Endpoint
@@ -23,7 +27,7 @@ type HTTP3Server struct {
 func ServeHTTP3(socket net.PacketConn, tlsConfig *tls.Config, handler http.Handler) (*HTTP3Server, error) {
 	s := &HTTP3Server{
 		endpoint: NewEndpoint(socket, Options{ResetKey: deriveResetKey(tlsConfig)}),
-		server:   &http3.Server{Handler: handler},
+		server:   &http3.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes},
 	}
 	if err := s.endpoint.Listen(withHTTP3Protocol(tlsConfig)); err != nil {
 		return nil, err
