@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/vfs"
 )
 
 const (
@@ -115,5 +116,5 @@ func CreatePrivateFile(path string, content []byte) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return nil
+	return vfs.OS{}.SyncDirectory(filepath.Dir(path))
 }
