@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 )
 
 // Func is a stateless task. It recovers without replay.
@@ -27,7 +28,8 @@ func (Func) Snapshot(io.Writer) error { return nil }
 func (Func) Restore(io.Reader) error { return nil }
 
 // Stateful returns the factory of a task whose state is a plain value, initially zero. The value is saved with
-// encoding/gob, so its struct fields must be exported; the task refuses to start otherwise.
+// encoding/gob, so its struct fields must be exported, and may point only to structs and arrays; the task refuses to
+// start otherwise. Two pointers to one value are restored as pointers to two copies.
 func Stateful[State any](process func(ctx Context, state *State, message Message) error) Factory {
 	return func(Config) (Task, error) {
 		return &valueTask[State]{process: process}, checkAllFieldsSaved(reflect.TypeFor[State](), map[reflect.Type]bool{})
@@ -53,12 +55,22 @@ func checkAllFieldsSaved(valueType reflect.Type, isChecked map[reflect.Type]bool
 				return fmt.Errorf("a snapshot would lose field %s of %v: export it and make it a plain value, or implement task.Task",
 					field.Name, valueType)
 			}
+			if isPointerToOmittedZero(field.Type) {
+				return fmt.Errorf("a snapshot would restore field %s of %v as nil if it points to a zero value: "+
+					"use a value and a bool, or implement task.Task", field.Name, valueType)
+			}
 			if err := checkAllFieldsSaved(field.Type, isChecked); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// isPointerToOmittedZero reports whether gob omits a field of fieldType that points to a zero value.
+func isPointerToOmittedZero(fieldType reflect.Type) bool {
+	return fieldType.Kind() == reflect.Pointer &&
+		!slices.Contains([]reflect.Kind{reflect.Struct, reflect.Array}, fieldType.Elem().Kind())
 }
 
 type valueTask[State any] struct {

@@ -47,5 +47,6 @@ func TestStatefulRefusesFieldsThatASnapshotWouldLose(t *testing.T) {
 	}
 	require.Zero(t, plot{}.count)
 	require.ErrorContains(t, startWithState[map[string][]plot](), "field count")
+	require.ErrorContains(t, startWithState[struct{ Minimum *int }](), "field Minimum")
 	require.NoError(t, startWithState[tree]())
 }
