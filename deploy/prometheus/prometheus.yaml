@@ -1,4 +1,4 @@
-# Beside this file: alerts.yaml, the cluster's ca.pem, and read.token from `furrow token create --role read`.
+# Beside this file: alerts.yaml, the cluster's ca.pem, and monitor.token from `furrow token create --role monitor`.
 global:
   scrape_interval: 30s
 
@@ -8,7 +8,7 @@ scrape_configs:
   - job_name: furrow
     scheme: https
     authorization:
-      credentials_file: read.token
+      credentials_file: monitor.token
     tls_config:
       ca_file: ca.pem
       server_name: furrow.internal  # in the certificate of every node

@@ -28,13 +28,13 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceGetProducerProcedure:    pki.RolePublish,
 	rpc.FurrowServiceForgetProducerProcedure: pki.RolePublish,
 
-	metricsPath: pki.RoleRead,
+	metricsPath: pki.RoleMonitor,
 
-	rpc.FurrowServiceGetOverviewProcedure:       pki.RoleRead,
-	rpc.FurrowServiceGetClusterStatusProcedure:  pki.RoleRead,
-	rpc.FurrowServiceListNodesProcedure:         pki.RoleRead,
+	rpc.FurrowServiceGetOverviewProcedure:       pki.RoleMonitor,
+	rpc.FurrowServiceGetClusterStatusProcedure:  pki.RoleMonitor,
+	rpc.FurrowServiceListNodesProcedure:         pki.RoleMonitor,
 	rpc.FurrowServiceListPipelinesProcedure:     pki.RoleRead,
-	rpc.FurrowServiceGetPipelineStatusProcedure: pki.RoleRead,
+	rpc.FurrowServiceGetPipelineStatusProcedure: pki.RoleMonitor,
 	rpc.FurrowServiceGetTaskLogsProcedure:       pki.RoleRead,
 	rpc.FurrowServiceFetchProcedure:             pki.RoleRead,
 	rpc.FurrowServiceAcknowledgeProcedure:       pki.RoleRead,

@@ -42,7 +42,7 @@ func newCreateTokenCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&role, "role", string(pki.RoleRead), "admin, publish or read")
+	command.Flags().StringVar(&role, "role", string(pki.RoleRead), "admin, publish, read or monitor")
 	return addDirectoryFlag(command, &directory)
 }
 

@@ -24,7 +24,7 @@ const (
 	ClientConfigFile = "client.yaml"
 	// ClusterFile exists only while the cluster runs, and appears when it is ready.
 	ClusterFile = "cluster.json"
-	// DashboardFile opens the dashboard in a browser, with a token of the read role.
+	// DashboardFile opens the dashboard in a browser, with a token of the monitor role.
 	DashboardFile = "dashboard.html"
 
 	layoutFile = "layout.json"
@@ -143,7 +143,7 @@ func (c *Cluster) describeNode(index int) Node {
 }
 
 func (c *Cluster) writeDashboardFile() error {
-	token, err := c.authority.IssueToken(pki.RoleRead)
+	token, err := c.authority.IssueToken(pki.RoleMonitor)
 	if err != nil {
 		return err
 	}

@@ -50,22 +50,26 @@ const (
 	RoleAdmin Role = "admin"
 	// RolePublish allows publishing messages.
 	RolePublish Role = "publish"
-	// RoleRead allows reading status and results.
+	// RoleRead includes RoleMonitor, and allows consuming results. Moving or deleting a cursor releases results for good.
 	RoleRead Role = "read"
+	// RoleMonitor allows reading status and metrics. It changes nothing.
+	RoleMonitor Role = "monitor"
 )
 
 // ParseRole returns the role with the given name.
 func ParseRole(name string) (Role, error) {
 	switch role := Role(name); role {
-	case RoleAdmin, RolePublish, RoleRead:
+	case RoleAdmin, RolePublish, RoleRead, RoleMonitor:
 		return role, nil
 	default:
-		return "", errcode.New(errcode.InvalidArgument, "role %q must be admin, publish or read", name)
+		return "", errcode.New(errcode.InvalidArgument, "role %q must be admin, publish, read or monitor", name)
 	}
 }
 
 // Allows reports whether r may make a request that needs the role required.
-func (r Role) Allows(required Role) bool { return r == RoleAdmin || r == required }
+func (r Role) Allows(required Role) bool {
+	return r == RoleAdmin || r == required || r == RoleRead && required == RoleMonitor
+}
 
 // IssueToken creates a bearer token that every node of the cluster accepts.
 func (a *Authority) IssueToken(role Role) (string, error) {

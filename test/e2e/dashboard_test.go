@@ -65,7 +65,7 @@ func TestDashboardOfRealCluster(t *testing.T) {
 	b.waitForText("#problem", "UNAUTHENTICATED: token .* is revoked")
 	b.signIn(c.createToken("publish"))
 	b.waitForText("#problem", "PERMISSION_DENIED")
-	b.signIn(c.createToken("read"))
+	b.signIn(c.createToken("monitor"))
 	b.waitForText("#summary", "Live nodes8")
 	c.signalNodes(syscall.SIGKILL, c.nodes[0].Name)
 	b.waitForText("#problem", "does not answer")

@@ -56,7 +56,7 @@ func (c *cluster) sumMetric(token, series string) (sum float64) {
 
 func testMetrics(t *testing.T, c *cluster) {
 	require.Contains(t, c.scrapeMetrics(c.nodes[0], ""), "UNAUTHENTICATED")
-	token := c.createToken("read")
+	token := c.createToken("monitor")
 	before := c.scrapeMetrics(c.nodes[0], token)
 	problems, err := promlint.New(strings.NewReader(before)).Lint()
 	require.NoError(t, err)
