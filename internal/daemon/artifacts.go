@@ -10,7 +10,7 @@ import (
 
 func (d *Daemon) newArtifactCache() (*artifactcache.Cache, error) {
 	return artifactcache.New(artifactcache.Config{
-		Directory:    filepath.Join(d.config.DataDirectory, "artifacts"),
+		Directory:    filepath.Join(d.config.DataDirectory, artifactDirectoryName),
 		OpenArchive:  d.openArchive,
 		ReserveBytes: d.Store.ReserveBytes,
 		Logger:       d.config.Logger,

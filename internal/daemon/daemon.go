@@ -37,6 +37,13 @@ import (
 // WALDirectoryName is the subdirectory of the data directory that holds the WAL.
 const WALDirectoryName = "wal"
 
+// The other entries of the data directory. None of them holds durable data.
+const (
+	artifactDirectoryName = "artifacts"
+	taskDirectoryName     = "tasks"
+	lockFileName          = "lock"
+)
+
 // Daemon is the parts of a running node.
 type Daemon struct {
 	Loop      *eventloop.Loop
@@ -92,10 +99,13 @@ func (d *Daemon) loadCredentials() (err error) {
 
 func (d *Daemon) lockDataDirectory() error {
 	directory := d.config.DataDirectory
+	if err := checkNoForeignFiles(directory); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(filepath.Join(directory, WALDirectoryName), 0o700); err != nil {
 		return err
 	}
-	lock := flock.New(filepath.Join(directory, "lock"))
+	lock := flock.New(filepath.Join(directory, lockFileName))
 	isLocked, err := lock.TryLock()
 	if err != nil {
 		return err
@@ -106,6 +116,20 @@ func (d *Daemon) lockDataDirectory() error {
 	d.resources = append(d.resources, lock)
 	fs := d.config.System.FS
 	return errors.Join(fs.SyncDirectory(directory), fs.SyncDirectory(filepath.Join(directory, "..")))
+}
+
+// checkNoForeignFiles refuses a directory that no node has used, if this node would delete files in it.
+func checkNoForeignFiles(directory string) error {
+	hasEntry := func(name string) bool {
+		_, err := os.Lstat(filepath.Join(directory, name))
+		return err == nil
+	}
+	for _, name := range []string{artifactDirectoryName, taskDirectoryName} {
+		if hasEntry(name) && !hasEntry(WALDirectoryName) && !hasEntry(lockFileName) {
+			return fmt.Errorf("data directory %s belongs to no node but contains %q, which a node would overwrite; use an empty directory", directory, name)
+		}
+	}
+	return nil
 }
 
 func (d *Daemon) openStore() (err error) {
@@ -143,7 +167,7 @@ func (d *Daemon) startNode() (err error) {
 
 	env := platform.Env{Self: self, Clock: d.Loop, Network: d.Transport, Store: d.Store, Random: random, Logger: config.Logger}
 	taskLogs := &tasklog.Store{}
-	subprocesses := subprocess.Config{Directory: filepath.Join(config.DataDirectory, "tasks"), OpenOutput: taskLogs.OpenOutput}
+	subprocesses := subprocess.Config{Directory: filepath.Join(config.DataDirectory, taskDirectoryName), OpenOutput: taskLogs.OpenOutput}
 	artifacts, err := d.newArtifactCache()
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/dashboard"
 	"furrow.example/furrow/internal/pki"
 )
@@ -59,7 +60,11 @@ func (c *Cluster) loadDirectory() error {
 	if err == nil {
 		err = json.Unmarshal(content, &c.layout)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := c.claimDirectory(); err != nil {
+			return err
+		}
+	} else if err != nil {
 		return fmt.Errorf("read %s: %w", c.getPath(layoutFile), err)
 	}
 	if _, err := os.Stat(c.getPath(AuthorityFile)); err == nil || len(c.layout.Nodes) > 0 {
@@ -73,6 +78,16 @@ func (c *Cluster) loadDirectory() error {
 		return err
 	}
 	return os.WriteFile(c.getPath(TrustFile), c.authority.Trust().Encode(), 0o644)
+}
+
+// claimDirectory writes the empty layout. It refuses the directory of a fleet, whose files a local cluster would replace.
+func (c *Cluster) claimDirectory() error {
+	for _, name := range []string{AuthorityFile, TrustFile, ClientConfigFile} {
+		if _, err := os.Lstat(c.getPath(name)); err == nil {
+			return errcode.New(errcode.AlreadyExists, "%s exists and belongs to no local cluster; choose another directory", c.getPath(name))
+		}
+	}
+	return c.writeJSON(layoutFile, c.layout)
 }
 
 // enrollNode adds a node to the layout, and writes its credentials.
