@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"unicode/utf8"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"furrow.example/furrow/client"
@@ -138,7 +137,7 @@ func (p *resultPrinter) printResult(result client.Result) (err error) {
 	switch {
 	case p.outputDirectory != "":
 		record.Path = filepath.Join(p.outputDirectory, fmt.Sprintf("%s-%d-%012d", result.Stage, result.Partition, result.Sequence))
-		line, err = []byte(record.Path), renameio.WriteFile(record.Path, result.Payload, 0o644)
+		line, err = []byte(record.Path), writeResultFile(record.Path, result.Payload)
 	case p.isJSON && utf8.Valid(result.Payload):
 		record.Payload = new(string(result.Payload))
 	default:
@@ -157,24 +156,14 @@ func (p *resultPrinter) flushOutput() error {
 	if err := p.output.Flush(); err != nil {
 		return err
 	}
-	if p.outputDirectory != "" {
-		if err := syncDirectory(p.outputDirectory); err != nil {
-			return err
-		}
+	if err := p.syncOutput(); err != nil {
+		return err
 	}
 	for _, result := range p.unflushed {
 		p.consumer.Acknowledge(result)
 	}
 	p.unflushed = p.unflushed[:0]
 	return nil
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func newConsumerCommand(connector *connector) *cobra.Command {

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"bytes"
+	"os"
+
+	"github.com/google/renameio/v2"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/vfs"
+)
+
+// writeResultFile accepts a repeated result, but does not replace another one: the file may be its only copy.
+func writeResultFile(path string, payload []byte) error {
+	if existing, err := os.ReadFile(path); err == nil && !bytes.Equal(existing, payload) {
+		return errcode.New(errcode.AlreadyExists, "%s exists with other content; choose another --output-dir", path)
+	}
+	return renameio.WriteFile(path, payload, 0o644)
+}
+
+// syncOutput makes the written results durable if they are in files, because their acknowledgement lets the cluster
+// delete them.
+func (p *resultPrinter) syncOutput() error {
+	if p.outputDirectory != "" {
+		return vfs.OS{}.SyncDirectory(p.outputDirectory)
+	}
+	if file, isFile := p.OutOrStdout().(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file.Sync()
+		}
+	}
+	return nil
+}
