@@ -49,9 +49,12 @@ type testNode struct {
 	service *Service
 }
 
-// countLogRecords returns the number of entries, replica records and witness records on the node's disk.
+// countLogRecords returns the number of records on the node's disk, except disk marks.
 func (n *testNode) countLogRecords() (recordCount int) {
-	for _, space := range []platform.Space{platform.SpaceEntries, platform.SpaceReplica, platform.SpaceWitness} {
+	for space := range ^platform.Space(0) {
+		if space == platform.SpaceDiskMark {
+			continue
+		}
 		for _, stream := range n.env.Store.ListStreams(space) {
 			recordCount += len(n.env.Store.ListIndexes(stream))
 		}

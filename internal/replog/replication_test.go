@@ -30,11 +30,9 @@ func openAllOn(c *cluster, name, standby string) (owners []*testOwner) {
 func TestAppendsOfOneIterationShareMessagesAndIdleLogsSendNone(t *testing.T) {
 	c := newCluster(t, 1, 3, 8)
 	owners := openAllOn(c, "n0", "n1")
-	logMessageCount := 0
+	messageCounts := map[platform.Service]int{}
 	c.Intercept = func(packet sim.Packet) bool {
-		if packet.Service == platform.ServiceLog {
-			logMessageCount++
-		}
+		messageCounts[packet.Service]++
 		return true
 	}
 	for _, owner := range owners {
@@ -48,7 +46,8 @@ func TestAppendsOfOneIterationShareMessagesAndIdleLogsSendNone(t *testing.T) {
 	c.RunFor(2 * time.Second) // One disk mark follows the appends.
 	traffic := c.Traffic()
 	c.RunFor(time.Minute)
-	require.Equal(t, 4, logMessageCount)
+	// Each of three nodes sends its mark to two observers, which acknowledge it.
+	require.Equal(t, map[platform.Service]int{platform.ServiceLog: 4, platform.ServiceDiskMark: 12}, messageCounts)
 	require.Equal(t, traffic, c.Traffic())
 }
 

@@ -111,7 +111,7 @@ func TestProducerExposesLostEntries(t *testing.T) {
 	}
 	require.NoError(t, publish(1))
 	f.rollBackReplicas(f.source, func() { require.NoError(t, publish(2)) })
-	f.waitForState(f.source, runner.StateRunning)
+	require.NoError(t, f.WaitUntilHealthy())
 	require.Equal(t, errcode.DataUnavailable, errcode.Of(publish(3)))
 	require.Contains(t, f.waitForState(f.source, runner.StateDataUnavailable).Reason, "acknowledged sequence 2")
 }

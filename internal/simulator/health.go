@@ -63,12 +63,15 @@ func (c *Cluster) countInactive(members []ident.Member) (count int) {
 	return count
 }
 
-// isQuorumDestroyed reports whether lost disks leave the newest configuration without a possible quorum. Two losses can
-// do that after absent nodes have made the cluster shrink its voters.
-func (c *Cluster) isQuorumDestroyed() bool {
+// isShrunkQuorumDestroyed reports whether absent nodes have made the cluster shrink below initialVoterCount, and lost
+// disks leave those voters without a possible quorum. The initial voters must survive their fault budget unattended.
+func (c *Cluster) isShrunkQuorumDestroyed(initialVoterCount int) bool {
 	voters := slices.MaxFunc(c.ListActiveNodes(), func(a, b *node.Node) int {
 		return cmp.Compare(a.Control.State().ConfigEpoch(), b.Control.State().ConfigEpoch())
 	}).Control.State().Voters()
+	if len(voters) >= initialVoterCount {
+		return false
+	}
 	diskCount, majority := 0, len(voters)/2+1
 	for _, voter := range voters {
 		if current := c.nodes[voter.Name]; c.isActive(current) && current.Env.Self.HasSameDisk(voter) {

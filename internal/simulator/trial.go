@@ -109,11 +109,13 @@ func (t *trial) run(seed uint64) (err error) {
 func (t *trial) runRound() error {
 	world := t.cluster.World
 	t.stallConsumers(t.hasSmallDisks && world.DrawChance(0.7))
-	t.faults.runRound(world.DrawDuration(maxRoundDuration), drawFaultBudget(world, len(t.cluster.DrawActiveNode().Control.State().Voters())))
+	duration, voterCount := world.DrawDuration(maxRoundDuration), len(t.cluster.DrawActiveNode().Control.State().Voters())
+	t.faults.runRound(duration, drawFaultBudget(world, voterCount))
 	t.stallConsumers(false)
 	checkRecovered := func() error { return cmp.Or(t.undoOperatorActions(), t.checkDelivered(), t.cluster.checkHealth()) }
 	err := t.cluster.WaitUntil(checkRecovered)
-	if err != nil && t.cluster.isQuorumDestroyed() {
+	if err != nil && t.cluster.isShrunkQuorumDestroyed(voterCount) {
+		t.counts["rounds that needed a forced recovery"]++
 		if err = t.forceRecovery(); err == nil {
 			err = t.cluster.WaitUntil(checkRecovered)
 		}

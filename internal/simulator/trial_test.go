@@ -60,6 +60,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%10d %s", totals[name], name)
 	}
+	require.LessOrEqual(t, totals["rounds that needed a forced recovery"], 1+int(seedCount/100), "the voters shrink too early")
 	if seedCount >= defaultSeedCount {
 		for _, name := range []string{
 			"fault: stale disk", "fault: lost disk", "fault: fleet power loss", "checked acknowledgement", "probe answered ",
