@@ -45,7 +45,7 @@ nfpms:
 
 # The timestamp makes apt treat a later snapshot as an upgrade.
 snapshot:
-  version_template: "{{ incpatch .Version }}-dev.{{ .CommitTimestamp }}"
+  version_template: "0.0.0-dev.{{ .CommitTimestamp }}"
 
 changelog:
   disable: true

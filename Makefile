@@ -7,9 +7,9 @@ build:
 
 GORELEASER ?= $(or $(shell command -v goreleaser),$(TOOLS)/goreleaser)
 
-# Writes archives and Debian packages to dist/. A commit without a tag gives a snapshot version.
+# Writes archives and Debian packages to dist/. A commit without a version tag gives a snapshot version.
 release: $(GORELEASER)
-	$(GORELEASER) release --clean $(if $(shell git tag --points-at HEAD),,--snapshot)
+	$(GORELEASER) release --clean $(if $(shell git tag --points-at HEAD --list 'v*'),,--snapshot)
 
 cross-build:
 	for platform in linux/arm64 linux/arm darwin/arm64; do \
