@@ -27,6 +27,7 @@ func (c *localCopy) setUnusedCount(count uint32) {
 	if count != c.unusedCount {
 		c.unusedCount = count
 		c.writeManifest(count)
+		c.store.Sync(func() {}) // An idle node has no other reason to fsync.
 	}
 }
 
@@ -75,6 +76,6 @@ func (s *Service) deleteCopy(existing *localCopy) {
 		delete(s.replications, existing.hash)
 		delete(s.copies, existing.hash)
 		existing.deleteRecords()
-		s.env.Logger.Info("artifact deleted", "hash", existing.hash)
+		s.env.Store.Sync(func() { s.env.Logger.Info("artifact deleted", "hash", existing.hash) })
 	}
 }

@@ -82,7 +82,7 @@ func (d *download) considerSource(name string, sizeBytes int64) {
 		d.resetContent(sizeBytes)
 	}
 	if !hasCapacity(d.store, sizeBytes-int64(d.hashedCount)*chunkBytes) {
-		d.finish(d.service.newDiskFullError(sizeBytes))
+		d.finish(d.newDiskFullError())
 		return
 	}
 	d.source, d.requestedCount = name, d.hashedCount
@@ -111,7 +111,7 @@ func (d *download) storeChunk(index uint64, data []byte) {
 		return
 	}
 	if !hasCapacity(d.store, int64(len(data))) {
-		d.finish(d.service.newDiskFullError(d.sizeBytes))
+		d.finish(d.newDiskFullError())
 		return
 	}
 	d.store.Put(d.stream, index, data)
@@ -132,14 +132,35 @@ func (d *download) storeChunk(index uint64, data []byte) {
 	}
 }
 
-// provideContent completes the download with verified content.
+// provideContent makes verified content the source of the download.
 func (d *download) provideContent(content []byte) {
-	d.resetContent(int64(len(content)))
-	for index := uint64(1); index <= d.countChunks(); index++ {
+	if self := d.service.env.Self.Name; d.source != self {
+		d.source = self
+		d.alarm.Stop()
+		d.resetContent(int64(len(content)))
+		d.writeContent(content, 1)
+	}
+}
+
+// writeContent writes one window per fsync, so that a large upload delays neither the event loop nor log commits.
+func (d *download) writeContent(content []byte, firstIndex uint64) {
+	for index := firstIndex; index < firstIndex+windowChunks; index++ {
+		if index > d.countChunks() {
+			d.finish(nil)
+			return
+		}
 		start, end := d.getChunkRange(index)
+		if !hasCapacity(d.store, d.sizeBytes-start) {
+			d.finish(d.newDiskFullError())
+			return
+		}
 		d.store.Put(d.stream, index, bytes.Clone(content[start:end])) // A retained subslice would retain all of content.
 	}
-	d.finish(nil)
+	d.store.Sync(func() { d.writeContent(content, firstIndex+windowChunks) })
+}
+
+func (d *download) newDiskFullError() error {
+	return errcode.New(errcode.Backpressure, "node %s has no disk space for an artifact of %d bytes", d.service.env.Self.Name, d.sizeBytes)
 }
 
 func (d *download) finish(err error) {

@@ -35,7 +35,9 @@ func getTaskHash(state *controlstate.State, id ident.TaskID) string {
 func rankNodes(state *controlstate.State, hash string) []*controlstate.Node {
 	key := rendezvous.NewKey("artifact", hash)
 	nodes := slices.DeleteFunc(slices.Clone(state.Nodes()), func(node *controlstate.Node) bool { return node.Status == controlstate.NodeDown })
-	slices.SortFunc(nodes, func(a, b *controlstate.Node) int { return cmp.Compare(key.Score(a.Member.Name), key.Score(b.Member.Name)) })
+	slices.SortFunc(nodes, func(a, b *controlstate.Node) int {
+		return cmp.Compare(key.Score(a.Member.Name), key.Score(b.Member.Name))
+	})
 	return nodes
 }
 
@@ -43,7 +45,9 @@ func rankNodes(state *controlstate.State, hash string) []*controlstate.Node {
 func chooseHolders(state *controlstate.State, hash string, isExcluded func(ident.Member) bool) (holders []ident.Member) {
 	ranked, isZoneUsed := rankNodes(state, hash), map[string]bool{}
 	for _, isEligible := range []func(*controlstate.Node) bool{
-		func(node *controlstate.Node) bool { return node.Status == controlstate.NodeUp && !isZoneUsed[node.Zone] },
+		func(node *controlstate.Node) bool {
+			return node.Status == controlstate.NodeUp && !isZoneUsed[node.Zone]
+		},
 		func(node *controlstate.Node) bool { return node.Status == controlstate.NodeUp },
 		func(*controlstate.Node) bool { return true },
 	} {

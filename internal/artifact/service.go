@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/archive"
 	"furrow.example/furrow/internal/artifact/artifactpb"
 	"furrow.example/furrow/internal/controlstate"
@@ -63,10 +62,6 @@ func New(env platform.Env, control Control) *Service {
 
 // Upload stores content, whose SHA-256 the caller has computed as hash, and then acts as Replicate.
 func (s *Service) Upload(hash string, content []byte, done func(error)) {
-	if s.copies[hash] == nil && !hasCapacity(s.env.Store, int64(len(content))) {
-		done(s.newDiskFullError(int64(len(content))))
-		return
-	}
 	s.Replicate(hash, done)
 	if current := s.downloads[hash]; current != nil {
 		current.provideContent(content)
@@ -95,9 +90,6 @@ func (s *Service) Fetch(hash string, done func(error)) {
 	current := s.getDownload(hash)
 	current.waiters = append(current.waiters, done)
 }
-
-// HasCopy reports whether this node stores the whole archive.
-func (s *Service) HasCopy(hash string) bool { return s.copies[hash] != nil }
 
 // ReadChunk returns a part of a local archive, which the caller must not modify. Indexes count from 1. It returns nil
 // after the last chunk, or if this node has no copy.
@@ -206,10 +198,6 @@ func (s *Service) sendChunk(to, hash string, index uint64) {
 
 func (s *Service) send(to string, envelope *artifactpb.Envelope) {
 	s.env.Network.Send(to, platform.ServiceArtifact, platform.ClassData, envelope)
-}
-
-func (s *Service) newDiskFullError(sizeBytes int64) error {
-	return errcode.New(errcode.Backpressure, "node %s has no disk space for an artifact of %d bytes", s.env.Self.Name, sizeBytes)
 }
 
 func isValidSize(sizeBytes int64) bool { return sizeBytes > 0 && sizeBytes <= archive.MaxBytes }

@@ -54,7 +54,8 @@ func New(config Config) (*Cache, error) {
 // PrepareDirectory returns a directory with the content of the artifact, which exists at least until ctx ends.
 func (c *Cache) PrepareDirectory(ctx context.Context, hash string) (string, error) {
 	current := c.acquireEntry(hash)
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(removalDelay, func() { c.releaseEntry(hash) }) })
+	scheduleRelease := func() { time.AfterFunc(removalDelay, func() { c.releaseEntry(hash) }) }
+	defer func() { context.AfterFunc(ctx, scheduleRelease) }() // Deferred, so that no release overlaps the unpacking.
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	if current.directory == "" {

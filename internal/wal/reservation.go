@@ -21,7 +21,7 @@ func (s *Store) ReserveBytes(byteCount int64) (release func(), err error) {
 	return release, nil
 }
 
-// adjustLimit adds deltaBytes to the limit, and returns the spare files that exceed it.
+// adjustLimit adds deltaBytes to the limit, and returns the unused files that the caller must remove to meet it.
 func (p *filePool) adjustLimit(deltaBytes int64) (excess []*segmentFile, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -30,8 +30,11 @@ func (p *filePool) adjustLimit(deltaBytes int64) (excess []*segmentFile, err err
 			-deltaBytes, availableBytes)
 	}
 	p.limitBytes += deltaBytes
-	for deltaBytes < 0 && p.usedCount+int64(len(p.spares)) > p.getMaxFileCount() {
-		excess, p.spares = append(excess, p.spares[0]), p.spares[1:]
+	if deltaBytes < 0 {
+		excess, p.obsolete = p.obsolete, nil
+		for p.usedCount+int64(len(p.spares)) > p.getMaxFileCount() {
+			excess, p.spares = append(excess, p.spares[0]), p.spares[1:]
+		}
 	}
 	signal(p.wakeup)
 	return excess, nil

@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -22,6 +24,8 @@ def describe(context, message):
 
 describe.run()
 `
+	curlUploadScript = `printf '{"archive": "%s"}' "$(tar -czC code . | base64 | tr -d '\n')" |
+curl -sS --noproxy '*' --cacert ca.pem -H "Authorization: Bearer $1" --json @- "https://$2/furrow.v1.ArtifactService/UploadArtifact"`
 )
 
 func TestArtifactSurvivesFailoverAndUpdate(t *testing.T) {
@@ -47,6 +51,17 @@ func TestArtifactSurvivesFailoverAndUpdate(t *testing.T) {
 	c.writeFile("code/main.py", fmt.Sprintf(artifactTask, "second"))
 	c.runCommand("", "pipeline", "update", pipelinePath)
 	c.waitUntil("the new code runs", func() bool { return strings.Contains(processMessage(), "second 20000000") })
+
+	c.writeFile("code/main.py", fmt.Sprintf(artifactTask, "third"))
+	c.writeFile("code/data/model", "small")
+	survivor := c.nodes[slices.IndexFunc(c.nodes, func(node devNode) bool { return node.Name != owner })]
+	var uploaded struct{ Hash string }
+	response := runProgram(t, c.directory, "sh", "-c", curlUploadScript, "sh", c.createToken("admin"), survivor.APIAddress)
+	require.NoError(t, json.Unmarshal([]byte(response), &uploaded))
+	c.runCommand(fmt.Sprintf(artifactPipeline, "sha256:"+uploaded.Hash), "pipeline", "update", "-")
+	c.waitUntil("the code from curl runs", func() bool { return strings.Contains(processMessage(), "third 5") })
+	response = runProgram(t, c.directory, "sh", "-c", curlUploadScript, "sh", c.createToken("read"), survivor.APIAddress)
+	require.Contains(t, response, "PERMISSION_DENIED")
 
 	require.NoError(t, os.Truncate(c.getPath("code/data/model"), 10<<30))
 	c.requireFailure(`TOO_LARGE.*256 MiB.*data/model`, "", "pipeline", "update", pipelinePath)
