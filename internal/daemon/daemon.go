@@ -63,7 +63,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
-	startCollectorTuning()
 	d := &Daemon{config: config, Loop: eventloop.New(config.System.WallTime)}
 	defer func() { err = errors.Join(err, d.closeResources()) }()
 	for _, start := range []func() error{d.loadCredentials, d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
@@ -71,6 +70,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
+	startCollectorTuning() // The start reads every stored entry, which must not count as a busy period.
 	config.Logger.Info("node started", "member", d.Node.Env.Self.String(), "address", d.config.Advertise, "api", d.config.AdvertiseAPI)
 
 	group, ctx := errgroup.WithContext(ctx)
