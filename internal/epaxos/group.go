@@ -105,10 +105,15 @@ func (g *Group) handleEnvelope(from ident.Member, envelope *epaxospb.Envelope) {
 	}
 	if epoch != g.config.Epoch {
 		g.sendAnnouncement(from.Name, epoch > g.config.Epoch)
+	} else if envelope.GetProbe() != nil {
+		g.reportWipedDisk(from)
 	}
 
 	switch body := envelope.GetBody().(type) {
 	case *epaxospb.Envelope_ProbeReply:
+		if g.replica != nil && epoch == g.replica.config.Epoch {
+			g.replica.recordWipedVoter(from)
+		}
 		g.handleProbeReply(from, epoch, body.ProbeReply)
 	case *epaxospb.Envelope_ChunkRequest:
 		g.serveChunk(from.Name, epoch, body.ChunkRequest.GetIndex())

@@ -21,6 +21,8 @@ type quorums struct {
 	fast int
 	// fastSlack is the number of voters that a fast quorum omits.
 	fastSlack int
+	// wiped are the voters that count towards an enlarged quorum without answering; see wiped.go.
+	wiped voterSet
 }
 
 // newQuorums chooses the smallest fast quorum for which recovery can always decide.
@@ -37,7 +39,7 @@ func newQuorums(voterCount int) quorums {
 }
 
 func (q quorums) isQuorum(voters tally) bool {
-	return voters.unrestarted.count() >= q.majority || voters.all.count() >= q.enlarged
+	return voters.unrestarted.count() >= q.majority || (voters.all|q.wiped).count() >= q.enlarged
 }
 
 // voterSet is a set of indexes into Config.Voters.

@@ -61,6 +61,7 @@ func (r *replica) handleRecoverReply(from voter, target *instance, reply *epaxos
 		current.commandHolders = current.commandHolders.with(from.index)
 	}
 	evidence.addRecord(from, target.id, decodeRecord(reply.GetRecord()))
+	r.addWipedRecords(evidence, target.id)
 	if !r.quorums.isQuorum(evidence.responders) {
 		return
 	}

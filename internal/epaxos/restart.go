@@ -54,7 +54,7 @@ func (s *restart) probeVoters() {
 func (s *restart) handleProbeResult(result *probeResult) {
 	r := s.replica
 	s.nextVoters = nil
-	if result.responders.unrestarted.count() >= r.quorums.majority || !result.hasQuorum() || !s.mergeProgress(result) {
+	if result.responders.unrestarted.count() >= r.quorums.majority || !r.quorums.isQuorum(result.responders) || !s.mergeProgress(result) {
 		return
 	}
 	if !r.isVoting {

@@ -180,3 +180,42 @@ func TestFaultCase02RestartedVoterCompletesNoMajority(t *testing.T) {
 		})
 	}
 }
+
+// Only a bare majority has the command, and two of those voters lose it during a power loss of all.
+func TestPowerLossWithWipedVotersIsUnattended(t *testing.T) {
+	for _, voterCount := range []int{5, 7} {
+		for wipedCount := 1; wipedCount <= maxRollbacks; wipedCount++ {
+			t.Run(fmt.Sprintf("voters=%d/wiped=%d", voterCount, wipedCount), func(t *testing.T) {
+				c, majority := newCluster(t, 1, voterCount, voterCount), newQuorums(voterCount).majority
+				image := c.hosts[1].CopyDisk()
+				c.blockLinks(listRange(0, majority), listRange(majority, voterCount))
+				c.executeWrite(0, 0)
+				c.hosts[1].RestoreDisk(image)
+				for index := range wipedCount {
+					c.hosts[index].WipeDisk()
+				}
+				c.restartNodes(listRange(0, voterCount)...)
+				c.healNetwork()
+				c.waitForVoters(10*time.Second, listRange(wipedCount, voterCount)...)
+				require.EqualValues(t, 1, c.nodes[majority].state.Registers[0].LastWriter)
+			})
+		}
+	}
+}
+
+func TestWipedVotersDoNotReplaceTheAbsentIntactOne(t *testing.T) {
+	c := newCluster(t, 1, 5, 5)
+	c.blockLinks([]int{0, 1, 2}, []int{3, 4})
+	c.executeWrite(0, 0)
+	c.hosts[0].WipeDisk()
+	c.hosts[1].WipeDisk()
+	c.hosts[2].Crash()
+	c.restartNodes(0, 1, 3, 4)
+	c.healNetwork()
+	c.world.RunFor(30 * time.Second)
+	require.Len(t, c.history.commits, 1)
+
+	c.restartNodes(2)
+	c.waitForVoters(10*time.Second, 2, 3, 4)
+	require.EqualValues(t, 1, c.nodes[4].state.Registers[0].LastWriter)
+}

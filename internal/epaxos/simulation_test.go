@@ -131,5 +131,6 @@ func (c *cluster) hasSurvivingQuorum() bool {
 		}
 	}
 	majority := len(voters)/2 + 1
-	return len(c.listUnrestartedVoters()) >= majority || diskCount >= min(majority+2, len(voters))
+	return len(c.listUnrestartedVoters()) >= majority || diskCount >= min(majority+2, len(voters)) ||
+		majority > 2 && diskCount >= max(majority, len(voters)-2)
 }

@@ -87,8 +87,8 @@ var catalog = []defect{
 	{
 		name:     "P6 count a rolled-back voter like any other",
 		file:     "internal/epaxos/quorum.go",
-		original: "voters.all.count() >= q.enlarged",
-		mutated:  "voters.all.count() >= q.majority",
+		original: "(voters.all|q.wiped).count() >= q.enlarged",
+		mutated:  "(voters.all|q.wiped).count() >= q.majority",
 		check:    check{"internal/epaxos", "TestFaultCase02RestartedVoterCompletesNoMajority", "Error"},
 	},
 	{
