@@ -71,7 +71,9 @@ func (t *Transport) handleSealedPacket(packet udpbatch.Packet, now time.Time) {
 	}
 	number, plaintext, ok := s.open(packet.Data)
 	if ok && !s.peer.received.isReplay(number) && t.content.decode(plaintext) {
-		s.address, s.isSuspect = packet.Source, false
+		if number >= s.peer.received.numbers.end() { // An older packet may come from an address that the peer has left.
+			s.address, s.isSuspect = packet.Source, false
+		}
 		s.peer.handleContent(number, &t.content, now)
 	}
 }

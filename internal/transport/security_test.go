@@ -116,3 +116,30 @@ func TestRecordedPacketsRevealNothingAndCannotBeReplayed(t *testing.T) {
 		}
 	})
 }
+
+func TestLatePacketFromAnotherAddressDoesNotRedirectTheSession(t *testing.T) {
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		listen := cluster.listen
+		cluster.listen = func(link *radio.Radio, port uint16) net.PacketConn {
+			return &recordingSocket{PacketConn: listen(link, port)}
+		}
+		a, b := cluster.startPair()
+		a.deliverMessage(t, b, platform.ClassData, 100)
+		time.Sleep(time.Second)
+		a.radio.SetConnected(false)
+		a.sendMessage("b", platform.ClassHeartbeat, 100)
+		packets := a.socket.(*recordingSocket).listPackets()
+		time.Sleep(time.Second)
+		a.radio.SetConnected(true)
+		a.deliverMessage(t, b, platform.ClassData, 100)
+
+		silent := listen(radio.New(0, cleanLink), 2000)
+		defer silent.Close()
+		_, err := silent.WriteTo(packets[len(packets)-1], b.socket.LocalAddr())
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		b.sendMessage("a", platform.ClassData, 100)
+		time.Sleep(35 * time.Millisecond)
+		require.Len(t, a.listReceipts(), 1)
+	})
+}
