@@ -90,6 +90,8 @@ func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
 	err = p.printResults(ctx)
 	if errors.Is(err, io.EOF) || p.isFollowing && errors.Is(err, context.Canceled) {
 		err = nil
+	} else if errors.Is(err, context.Canceled) {
+		err = cmp.Or(context.Cause(ctx), err)
 	}
 	// The cursor is committed after a signal too, so that the next run repeats nothing.
 	closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), p.timeout)

@@ -27,11 +27,19 @@ func newNodeCommand(connector *connector) *cobra.Command {
 		newDrainCommand(connector),
 		&cobra.Command{
 			Use: "revoke NAME", Short: "Lock a node's credentials out of the cluster permanently", Args: requireArguments(1),
-			RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
-				return in.printOnSuccess(in.client.RevokeNode(ctx, in.arguments[0]), "Revoked node %s.", in.arguments[0])
-			}),
+			RunE: connector.withClient(revokeNode),
 		},
 	)
+}
+
+// revokeNode accepts any name, because a stolen node may have been removed already. The warning reveals a typing error.
+func revokeNode(ctx context.Context, in *invocation) error {
+	name := in.arguments[0]
+	members, err := in.client.ListMembers(ctx)
+	if err == nil && !slices.ContainsFunc(members, func(member *furrowv1.Node) bool { return member.GetName() == name }) {
+		in.PrintErrf("furrow: warning: no current member has the name %q; check its spelling\n", name)
+	}
+	return in.printOnSuccess(in.client.RevokeNode(ctx, name), "Revoked node %s.", name)
 }
 
 func listNodes(ctx context.Context, in *invocation) error {

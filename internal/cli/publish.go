@@ -44,6 +44,9 @@ func newPublishCommand(connector *connector) *cobra.Command {
 			if p.isKeyFileName && len(p.paths) == 0 {
 				return newUsageError(command, errors.New("--key-from-name requires --file"))
 			}
+			if command.Flags().Changed("producer") && p.config.Name == "" { // A repetition would add duplicates.
+				return errcode.New(errcode.InvalidArgument, "--producer is empty; give an id, or omit the flag for a new producer")
+			}
 			if len(p.paths) > 0 && len(arguments) > 1 {
 				return nil // The shell expanded --file *.png.
 			}

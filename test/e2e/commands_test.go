@@ -24,6 +24,7 @@ func TestCommands(t *testing.T) {
 		"pipeline lifecycle":  testPipelineLifecycle,
 		"repeated submission": testRepeatedSubmission,
 		"repeated producer":   testRepeatedProducer,
+		"unknown revocation":  testRevocationOfUnknownNodeWarns,
 		"partitioned graph":   testPartitionedGraph,
 		"unplaced task":       testUnplacedTask,
 		"limits":              testLimits,
@@ -76,8 +77,14 @@ func testRepeatedProducer(_ *testing.T, c *cluster) {
 	c.runCommand(complete, arguments...)
 	c.requireFailure("PRODUCER_MISMATCH", strings.Replace(complete, "line-7\n", "changed\n", 1)+"new\n", arguments...)
 	c.requireFailure("PRODUCER_MISMATCH", "new\n", arguments...)
+	c.requireFailure("--producer is empty", complete, "publish", "producer", "--producer", "")
 	c.requireResults("producer", 1, 100)
 	c.requireDelivery("producer", 101, 101)
+}
+
+func testRevocationOfUnknownNodeWarns(t *testing.T, c *cluster) {
+	c.runCommand("", "node", "revoke", "mistyped")
+	require.Contains(t, c.lastOutput, `no current member has the name "mistyped"`)
 }
 
 func testPartitionedGraph(t *testing.T, c *cluster) {
