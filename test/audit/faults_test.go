@@ -37,6 +37,7 @@ var faults = []struct {
 	{"kill an owner", func(i *injector) { i.restartNodes(i.chooseHolders(1), nil) }},
 	{"kill two holders", func(i *injector) { i.restartNodes(i.chooseHolders(2), nil) }},
 	{"kill all nodes", func(i *injector) { i.restartNodes(i.Nodes, nil) }},
+	{"kill all nodes and wipe two holders", (*injector).wipeDuringPowerLoss},
 	{"pause an owner", func(i *injector) { i.pauseNodes(i.chooseHolders(1), i.waitRandomTime) }},
 	{"pause two holders", func(i *injector) { i.pauseNodes(i.chooseHolders(2), i.waitRandomTime) }},
 	{"wipe two holders", func(i *injector) { i.restartNodes(i.chooseHolders(2), os.RemoveAll) }},
@@ -125,6 +126,13 @@ func (i *injector) pauseNodes(nodes []*node, whilePaused func()) {
 	i.signalNodes(syscall.SIGSTOP, nodes)
 	defer i.signalNodes(syscall.SIGCONT, nodes)
 	whilePaused()
+}
+
+func (i *injector) wipeDuringPowerLoss() {
+	nodes := i.rankNodes(i.pipeline)
+	i.killNodes(nodes[2:])
+	i.restartNodes(nodes[:2], os.RemoveAll)
+	i.startNodes(nodes[2:])
 }
 
 func (i *injector) restartRepeatedly() {
