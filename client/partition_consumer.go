@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -31,6 +32,8 @@ type consumeStream struct {
 	// creditBytes is what the node may still send. One result may overdraw it.
 	creditBytes  int
 	sentSequence uint64
+	// streamSequence is the last result that this stream has delivered or started after.
+	streamSequence uint64
 }
 
 func (q *partitionConsumer) run(ctx context.Context) {
@@ -57,10 +60,17 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 	first := stream.buildRequest()
 	first.Task, first.Consumer, first.DeadLetters = q.task, c.config.Name, c.config.DeadLetters
 	if q.receivedSequence > 0 {
-		first.AfterSequence = new(q.receivedSequence)
+		first.AfterSequence, stream.streamSequence = new(q.receivedSequence), q.receivedSequence
 	}
 	c.mutex.Unlock()
-	return runStream(attempt, c.client.rpc.ConsumeStream, first, stream.waitForRequest, stream.handleResponse)
+	err := runStream(attempt, c.client.rpc.ConsumeStream, first, stream.waitForRequest, stream.handleResponse)
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if errcode.Of(wire.DecodeError(err)) == errcode.Conflict && q.receivedSequence > stream.streamSequence {
+		return errcode.New(errcode.Unavailable, "an overlapping stream has received and acknowledged the results after %d", stream.streamSequence)
+	}
+	return err
 }
 
 func (s *consumeStream) getGrantableBytes() int {
@@ -118,7 +128,7 @@ func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse)
 
 func (s *consumeStream) enqueueResult(result *furrowv1.Result) error {
 	size := result.SizeVT()
-	s.creditBytes -= size
+	s.creditBytes, s.streamSequence = s.creditBytes-size, result.GetSequence()
 	switch {
 	case s.hasEnded || result.GetSequence() <= s.receivedSequence:
 		s.releaseBytes(0) // The credit of a discarded result can be granted again.
