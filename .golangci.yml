@@ -21,7 +21,7 @@ linters:
       rules:
         state-machines:
           files:
-            - "**/internal/{epaxos,controlstate,control,detector,placement,scheduler,replog,runner,proxy,gateway,query,overview,steplog}/**"
+            - "**/internal/{epaxos,controlstate,control,detector,diskmark,relay,placement,scheduler,replog,runner,proxy,gateway,query,overview,steplog}/**"
             - "!$test"
             - "!**/*test/*"
           deny:
@@ -47,7 +47,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: internal/(epaxos|controlstate|control|detector|placement|scheduler|replog|runner|proxy|gateway|query|overview|steplog|sim)/
+        path-except: internal/(epaxos|controlstate|control|detector|diskmark|relay|placement|scheduler|replog|runner|proxy|gateway|query|overview|steplog|sim)/
 
 formatters:
   enable: [gofmt, goimports]

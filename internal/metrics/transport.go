@@ -17,6 +17,8 @@ var serviceNames = map[platform.Service]string{
 	platform.ServiceGateway:   "gateway",
 	platform.ServiceQuery:     "query",
 	platform.ServiceArtifact:  "artifact",
+	platform.ServiceDiskMark:  "disk_mark",
+	platform.ServiceRelay:     "relay",
 }
 
 type transportCollector struct{ network *transport.Transport }

@@ -4,6 +4,7 @@ package node
 import (
 	"furrow.example/furrow/internal/control"
 	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/diskmark"
 	"furrow.example/furrow/internal/executor"
 	"furrow.example/furrow/internal/gateway"
 	"furrow.example/furrow/internal/overview"
@@ -42,7 +43,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Detector = detector.New(env, n.Control)
 	n.Placement = placement.New(env, n.Control, n.Detector)
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector)
-	n.Logs = replog.New(env, n.Control, n.Detector, n.Placement)
+	n.Logs = replog.New(env, n.Control, n.Detector, n.Placement, diskmark.New(env, n.Control.State()))
 	n.Runner = runner.New(env, n.Control, n.Detector, n.Logs, config.Launcher)
 	n.Gateway = gateway.New(env, n.Control, n.Detector, n.Logs)
 	n.Query = query.New(env, n.Runner)

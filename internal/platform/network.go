@@ -27,6 +27,8 @@ const (
 	ServiceGateway
 	ServiceQuery
 	ServiceArtifact
+	ServiceDiskMark
+	ServiceRelay
 )
 
 // Class is the priority of a message. Lower values are sent first.

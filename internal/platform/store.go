@@ -21,6 +21,7 @@ const (
 	SpaceEntries
 	// SpaceCache holds copies that can be fetched again.
 	SpaceCache
+	SpaceDiskMark
 )
 
 // Stream names a sparse sequence of records. The owner of Space chooses the meaning of ID.

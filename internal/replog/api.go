@@ -6,6 +6,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/diskmark"
 	"furrow.example/furrow/internal/ident"
 )
 
@@ -71,6 +72,12 @@ type Detector interface {
 	Health(name string) detector.Health
 	Watch(listener func(name string, health detector.Health))
 	FollowerTimeout() time.Duration
+}
+
+// DiskMarks detects that a restarted node's disk was rolled back.
+type DiskMarks interface {
+	NoteWrite()
+	VerifyDisk(earlier, current ident.Member) diskmark.Verdict
 }
 
 // Placement chooses followers and witnesses.

@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/control/controltest"
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/detector"
+	"furrow.example/furrow/internal/diskmark"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/placement"
 	"furrow.example/furrow/internal/platform"
@@ -46,6 +47,16 @@ type testNode struct {
 	control *controltest.Service
 	policy  *testPolicy
 	service *Service
+}
+
+// countLogRecords returns the number of entries, replica records and witness records on the node's disk.
+func (n *testNode) countLogRecords() (recordCount int) {
+	for _, space := range []platform.Space{platform.SpaceEntries, platform.SpaceReplica, platform.SpaceWitness} {
+		for _, stream := range n.env.Store.ListStreams(space) {
+			recordCount += len(n.env.Store.ListIndexes(stream))
+		}
+	}
+	return recordCount
 }
 
 // testPolicy is the real placement, unless a test sets witnesses.
@@ -120,7 +131,7 @@ func (c *cluster) addNode() string {
 		control := c.authority.Join(env, controlstate.Node{Zone: zone})
 		health := viewDetector{control}
 		policy := &testPolicy{Policy: placement.New(env, control, health)}
-		node := &testNode{env: env, control: control, policy: policy, service: New(env, control, health, policy)}
+		node := &testNode{env: env, control: control, policy: policy, service: New(env, control, health, policy, diskmark.New(env, control.State()))}
 		control.Watch(func(change controlstate.Change) {
 			for _, id := range change.Tasks {
 				if task, found := control.State().Task(id); found && task.Owner == env.Self {
@@ -217,6 +228,9 @@ func (c *cluster) countEntries(name string) (entryCount int) {
 // interceptMessages drops each batch with a message for which isDelivered returns false.
 func (c *cluster) interceptMessages(isDelivered func(sim.Packet, *replogpb.Message) bool) {
 	c.Intercept = func(packet sim.Packet) bool {
+		if packet.Service != platform.ServiceLog {
+			return true
+		}
 		var batch replogpb.Batch
 		require.NoError(c.t, batch.UnmarshalVT(packet.Payload))
 		return !slices.ContainsFunc(batch.Messages, func(message *replogpb.Message) bool { return !isDelivered(packet, message) })
@@ -226,7 +240,7 @@ func (c *cluster) interceptMessages(isDelivered func(sim.Packet, *replogpb.Messa
 // deliverPacket hands an intercepted packet to its receiver.
 func (c *cluster) deliverPacket(packet sim.Packet) {
 	var batch replogpb.Batch
-	if batch.UnmarshalVT(packet.Payload) == nil && c.Host(packet.To).IsRunning() {
+	if packet.Service == platform.ServiceLog && batch.UnmarshalVT(packet.Payload) == nil && c.Host(packet.To).IsRunning() {
 		receiver := c.nodes[packet.To]
 		receiver.env.Clock.AfterFunc(0, func() { receiver.service.handleBatch(packet.From, &batch) })
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/diskmark"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/replog/manifest"
@@ -27,8 +28,8 @@ type failover struct {
 }
 
 type fencedReplica struct {
-	held        manifest.Extents
-	isRestarted bool
+	member ident.Member
+	held   manifest.Extents
 }
 
 // startFailover runs after the local replica has been fenced.
@@ -105,7 +106,7 @@ func (l *Log) handleFenceReplicaReply(from ident.Member, reply *replogpb.Holding
 func (l *Log) recordFencedReplica(member ident.Member, held manifest.Extents) {
 	for position, named := range l.layout.LastSegment().Replicas {
 		if member.HasSameDisk(named) {
-			l.failover.replies[position] = &fencedReplica{held: held, isRestarted: member != named}
+			l.failover.replies[position] = &fencedReplica{member: member, held: held}
 		}
 	}
 }
@@ -138,24 +139,43 @@ func (l *Log) finishAdopting() {
 // findRequiredIndex returns an upper bound of what earlier owners have committed and can still commit.
 //
 // An unrestarted replica gives one by itself. A restarted replica may have been rolled back, so without an unrestarted
-// one the bound is the longest of all three. A lost disk counts as empty, provided that another replies.
+// one the bound is the longest reply, if canTrustRestarted.
 func (l *Log) findRequiredIndex() (requiredIndex uint64, isKnown bool) {
 	shortestUnrestarted, longestRestarted := manifest.MaxIndex, uint64(0)
-	hasReply, isComplete := false, true
 	for position, reply := range l.failover.replies {
 		switch {
 		case reply == nil:
-			isComplete = isComplete && l.isLost(&l.failover.fenceRequest, l.layout.LastSegment().Replicas[position])
-		case reply.isRestarted:
-			hasReply, longestRestarted = true, max(longestRestarted, l.findEnd(reply.held))
-		default:
+		case reply.member == l.layout.LastSegment().Replicas[position]:
 			shortestUnrestarted = min(shortestUnrestarted, l.findEnd(reply.held))
+		default:
+			longestRestarted = max(longestRestarted, l.findEnd(reply.held))
 		}
 	}
 	if shortestUnrestarted != manifest.MaxIndex {
 		return shortestUnrestarted, true
 	}
-	return longestRestarted, hasReply && isComplete
+	return longestRestarted, l.canTrustRestarted()
+}
+
+// canTrustRestarted reports whether one of the restarted replicas that have replied has every committed entry.
+//
+// If all three have replied or are lost, that holds unless three disks have lost data, and disk marks serve only to
+// detect that. A replica that is merely absent may have the only copy, so disk marks must then confirm another.
+func (l *Log) canTrustRestarted() bool {
+	request := &l.failover.fenceRequest
+	hasIntact, hasUnverified, areOthersLost := false, false, true
+	for position, named := range l.layout.LastSegment().Replicas {
+		switch reply := l.failover.replies[position]; {
+		case reply != nil:
+			verdict := l.marks.VerifyDisk(named, reply.member)
+			hasIntact, hasUnverified = hasIntact || verdict == diskmark.Intact, hasUnverified || verdict == diskmark.Unknown
+		case !l.isAbsent(request, named):
+			return false
+		case !l.isLost(request, named):
+			areOthersLost = false
+		}
+	}
+	return hasIntact || hasUnverified && areOthersLost && request.isOverdue()
 }
 
 func (l *Log) adopt() {

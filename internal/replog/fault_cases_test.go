@@ -153,6 +153,6 @@ func TestFaultCase13MessagesOfOldEpochsAndDeletedPipelinesHaveNoEffect(t *testin
 	c.RunFor(time.Second)
 	replay()
 	for name, node := range c.nodes {
-		require.Zero(t, node.env.Store.Usage().LiveBytes, name)
+		require.Zero(t, node.countLogRecords(), name)
 	}
 }

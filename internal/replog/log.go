@@ -69,6 +69,7 @@ func newLog(service *Service, task *controlstate.Task, observer Observer) *Log {
 			outbox:   service.outbox,
 			peers:    service.peers,
 			detector: service.detector,
+			marks:    service.marks,
 		},
 		content:  content{local: service.replicas.GetOrCreate(task.ID), firstIndex: 1},
 		service:  service,

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/replog/replogpb"
@@ -35,6 +36,8 @@ type peerTable struct {
 	control Control
 	outbox  *outbox
 	peers   map[string]*peer
+	// downTimes holds, for each node that is Down in the view, when this node learned that.
+	downTimes map[string]time.Duration
 }
 
 // unknownPeer stands for a node that has sent nothing. Its disk counts as empty.
@@ -47,7 +50,7 @@ var unknownPeer = peer{
 }
 
 func newPeerTable(env platform.Env, control Control, outbox *outbox) *peerTable {
-	return &peerTable{env: env, control: control, outbox: outbox, peers: map[string]*peer{}}
+	return &peerTable{env: env, control: control, outbox: outbox, peers: map[string]*peer{}, downTimes: map[string]time.Duration{}}
 }
 
 // get returns the named peer for reading.
@@ -85,8 +88,13 @@ func (t *peerTable) observe(from ident.Member, usage platform.DiskUsage) (hasCha
 
 // applyRecord follows a change of the named node's record.
 func (t *peerTable) applyRecord(name string) {
-	known, found := t.peers[name]
-	switch node, hasRecord := t.control.State().Node(name); {
+	node, hasRecord := t.control.State().Node(name)
+	if !hasRecord || node.Status != controlstate.NodeDown {
+		delete(t.downTimes, name)
+	} else if !t.isDownFor(name, 0) {
+		t.downTimes[name] = t.env.Clock.Now()
+	}
+	switch known, found := t.peers[name]; {
 	case !hasRecord:
 		delete(t.peers, name)
 	case found && known.recorded != node.Member:
@@ -109,6 +117,11 @@ func (t *peerTable) findLatestRun(member ident.Member) ident.Member {
 func (t *peerTable) isLost(member ident.Member) bool {
 	_, hasRecord := t.control.State().Node(member.Name)
 	return !t.findLatestRun(member).HasSameDisk(member) || !hasRecord && t.control.IsMember()
+}
+
+func (t *peerTable) isDownFor(name string, duration time.Duration) bool {
+	downTime, isDown := t.downTimes[name]
+	return isDown && t.env.Clock.Now()-downTime >= duration
 }
 
 func (t *peerTable) noteAnswer(name string) { t.getOrCreate(name).answerTime = t.env.Clock.Now() }

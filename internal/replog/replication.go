@@ -70,6 +70,7 @@ func (l *Log) handleWriteReply(from ident.Member, reply *replogpb.WriteReply) {
 func (l *Log) replicate() {
 	if l.needsSync {
 		l.needsSync = false
+		l.marks.NoteWrite()
 		stored := slices.Clone(l.localExtents())
 		l.env.Store.Sync(func() {
 			l.synced = stored

@@ -30,7 +30,13 @@ func openAllOn(c *cluster, name, standby string) (owners []*testOwner) {
 func TestAppendsOfOneIterationShareMessagesAndIdleLogsSendNone(t *testing.T) {
 	c := newCluster(t, 1, 3, 8)
 	owners := openAllOn(c, "n0", "n1")
-	startCount := c.Traffic().MessageCount
+	logMessageCount := 0
+	c.Intercept = func(packet sim.Packet) bool {
+		if packet.Service == platform.ServiceLog {
+			logMessageCount++
+		}
+		return true
+	}
 	for _, owner := range owners {
 		owner.appendEntries(10, 100)
 	}
@@ -39,8 +45,11 @@ func TestAppendsOfOneIterationShareMessagesAndIdleLogsSendNone(t *testing.T) {
 		require.EqualValues(t, 10, owner.commitIndex)
 		require.Empty(t, owner.log.uncommitted)
 	}
+	c.RunFor(2 * time.Second) // One disk mark follows the appends.
+	traffic := c.Traffic()
 	c.RunFor(time.Minute)
-	require.EqualValues(t, 4, c.Traffic().MessageCount-startCount)
+	require.Equal(t, 4, logMessageCount)
+	require.Equal(t, traffic, c.Traffic())
 }
 
 func TestFollowersOfIdleLogLearnTrimAndCommitIndex(t *testing.T) {
@@ -214,7 +223,7 @@ func TestDeletedPipelineLeavesNoRecordOnceConfirmed(t *testing.T) {
 	c.authority.HasQuorum = true
 	c.RunFor(2 * sweepInterval)
 	for name, node := range c.nodes {
-		require.Zero(t, node.env.Store.Usage().LiveBytes, name)
+		require.Zero(t, node.countLogRecords(), name)
 	}
 }
 

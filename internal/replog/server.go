@@ -21,6 +21,7 @@ type server struct {
 	replicas  *replica.Store
 	witnesses *witness.Store
 	collector *collector
+	marks     DiskMarks
 }
 
 // request identifies the owner that sent a message.
@@ -197,6 +198,7 @@ func (s *server) reject(origin request) {
 }
 
 func (s *server) replyAfterSync(origin request, class platform.Class, reply *replogpb.Message) {
+	s.marks.NoteWrite()
 	s.env.Store.Sync(func() { s.reply(origin, class, reply) })
 }
 

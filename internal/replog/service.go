@@ -28,6 +28,7 @@ type Service struct {
 	control   Control
 	detector  Detector
 	placement Placement
+	marks     DiskMarks
 
 	replicas *replica.Store
 	server   *server
@@ -45,12 +46,13 @@ type Service struct {
 }
 
 // New loads this node's replicas and witness records and starts to serve them.
-func New(env platform.Env, control Control, detector Detector, placement Placement) *Service {
+func New(env platform.Env, control Control, detector Detector, placement Placement, marks DiskMarks) *Service {
 	s := &Service{
 		env:       env,
 		control:   control,
 		detector:  detector,
 		placement: placement,
+		marks:     marks,
 		replicas:  replica.Load(env.Store),
 		logs:      map[ident.TaskID]*Log{},
 	}
@@ -68,6 +70,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 		outbox:    s.outbox,
 		replicas:  s.replicas,
 		witnesses: witnesses,
+		marks:     marks,
 		collector: newCollector(env, control, s.outbox, s.replicas, witnesses),
 	}
 

@@ -15,6 +15,9 @@ const (
 	maxRetryDelay = time.Second
 	// overdueAttemptCount is the number of attempts within which every reachable node has replied.
 	overdueAttemptCount = 3
+	// absenceTimeout is how long a Down node is awaited when only restarted nodes have replied. Its reply is exact, and
+	// disk marks are not, so the wait covers a short outage and the spread of boot times.
+	absenceTimeout = 8 * time.Second
 )
 
 // session is what the parts of one Log share: its identity, its way to other nodes and its one timer.
@@ -25,6 +28,7 @@ type session struct {
 	outbox   *outbox
 	peers    *peerTable
 	detector Detector
+	marks    DiskMarks
 	// alarm schedules the Log. Each Log.advance registers all deadlines that still matter.
 	alarm *platform.Alarm
 }
@@ -65,6 +69,12 @@ func (s *session) recordAttempt(request *retry, timeout time.Duration) {
 // member gets the time to reply.
 func (s *session) isLost(request *retry, member ident.Member) bool {
 	return request.isOverdue() && s.peers.isLost(member)
+}
+
+// isAbsent reports whether request has waited so long for member that the disk marks of restarted members may take the
+// place of its reply.
+func (s *session) isAbsent(request *retry, member ident.Member) bool {
+	return s.isLost(request, member) || request.isOverdue() && s.peers.isDownFor(member.Name, absenceTimeout)
 }
 
 func (s *session) trace(event string, attributes ...any) {

@@ -30,7 +30,7 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 	if l.phase == phaseAdopting && l.isWaitingForReplica() {
 		replicas := l.layout.LastSegment().Replicas
 		return errcode.DataUnavailable, fmt.Sprintf(
-			"the entries after index %d are stored on %s; one that has not restarted, or all three, must be reachable",
+			"the entries after index %d are stored on %s; one whose disk is known to be intact must be reachable",
 			l.commitIndex, joinNames(replicas[:]))
 	}
 	if !l.isAdopted() {

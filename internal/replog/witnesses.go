@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/diskmark"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/replog/manifest"
@@ -74,7 +75,7 @@ func (c *witnessClient) handleFenceReply(from ident.Member, reply *replogpb.Fenc
 
 // finishFence returns the highest manifest of a fenced quorum, or nil while there is none.
 func (c *witnessClient) finishFence() *manifest.Manifest {
-	if c.latest == nil || !c.fence.replies.HasFenceQuorum(c.newLossTest(c.fence)) {
+	if c.latest == nil || !c.fence.replies.HasFenceQuorum(c.newEvidence(c.fence)) {
 		return nil
 	}
 	c.fence = nil
@@ -143,12 +144,18 @@ func (c *witnessClient) isPublished() bool {
 }
 
 func (c *witnessClient) hasWriteQuorum(round *witnessRound) bool {
-	round.hasQuorum = round.hasQuorum || round.replies.HasWriteQuorum(c.newLossTest(round))
+	round.hasQuorum = round.hasQuorum || round.replies.HasWriteQuorum(c.newEvidence(round))
 	return round.hasQuorum
 }
 
-func (c *witnessClient) newLossTest(round *witnessRound) func(ident.Member) bool {
-	return func(member ident.Member) bool { return c.isLost(&round.request, member) }
+func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {
+	return witness.Evidence{
+		IsLost:   func(member ident.Member) bool { return c.isLost(&round.request, member) },
+		IsAbsent: func(member ident.Member) bool { return c.isAbsent(&round.request, member) },
+		IsIntact: func(earlier, current ident.Member) bool {
+			return c.marks.VerifyDisk(earlier, current) == diskmark.Intact
+		},
+	}
 }
 
 // sendRequests repeats each unfinished round to the members that have not replied.

@@ -75,13 +75,16 @@ func TestReplayNeedsNoDeliveryAfterTheAssignment(t *testing.T) {
 }
 
 // rollBackReplicas runs action, and then restarts all replicas of a task with the disks that they had before it.
+// No disk mark arrives meanwhile, so only the task's clients can expose the rollback.
 func (f *fixture) rollBackReplicas(id ident.TaskID, action func()) {
 	replicas := f.GetTaskStatus(id).Replicas
 	var images []sim.DiskImage
 	for _, name := range replicas {
 		images = append(images, f.World.Host(name).CopyDisk())
 	}
+	f.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceDiskMark }
 	action()
+	f.World.Intercept = nil
 	require.ElementsMatch(f.t, replicas, f.GetTaskStatus(id).Replicas)
 	for index, name := range replicas {
 		f.World.Host(name).RestoreDisk(images[index])
@@ -108,7 +111,7 @@ func TestProducerExposesLostEntries(t *testing.T) {
 	}
 	require.NoError(t, publish(1))
 	f.rollBackReplicas(f.source, func() { require.NoError(t, publish(2)) })
-	require.NoError(t, f.WaitUntilHealthy())
+	f.waitForState(f.source, runner.StateRunning)
 	require.Equal(t, errcode.DataUnavailable, errcode.Of(publish(3)))
 	require.Contains(t, f.waitForState(f.source, runner.StateDataUnavailable).Reason, "acknowledged sequence 2")
 }

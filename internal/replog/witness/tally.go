@@ -17,11 +17,26 @@ const (
 //
 // A quorum grows by one for each restarted member in it, because that member's disk may have been rolled back. It grows
 // by at most toleratedLossCount, and at most to all members that are not lost: waiting for those gains nothing. It
-// never shrinks below the size at which every fence quorum intersects every write quorum.
+// never shrinks below the size at which every fence quorum intersects every write quorum. Once all silent members
+// are absent, a restarted member whose disk is confirmed to be intact counts as unrestarted.
 type Tally struct {
-	members                          []ident.Member
-	missing                          []ident.Member
-	unrestartedCount, restartedCount int
+	members          []ident.Member
+	missing          []ident.Member
+	unrestartedCount int
+	restarts         []restart
+}
+
+// restart is a reply from current, a later incarnation of the member earlier.
+type restart struct{ earlier, current ident.Member }
+
+// Evidence is what the caller knows about the members besides their replies.
+type Evidence struct {
+	// IsLost reports whether the disk of a silent member is gone.
+	IsLost func(ident.Member) bool
+	// IsAbsent reports whether a silent member is lost, or is not expected to return soon.
+	IsAbsent func(ident.Member) bool
+	// IsIntact reports whether current is confirmed to have what earlier wrote.
+	IsIntact func(earlier, current ident.Member) bool
 }
 
 // NewTally returns a Tally without replies.
@@ -38,7 +53,7 @@ func (t *Tally) Record(from ident.Member) (isCounted bool) {
 	case t.missing[position] == from:
 		t.unrestartedCount++
 	default:
-		t.restartedCount++
+		t.restarts = append(t.restarts, restart{earlier: t.missing[position], current: from})
 	}
 	t.missing = slices.Delete(t.missing, position, position+1)
 	return true
@@ -47,25 +62,40 @@ func (t *Tally) Record(from ident.Member) (isCounted bool) {
 // Missing returns the members that have not replied.
 func (t *Tally) Missing() []ident.Member { return t.missing }
 
-// HasWriteQuorum reports whether the replies make a manifest durable. isLost reports whether a member's disk is gone.
-func (t *Tally) HasWriteQuorum(isLost func(ident.Member) bool) bool {
-	return t.hasQuorum(t.writeQuorumSize(), t.writeQuorumSize(), isLost)
+// HasWriteQuorum reports whether the replies make a manifest durable.
+func (t *Tally) HasWriteQuorum(evidence Evidence) bool {
+	return t.hasQuorum(t.writeQuorumSize(), t.writeQuorumSize(), evidence)
 }
 
 // HasFenceQuorum reports whether the replies include the latest durable manifest and prevent any other of a lower
-// epoch. isLost reports whether a member's disk is gone.
-func (t *Tally) HasFenceQuorum(isLost func(ident.Member) bool) bool {
-	return t.hasQuorum(t.majoritySize(), max(1, len(t.members)-t.writeQuorumSize()+1), isLost)
+// epoch.
+func (t *Tally) HasFenceQuorum(evidence Evidence) bool {
+	return t.hasQuorum(t.majoritySize(), max(1, len(t.members)-t.writeQuorumSize()+1), evidence)
 }
 
 func (t *Tally) majoritySize() int { return len(t.members)/2 + 1 }
 
 func (t *Tally) writeQuorumSize() int { return max(t.majoritySize(), MinSetSize) }
 
-func (t *Tally) hasQuorum(usualSize, leastSize int, isLost func(ident.Member) bool) bool {
-	replyCount := t.unrestartedCount + t.restartedCount
-	isAwaited := func(member ident.Member) bool { return !isLost(member) }
+func (t *Tally) hasQuorum(usualSize, leastSize int, evidence Evidence) bool {
+	replyCount := t.unrestartedCount + len(t.restarts)
 	return t.unrestartedCount >= usualSize ||
 		replyCount >= usualSize+toleratedLossCount ||
-		replyCount >= leastSize && !slices.ContainsFunc(t.missing, isAwaited)
+		replyCount >= leastSize && t.AreAllMissing(evidence.IsLost) ||
+		replyCount >= leastSize && t.AreAllMissing(evidence.IsAbsent) && t.countIntact(evidence) >= leastSize
+}
+
+// AreAllMissing reports whether condition holds for every member that has not replied.
+func (t *Tally) AreAllMissing(condition func(ident.Member) bool) bool {
+	return !slices.ContainsFunc(t.missing, func(member ident.Member) bool { return !condition(member) })
+}
+
+func (t *Tally) countIntact(evidence Evidence) int {
+	count := t.unrestartedCount
+	for _, restarted := range t.restarts {
+		if evidence.IsIntact(restarted.earlier, restarted.current) {
+			count++
+		}
+	}
+	return count
 }

@@ -14,7 +14,7 @@ import (
 
 func TestQuorums(t *testing.T) {
 	// Each letter is one member: u replied unrestarted, r replied restarted, w replied from a wiped disk, x was removed,
-	// and - is silent.
+	// - is silent, a is absent, and i replied restarted from a disk that is confirmed to be intact.
 	for _, test := range []struct {
 		members                        string
 		hasFenceQuorum, hasWriteQuorum bool
@@ -28,9 +28,14 @@ func TestQuorums(t *testing.T) {
 		{"rrrrrrwwxxx", true, true},
 		{"uuuuuxxxxxx", false, false},
 		{"rrrr-", false, false},
+		{"rrrra", false, false},
+		{"iiii-", false, false},
+		{"iirra", false, false},
+		{"uiiaa", true, true},
 		{"rrrrx", true, true},
 		{"uu--", false, false},
 		{"uuxw", true, false},
+		{"uuaw", true, false},
 		{"uu-", true, false},
 		{"uur", true, true},
 		{"uuw", true, false},
@@ -46,18 +51,23 @@ func TestQuorums(t *testing.T) {
 		tally := NewTally(members)
 		for _, from := range append(members, members...) {
 			switch from.Disk {
-			case 'r':
+			case 'r', 'i':
 				from.Incarnation++
 			case 'w':
 				from.Disk++
-			case 'x', '-':
+			case 'x', '-', 'a':
 				continue
 			}
 			tally.Record(from)
 		}
 		isLost := func(member ident.Member) bool { return member.Disk == 'w' || member.Disk == 'x' }
-		require.Equal(t, test.hasFenceQuorum, tally.HasFenceQuorum(isLost), "fence quorum of %s", test.members)
-		require.Equal(t, test.hasWriteQuorum, tally.HasWriteQuorum(isLost), "write quorum of %s", test.members)
+		evidence := Evidence{
+			IsLost:   isLost,
+			IsAbsent: func(member ident.Member) bool { return isLost(member) || member.Disk == 'a' },
+			IsIntact: func(earlier, _ ident.Member) bool { return earlier.Disk == 'i' },
+		}
+		require.Equal(t, test.hasFenceQuorum, tally.HasFenceQuorum(evidence), "fence quorum of %s", test.members)
+		require.Equal(t, test.hasWriteQuorum, tally.HasWriteQuorum(evidence), "write quorum of %s", test.members)
 	}
 }
 

@@ -27,6 +27,7 @@ var servicePurposes = map[platform.Service]string{
 	platform.ServiceDetector: "detector", platform.ServiceConsensus: "consensus", platform.ServiceControl: "control",
 	platform.ServiceScheduler: "scheduler", platform.ServiceLog: "log", platform.ServiceDelivery: "delivery",
 	platform.ServiceGateway: "gateway", platform.ServiceQuery: "query", platform.ServiceArtifact: "artifact",
+	platform.ServiceDiskMark: "disk_mark", platform.ServiceRelay: "relay",
 }
 
 // usageMeter records a node's history.Usage once a second, and at both ends of the measured period.
