@@ -59,8 +59,8 @@ func generateTile(position, fieldSize Cell) ([]byte, error) {
 
 // computeVigor returns the growth, from 0 to 1, at a position given as fractions of the field.
 func computeVigor(east, south float64) float64 {
-	dryPatch := math.Exp(-40 * (math.Pow(east-0.72, 2) + math.Pow(0.7*(south-0.3), 2)))
-	drainageLine := math.Exp(-300 * math.Pow(south-0.45-0.4*east-0.06*math.Sin(11*east), 2))
+	patchDistance, lineDistance := math.Hypot(east-0.72, 0.7*(south-0.3)), south-0.45-0.4*east-0.06*math.Sin(11*east)
+	dryPatch, drainageLine := math.Exp(-40*patchDistance*patchDistance), math.Exp(-300*lineDistance*lineDistance)
 	return max(0.03, 0.85+0.12*math.Sin(7*east)*math.Cos(5*south)-0.7*dryPatch-0.5*drainageLine)
 }
 

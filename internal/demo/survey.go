@@ -48,7 +48,7 @@ func surveyUnderFaults(ctx context.Context, output io.Writer, pipeline *furrowv1
 	if s.cluster, err = devcluster.Start(ctx, devcluster.Config{Directory: directory, NodeCount: nodeCount}); err != nil {
 		return nil, err
 	}
-	defer s.cluster.Stop()
+	defer func() { _ = s.cluster.Stop() }() // The result does not depend on how the nodes exit.
 	if s.client, err = client.New(s.cluster.ClientConfig()); err != nil {
 		return nil, err
 	}
