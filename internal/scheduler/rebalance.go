@@ -91,13 +91,14 @@ func (r *rebalancer) drawCandidates(source *controlstate.Node) []*controlstate.T
 
 // planRebalancingMove plans the move of the busiest of tasks whose owner is overloaded, and for which there is a
 // target. The target ends up with less load than the owner had, so every move reduces the imbalance and rebalancing ends.
+// Under churn, a task that is idle or not measured yet stays: its move relieves nothing, and its state may be large.
 func planRebalancingMove(planner *placement.Planner, tasks []*controlstate.Task, isQuiet bool) (planned move, found bool) {
 	for _, task := range slices.SortedStableFunc(slices.Values(tasks), func(a, b *controlstate.Task) int { return b.Load() - a.Load() }) {
 		load, threshold := planner.GetOwnedLoad(task.Owner.Name), planner.ComputeMeanLoad(task)
 		if !isQuiet {
 			threshold = churnLoadFactor*threshold + 2*controlstate.MinLoad
 		}
-		if float64(load) <= threshold {
+		if float64(load) <= threshold || !isQuiet && task.Load() == controlstate.MinLoad {
 			continue
 		}
 		if target := planner.ChooseLessLoadedOwner(task, min(load-task.Load()-controlstate.MinLoad, load*3/4)); target != nil {

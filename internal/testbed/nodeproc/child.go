@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"furrow.example/furrow/checker"
@@ -108,7 +109,13 @@ func (c *child) buildDaemonConfig() daemon.Config {
 }
 
 func (c *child) listenPacket(address string) (net.PacketConn, error) {
+	// Another process of the host may hold the port for a moment.
+	const retryCount, retryInterval = 40, 50 * time.Millisecond
 	conn, err := c.radio.ListenPacket(address)
+	for retry := 0; retry < retryCount && errors.Is(err, syscall.EADDRINUSE); retry++ {
+		time.Sleep(retryInterval)
+		conn, err = c.radio.ListenPacket(address)
+	}
 	if err != nil || address != c.config.APIAddress.String() {
 		return conn, err
 	}

@@ -14,8 +14,8 @@ const (
 	// A node has three consecutive ports: a lease, the port for other nodes, and the API port.
 	portsPerNode = 3
 	// Random port bases lie well below the ephemeral ports, so that no outgoing socket takes the port of a stopped node.
-	minRandomPortBase = 10_002
-	maxRandomPortBase = 26_000
+	minRandomPortBase = 5_001
+	maxRandomPortBase = 13_000
 )
 
 // portAllocator finds free ports for nodes. It keeps each node's lease port bound for the whole run, so that other
