@@ -88,6 +88,14 @@ func decodeMessages(firstSequence uint64, encoded []*furrowv1.Message) ([]gatewa
 	return messages, nil
 }
 
+// findProducerTasks is findSourceTasks for a request that names a producer.
+func (s *server) findProducerTasks(ctx context.Context, producer, pipelineName, stageName string) ([]ident.TaskID, error) {
+	if err := wire.ValidateName("producer", producer); err != nil {
+		return nil, err
+	}
+	return s.findSourceTasks(ctx, pipelineName, stageName)
+}
+
 // findSourceTasks returns the tasks of a source stage, indexed by partition.
 func (s *server) findSourceTasks(ctx context.Context, pipelineName, stageName string) ([]ident.TaskID, error) {
 	pipeline, err := s.findPipeline(ctx, pipelineName)
@@ -105,10 +113,7 @@ func (s *server) GetProducer(
 	ctx context.Context, request *connect.Request[furrowv1.GetProducerRequest],
 ) (*connect.Response[furrowv1.GetProducerResponse], error) {
 	producer := request.Msg.GetProducer()
-	if err := wire.ValidateName("producer", producer); err != nil {
-		return nil, err
-	}
-	tasks, err := s.findSourceTasks(ctx, request.Msg.GetPipeline(), request.Msg.GetStage())
+	tasks, err := s.findProducerTasks(ctx, producer, request.Msg.GetPipeline(), request.Msg.GetStage())
 	if err != nil {
 		return nil, err
 	}
@@ -130,10 +135,7 @@ func (s *server) ForgetProducer(
 	ctx context.Context, request *connect.Request[furrowv1.ForgetProducerRequest],
 ) (*connect.Response[furrowv1.ForgetProducerResponse], error) {
 	producer := request.Msg.GetProducer()
-	if err := wire.ValidateName("producer", producer); err != nil {
-		return nil, err
-	}
-	tasks, err := s.findSourceTasks(ctx, request.Msg.GetPipeline(), request.Msg.GetStage())
+	tasks, err := s.findProducerTasks(ctx, producer, request.Msg.GetPipeline(), request.Msg.GetStage())
 	if err != nil {
 		return nil, err
 	}

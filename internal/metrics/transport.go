@@ -7,20 +7,6 @@ import (
 	"furrow.example/furrow/internal/transport"
 )
 
-var serviceNames = map[platform.Service]string{
-	platform.ServiceDetector:  "detector",
-	platform.ServiceConsensus: "consensus",
-	platform.ServiceControl:   "control",
-	platform.ServiceScheduler: "scheduler",
-	platform.ServiceLog:       "log",
-	platform.ServiceDelivery:  "delivery",
-	platform.ServiceGateway:   "gateway",
-	platform.ServiceQuery:     "query",
-	platform.ServiceArtifact:  "artifact",
-	platform.ServiceDiskMark:  "disk_mark",
-	platform.ServiceRelay:     "relay",
-}
-
 type transportCollector struct{ network *transport.Transport }
 
 // Describe sends nothing, so each metric is defined only where it is collected.
@@ -29,7 +15,7 @@ func (transportCollector) Describe(chan<- *prometheus.Desc) {}
 func (c transportCollector) Collect(output chan<- prometheus.Metric) {
 	stats := c.network.Stats()
 	var samples sampleList
-	for service, name := range serviceNames {
+	for service, name := range platform.ServiceNames {
 		sent, labels := stats.SumService(service), prometheus.Labels{"service": name}
 		samples.addCounter("furrow_sent_bytes_total", "Bytes sent to other nodes, without headers and retransmissions.", sent.Bytes, labels)
 		samples.addCounter("furrow_sent_messages_total", "Protocol messages sent to other nodes.", sent.Messages, labels)

@@ -31,6 +31,21 @@ const (
 	ServiceRelay
 )
 
+// ServiceNames has the name of each service in metrics and reports.
+var ServiceNames = map[Service]string{
+	ServiceDetector:  "detector",
+	ServiceConsensus: "consensus",
+	ServiceControl:   "control",
+	ServiceScheduler: "scheduler",
+	ServiceLog:       "log",
+	ServiceDelivery:  "delivery",
+	ServiceGateway:   "gateway",
+	ServiceQuery:     "query",
+	ServiceArtifact:  "artifact",
+	ServiceDiskMark:  "disk_mark",
+	ServiceRelay:     "relay",
+}
+
 // Class is the priority of a message. Lower values are sent first.
 type Class uint8
 

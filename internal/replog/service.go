@@ -1,7 +1,6 @@
 package replog
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -218,10 +217,4 @@ func (s *Service) scheduleLogs() {
 	}
 }
 
-func (s *Service) listLogs() []*Log {
-	logs := make([]*Log, 0, len(s.logs))
-	for _, task := range slices.Sorted(maps.Keys(s.logs)) {
-		logs = append(logs, s.logs[task])
-	}
-	return logs
-}
+func (s *Service) listLogs() []*Log { return platform.ListSortedValues(s.logs) }

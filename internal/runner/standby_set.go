@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -128,10 +127,4 @@ func (s *standbySet) renew(existing *standby) {
 	existing.ensureSessions()
 }
 
-func (s *standbySet) listStandbys() []*standby {
-	standbys := make([]*standby, 0, len(s.standbys))
-	for _, id := range slices.Sorted(maps.Keys(s.standbys)) {
-		standbys = append(standbys, s.standbys[id])
-	}
-	return standbys
-}
+func (s *standbySet) listStandbys() []*standby { return platform.ListSortedValues(s.standbys) }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/steplog/steplogpb"
 )
 
@@ -59,7 +60,7 @@ func (s *State) MayHaveEvictedProducers() bool {
 }
 
 // ListTimers returns the pending timers, sorted by name.
-func (s *State) ListTimers() []*steplogpb.Timer { return listSortedValues(s.timers) }
+func (s *State) ListTimers() []*steplogpb.Timer { return platform.ListSortedValues(s.timers) }
 
 // Cursor returns the last message that a consumer has acknowledged.
 func (s *State) Cursor(edge Edge, consumer string) (position Position, found bool) {
@@ -76,7 +77,7 @@ func (s *State) ListFailures(revision uint64) []*steplogpb.Failure {
 	if len(s.failures) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(listSortedValues(s.failures), func(f *steplogpb.Failure) bool { return f.Revision != revision })
+	return slices.DeleteFunc(platform.ListSortedValues(s.failures), func(f *steplogpb.Failure) bool { return f.Revision != revision })
 }
 
 // CountAttempts returns how often the code of revision has failed to handle a message.
@@ -187,12 +188,4 @@ func (s *State) forgetProducer(name string) {
 			delete(s.producers, oldest)
 		}
 	}
-}
-
-func listSortedValues[V any](values map[string]V) []V {
-	sorted := make([]V, 0, len(values))
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		sorted = append(sorted, values[key])
-	}
-	return sorted
 }

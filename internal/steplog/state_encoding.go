@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/steplog/steplogpb"
 )
 
@@ -12,11 +13,11 @@ import (
 func (s *State) encode() *steplogpb.State {
 	encoded := &steplogpb.State{
 		Outputs:            encodeEdgePositions(s.outputs),
-		Producers:          listSortedValues(s.producers),
+		Producers:          platform.ListSortedValues(s.producers),
 		ForgottenProducers: slices.Clone(s.forgottenProducers),
 		Timers:             s.ListTimers(),
 		Acknowledged:       encodeEdgePositions(s.acknowledged),
-		Failures:           listSortedValues(s.failures),
+		Failures:           platform.ListSortedValues(s.failures),
 		HasStarted:         s.hasStarted,
 		InputCount:         s.inputCount,
 		OutputCount:        s.outputCount,

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
@@ -95,8 +94,7 @@ func TestRevokedTokenStopsWorkingOnEveryNode(t *testing.T) {
 	acceptsToken := func(node devNode) bool { return !strings.Contains(c.scrapeMetrics(node, revoked), expected) }
 	c.waitUntil("no node accepts the token", func() bool { return !slices.ContainsFunc(c.nodes, acceptsToken) })
 
-	require.NoError(t, c.dev.Process.Signal(syscall.SIGTERM))
-	require.NoError(t, c.dev.Wait())
+	c.stopDev()
 	c.startDev("--nodes", "4")
 	require.False(t, slices.ContainsFunc(c.nodes, acceptsToken), "restarted and new nodes know the revocation")
 	c.requireFailure(expected, "", "pipeline", "list", "--config", config)

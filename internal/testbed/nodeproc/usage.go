@@ -23,13 +23,6 @@ const (
 	overheadPurpose = "transport_overhead"
 )
 
-var servicePurposes = map[platform.Service]string{
-	platform.ServiceDetector: "detector", platform.ServiceConsensus: "consensus", platform.ServiceControl: "control",
-	platform.ServiceScheduler: "scheduler", platform.ServiceLog: "log", platform.ServiceDelivery: "delivery",
-	platform.ServiceGateway: "gateway", platform.ServiceQuery: "query", platform.ServiceArtifact: "artifact",
-	platform.ServiceDiskMark: "disk_mark", platform.ServiceRelay: "relay",
-}
-
 // usageMeter records a node's history.Usage once a second, and at both ends of the measured period.
 type usageMeter struct {
 	recorder  *history.Ring
@@ -100,7 +93,7 @@ func (m *usageMeter) readTotals() history.Usage {
 	}
 	for service, classes := range messages.Sent {
 		for class, counter := range classes {
-			purpose := cmp.Or(servicePurposes[platform.Service(service)], "other")
+			purpose := cmp.Or(platform.ServiceNames[platform.Service(service)], "other")
 			if platform.Class(class) == platform.ClassBulk && counter.Bytes > 0 {
 				purpose += "_bulk"
 			}
