@@ -159,6 +159,7 @@ func (p *resultPrinter) flushOutput() error {
 		return err
 	}
 	if err := p.syncOutput(); err != nil {
+		p.unflushed = nil // Linux reports a write error to only one fsync, so a later success proves nothing.
 		return err
 	}
 	for _, result := range p.unflushed {
