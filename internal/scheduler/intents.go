@@ -10,7 +10,7 @@ import (
 )
 
 // Intents let a standby work while it waits for its assignment. At the suspicion it learns which node will be its own
-// standby, and connects to it. At the verdict it starts to take over the log, while consensus is still running.
+// standby, and obtains a session with it. At the verdict it starts to take over the log, while consensus is still running.
 
 // WatchProposedAssignments adds a listener for the failovers to this node that a voter has just proposed. It gets the
 // record that the task will have if the proposal succeeds.
