@@ -170,3 +170,15 @@ func TestCanceledRequestDoesNotFailASharedDial(t *testing.T) {
 		require.Error(t, <-result)
 	})
 }
+
+func TestOversizedHeadersAreRefused(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+serverAddress+procedure, nil)
+		require.NoError(t, err)
+		request.Header.Set("Padding", string(bytes.Repeat([]byte("x"), 9<<10)))
+		response, err := f.transport.RoundTrip(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusRequestHeaderFieldsTooLarge, response.StatusCode)
+	})
+}
