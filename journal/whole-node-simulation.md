@@ -23,8 +23,7 @@ they depend mostly on the tests of package `epaxos`.
 Never shrinking was rejected: five voters with one gone cannot restart after a power loss, and three can. Two losses can therefore
 still destroy a quorum. A trial proves that from the disks, runs a forced recovery, and then requires every promise.
 
-The disk fix still admits one message per log beyond the window. Many logs with messages of several percent of a disk could
-overfill it in the same way.
+That disk fix still admitted one message per log beyond the window; see [disk limits](replicated-log-disk-limits.md#deadlocks-on-full-disks).
 
 ## Wrong guesses
 

@@ -59,7 +59,7 @@ func (f *feed) push(message steplog.Message) {
 	f.queue = append(f.queue, message)
 	f.queuedBytes += uint64(message.Size())
 	f.sequence = message.Sequence
-	if f.edge.id.IsClientEdge() && f.sampler.selects(message) {
+	if f.sampler.selects(message) {
 		f.edge.addSample(message.Position)
 	}
 }

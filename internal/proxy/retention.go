@@ -16,7 +16,7 @@ const (
 	// noticeInterval is the least time between two such requests of a task that is not blocked.
 	noticeInterval = time.Second
 
-	// A client edge remembers the position of one message in this many bytes or entries.
+	// An edge remembers the position of one message in this many bytes or entries.
 	sampleBytes   = 32 << 10
 	sampleEntries = 64
 )
@@ -32,7 +32,7 @@ type outgoingEdge struct {
 	releasedSequence uint64
 	// retainIndex is a lower bound for the index of the first unreleased message.
 	retainIndex uint64
-	// samples is sorted. It translates the acknowledgements of clients, which know only sequence numbers, to indexes.
+	// samples is sorted. It translates a released sequence number to a lower bound for the index of the next message.
 	samples []steplog.Position
 }
 
@@ -67,7 +67,7 @@ func (s *positionSampler) selects(message steplog.Message) bool {
 	return isSelected
 }
 
-// FindPosition returns a position for a sequence number of a client edge. Its index is the best lower bound that
+// FindPosition returns a position for a sequence number of an edge. Its index is the best lower bound that
 // the samples and the known positions give.
 func (o *Outbox) FindPosition(id steplog.Edge, sequence uint64, known ...steplog.Position) steplog.Position {
 	edge := o.getEdge(id)
@@ -92,7 +92,7 @@ func (o *Outbox) Release(id steplog.Edge, position steplog.Position) {
 		return
 	}
 	edge.releasedSequence = position.Sequence
-	edge.retainIndex = max(edge.retainIndex, position.Index)
+	edge.retainIndex = max(edge.retainIndex, o.FindPosition(id, position.Sequence, position).Index)
 	edge.samples = edge.samples[max(0, edge.countSamples(position.Sequence)-1):]
 	o.trim()
 }

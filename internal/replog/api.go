@@ -56,6 +56,8 @@ type Status struct {
 	Replicas []string
 	// IsUnderReplicated is true while some untrimmed entry is not on three current replicas.
 	IsUnderReplicated bool
+	// IsWaitingForDisk means that appended entries cannot commit until the disk of a follower has space for them.
+	IsWaitingForDisk bool
 }
 
 // Control is the part of the control plane that logs use.

@@ -99,6 +99,30 @@ func (l *Log) IsWithinReserve(byteCount int64) bool {
 	return l.findDisk(func(usage platform.DiskUsage) bool { return byteCount >= computeReserve(usage) }) == ""
 }
 
+// DiskSpace describes the disk of one replica.
+type DiskSpace struct {
+	Node string
+	// FreeBytes is how much the disk can still take, regardless of quota and levels.
+	FreeBytes, CapacityBytes int64
+}
+
+// FindLeastSpace returns the replica's disk with the fewest free bytes.
+func (l *Log) FindLeastSpace() (least DiskSpace) {
+	for name, usage := range l.iterateDisks {
+		if freeBytes := max(0, computeFreeBytes(usage, 100)-cursorReserveBytes); least.Node == "" || freeBytes < least.FreeBytes {
+			least = DiskSpace{Node: name, FreeBytes: freeBytes, CapacityBytes: usage.CapacityBytes}
+		}
+	}
+	return least
+}
+
+// RefreshDiskUsage asks the followers for their disk usage, unless it is recent. The observer is not told of the answers.
+func (l *Log) RefreshDiskUsage() {
+	for _, f := range l.followers {
+		l.pollDisk(f.member.Name)
+	}
+}
+
 // IsDiskPressured reports whether this log holds a large share of a filling disk, and should be trimmed soon.
 func (l *Log) IsDiskPressured() bool {
 	return l.findDisk(func(usage platform.DiskUsage) bool { return isPressured(usage, l.RetainedBytes()) }) != ""

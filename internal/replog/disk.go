@@ -21,9 +21,11 @@ const (
 	repairPercent = 82
 	// reservePercent is where the reserve of consuming tasks ends.
 	reservePercent = 85
-	// The checkpoints of each log stop at a level of its own in this range. The rest is for the writes in flight.
+	// The checkpoints of each log stop at a level of its own in this range, unless they are known to fit.
 	minCheckpointPercent = 88
 	maxCheckpointPercent = 98
+	// cursorReserveBytes is the end of a disk that writes of a known size leave to cursors and manifests.
+	cursorReserveBytes = 16 << 10
 
 	// maxDiskBytes keeps the arithmetic on reported sizes from overflowing.
 	maxDiskBytes = 1 << 55

@@ -14,6 +14,7 @@ func (l *Log) Status() Status {
 	status := Status{Phase: l.formatPhase(), Replicas: l.listReplicaNames(), IsUnderReplicated: l.isUnderReplicated()}
 	if l.phase != phaseClosed {
 		status.Code, status.Reason = l.explainStall()
+		status.IsWaitingForDisk = l.findFollowerWithoutSpace() != ""
 	}
 	return status
 }
@@ -46,11 +47,26 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 	if err := l.service.proposer.lastError; err != nil && !l.witnesses.exist() {
 		return errcode.NoQuorum, fmt.Sprintf("the first witness set cannot be committed: %v", err)
 	}
+	if name := l.findFollowerWithoutSpace(); name != "" {
+		usage := l.peers.get(name).usage
+		return errcode.Backpressure, fmt.Sprintf("the disk of node %s is too full for the %d uncommitted bytes of this log: %d of %d bytes are used",
+			name, l.uncommittedBytes, usage.LiveBytes, usage.CapacityBytes)
+	}
 	if name := l.findDisk(l.exceedsQuota); name != "" {
 		return errcode.Backpressure, fmt.Sprintf(
 			"the disk of node %s is too full for this log, which retains %d bytes", name, l.RetainedBytes())
 	}
 	return "", ""
+}
+
+// findFollowerWithoutSpace returns the name of a follower whose disk cannot take the uncommitted entries, or "".
+func (l *Log) findFollowerWithoutSpace() string {
+	for _, f := range l.followers {
+		if f.isWaitingForDisk {
+			return f.member.Name
+		}
+	}
+	return ""
 }
 
 func (l *Log) isWaitingForReplica() bool {

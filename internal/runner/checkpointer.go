@@ -49,6 +49,9 @@ type checkpointer struct {
 	checkpointBytes  int64
 	earliestTime     time.Duration
 	uncommittedCount int
+	// isDraining means that the current checkpoint has waited for its delay, and continues beyond the log's checkpoint level.
+	isDraining bool
+	delay      writeDelay
 
 	// These describe the checkpoint whose chunks are being appended.
 	index  uint64
@@ -65,8 +68,28 @@ func newCheckpointer(task *ownedTask, checkpointBytes int64) *checkpointer {
 	return &checkpointer{task: task, checkpointBytes: checkpointBytes, earliestTime: task.env.Clock.Now() + delay}
 }
 
-func (c *checkpointer) canStart() bool {
-	return c.uncommittedCount == 0 && c.task.isLogOpen && c.task.log.HasCheckpointCapacity()
+func (c *checkpointer) canStart() bool { return c.uncommittedCount == 0 && c.task.isLogOpen }
+
+// admitBytes reports whether a checkpoint that has remainingBytes to append may continue. Beyond the checkpoint level
+// of its log it may if it leads to a trim and fits completely, since nothing else would bring the disk below that level.
+func (c *checkpointer) admitBytes(remainingBytes int64) bool {
+	task := c.task
+	if task.log.HasCheckpointCapacity() {
+		c.delay.cancelWrite()
+		return true
+	}
+	if task.log.CountFreeWindowBytes() <= 0 {
+		return false
+	}
+	task.log.RefreshDiskUsage()
+	if space := task.log.FindLeastSpace(); remainingBytes <= space.FreeBytes && task.outbox.NeedsCheckpointToTrim() {
+		c.isDraining = c.isDraining || c.delay.admitWrite(task, remainingBytes, 1, space)
+		return c.isDraining
+	}
+	c.isDraining = false
+	c.delay.cancelWrite()
+	task.advanceAlarm.FireWithin(blockedInterval)
+	return false
 }
 
 func (c *checkpointer) hasUnsentChunks() bool { return len(c.unsent) > 0 }
@@ -123,7 +146,8 @@ func (c *checkpointer) addChunkCredit(stepBytes int) {
 func (c *checkpointer) appendChunks() {
 	log := c.task.log
 	isUrgent := c.hasUnsentChunks() && log.IsDiskPressured() // Steps wait for the space that the checkpoint frees.
-	for c.hasUnsentChunks() && log.HasCheckpointCapacity() && (isUrgent || log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes) {
+	for c.hasUnsentChunks() && (isUrgent || log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes) &&
+		c.admitBytes(int64(len(c.unsent))) {
 		size := min(len(c.unsent), chunkBytes)
 		chunk := &steplogpb.SnapshotChunk{CheckpointIndex: c.index, Data: c.unsent[:size]}
 		c.lastChunkIndex = c.task.writer.Append(&steplogpb.Record{SnapshotChunk: chunk}).LastIndex
@@ -136,7 +160,7 @@ func (c *checkpointer) finishIfComplete() {
 	if c.hasUnsentChunks() {
 		return
 	}
-	c.unsent = nil
+	c.unsent, c.isDraining = nil, false
 	c.task.releaseAfterCommit(c.index, c.inputs)
 	c.task.writer.AfterCommit(func() { c.uncommittedCount-- })
 }

@@ -18,6 +18,9 @@ const (
 	targetBatchTime = 10 * time.Millisecond
 	// maxErrorBytes bounds the logged text of a handler's error.
 	maxErrorBytes = 2 << 10
+	// A stateless task announces a release at once after inputs of a disk's capacity divided by unannouncedDiskDivisor.
+	// An idle upstream task does not request it, and would retain those inputs indefinitely.
+	unannouncedDiskDivisor = 128
 )
 
 // processor runs new steps on an instance that has reached the end of the log, and appends them. One batch runs at a
@@ -31,6 +34,8 @@ type processor struct {
 	// batchSteps starts at 1, so that a slow handler's first output is not delayed by a large batch.
 	batchSteps int
 	isBusy     bool
+	// unannouncedBytes is the size of the inputs that a stateless task has consumed since its last urgent release.
+	unannouncedBytes int64
 }
 
 func newProcessor(task *ownedTask, instance *instance, replayed backlog) *processor {
@@ -54,19 +59,20 @@ func (p *processor) advance() {
 	isOutdated := p.instance.revision != task.pipeline.Revision
 	// A checkpoint between two revisions spares the new code from replaying the steps of the old code.
 	requiresCheckpoint := p.backlog.hasOutdatedSteps || isOutdated && p.backlog.stepCount > 0
-	batchBytes := task.throttle.getBatchBytes()
+	limit := task.throttle.getBatchLimit(p.inputs.countDeferredBytes())
 	switch {
-	case task.checkpointer.canStart() && (requiresCheckpoint || task.checkpointer.isDue(p.backlog)):
+	case task.checkpointer.canStart() && (requiresCheckpoint || task.checkpointer.isDue(p.backlog)) &&
+		task.checkpointer.admitBytes(task.checkpointer.checkpointBytes):
 		p.takeSnapshot(func(snapshot []byte) { p.appendCheckpoint(nil, snapshot) })
 	case requiresCheckpoint:
 	case isOutdated:
 		task.supervisor.stop()
-	case !task.pipeline.IsPaused && batchBytes > 0:
-		p.startBatch(batchBytes)
+	case !task.pipeline.IsPaused && limit.byteCount > 0:
+		p.startBatch(limit)
 	}
 }
 
-func (p *processor) startBatch(maxBytes int) {
+func (p *processor) startBatch(limit batchLimit) {
 	task := p.task
 	stage := task.getStage()
 	needsSnapshot := stage.CheckpointEveryStep && !p.instance.traits.IsStateless
@@ -76,7 +82,7 @@ func (p *processor) startBatch(maxBytes int) {
 		}
 		p.batchSteps = 1
 	}
-	batch := p.inputs.takeBatch(p.batchSteps, maxBytes)
+	batch := p.inputs.takeBatch(p.batchSteps, limit)
 	if len(batch) == 0 {
 		return
 	}
@@ -128,7 +134,12 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 	if p.instance.traits.IsStateless {
 		if inbox := p.task.inbox; inbox.HasUpstream() {
 			consumed := p.task.writer.State().CopyInputs()
-			p.task.writer.AfterCommit(func() { inbox.Release(consumed, false) })
+			p.unannouncedBytes += int64(inputBytes)
+			isUrgent := p.unannouncedBytes >= p.task.log.FindLeastSpace().CapacityBytes/unannouncedDiskDivisor
+			if isUrgent {
+				p.unannouncedBytes = 0
+			}
+			p.task.writer.AfterCommit(func() { inbox.Release(consumed, isUrgent) })
 		}
 	} else {
 		p.backlog.add(len(batch), inputBytes, handlerTime)

@@ -39,11 +39,17 @@ func newInputSelector(owner *ownedTask, instance *instance) *inputSelector {
 
 // takeBatch returns the next inputs. An input that has failed before is a batch by itself. A timer can only be first,
 // because any earlier step of the batch could cancel it.
-func (s *inputSelector) takeBatch(maxSteps, maxBytes int) []*pendingStep {
+func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep {
 	var batch []*pendingStep
-	for len(batch) < maxSteps && maxBytes > 0 {
+	for len(batch) < maxSteps && limit.byteCount > 0 {
 		next := s.takeNext(len(batch) == 0)
 		if next == nil {
+			break
+		}
+		inputBytes := int64(getMessageSize(next.message))
+		if inputBytes > limit.maxInputBytes {
+			s.deferred = next
+			s.task.scheduleAdvance() // The throttle decides again, with the size of this input.
 			break
 		}
 		next.attemptCount = s.task.writer.State().CountAttempts(next.message.ID, s.revision)
@@ -56,9 +62,17 @@ func (s *inputSelector) takeBatch(maxSteps, maxBytes int) []*pendingStep {
 			break
 		}
 		batch = append(batch, next)
-		maxBytes -= getMessageSize(next.message)
+		limit.byteCount -= inputBytes
 	}
 	return batch
+}
+
+// countDeferredBytes returns the size of the input that starts the next batch, or 0 if none has been chosen.
+func (s *inputSelector) countDeferredBytes() int64 {
+	if s.deferred == nil {
+		return 0
+	}
+	return int64(getMessageSize(s.deferred.message))
 }
 
 // markLogged reports that the oldest input which was taken is now the step of record.

@@ -80,6 +80,12 @@ func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 		return t.describeReplay(supervisor.replayer)
 	case t.pipeline.IsPaused:
 		return StatePaused, "the pipeline is paused"
+	case log.IsWaitingForDisk:
+		return StateBlocked, log.Reason
+	case t.throttle.requiredBytes > 0:
+		space := t.log.FindLeastSpace()
+		return StateBlocked, fmt.Sprintf("the disk of node %s is too full for the next input, which requires %d free bytes: %d of %d are free",
+			space.Node, t.throttle.requiredBytes, space.FreeBytes, space.CapacityBytes)
 	case t.throttle.isBlocked && log.Code == errcode.Backpressure:
 		return StateBlocked, log.Reason + " " + t.describeRetention()
 	}

@@ -23,9 +23,7 @@ func TestFaultCase17FullDisksSpareOtherPipelinesAndSurviveARestart(t *testing.T)
 	const diskBytes = 8 << 20
 	flooded := startChain(t, 1, 3)
 	unrelated := addChain(t, flooded.Cluster, "unrelated")
-	for _, host := range flooded.World.Hosts() {
-		host.DiskCapacity = diskBytes
-	}
+	flooded.setDiskCapacity(diskBytes)
 	flooded.consumer.IsStalled = true
 	flooded.publish(400, 30_000)
 	flooded.waitUntil("the producer is refused", func() bool { return errcode.Of(flooded.producer.LastError) == errcode.Backpressure })
