@@ -48,6 +48,7 @@ type fakeCluster struct {
 	producers     [partitionCount]map[string]*furrowv1.ProducerPosition
 	cursors       [partitionCount]uint64
 	sentCount     int
+	trimmedCount  int
 }
 
 type fakeNode struct {
@@ -206,6 +207,10 @@ func (n *fakeNode) ConsumeStream(
 		return nil
 	}
 	n.runLocked(func() { _, sent = handleRequest(first), max(sent, n.cursors[partition]) })
+	if first.AfterSequence != nil && sent > first.GetAfterSequence() {
+		n.runLocked(func() { n.trimmedCount++ })
+		return wire.EncodeError(errcode.New(errcode.Conflict, "the results up to sequence %d are trimmed", sent))
+	}
 	return serveFakeStream(ctx, n, stream, handleRequest, func(route *furrowv1.Route) *furrowv1.ConsumeStreamResponse {
 		response := &furrowv1.ConsumeStreamResponse{Route: route, AcknowledgedSequence: acknowledged}
 		results := n.results[partition]

@@ -15,6 +15,7 @@ import (
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/testbed/radio"
 	"furrow.example/furrow/task"
 )
 
@@ -268,5 +269,27 @@ func TestStalledConsumerHoldsOnlyItsWindow(t *testing.T) {
 			require.NoError(t, err)
 		}
 		cluster.runLocked(func() { require.Equal(t, 500, cluster.sentCount) })
+	})
+}
+
+func TestConsumerSurvivesTheTrimOfResultsThatItsPreviousStreamDelivered(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		producer, err := cluster.newClient(func(config *client.Config) { config.DisableDiscovery = true }).NewProducer(cluster.ctx, client.ProducerConfig{})
+		require.NoError(t, err)
+		consumer, err := cluster.newClient().NewConsumer(cluster.ctx, client.ConsumerConfig{Name: "reader"})
+		require.NoError(t, err)
+		cluster.nodes[1].radio.SetConditions(radio.Conditions{RoundTripTime: 250 * time.Millisecond})
+		for index := range 20 {
+			if index == 5 {
+				cluster.runLocked(func() { cluster.preferredNode = 1 })
+			}
+			require.NoError(t, producer.Publish(cluster.ctx, newMessage(0), nil))
+			result, err := consumer.Receive(cluster.ctx)
+			require.NoError(t, err)
+			require.EqualValues(t, index+1, result.Sequence)
+			consumer.Acknowledge(result)
+			require.NoError(t, consumer.Commit(cluster.ctx))
+		}
+		cluster.runLocked(func() { require.Positive(t, cluster.trimmedCount) })
 	})
 }
