@@ -95,7 +95,7 @@ func (c benchmarkCluster) readMetrics(b *testing.B) map[string]float64 {
 // runMeasured repeats operation as a sub-benchmark. It also reports the CPU time of all nodes, which other work on the
 // host affects less than the wall time.
 func (c benchmarkCluster) runMeasured(b *testing.B, name string, operation func(b *testing.B)) {
-	b.Run(name, func(b *testing.B) {
+	isSuccess := b.Run(name, func(b *testing.B) {
 		before := c.readMetrics(b)
 		for b.Loop() {
 			operation(b)
@@ -106,4 +106,5 @@ func (c benchmarkCluster) runMeasured(b *testing.B, name string, operation func(
 		b.ReportMetric(getIncrease("furrow_sent_bytes_total"), "cluster-sent-B/op")
 		b.ReportMetric(after["process_resident_memory_bytes"]/float64(len(c.Nodes())<<20), "mean-rss-MiB")
 	})
+	require.True(b, isSuccess, "the later steps depend on %s", name)
 }
