@@ -246,7 +246,7 @@ func (l *Log) reportFence() {
 	}
 	l.Close()
 	if !l.isTentative() {
-		l.renewIfUnreplaced()
+		l.service.renewer.renewIfUnreplaced(l.task, l.epoch)
 		l.observer.OnFenced()
 	}
 }

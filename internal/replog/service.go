@@ -37,6 +37,7 @@ type Service struct {
 	outbox   *outbox
 	peers    *peerTable
 	proposer *witnessProposer
+	renewer  *epochRenewer
 	repairs  repairQueue
 
 	logs      map[ident.TaskID]*Log
@@ -68,6 +69,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 	s.outbox = newOutbox(env, s.flushAlarm)
 	s.peers = newPeerTable(env, control, s.outbox)
 	s.proposer = newWitnessProposer(env, control, s.listLogs)
+	s.renewer = newEpochRenewer(env, control)
 
 	startLoadReporter(env, control, s.listLogs)
 	witnesses := witness.Load(env.Store)

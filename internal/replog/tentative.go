@@ -2,13 +2,9 @@ package replog
 
 import (
 	"slices"
-	"time"
 
 	"furrow.example/furrow/internal/controlstate"
 )
-
-// renewalDelay is how long a fenced owner waits to learn of its successor, and how often it then asks for a new epoch.
-const renewalDelay = 2 * time.Second
 
 // OpenTentatively starts the first round of a failover whose assignment has been proposed but has not committed.
 //
@@ -37,17 +33,4 @@ func (l *Log) confirm(task *controlstate.Task, observer Observer) {
 		l.witnesses = newWitnessClient(&l.session, task.Witnesses, l.service.proposer)
 	}
 	l.schedule()
-}
-
-// renewIfUnreplaced gives a fenced owner a new epoch if the task's record keeps naming it. The fence then came from a
-// tentative failover whose assignment did not commit.
-func (l *Log) renewIfUnreplaced() {
-	l.env.Clock.AfterFunc(renewalDelay, func() {
-		control := l.service.control
-		if record, found := control.State().Task(l.task); found && record.Epoch == l.epoch && record.Owner == l.env.Self {
-			renewal := controlstate.Assign{Task: l.task, Epoch: l.epoch, Owner: l.env.Self, Standby: record.Standby}
-			l.trace("epoch renewal proposed")
-			control.Propose(0, []controlstate.Operation{renewal}, renewalDelay, func([]error, error) { l.renewIfUnreplaced() })
-		}
-	})
 }
