@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -63,7 +64,7 @@ func newBackend(config Config, stage *furrowv1.StageSpec) *backend {
 	return NewFactory(config, nil)(0, &furrowv1.PipelineSpec{Stages: []*furrowv1.StageSpec{stage}}).(*backend)
 }
 
-func createBackend(t *testing.T, command ...string) *backend {
+func createBackend(t testing.TB, command ...string) *backend {
 	config := Config{Directory: t.TempDir(), PrepareArtifact: func(_ context.Context, hash string) (string, error) { return hash, nil }}
 	b := newBackend(config, &furrowv1.StageSpec{
 		Command: command, Artifact: "testdata", MemoryBytes: 150 << 20, Config: map[string]string{"crop": "maize"},
@@ -72,8 +73,10 @@ func createBackend(t *testing.T, command ...string) *backend {
 	return b
 }
 
+var taskCommands = map[string][]string{"go": {os.Args[0], "task"}, "python": {"python3", "commands.py"}}
+
 func runInEachLanguage(t *testing.T, test func(t *testing.T, startBackend func() *backend)) {
-	for language, command := range map[string][]string{"go": {os.Args[0], "task"}, "python": {"python3", "commands.py"}} {
+	for language, command := range taskCommands {
 		t.Run(language, func(t *testing.T) {
 			t.Parallel()
 			test(t, func() *backend {
@@ -186,4 +189,19 @@ func TestTaskInheritsNoSecretsAndEndsWithKilledNode(t *testing.T) {
 	_ = fifo.SetDeadline(time.Now().Add(time.Minute)) // macOS has no deadlines on a FIFO.
 	_, err = io.ReadAll(fifo)
 	require.NoError(t, err, "the task or its child still holds the FIFO")
+}
+
+// BenchmarkProcess measures the protocol alone, in full batches.
+func BenchmarkProcess(b *testing.B) {
+	for language, command := range taskCommands {
+		b.Run(language, func(b *testing.B) {
+			started, steps := createBackend(b, command...), slices.Repeat([]executor.Step{newStep("a")}, 1024)
+			_, err := started.Start()
+			require.NoError(b, err)
+			for b.Loop() {
+				require.NoError(b, started.Process(steps, func(executor.Result) error { return nil }))
+			}
+			b.ReportMetric(float64(b.N*len(steps))/b.Elapsed().Seconds(), "steps/s")
+		})
+	}
 }

@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -22,6 +24,9 @@ import (
 	"furrow.example/furrow/internal/testbed/radio"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
+
+// downtime defaults to the median of scenarios/field_small.yaml. A node never returns before its failover is complete.
+var downtime = flag.Duration("downtime", 15*time.Second, "how long BenchmarkPythonFailover disconnects a node")
 
 // fieldConditions is the network of scenarios/field_small.yaml.
 var fieldConditions = radio.Conditions{
@@ -116,6 +121,7 @@ func BenchmarkPythonFailover(b *testing.B) {
 	}
 
 	var samples []int64
+	var descriptions []string
 	for b.Loop() {
 		for range messagesBetweenFaults {
 			receiveEpoch()
@@ -128,9 +134,13 @@ func BenchmarkPythonFailover(b *testing.B) {
 			epoch = receiveEpoch()
 		}
 		samples = append(samples, time.Since(faultTime).Milliseconds())
-		links[task.Node].SetConnected(true)
+		time.AfterFunc(*downtime-time.Since(faultTime), func() { links[task.Node].SetConnected(true) })
+		after, err := connection.GetPipelineStatus(b.Context(), "load")
+		require.NoError(b, err)
+		descriptions = append(descriptions, fmt.Sprintf("%d ms (%s to %s, standby %s, ingest on %s)",
+			samples[len(samples)-1], task.Node, after.Tasks[countStageIndex].Node, task.Standby, status.Tasks[0].Node))
 	}
-	b.Log("failover times in ms:", samples)
+	b.Log(strings.Join(descriptions, "; ")) // The testing package prints only 10 lines.
 	slices.Sort(samples)
 	b.ReportMetric(float64(samples[len(samples)/2]), "p50-ms")
 	b.ReportMetric(float64(samples[len(samples)-1]), "max-ms")
