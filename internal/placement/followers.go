@@ -131,11 +131,10 @@ func (c *followerChoice) locateConsumer(id ident.TaskID) string {
 func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *controlstate.Node {
 	env, state := c.policy.env, c.policy.state
 	key, nodes := rendezvous.Key(task), state.Nodes()
-	cell := getNodeCell(state, env.Self.Name)
 	var best cheapest
 	for offset, conflictFreeCount := 0, 0; offset < len(nodes) && conflictFreeCount < substituteSampleSize; offset++ {
 		node := nodes[permuteIndex(key, offset, len(nodes))]
-		if !isInCell(node, cell) || !c.isUsable(node) {
+		if !c.isUsable(node) {
 			continue
 		}
 		name, isNewcomer := node.Member.Name, !slices.Contains(c.current, node.Member)

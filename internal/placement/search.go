@@ -37,13 +37,12 @@ func (p *Planner) runSearch(s search) *controlstate.Node {
 	stage := FindStage(p.state, s.task.ID)
 	nodes := p.listEligibleNodes(stage)
 	key := rendezvous.Key(rendezvous.Key(s.task.ID).Score(s.role) + s.task.Version)
-	cell := p.findPipelineCell(s.task.ID.Pipeline())
 	var best cheapest
 	var ratedCount, conflictFreeCount int
 	for offset := 0; offset < len(nodes) && conflictFreeCount < sampleSize && ratedCount < maxRatedCount; offset++ {
 		node := nodes[permuteIndex(key, offset, len(nodes))]
 		condition := p.getCondition(node.Member.Name)
-		if condition == Failed || !isInCell(node, cell) {
+		if condition == Failed {
 			continue
 		}
 		if result, isAcceptable := s.rateNode(node); isAcceptable {

@@ -39,10 +39,6 @@ func buildFieldState(random *rand.Rand) *controlstate.State {
 		describeFieldNode(index, &node)
 		state.Apply(controlstate.Join{Node: node})
 	}
-	return placeFieldPipelines(state, random)
-}
-
-func placeFieldPipelines(state *controlstate.State, random *rand.Rand) *controlstate.State {
 	for range 50 {
 		var operations []controlstate.Operation
 		for range 20 {
