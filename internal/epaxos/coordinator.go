@@ -6,10 +6,6 @@ import (
 	"furrow.example/furrow/internal/epaxos/epaxospb"
 )
 
-// IsFastPathDisabled makes every coordinator in this process send Accept as soon as a quorum has answered PreAccept.
-// Set it before any Group starts.
-var IsFastPathDisabled bool
-
 // fastPath collects the replies to a PreAccept.
 type fastPath struct {
 	fastVotes voterSet
@@ -46,8 +42,6 @@ func (r *replica) handlePreAcceptReply(from voter, target *instance, vote record
 
 	switch {
 	case !r.quorums.isQuorum(current.replies):
-	case IsFastPathDisabled:
-		r.beginSlowPath(target)
 	case path.fastVotes.count() >= r.quorums.fast:
 		r.counters.FastCommits++
 		r.decide(target)
