@@ -74,6 +74,30 @@ minutes without a change of membership.
 An optimization committed a small state instead of the published input. Every run with 4 KiB messages then failed the
 sampled check of P1. It was reverted.
 
+### 9. Large checkpoints caused moves
+
+`heavy_tasks` (full) met its failover target, with a p99 of 1,149 ms, but its latency p99 was 21 s, and a later run's logs show 45
+planned moves of the 20 tasks with a large state. A checkpoint of
+6 MiB in a measurement of 10 s looks like 600 KiB/s, so the rebalancer moves the tasks that are slowest to move. A
+measurement now lasts 10 s for each MiB that the log retains, and under churn an unmeasured task stays.
+
+### 10. Catch-up on full disks was too slow
+
+`small_disks` (full, after fixes 1 to 4, without weighted windows) drained 600 to 750 messages a second, and needs about
+1,250. The busiest masts sent at the full 20 Mbit/s, and their appends were about 5.5 times their results instead of 3:
+every log had the same quota, so the last stage checkpointed 256 KiB after about 150 KiB of inputs. Repairs and results
+sent to a gateway without a replica took another fifth. The masts' traffic ranged from 168 to 531 MB, after the rebalancer
+had moved tasks throughout the stall.
+
+Changes: a backlog stops 6 MiB earlier, and that space goes to each log's working set, which follows its own and its
+consumers' checkpoint intervals; a log leaves a follower only if that disk is much fuller than its own; and a rate that
+collapses is reported only after 10 minutes. Their gain has not been measured.
+
+The regression test of bug 1 failed twice on the way. Working sets of up to half of the free space deadlocked, so they get
+a quarter. And once logs stayed on full followers, one disk stopped at 98%: the different checkpoint levels had not been
+enough, and the replacement of followers had hidden that. A follower that takes no checkpoint is now replaced by any node
+below 82%.
+
 ## Audit of the testbed
 
 | Finding | Change |
@@ -82,7 +106,7 @@ sampled check of P1. It was reverted.
 | A run passed although the control plane had not recovered, as long as all tasks ran. | A submission must be accepted after the faults, and every node must be a member. |
 | The coordinator had no test, and `all_faults` would have passed with faults that do nothing. | Tests of each selector, each action's conditions and each return, and `three_nodes`, in which clients must see each outage. |
 | Generated seed 5 failed because the deadline fell 1.2 s after a planned move, and statuses are sampled once a second. | A task that ran just before the deadline and runs again within 5 s of that report is not unrecovered. Messages keep the strict deadline. |
-| With four testbeds on one machine, two nodes found their port taken. The likely cause, not confirmed, is an ephemeral range that includes the nodes' ports. | Client sockets take only ports that no node can have. |
+| With four testbeds on one machine, three nodes in 40 runs found their port taken. The cause is unknown. | Client sockets take only ports that no node can have, nodes use ports below 16,000, and a node retries for 2 s. |
 | A `disk_limit` below 16 MiB failed only when nodes started. | `validate` reports it. |
 
 The definitions of the figures were read against their code, and none subtracts anything. Two choices are generous, and

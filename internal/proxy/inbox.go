@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"math"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/proxy/proxypb"
@@ -167,6 +169,15 @@ func (b *Inbox) Release(positions steplog.InputPositions, isUrgent bool) {
 			if isUrgent {
 				in.subscription.sendProgress()
 			}
+		}
+	}
+}
+
+// SetCheckpointInterval tells upstream tasks, with the next release, how much the task prefers to read between two.
+func (b *Inbox) SetCheckpointInterval(byteCount int64) {
+	for _, in := range b.inputs {
+		if in.subscription != nil {
+			in.subscription.config.CheckpointIntervalBytes = uint32(min(byteCount, math.MaxUint32))
 		}
 	}
 }

@@ -41,8 +41,9 @@ type Outbox struct {
 	scheduled  []*session
 	flushAlarm *platform.Alarm
 
-	checkpointIndex uint64
-	nextNoticeTime  time.Duration
+	checkpointIndex       uint64
+	nextNoticeTime        time.Duration
+	consumerIntervalBytes int64
 }
 
 // NewOutbox returns an Outbox that collects subscriptions until Open.

@@ -134,6 +134,9 @@ func (o *Outbox) RequestRelease(isBlocked bool) {
 	}
 }
 
+// GetConsumerIntervalBytes returns the longest checkpoint interval that a consuming task has reported.
+func (o *Outbox) GetConsumerIntervalBytes() int64 { return o.consumerIntervalBytes }
+
 // FindSlowestEdge returns the edge that retains the oldest entry, if any edge has an unreleased message.
 func (o *Outbox) FindSlowestEdge() (id steplog.Edge, found bool) {
 	var slowest *outgoingEdge

@@ -92,6 +92,7 @@ func (s *session) handleProgress(progress *proxypb.Progress) {
 		return
 	}
 	s.resume()
+	s.outbox.consumerIntervalBytes = max(s.outbox.consumerIntervalBytes, int64(progress.CheckpointIntervalBytes))
 	s.creditLimit = max(s.creditLimit, progress.CreditLimit)
 	s.acknowledgedCount = max(s.acknowledgedCount, progress.DeliveryCount)
 	if progress.Released.GetSequence() > s.released.Sequence {

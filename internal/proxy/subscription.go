@@ -41,7 +41,9 @@ type SubscriptionConfig struct {
 	ConsumerEpoch uint64
 	// Released is the position up to which the consuming task never needs a message again.
 	Released steplog.Position
-	Receive  func(Batch)
+	// CheckpointIntervalBytes is how much the consuming task prefers to read between two releases.
+	CheckpointIntervalBytes uint32
+	Receive                 func(Batch)
 }
 
 // Subscription receives the messages of one edge in order. Each resubscription starts a new generation, in which
@@ -162,6 +164,8 @@ func (s *Subscription) buildProgress() *proxypb.Progress {
 		CreditLimit:   s.grantedBytes,
 		Released:      s.config.Released.Encode(),
 		ConsumerEpoch: s.config.ConsumerEpoch,
+
+		CheckpointIntervalBytes: s.config.CheckpointIntervalBytes,
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	// A weighted window holds weightedWindowTime of the log's usual rate, and at most maxDiskWindowCount disk windows.
 	weightedWindowTime = 750 * time.Millisecond
 	maxDiskWindowCount = 4
+	// minWorkingSetBytes lets a log continue while it retains one entry of the largest size.
+	minWorkingSetBytes = MaxEntryBytes + guaranteedWindowBytes
 	// windowInterval is the queueing delay that a log may cause beyond that of minWindowBytes.
 	windowInterval = 100 * time.Millisecond
 	// diskPollInterval is how often a blocked log asks for the usage of the disk that blocks it.
@@ -26,6 +28,7 @@ const (
 type capacityState struct {
 	window                                      sendWindow
 	isBlocked, isCheckpointBlocked, isPressured bool
+	workingSetBytes                             int64
 }
 
 // sendWindow bounds the uncommitted bytes of a log by what it commits in one windowInterval. A fast link then stays
@@ -125,7 +128,9 @@ func (l *Log) RefreshDiskUsage() {
 
 // IsDiskPressured reports whether this log holds a large share of a filling disk, and should be trimmed soon.
 func (l *Log) IsDiskPressured() bool {
-	return l.findDisk(func(usage platform.DiskUsage) bool { return isPressured(usage, l.RetainedBytes()) }) != ""
+	return l.findDisk(func(usage platform.DiskUsage) bool {
+		return isPressured(usage, l.RetainedBytes()) || l.exceedsQuota(usage)
+	}) != ""
 }
 
 func (l *Log) noteBlocked(isBlocked *bool, hasCapacity bool) {
@@ -140,8 +145,11 @@ func (l *Log) isWithinWindow() bool {
 }
 
 func (l *Log) exceedsQuota(usage platform.DiskUsage) bool {
-	return l.RetainedBytes() >= computeQuota(usage)
+	return l.RetainedBytes() >= computeAppendQuota(usage, max(l.capacity.workingSetBytes, minWorkingSetBytes, 4*l.computeWeightedWindow()))
 }
+
+// SetWorkingSet records how much the log must retain to run efficiently. On a filling disk, that precedes all backlogs.
+func (l *Log) SetWorkingSet(byteCount int64) { l.capacity.workingSetBytes = byteCount }
 
 func (l *Log) isAlmostFull(usage platform.DiskUsage) bool {
 	return computeFreeBytes(usage, computeCheckpointPercent(l.task)) <= 0
@@ -174,9 +182,15 @@ func (l *Log) iterateDisks(yield func(string, platform.DiskUsage) bool) {
 // isFull reports whether the disk of f holds the log back, so that another follower would help.
 func (l *Log) isFull(f *follower) bool {
 	usage := l.peers.get(f.member.Name).usage
-	return f.isWaitingForDisk ||
+	return f.isWaitingForDisk || l.isAlmostFull(usage) ||
 		l.lacksClosedEntries(f) && !admitsBytes(usage, platform.ClassBulk, MaxEntryBytes) ||
-		l.exceedsQuota(usage) && !l.exceedsQuota(l.env.Store.Usage())
+		l.exceedsQuota(usage) && l.isMuchFullerThanOwnDisk(usage)
+}
+
+// isMuchFullerThanOwnDisk keeps a log from moving between disks that all fill alike.
+func (l *Log) isMuchFullerThanOwnDisk(usage platform.DiskUsage) bool {
+	own := l.env.Store.Usage()
+	return computeFillLevel(own) == 0 && 2*computeFreeBytes(usage, quotaPercent) < computeFreeBytes(own, quotaPercent)
 }
 
 // pollDisk keeps the usage of the named node's disk current while the log waits for space on it.

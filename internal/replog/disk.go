@@ -27,6 +27,8 @@ const (
 	// cursorReserveBytes is the end of a disk that writes of a known size leave to cursors and manifests.
 	cursorReserveBytes = 16 << 10
 
+	// quotaFactor is the multiple of the free space that one log may retain.
+	quotaFactor = 4
 	// maxDiskBytes keeps the arithmetic on reported sizes from overflowing.
 	maxDiskBytes = 1 << 55
 )
@@ -35,14 +37,21 @@ func computeFreeBytes(usage platform.DiskUsage, percent int64) int64 {
 	return min(usage.CapacityBytes, maxDiskBytes)*percent/100 - usage.LiveBytes
 }
 
-// computeQuota returns how many bytes one log may retain on a disk before its appends block.
+// computeQuota returns how many bytes one log may retain before a disk is too full for it.
 //
 // The quota is proportional to the free space, so the largest logs block first, and always leave space for the
 // others, without any node knowing all logs of the disk. The second term keeps small logs moving when a repair has
 // taken the disk beyond sharedPercent.
 func computeQuota(usage platform.DiskUsage) int64 {
-	const factor = 4
-	return max(computeFreeBytes(usage, sharedPercent)*factor, computeFreeBytes(usage, quotaPercent)/factor)
+	return max(computeFreeBytes(usage, sharedPercent)*quotaFactor, computeFreeBytes(usage, quotaPercent)/quotaFactor)
+}
+
+// computeAppendQuota returns where the appends of a log with the given working set block. A backlog beyond that set stops
+// earlier, and leaves the space to the working sets: without it, large checkpoints follow each other and fill the link.
+func computeAppendQuota(usage platform.DiskUsage, workingSetBytes int64) int64 {
+	const maxHeadroomBytes = 6 << 20
+	backlogBytes := (computeFreeBytes(usage, sharedPercent) - min(usage.CapacityBytes/4, maxHeadroomBytes)) * quotaFactor
+	return max(backlogBytes, min(workingSetBytes, computeFreeBytes(usage, quotaPercent)/quotaFactor))
 }
 
 // computeReserve returns how many bytes a consuming task's log may retain on a disk besides its checkpoint. Like the

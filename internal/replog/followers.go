@@ -163,6 +163,9 @@ func (l *Log) reviewFollowers() {
 			return l.isFull(existing)
 		}
 		isExcluded := l.isDoubtful(candidate.Name) || l.hasTimedOutRecently(candidate.Name) || l.isTooFullForPlannedCopy(candidate.Name)
+		if isExcluded && l.canUnblockCheckpoint(candidate.Name) {
+			return false
+		}
 		if isExcluded && l.detector.Health(candidate.Name) != detector.Failed {
 			l.service.reviewAlarm.FireWithin(reviewRetryDelay)
 		}
@@ -200,6 +203,14 @@ func (l *Log) isDoubtful(name string) bool {
 	return l.detector.Health(name) != detector.Alive ||
 		observed.timeoutTime > max(oldest, observed.answerTime) ||
 		observed.usageTime > oldest && !hasRoom(observed.usage, l.RetainedBytes())
+}
+
+// canUnblockCheckpoint reports whether a follower's disk takes no checkpoint, and the named node's would. Half-written
+// checkpoints may be all that fills that disk, so the log must not wait for a node with ample space.
+func (l *Log) canUnblockCheckpoint(name string) bool {
+	isBlocking := func(f *follower) bool { return l.isAlmostFull(l.peers.get(f.member.Name).usage) }
+	return slices.ContainsFunc(l.followers, isBlocking) && l.detector.Health(name) == detector.Alive &&
+		computeFreeBytes(l.peers.get(name).usage, repairPercent) > l.RetainedBytes()
 }
 
 // hasTimedOutRecently keeps a congested follower, which still answers probes, from being replaced and taken back in turn.

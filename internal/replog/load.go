@@ -11,6 +11,9 @@ const (
 	loadInterval = 5 * time.Second
 	// loadChangeFactor is the ratio to the recorded load from which a measurement is worth a consensus command.
 	loadChangeFactor = 1.6
+	// A rate that has collapsed is reported only after maxStalledCount measurements. A stalled pipeline resumes with a
+	// backlog, and needs the placement that its usual rate gave it.
+	maxStalledCount = 60
 	// A measurement lasts one interval for each retainedBytesPerInterval of the log. A large checkpoint would otherwise
 	// look like a high rate, and cause the move of the very task that is most expensive to move.
 	retainedBytesPerInterval = 1 << 20
@@ -20,6 +23,7 @@ type loadSample struct {
 	isSet          bool
 	committedBytes int64
 	intervalCount  int64
+	stalledCount   int
 }
 
 // startLoadReporter keeps the rates of this node's logs in the control state, so that placement can balance the radios.
@@ -50,12 +54,16 @@ func (l *Log) measureLoad() (operation controlstate.SetLoad, hasChanged bool) {
 	}
 	l.loadSample = loadSample{isSet: l.phase == phaseOpen && !l.IsDiskPressured(), committedBytes: l.committedBytes}
 	record, found := l.service.control.State().Task(l.task)
-	if !found || !previous.isSet {
+	if !found || !previous.isSet || !l.loadSample.isSet {
 		return operation, false
 	}
 	recorded := float64(record.Load())
 	measured := float64(l.committedBytes-previous.committedBytes) / 1024 / loadInterval.Seconds() / float64(previous.intervalCount)
 	measured = min(max(measured, controlstate.MinLoad), controlstate.MaxLoad)
+	if measured < recorded/4 && previous.stalledCount < maxStalledCount {
+		l.loadSample.stalledCount = previous.stalledCount + 1
+		return operation, false
+	}
 	// One interval may hold a burst or a checkpoint, so the record moves only part of the way.
 	operation = controlstate.SetLoad{Task: l.task, Epoch: l.epoch, KiBPerSecond: uint32((2*measured + recorded) / 3)}
 	return operation, max(measured, recorded) > loadChangeFactor*min(measured, recorded)+controlstate.MinLoad

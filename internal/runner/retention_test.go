@@ -56,8 +56,17 @@ func TestFullDisksBlockThePublisherAndDrain(t *testing.T) {
 
 // The checkpoints of many tasks and the repairs after two failures compete for the space that stalled logs leave.
 func TestFullDisksDrainWithManyCheckpointsAndRepairs(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			drainFullDisks(t, seed)
+		})
+	}
+}
+
+func drainFullDisks(t *testing.T, seed uint64) {
 	const pipelineCount, messageCount = 16, 60
-	f := startChainWithoutConsumer(t, 1, "handler: number")
+	f := startChainWithoutConsumer(t, seed, "handler: number")
 	for _, host := range f.World.Hosts() {
 		host.DiskCapacity = 10 << 20
 	}

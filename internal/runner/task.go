@@ -120,6 +120,7 @@ func (t *ownedTask) finishRecovery(history *steplog.History, err error) {
 func (t *ownedTask) releaseAfterCommit(checkpointIndex uint64, inputs steplog.InputPositions) {
 	t.writer.AfterCommit(func() {
 		t.outbox.SetCheckpointIndex(checkpointIndex)
+		t.inbox.SetCheckpointInterval(getIntervalBytes(t.checkpointer.checkpointBytes))
 		t.inbox.Release(inputs, true)
 	})
 }

@@ -58,6 +58,7 @@ type batchLimit struct {
 // next input, or 0 if that is unknown.
 func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 	log, wasBlocked := t.task.log, t.isBlocked
+	log.SetWorkingSet(t.computeWorkingSet())
 	t.isBlocked, t.requiredBytes = false, 0
 	var batchBytes int64
 	switch {
@@ -116,7 +117,15 @@ func (t *throttle) blockTask(wasBlocked bool) {
 // hasReserve reports whether the task consumes other logs, and would be within its reserve after addedBytes.
 func (t *throttle) hasReserve(addedBytes int64) bool {
 	excessBytes := t.countExcessBytes() + addedBytes
-	return t.task.inbox.HasUpstream() && (excessBytes < minReserveBytes || t.task.log.IsWithinReserve(excessBytes))
+	isNeeded := t.task.log.RetainedBytes()+addedBytes < t.computeWorkingSet()
+	return t.task.inbox.HasUpstream() && (excessBytes < minReserveBytes || isNeeded && t.task.log.IsWithinReserve(excessBytes))
+}
+
+// computeWorkingSet returns what the log must retain so that neither this task nor its consumers checkpoint early. The
+// outputs of a consumer's interval share the log with checkpoints and with the outputs in flight.
+func (t *throttle) computeWorkingSet() int64 {
+	checkpointBytes := t.task.checkpointer.checkpointBytes
+	return max(checkpointBytes*3/2+getIntervalBytes(checkpointBytes), 2*max(minIntervalBytes, t.task.outbox.GetConsumerIntervalBytes()))
 }
 
 // countExcessBytes returns what the log holds besides its checkpoint.

@@ -393,8 +393,10 @@ type Progress struct {
 	Released *steplogpb.Position `protobuf:"bytes,5,opt,name=released,proto3" json:"released,omitempty"`
 	// The epoch of the consuming task, or 0 for a standby or a gateway. It ends the subscriptions of earlier epochs.
 	ConsumerEpoch uint64 `protobuf:"varint,6,opt,name=consumer_epoch,json=consumerEpoch,proto3" json:"consumer_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The input bytes between two checkpoints of the consuming task, or 0.
+	CheckpointIntervalBytes uint32 `protobuf:"varint,7,opt,name=checkpoint_interval_bytes,json=checkpointIntervalBytes,proto3" json:"checkpoint_interval_bytes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -465,6 +467,13 @@ func (x *Progress) GetReleased() *steplogpb.Position {
 func (x *Progress) GetConsumerEpoch() uint64 {
 	if x != nil {
 		return x.ConsumerEpoch
+	}
+	return 0
+}
+
+func (x *Progress) GetCheckpointIntervalBytes() uint32 {
+	if x != nil {
+		return x.CheckpointIntervalBytes
 	}
 	return 0
 }
@@ -1273,7 +1282,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x121\n" +
 	"\x05after\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\x05after\x12#\n" +
 	"\rpayload_index\x18\x03 \x01(\x04R\fpayloadIndex\x125\n" +
-	"\bprogress\x18\x04 \x01(\v2\x19.furrow.proxy.v1.ProgressR\bprogress\"\xf8\x01\n" +
+	"\bprogress\x18\x04 \x01(\v2\x19.furrow.proxy.v1.ProgressR\bprogress\"\xb4\x02\n" +
 	"\bProgress\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\x12\x1e\n" +
 	"\n" +
@@ -1282,7 +1291,8 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0edelivery_count\x18\x03 \x01(\x04R\rdeliveryCount\x12!\n" +
 	"\fcredit_limit\x18\x04 \x01(\x04R\vcreditLimit\x127\n" +
 	"\breleased\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.PositionR\breleased\x12%\n" +
-	"\x0econsumer_epoch\x18\x06 \x01(\x04R\rconsumerEpoch\"1\n" +
+	"\x0econsumer_epoch\x18\x06 \x01(\x04R\rconsumerEpoch\x12:\n" +
+	"\x19checkpoint_interval_bytes\x18\a \x01(\rR\x17checkpointIntervalBytes\"1\n" +
 	"\vUnsubscribe\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\"\x88\x03\n" +
 	"\bDelivery\x12\"\n" +

@@ -313,6 +313,11 @@ func (m *Progress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckpointIntervalBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointIntervalBytes))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ConsumerEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConsumerEpoch))
 		i--
@@ -1284,6 +1289,9 @@ func (m *Progress) SizeVT() (n int) {
 	}
 	if m.ConsumerEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConsumerEpoch))
+	}
+	if m.CheckpointIntervalBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckpointIntervalBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2304,6 +2312,25 @@ func (m *Progress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConsumerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointIntervalBytes", wireType)
+			}
+			m.CheckpointIntervalBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointIntervalBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
