@@ -34,6 +34,8 @@ type Planner struct {
 	eligibleNodes map[*furrowv1.StageSpec][]*controlstate.Node
 	// ownerCounts holds, for a pipeline, the number of its tasks on each node.
 	ownerCounts map[ident.PipelineID]map[string]int
+	// standbyLoads holds, for an owner in the state, the load of its tasks on each planned standby.
+	standbyLoads map[string]map[string]int
 }
 
 // nodeLoad sums the roles of one node, planned ones included.
@@ -52,6 +54,7 @@ func NewPlanner(state *controlstate.State, getCondition func(name string) Condit
 		loads:         map[string]*nodeLoad{},
 		eligibleNodes: map[*furrowv1.StageSpec][]*controlstate.Node{},
 		ownerCounts:   map[ident.PipelineID]map[string]int{},
+		standbyLoads:  map[string]map[string]int{},
 	}
 }
 
@@ -68,6 +71,11 @@ func (p *Planner) Task(id ident.TaskID) *controlstate.Task {
 func (p *Planner) SetRoles(id ident.TaskID, owner ident.Member, standby string) {
 	updated := *p.Task(id)
 	p.countRoles(&updated, -1)
+	recorded, _ := p.state.Task(id)
+	if loads := p.standbyLoads[recorded.Owner.Name]; loads != nil {
+		loads[updated.Standby] -= updated.Load()
+		loads[standby] += updated.Load()
+	}
 	updated.Owner, updated.Standby = owner, standby
 	p.countRoles(&updated, 1)
 	p.planned[id] = &updated
@@ -143,6 +151,18 @@ func (p *Planner) getOwnerCounts(pipeline ident.PipelineID) map[string]int {
 		p.ownerCounts[pipeline] = counts
 	}
 	return counts
+}
+
+func (p *Planner) getStandbyLoads(owner string) map[string]int {
+	loads := p.standbyLoads[owner]
+	if loads == nil {
+		loads = map[string]int{}
+		for _, task := range p.state.TasksOwnedBy(owner) {
+			loads[p.Task(task.ID).Standby] += task.Load()
+		}
+		p.standbyLoads[owner] = loads
+	}
+	return loads
 }
 
 func (p *Planner) listProducers(task ident.TaskID) []ident.TaskID {

@@ -22,10 +22,7 @@ const (
 func (p *Planner) ChooseStandby(task *controlstate.Task) string {
 	owner, _ := p.state.Node(task.Owner.Name)
 	stage, ownerCounts := FindStage(p.state, task.ID), p.getOwnerCounts(task.ID.Pipeline())
-	sameOwnerLoads := map[string]int{}
-	for _, sibling := range p.state.TasksOwnedBy(owner.Member.Name) {
-		sameOwnerLoads[p.Task(sibling.ID).Standby] += sibling.Load()
-	}
+	sameOwnerLoads := p.getStandbyLoads(owner.Member.Name)
 	consumer := ""
 	if consumers := listConsumers(p.state, task.ID); len(consumers) > 0 {
 		consumer = p.Task(consumers[0]).Owner.Name
