@@ -20,7 +20,7 @@ const (
 
 	// memoryBudgetBytes is the runtime's share of 64 MiB. The resident part of the executable takes the rest.
 	memoryBudgetBytes = 36 << 20
-	// largeHeapBytes is the size beyond which each live byte may have one byte of garbage, as by default.
+	// A live heap above largeHeapBytes does not fit the budget. At twice that size the limit no longer has an effect.
 	largeHeapBytes = 24 << 20
 	// busyGarbageBytes keeps busyGCPercent from multiplying a heap that holds large messages.
 	busyGarbageBytes = 128 << 20
@@ -64,7 +64,7 @@ func (p *collectorPolicy) chooseSettings(sample heapSample) (percent int, limitB
 	if p.isBusy {
 		return busyGCPercent, usedBytes + max(sample.liveBytes, busyGarbageBytes)
 	}
-	garbageBytes := max(sample.liveBytes/4, sample.liveBytes-largeHeapBytes)
+	garbageBytes := max(sample.liveBytes/4, 2*(sample.liveBytes-largeHeapBytes))
 	return defaultGCPercent, max(memoryBudgetBytes, usedBytes+garbageBytes)
 }
 
