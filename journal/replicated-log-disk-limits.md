@@ -40,6 +40,8 @@ still failed to drain (4, 8 or 12 stages, messages of 60 to 900 KB, three seeds,
 | A stateless task announced releases only with other messages, so an idle upstream log kept consumed messages. | It announces them after 1/128 of the disk's capacity. |
 | A log kept the last released message while a later one was unreleased, so consuming one message freed nothing. | Edges between tasks also sample positions, and trim up to the next message. |
 
+3,000 random trials, restricted to three or four nodes with 4 MiB disks, also pass.
+
 Rejected: requiring every consuming task to leave space for one copy per later stage. Once the free space is below that,
 the task blocks although all later stages are empty. The order is now a delay, and only sources have the requirement.
 
