@@ -98,6 +98,21 @@ a quarter. And once logs stayed on full followers, one disk stopped at 98%: the 
 enough, and the replacement of followers had hidden that. A follower that takes no checkpoint is now replaced by any node
 below 82%.
 
+### 11. False verdicts cascaded after a power cut
+
+With fixes 1 to 7, `quorum_loss` (full) still resumed delivery 27 to 56 s after the power's return, against a target of
+15 s. The 8-core host was at 100% for 10 to 30 s while 60 nodes restarted, which caused 4 to 27 false failovers in a run. In the
+seed that was traced, one task had six owners in 4 s, and the slowest pipelines all had their source on one drone, whose
+full uplink then made it replace working followers every 5 s.
+
+Changes, whose gain has not been measured: for 20 s after its own restart, a voter waits at least 1.2 s before a verdict on a node that has sent heartbeats;
+and an owner whose own link is congested waits four times as long for a follower that answers.
+
+## Open
+
+`degraded_radio` (full) has had no violation in the six runs since fix 5, but its failover p99 is 6 to 21 s against a target of 5 s. Most
+slow samples are tasks with 256 KiB of state, while three to five of the twelve masts are absent.
+
 ## Audit of the testbed
 
 | Finding | Change |

@@ -10,6 +10,14 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
+// A node that has just restarted votes mainly when most of the fleet has restarted too. Every node is then busy with
+// handshakes and recovery, and each false verdict adds to the load of the others. So for restartPeriod, such a voter
+// waits for at least restartTimeout.
+const (
+	restartPeriod  = 20 * time.Second
+	restartTimeout = 1200 * time.Millisecond
+)
+
 // decider investigates the suspects that are reported to this node while it is a voter.
 type decider struct {
 	env       platform.Env
@@ -23,10 +31,11 @@ type decider struct {
 	// alarm is pending only while there are investigations.
 	alarm       *platform.Alarm
 	nextAuditAt time.Duration
+	startedAt   time.Duration
 }
 
 func newDecider(env platform.Env, state *controlstate.State, timing *timing, health *healthTable) *decider {
-	d := &decider{env: env, state: state, timing: timing, health: health}
+	d := &decider{env: env, state: state, timing: timing, health: health, startedAt: env.Clock.Now()}
 	d.majority = majorityCheck{env: env, state: state, timing: timing}
 	d.alarm = platform.NewAlarm(env.Clock, d.advanceInvestigations)
 	d.nextAuditAt = env.Clock.Now() + auditInterval + time.Duration(env.Random.Int64N(int64(auditInterval)))
@@ -160,7 +169,7 @@ func (d *decider) advanceInvestigation(current *investigation, now time.Duration
 		d.majority.probeIfDue(now)
 		d.announceHealth(current, Suspected)
 	}
-	if current.phase == phaseSuspected && current.supportsVerdict(now, limits) && d.majority.isConfirmed(now) {
+	if current.phase == phaseSuspected && current.supportsVerdict(now, limits) && !d.mayBeRecovering(current, now) && d.majority.isConfirmed(now) {
 		d.reachVerdict(current)
 	}
 	d.reportUnansweredAudit(current, now, limits)
@@ -172,6 +181,13 @@ func (d *decider) advanceInvestigation(current *investigation, now time.Duration
 		}
 		sendDatagram(d.env, newProbe(current.node.Member, d.timing.learnedTimeout), current.node.Member.Name)
 	}
+}
+
+// mayBeRecovering is false for a suspect that an audit has found, which has sent no heartbeat since the restart.
+func (d *decider) mayBeRecovering(current *investigation, now time.Duration) bool {
+	own, found := d.state.Node(d.env.Self.Name)
+	return found && own.JoinCount > 1 && now-d.startedAt < restartPeriod &&
+		current.observerCount > 0 && current.getSilence(now) < restartTimeout
 }
 
 func (d *decider) reachVerdict(current *investigation) {

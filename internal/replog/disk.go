@@ -50,7 +50,9 @@ func computeQuota(usage platform.DiskUsage) int64 {
 // earlier, and leaves the space to the working sets: without it, large checkpoints follow each other and fill the link.
 func computeAppendQuota(usage platform.DiskUsage, workingSetBytes int64) int64 {
 	const maxHeadroomBytes = 6 << 20
-	backlogBytes := (computeFreeBytes(usage, sharedPercent) - min(usage.CapacityBytes/4, maxHeadroomBytes)) * quotaFactor
+	// A disk of up to twice that size cannot spare any.
+	headroomBytes := min(max(usage.CapacityBytes/2-maxHeadroomBytes, 0), maxHeadroomBytes)
+	backlogBytes := (computeFreeBytes(usage, sharedPercent) - headroomBytes) * quotaFactor
 	return max(backlogBytes, min(workingSetBytes, computeFreeBytes(usage, quotaPercent)/quotaFactor))
 }
 
