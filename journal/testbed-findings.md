@@ -91,7 +91,9 @@ had moved tasks throughout the stall.
 
 Changes: a backlog stops 6 MiB earlier, and that space goes to each log's working set, which follows its own and its
 consumers' checkpoint intervals; a log leaves a follower only if that disk is much fuller than its own; and a rate that
-collapses is reported only after 10 minutes. Their gain has not been measured.
+collapses is reported only after 10 minutes. Together, in a third with a stall of 55 s, the masts' appends were 3.2 times
+their results, and 250 to 370 messages a second drained, which at full size is still short of the need. An earlier run of
+that copy, on an overloaded host and before the last change below, missed the deadline; its logs were not examined.
 
 The regression test of bug 1 failed twice on the way. Working sets of up to half of the free space deadlocked, so they get
 a quarter. And once logs stayed on full followers, one disk stopped at 98%: the different checkpoint levels had not been
