@@ -40,6 +40,7 @@ func (r *recorder) runProducer(ctx, loading context.Context, connection *client.
 
 // runConsumer receives until ctx ends or the consumer fails.
 func (r *recorder) runConsumer(ctx context.Context, connection *client.Client, index int) error {
+	lastSequences := map[Task]uint64{}
 	for {
 		consumer, err := connection.NewConsumer(ctx, client.ConsumerConfig{Pipeline: r.pipeline, Name: fmt.Sprint("c", index)})
 		if err != nil {
@@ -48,9 +49,10 @@ func (r *recorder) runConsumer(ctx context.Context, connection *client.Client, i
 		for start := time.Now(); index == 0 || time.Since(start) < reconnectInterval; {
 			result, err := consumer.Receive(ctx)
 			if err != nil {
-				return err
+				return fmt.Errorf("receive after sequences %v: %w", lastSequences, err)
 			}
 			delivery := Delivery{summarizeResult(result), time.Now()}
+			lastSequences[delivery.Task] = delivery.Sequence
 			r.updateHistory(func(h *History) { h.Deliveries[index] = append(h.Deliveries[index], delivery) })
 			consumer.Acknowledge(result)
 		}
