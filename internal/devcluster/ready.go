@@ -23,6 +23,18 @@ func (c *Cluster) bootstrapOnce(ctx context.Context) error {
 		return nil
 	}
 	founder := c.processes[0]
+	// The founder waits for its join addresses, so the exit of any node ends the attempt.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for _, p := range c.processes {
+		go func() {
+			select {
+			case <-p.exited:
+				cancel(p.describeExit())
+			case <-ctx.Done():
+			}
+		}()
+	}
 	err := c.pollNode(ctx, founder, func(ctx context.Context, connection *client.Client) error {
 		if err := connection.Bootstrap(ctx, founder.node.APIAddress); errcode.Of(err) != errcode.AlreadyExists {
 			return err
@@ -81,7 +93,7 @@ func (c *Cluster) pollNode(ctx context.Context, p *process, attempt func(context
 		case <-p.exited:
 			return p.describeExit()
 		case <-ctx.Done():
-			return fmt.Errorf("node %s is not ready: %w (%w); see %s", p.node.Name, err, ctx.Err(), p.node.LogPath)
+			return fmt.Errorf("node %s is not ready: %w (%w); see %s", p.node.Name, err, context.Cause(ctx), p.node.LogPath)
 		}
 	}
 }
