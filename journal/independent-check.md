@@ -1,0 +1,98 @@
+# Independent check of the promises
+
+A model that wrote none of the system listed its promises and checked them from outside. `test/audit` uses only the
+`furrow` binary and package `client`.
+
+```sh
+go run ./test/audit/record --config client.yaml --duration 2m   # any running cluster; inject faults from elsewhere
+go test ./test/audit -v                                         # 7 nodes, 11 faults, about 45 s
+FURROW_AUDIT_FIRST_SEED=20 FURROW_AUDIT_SEEDS=5 FURROW_AUDIT_ROUNDS=2 go test ./test/audit -v -timeout 0 -artifacts
+```
+
+## Promises
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| An acknowledged message survives two losses | Brief | It reaches both final stages, on both paths, for both consumers. |
+| It is fsynced on three nodes | Brief | Indirectly: two holders are wiped. SIGKILL keeps the page cache, so a missing fsync needs real power cuts. |
+| Exactly once, in the sender's order | Brief | The counts of three stateful stages have no gap or repetition; each producer's indexes rise. |
+| Recovery rewinds only the failed task | Brief | No count names two inputs. A rewind with identical output cannot be seen from outside. |
+| One accepted instance | Brief | Result epochs never fall, an epoch has one owner, and all readers agree. |
+| Without a quorum: explicit refusal, tasks continue | Brief | `NO_QUORUM`, and the pipeline never appears. A task whose three holders survive delivers. |
+| A stale or empty disk changes no answer | guarantees.md | All of the above, after rollbacks, wipes and bit errors. |
+| Stable ids, intact payloads, durable cursors | api.md, cli.md | Two consumers are compared. One commits and reconnects every 3 s. |
+| Clients outlast their node | api.md | No producer, consumer or status call fails. |
+| Failover in under a second | README | Gaps over 300 ms are printed, not asserted. |
+| Repeatable `publish` and `consume`, limits, `dev` resume | cli.md | Tried from a shell. |
+
+Not checked here: roles and tokens, subprocess tasks, timers, full disks, network partitions, forced recovery.
+
+## Method
+
+Three producers send 200 messages a second, with Zipf keys, through ten tasks. Each message reaches a counting stage
+on two paths, so the counts record an order that no recomputation would repeat. A pipeline is submitted every second.
+`faults_test.go` lists the faults. After each one, the cluster must become healthy within 90 s.
+
+The checks can fail: 21 damaged histories each give their violation. A binary without deduplication of publishes
+violated four promises. Two other planted defects (lost task state, trust in a rolled-back replica) gave no result,
+because their clusters never became healthy enough to start the faults.
+
+## Runs
+
+The 8-core host was shared, at a load average of 35 to 190. The list of faults grew from 9 to 11 during these runs.
+
+| Seeds | Result |
+| --- | --- |
+| 1-6 | Passed. |
+| 7, 12 | Failed: not healthy within 90 s, at a load of 120-190. Seed 12 changed followers twice a second and kept a backlog. The same wait failed there in three runs before any fault. No history was checked. |
+| 11 | Failed: a paused node vanished when the shell that had started the test in the background ended. A stopped `sleep` got SIGHUP in the same way. Run the test in the foreground. |
+| 8, 13 | Stopped, to free the host. |
+| 11, 12 again | Passed. |
+| 13 again | **Violation**: finding 2. |
+| 14 | `dev` did not start: finding 4. |
+| 1, 7, 13-16, after fixes 1-3 | Passed: 64,076 messages. |
+
+A seed fixes the faults and keys, not the timing, so a later pass does not explain an earlier failure.
+In seed 1, killing or pausing one owner gave gaps of 472 and 499 ms, and killing all nodes 4.1 s.
+
+## Findings
+
+1. **A power loss and one empty disk ended the quorum for good.** Found by resuming `dev` with five nodes and one deleted
+   directory; seven voters needed two. Restarted voters need a majority plus two, and a wiped voter never answered,
+   although it is one of the two losses that this margin is for. It now counts (`internal/epaxos/wiped.go`). The stuck
+   directory then resumed with its data. 400 simulation seeds each of 3 and 5 voters passed with the wipe chance raised
+   from 0.05 to 0.6, and with progress required in this case. Three voters, or five of which one never returns, still need forced recovery.
+2. **A consumer failed with `CONFLICT: ... has trimmed the results`** after all nodes were killed. The other consumer got
+   everything. The positions fit two overlapping streams, of which one acknowledged what the other then requested.
+   Commit 6154a6e had just fixed that, and the failed build lacked it. The cause is inferred; the recorder now logs the
+   positions that would prove it.
+3. **A late packet from another address redirected a session.** Only the newest packet now sets the address.
+4. **`dev` waited for its whole timeout when a node other than the first exited at the start.** It now reports that exit.
+   Here two `dev` commands had chosen one free port at the same moment, which remains possible.
+5. `consume --output-dir` overwrote the acknowledged results of another pipeline. A concurrent review fixed it too.
+6. `--producer ""`, as from an unset variable, silently disabled deduplication; it is refused. `node revoke` reported only
+   success for a mistyped name; it warns. An interrupted `consume` printed "context canceled"; it names the signal.
+7. Now documented: a new consumer misses what all earlier ones acknowledged, and a result in a pipe counts as written.
+
+As promised: 300,000 lines arrived exactly once after `publish` and `consume` were each interrupted three times; CRLF,
+binary and empty lines; 16 MiB and one byte more; a closed pipe and a full output; delete and recreate; bad flags.
+
+## Reading `internal/transport`
+
+| Question | Result |
+| --- | --- |
+| Nonce reuse | None found. Each handshake and direction has its own key, and packet numbers never restart within a process. |
+| Replay | Rejected. A packet that was lost can still be delivered late, once (finding 3). |
+| Restarts | Messages carry the incarnation of their session. A delayed hello of an ended process resets the state for the live one; that costs a handshake and may lose or repeat messages, which `platform.Network` allows. |
+| Memory | Bounded per peer, not per node: reassembly may hold about 38 MiB for each. An abandoned message stays until that lane's next fragment or 20 s of silence. Peer records are never deleted. Not changed. |
+| Stalls | None found besides finding 3. |
+
+## Changed tests
+
+| Change | Judgement |
+| --- | --- |
+| 60abcd6, operation list | Stricter. |
+| 60abcd6, repair order | As strict: it still fails when the sort by copy count is removed. |
+| 60abcd6, rebalancing time | Follows the new warmup; the counts are unchanged. |
+| 60abcd6, placement | **Not as strict.** Median peers may be 45 instead of 13 (measured: 33), and the standby bounds were reversed. They describe a new design, which spreads failovers over more links. |
+| Degraded amplification of 1.25 | Stricter than the 1.4 that was committed before, looser than the first guess of 1.2. It rejects the old controller's 1.31-1.34; runs give 1.13-1.21. |
