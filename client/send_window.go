@@ -6,9 +6,10 @@ import (
 )
 
 const (
-	minSendWindowBytes = 256 << 10
+	// minSendWindowBytes lets several producers of one node start at once without overflowing its radio's queue.
+	minSendWindowBytes = 48 << 10
 	// sendWindowTime is how long a stream's backlog beyond minSendWindowBytes may wait in the cluster.
-	sendWindowTime = 500 * time.Millisecond
+	sendWindowTime = time.Second
 )
 
 // sendWindow bounds the unacknowledged bytes on a stream by the rate at which the task commits them. The rest of a
