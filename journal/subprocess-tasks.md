@@ -38,4 +38,9 @@ three nodes. `go test ./internal/subprocess -run XXX -bench .` measures the prot
 | Cluster | 76 | 45,200 | 29,500 | 18,500 |
 | Cluster | 58 to 118 | 49,900 | 24,100 | 13,400 |
 | Cluster | 59 to 75 | 31,100 | 21,800 | 24,000 |
+| Cluster | 24 to 47 | 57,700 | 27,000 | 21,100 |
+| Cluster | 13 to 14 | 84,500 | 58,800 | 42,200 |
 | Protocol alone | 98 | | 114,000 | 52,500 |
+
+Python met its target of 10,000 in every run. The Go subprocess met its target of 50,000 only in the least loaded run.
+No run had an idle host.
