@@ -140,11 +140,20 @@ func TestSubscriptionStopsWithoutCredit(t *testing.T) {
 }
 
 func TestPublishIsRefusedWithTwoNodes(t *testing.T) {
-	f := startFixture(t, 3)
-	record := f.GetTask(f.task)
-	f.gateway = f.Node(record.Owner.Name).Gateway
-	f.World.Host(record.Standby).Crash()
-	require.Equal(t, errcode.InsufficientReplicas, errcode.Of(f.publish(1, nil, "a")))
+	for _, isOwnerLost := range []bool{false, true} {
+		f := startFixture(t, 3)
+		record := f.GetTask(f.task)
+		survivor, lost := record.Owner.Name, record.Standby
+		if isOwnerLost {
+			survivor, lost = lost, survivor
+		}
+		f.gateway = f.Node(survivor).Gateway
+		f.World.Host(lost).Crash()
+		clock := f.Node(survivor).Env.Clock
+		startTime := clock.Now()
+		require.Equal(t, errcode.InsufficientReplicas, errcode.Of(f.publish(1, nil, "a")))
+		require.InDelta(t, 3, (clock.Now() - startTime).Seconds(), 0.4, "the refusal must follow the stall timeout")
+	}
 }
 
 func TestRefusalsHaveTheirCodes(t *testing.T) {

@@ -158,8 +158,14 @@ func (q *requestQueue) sendToOwner(content *proxypb.Request) {
 }
 
 func (q *requestQueue) getPollTimeout() time.Duration {
-	timeout := proxy.BackOff(max(minPollTimeout, 6*q.gateway.env.Network.RoundTripTime(q.location.Node)), q.pollCount)
-	if oldest := q.requests[0]; oldest.bytes > maxOrderedBytes && q.pollCount == 0 && q.location.Node != "" {
+	oldest := q.requests[0]
+	initialTimeout := max(minPollTimeout, 6*q.gateway.env.Network.RoundTripTime(q.location.Node))
+	timeout := proxy.BackOff(initialTimeout, q.pollCount)
+	// Only the reply to a poll reports a stall, so the backoff must not extend past stallTimeout.
+	if remaining := oldest.startTime + stallTimeout - q.gateway.env.Clock.Now(); remaining > 0 {
+		timeout = min(timeout, max(remaining, initialTimeout))
+	}
+	if oldest.bytes > maxOrderedBytes && q.pollCount == 0 && q.location.Node != "" {
 		timeout += time.Duration(oldest.bytes) * transferTimePerByte
 	}
 	return timeout

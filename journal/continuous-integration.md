@@ -1,0 +1,9 @@
+# Failures of `make test`
+
+## A refusal arrived up to 2 s after the stall timeout
+
+`TestTwoNodesAcknowledgeNothing` once reported `UNAVAILABLE: no progress within --timeout 5s` instead of
+`INSUFFICIENT_REPLICAS`. A gateway learns of a stall only from the reply to a poll, and polls back off to 2 s. In the
+simulator the 3 s stall timeout therefore took effect after 4.05 s, or after 4.6 s if the owner was the lost node, because
+a failover restarts the backoff. A slower failover then exceeds 5 s. The backoff now ends at the stall timeout, and
+`TestPublishIsRefusedWithTwoNodes` requires the refusal within 3.4 s of virtual time in both cases.
