@@ -1,6 +1,6 @@
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build release cross-build test-tools test lint test-python test-unit test-processes generate simulate defects
+.PHONY: build release cross-build test-tools test lint test-python test-unit test-processes test-benchmarks generate simulate defects
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -16,7 +16,7 @@ cross-build:
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -trimpath ./... || exit; \
 	done
 
-test: lint cross-build test-python test-unit test-processes
+test: lint cross-build test-python test-unit test-processes test-benchmarks
 
 lint: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners ./...
@@ -34,11 +34,18 @@ $(PYTHON_TOOLS)/bin/mypy:
 	.ci/install-python-tools $(PYTHON_TOOLS)
 
 test-unit:
-	go test -race -timeout 20m $$(go list ./... | grep -v /furrow/test/)
+	go test -race -timeout 20m $$(go list ./... | grep -v -e /furrow/test/ -e '/internal/testbed$$')
 
-# These tests start clusters of real processes, so their packages run one at a time.
+# These tests start clusters of real processes, so their packages run one at a time. Their results are not cached,
+# because the cache does not track the sources of a program that a test builds.
 test-processes: test-tools
-	PATH="$(TOOLS):$$PATH" go test -p 1 -timeout 30m ./test/...
+	go test -race -count 1 ./internal/testbed
+	PATH="$(TOOLS):$$PATH" go test -count 1 -p 1 -timeout 30m ./test/...
+
+# benchmarks/ is a separate module, which ./... does not match.
+test-benchmarks: $(TOOLS)/golangci-lint
+	cd benchmarks && $(TOOLS)/golangci-lint run --allow-parallel-runners ./...
+	cd benchmarks && go test ./...
 
 test-tools: $(TOOLS)/grpcurl $(TOOLS)/nfpm
 	.ci/install-packages
