@@ -47,16 +47,30 @@ func (i *instance) skipIfClosed(function func()) func() {
 }
 
 func (i *instance) Restore(snapshot []byte, done func(error)) {
-	i.enqueueCall(func() {
-		err := i.backend.Restore(snapshot)
-		i.postCallback(func() { done(err) })
-	})
+	i.enqueueWithTimeout(
+		func() ([]byte, error) { return nil, i.backend.Restore(snapshot) },
+		func(_ []byte, err error) { done(err) },
+	)
 }
 
 func (i *instance) Snapshot(done func([]byte, error)) {
+	i.enqueueWithTimeout(i.backend.Snapshot, done)
+}
+
+// enqueueWithTimeout calls done once: with the result of call, or with an error when the handler timeout passes first.
+func (i *instance) enqueueWithTimeout(call func() ([]byte, error), done func([]byte, error)) {
 	i.enqueueCall(func() {
-		snapshot, err := i.backend.Snapshot()
-		i.postCallback(func() { done(snapshot, err) })
+		var isFinished atomic.Bool
+		_, stopWatchdog := i.dispatcher.startWatchdog(func(err error) {
+			if !isFinished.Swap(true) {
+				i.postCallback(func() { done(nil, err) })
+				i.backend.Interrupt()
+			}
+		})
+		defer stopWatchdog()
+		if result, err := call(); !isFinished.Swap(true) {
+			i.postCallback(func() { done(result, err) })
+		}
 	})
 }
 
