@@ -43,20 +43,23 @@ func (r *replayer) advance() (isComplete bool) {
 	if r.history == nil || r.isBusy {
 		return false
 	}
+	if r.instance.traits.IsStateless && r.history.HasTaskState() {
+		if r.isFinal { // An earlier history may hold steps that never committed.
+			r.reportStatelessCode()
+		}
+		return false
+	}
 	if !r.hasStarted {
 		r.hasStarted = true
-		if r.history.HasSnapshot && !r.instance.traits.IsStateless {
+		if r.history.HasSnapshot {
 			r.restoreSnapshot()
 			return false
 		}
 		r.task.trace("task restored")
 	}
 	if r.backlog.stepCount < len(r.history.Steps) {
-		if !r.instance.traits.IsStateless {
-			r.replayBatch()
-			return false
-		}
-		r.backlog.hasOutdatedSteps = true // An earlier revision had state.
+		r.replayBatch()
+		return false
 	}
 	if r.isFinal {
 		r.task.trace("task replayed", "steps", r.backlog.stepCount)
@@ -155,6 +158,13 @@ func (r *replayer) checkResults(records []steplog.Record, results []executor.Res
 	} else {
 		r.reportDivergence(failed, fmt.Sprintf("failed: %v", err))
 	}
+}
+
+// reportStatelessCode halts the task, because the next checkpoint of a stateless instance would discard its state.
+func (r *replayer) reportStatelessCode() {
+	r.task.supervisor.halt(StateFailed, fmt.Sprintf(
+		"the code of revision %d is stateless, but the task has state from earlier code; the state is kept: "+
+			"update the pipeline with stateful code to resume, or submit a new pipeline to run without it", r.instance.revision))
 }
 
 func (r *replayer) reportDivergence(record steplog.Record, difference string) {

@@ -48,6 +48,9 @@ func (h *History) FindReplayStart() InputPositions {
 	return positions
 }
 
+// HasTaskState reports whether stateful code has left a snapshot to restore or steps to replay.
+func (h *History) HasTaskState() bool { return h.HasSnapshot || len(h.Steps) > 0 }
+
 // addEntry extends the history by the entry after LastIndex.
 func (h *History) addEntry(entry replog.Entry) error {
 	if entry.Index != h.LastIndex+1 {
