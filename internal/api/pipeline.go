@@ -68,7 +68,8 @@ func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePip
 	if request.GetId() != 0 && request.GetId() != uint64(current.ID) {
 		return nil, errcode.New(errcode.Conflict, "pipeline %q has id %d, expected %d", definition.GetName(), current.ID, request.GetId())
 	}
-	if err := spec.CheckUpdate(current.Spec, definition); err != nil {
+	explainState := func(stageIndex int) (string, error) { return s.explainStageState(ctx, current, stageIndex) }
+	if err := spec.CheckUpdate(current.Spec, definition, explainState); err != nil {
 		return nil, err
 	}
 	if err := s.replicateArtifacts(ctx, definition); err != nil {

@@ -64,5 +64,6 @@ func encodeStatus(status runner.TaskStatus) *querypb.TaskStatus {
 		RetainedBytes:     status.RetainedBytes,
 		HasCounts:         status.HasCounts,
 		RecoveryMs:        uint64(status.RecoveryTime.Milliseconds()),
+		StatelessRevision: status.StatelessRevision,
 	}
 }

@@ -38,6 +38,8 @@ type TaskStatus struct {
 	RetainedBytes int64
 	// RecoveryTime is how long this epoch took to become able to commit new steps, or zero until it has.
 	RecoveryTime time.Duration
+	// StatelessRevision is the last revision of the pipeline at which the task ran without state in this epoch, or 0.
+	StatelessRevision uint64
 }
 
 func (t *ownedTask) getStatus() TaskStatus {
@@ -51,6 +53,7 @@ func (t *ownedTask) getStatus() TaskStatus {
 		RetainedBytes:     t.log.RetainedBytes(),
 		HasCounts:         t.writer != nil,
 		RecoveryTime:      t.recoveryTime,
+		StatelessRevision: t.supervisor.statelessRevision,
 	}
 	status.State, status.Reason = t.describeState(log)
 	if t.writer != nil {

@@ -32,6 +32,8 @@ type supervisor struct {
 	state, reason string
 	// isHalted prevents any restart.
 	isHalted bool
+	// statelessRevision is the last revision whose code was stateless, with no task state in the log, or 0.
+	statelessRevision uint64
 }
 
 // newSupervisor starts with warm, if it is not nil. The first instance gets its history through provideHistory.
@@ -81,6 +83,9 @@ func (s *supervisor) advance() {
 	case s.processor != nil:
 		s.processor.advance()
 	case s.replayer.advance():
+		if s.instance.traits.IsStateless {
+			s.statelessRevision = s.instance.revision
+		}
 		s.processor = newProcessor(task, s.instance, s.replayer.backlog)
 		s.replayer, s.state, s.reason = nil, "", ""
 		s.processor.advance()

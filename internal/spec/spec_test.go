@@ -109,8 +109,15 @@ func TestCheckUpdateRefusesChangesThatLoseState(t *testing.T) {
 	checkUpdate := func(replacements ...string) error {
 		updated, err := parseSurvey(replacements...)
 		require.NoError(t, err)
-		return spec.CheckUpdate(current.Pipeline, updated.Pipeline)
+		return spec.CheckUpdate(current.Pipeline, updated.Pipeline, func(stageIndex int) (string, error) {
+			if stageIndex == 0 {
+				return "", nil
+			}
+			return "partition 0 is stateful", nil
+		})
 	}
+	require.NoError(t, checkUpdate("identity", "other"))
+	require.ErrorContains(t, checkUpdate("handler: count", "handler: other"), "would lose the state of its tasks: partition 0 is stateful")
 	require.NoError(t, checkUpdate("detect.py", "detect2.py", "tractor", "mast", "0.5", "2"))
 	require.ErrorContains(t, checkUpdate("parallelism: 4", "parallelism: 5"), "parallelism changes from 4 to 5")
 	require.ErrorContains(t, checkUpdate("[detect]", "[ingest]"), "inputs change")

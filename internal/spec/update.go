@@ -8,8 +8,9 @@ import (
 )
 
 // CheckUpdate returns INVALID_SPEC, with the reason, if replacing current by updated would lose state or messages.
-// Both must be normalized.
-func CheckUpdate(current, updated *furrowv1.PipelineSpec) error {
+// Both must be normalized. For a stage whose handler changes, explainState returns why one of its tasks may have
+// state, or "" if none has.
+func CheckUpdate(current, updated *furrowv1.PipelineSpec, explainState func(stageIndex int) (string, error)) error {
 	if before, after := listStageNames(current), listStageNames(updated); !slices.Equal(before, after) {
 		return errcode.New(errcode.InvalidSpec,
 			"stages change from %v to %v: logs and positions belong to the existing stages, in their order; submit a new pipeline instead",
@@ -25,8 +26,14 @@ func CheckUpdate(current, updated *furrowv1.PipelineSpec) error {
 				"stage %q: parallelism changes from %d to %d, which would separate keys from their state",
 				before.Name, before.Parallelism, after.Parallelism)
 		case before.Handler != after.Handler:
-			return errcode.New(errcode.InvalidSpec,
-				"stage %q: handler changes from %q to %q, which would lose the state of its tasks", before.Name, before.Handler, after.Handler)
+			reason, err := explainState(index)
+			if err != nil {
+				return err
+			}
+			if reason != "" {
+				return errcode.New(errcode.InvalidSpec, "stage %q: handler changes from %q to %q, which would lose the state of its tasks: %s",
+					before.Name, before.Handler, after.Handler, reason)
+			}
 		}
 	}
 	return nil

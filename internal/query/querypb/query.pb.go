@@ -296,6 +296,7 @@ type TaskStatus struct {
 	RetainedBytes     int64                  `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	HasCounts         bool                   `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
 	RecoveryMs        uint64                 `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
+	StatelessRevision uint64                 `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -414,6 +415,13 @@ func (x *TaskStatus) GetRecoveryMs() uint64 {
 	return 0
 }
 
+func (x *TaskStatus) GetStatelessRevision() uint64 {
+	if x != nil {
+		return x.StatelessRevision
+	}
+	return 0
+}
+
 var File_furrow_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_furrow_query_v1_query_proto_rawDesc = "" +
@@ -439,7 +447,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x1b.furrow.query.v1.TaskStatusR\x05tasks\x12#\n" +
 	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\x12'\n" +
-	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\"\x80\x03\n" +
+	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\"\xaf\x03\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -457,7 +465,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"has_counts\x18\v \x01(\bR\thasCounts\x12\x1f\n" +
 	"\vrecovery_ms\x18\f \x01(\x04R\n" +
-	"recoveryMsB.Z,furrow.example/furrow/internal/query/querypbb\x06proto3"
+	"recoveryMs\x12-\n" +
+	"\x12stateless_revision\x18\r \x01(\x04R\x11statelessRevisionB.Z,furrow.example/furrow/internal/query/querypbb\x06proto3"
 
 var (
 	file_furrow_query_v1_query_proto_rawDescOnce sync.Once

@@ -318,6 +318,11 @@ func (m *TaskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StatelessRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StatelessRevision))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.RecoveryMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryMs))
 		i--
@@ -559,6 +564,9 @@ func (m *TaskStatus) SizeVT() (n int) {
 	}
 	if m.RecoveryMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryMs))
+	}
+	if m.StatelessRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StatelessRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1408,6 +1416,25 @@ func (m *TaskStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecoveryMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StatelessRevision", wireType)
+			}
+			m.StatelessRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StatelessRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,34 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+)
+
+const statelessScript = `import furrow
+
+furrow.stateless(lambda context, message: context.emit(message.key, message.payload)).run()
+`
+
+func TestUpdateReplacesCodeWithoutLosingState(t *testing.T) {
+	c := startCluster(t, 3)
+	formatPipeline := func(code string) string { return "{name: tally, stages: [{name: only, " + code + "}]}" }
+	updatePipeline := func(code string) { c.runCommand(formatPipeline(code), "pipeline", "update", "-") }
+	statefulCode := "command: [python3, count.py], artifact: " + getCountScriptPath(t)
+
+	c.runCommand(formatPipeline("handler: mistyped"), "pipeline", "submit", "-")
+	updatePipeline("handler: identity")
+	c.waitUntilHealthy("tally")
+	// The owner applies the update before the resumption, so the old code processes no message.
+	c.runCommand("", "pipeline", "pause", "tally")
+	c.waitUntil("the task is paused", func() bool { return c.listTasks("tally")[0].State == "paused" })
+	updatePipeline(statefulCode)
+	c.runCommand("", "pipeline", "resume", "tally")
+	c.requireDelivery("tally", 1, 10)
+	c.requireFailure("would lose the state.*partition 0 is stateful", formatPipeline("handler: identity"), "pipeline", "update", "-")
+
+	updatePipeline("command: [python3, count.py], artifact: " + c.writeFile("count.py", statelessScript))
+	c.waitUntil("the task rejects the stateless code", func() bool { return strings.Contains(c.listTasks("tally")[0].Reason, "is stateless") })
+	updatePipeline(statefulCode)
+	c.requireDelivery("tally", 11, 20)
+}
