@@ -181,6 +181,8 @@ func (l *Log) canTrustRestarted() bool {
 func (l *Log) adopt() {
 	l.phase = phaseCopying
 	l.failover.adoptedIndex = l.lastIndex
+	// The tentative failover of another node in this epoch may have written entries to the local replica.
+	l.needsSync = l.needsSync || l.findEnd(l.synced) < l.lastIndex
 	clear(l.failover.replies[:])
 	l.fetcher.cancelAll()
 	l.layout = l.layout.WithRun(l.lastIndex+1, l.epoch)

@@ -8,6 +8,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/replog/manifest"
 	"furrow.example/furrow/internal/replog/replogpb"
 	"furrow.example/furrow/internal/sim"
 )
@@ -146,4 +147,22 @@ func TestEpochCannotBeOpenedTwice(t *testing.T) {
 	c.RunFor(time.Second)
 	require.True(t, second.isFenced)
 	require.False(t, second.isAdopted)
+}
+
+func TestFailoverSyncsEntriesFromTentativeFailoverOfAnotherNode(t *testing.T) {
+	c, h := startWithUnknownTail(t)
+	name := c.listOtherNodes(h.findOwner().listReplicas()...)[0]
+	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool { return message.GetReadReply() == nil })
+	owner := h.startOn(name, "n19")
+	c.RunFor(4 * testRound)
+	require.Equal(t, phaseAdopting, owner.log.phase)
+
+	standby := c.nodes["n1"].service.replicas.GetOrCreate(h.task)
+	known, commitIndex := standby.KnownManifest()
+	extent := manifest.Extent{Epoch: known.Version.Epoch, First: owner.log.commitIndex + 1, Last: 13}
+	write := &replogpb.Write{Incarnation: c.nodes[name].env.Self.Incarnation, FirstIndex: 1, CommitIndex: commitIndex, Entries: &replogpb.Entries{
+		Epoch: extent.Epoch, FirstIndex: extent.First, Data: standby.Read(extent, maxWriteBytes),
+	}}
+	c.nodes[name].service.server.serveWrite(request{from: "n1", task: h.task, epoch: owner.log.epoch}, write)
+	c.waitUntil(5*time.Second, "the log opens", func() bool { return owner.log.phase == phaseOpen })
 }
