@@ -40,6 +40,8 @@ const (
 	tierUnreliable
 	tierDraining
 	tierAbsent
+	// tierFailed is a non-voter that has failed and is not yet Down. It is no better than the absent voter it would replace.
+	tierFailed
 )
 
 type voterCandidate struct {
@@ -95,6 +97,8 @@ func listVoterCandidates(state *controlstate.State, getCondition func(string) pl
 		switch {
 		case node.Status == controlstate.NodeDown:
 			continue
+		case !isVoter && getCondition(name) == placement.Failed:
+			candidate.tier = tierFailed
 		case node.Status == controlstate.NodeDraining:
 			candidate.tier = tierDraining
 		case !isVoter && getCondition(name) != placement.Stable:

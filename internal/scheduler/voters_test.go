@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"furrow.example/furrow/internal/control/controltest"
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/placement"
@@ -72,4 +73,23 @@ func TestThreeNodesKeepAbsentVoterAndRefreshItAfterRestart(t *testing.T) {
 	fleet.Host("n001").Start()
 	fleet.waitUntil(500*time.Millisecond, fleet.areAllVotersLive)
 	require.Len(t, fleet.state.Voters(), 3)
+}
+
+func TestFailedNodeDoesNotReplaceAbsentVoter(t *testing.T) {
+	members := []ident.Member{{Name: "n1"}, {Name: "n2"}, {Name: "n3"}, {Name: "n4"}}
+	authority := controltest.NewAuthority()
+	for _, member := range members {
+		require.NoError(t, authority.Apply(controlstate.Join{Node: controlstate.Node{Member: member, Address: member.Name}})[0])
+	}
+	state := authority.State()
+	state.Reconfigure(members[:3])
+	absent, _ := state.Node("n3")
+	require.NoError(t, authority.Apply(controlstate.MarkDown{Member: absent.Member, JoinCount: absent.JoinCount})[0])
+
+	conditions := map[string]placement.Condition{"n4": placement.Failed}
+	getCondition := func(name string) placement.Condition { return conditions[name] }
+	getUptime := func(string) time.Duration { return minVoterUptime }
+	require.Equal(t, members[:3], chooseVoters(state, getCondition, getUptime))
+	conditions["n4"] = placement.Flapping
+	require.Contains(t, chooseVoters(state, getCondition, getUptime), members[3])
 }
