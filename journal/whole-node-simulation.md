@@ -25,6 +25,19 @@ still destroy a quorum. A trial proves that from the disks, runs a forced recove
 
 That disk fix still admitted one message per log beyond the window; see [disk limits](replicated-log-disk-limits.md#deadlocks-on-full-disks).
 
+### Found by 100,000 seeds
+
+These seeds reproduce at commit 70d80b7, and pass there with the fixes applied.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 1091305: epoch 2 was issued twice | Two of three voters were rolled back, and lost a committed `Assign`. | A `Reconfigure` that replaces two of three incarnations raises a floor for task epochs. Until it executes, a coordinator that needs restarted voters commits `Nop` and resubmits, so that no new `Assign` precedes the floor. |
+| 1006979: a failover stayed in phase `copying` | The tail reached the owner's replica outside its fetcher, as a write of another node's tentative failover does. The owner never requested an fsync for it. | Adoption requests an fsync if the tail is not covered by one. |
+| 1060043: three voters never regained a quorum | A Down voter was replaced by a destroyed node that had failed but was not yet Down. The other two then restarted, which needs all three. | A failed non-voter ranks after an absent voter. The seed's later faults differ with the fix. |
+
+A lost `SetWitnesses`, and an `Assign` that was undecided at the rollback, remain [limits of three voters](../docs/guarantees.md#restarts-and-rollbacks).
+Recording each epoch's writer on the replicas was rejected: it detects a reused epoch only if both owners write to one replica.
+
 ## Wrong guesses
 
 Random losses beyond the promises ended in `data_unavailable` once in 600 seeds, and without a quorum 42 times. Destroying the

@@ -219,3 +219,12 @@ func TestWipedVotersDoNotReplaceTheAbsentIntactOne(t *testing.T) {
 	c.waitForVoters(10*time.Second, 2, 3, 4)
 	require.EqualValues(t, 1, c.nodes[4].state.Registers[0].LastWriter)
 }
+
+func TestCommandFollowsReconfigureAfterTwoOfThreeVotersRestart(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.executeWrite(2, 0)
+	c.restartNodes(0, 1)
+	write := c.proposeWrite(2, 0)
+	c.waitUntil(10*time.Second, "the write executes", func() bool { return c.history.hasExecuted(write) })
+	require.EqualValues(t, 2, c.nodes[2].group.Config().Epoch)
+}
