@@ -224,7 +224,15 @@ func TestCommandFollowsReconfigureAfterTwoOfThreeVotersRestart(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.executeWrite(2, 0)
 	c.restartNodes(0, 1)
+	// The restarted voters vote, but cannot propose the Reconfigure before they have recovered their skipped instances.
+	isRecoveryBlocked := true
+	c.filterMessages(func(_, _ int, envelope *epaxospb.Envelope) bool {
+		return !isRecoveryBlocked || envelope.GetInstance().GetKind() != epaxospb.Kind_KIND_RECOVER
+	})
+	c.world.RunFor(time.Second)
 	write := c.proposeWrite(2, 0)
+	c.world.RunFor(time.Second)
+	isRecoveryBlocked = false
 	c.waitUntil(10*time.Second, "the write executes", func() bool { return c.history.hasExecuted(write) })
 	require.EqualValues(t, 2, c.nodes[2].group.Config().Epoch)
 }
