@@ -156,7 +156,7 @@ func (l *Log) reviewFollowers() {
 	if hasFullFollower {
 		l.service.reviewAlarm.FireWithin(reviewRetryDelay)
 	}
-	// During a repair, only a follower that is itself incomplete may go. The end of the repair requests another review.
+	// During a repair, only a follower whose copy has barely begun may go. The end of the repair requests another review.
 	keepsCompleteCopies := !hasFullFollower && l.isUnderReplicated()
 	preferred := l.rankFollowers(l.followers, func(candidate ident.Member) bool {
 		if existing := l.findFollower(candidate.Name); existing != nil {
@@ -178,7 +178,7 @@ func (l *Log) reviewFollowers() {
 	chosen := slices.Clone(l.followers)
 	for _, candidate := range preferred {
 		position := slices.IndexFunc(chosen, func(f *follower) bool {
-			return !isPreferred(f) && (!keepsCompleteCopies || l.lacksClosedEntries(f))
+			return !isPreferred(f) && (!keepsCompleteCopies || l.lacksClosedEntries(f) && l.env.Clock.Now() < l.repairStartTime+repairTimeout)
 		})
 		switch {
 		case position < 0 || findByName(chosen, candidate.Name) != nil:

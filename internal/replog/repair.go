@@ -12,7 +12,12 @@ import (
 )
 
 const (
-	minRepairWindowBytes = 48 << 10
+	// A repair window holds at least minRepairWindowBytes, and at least one round trip at minRepairBytesPerSecond.
+	minRepairWindowBytes    = 48 << 10
+	minRepairBytesPerSecond = 1 << 20
+	// repairPromotionDelay is how long a repair yields to appends. Repair time decides durability, so a full link must
+	// not prolong it without limit.
+	repairPromotionDelay = 3 * time.Second
 	maxRepairWindowBytes = 1 << 20
 	// repairQueueDelay is the delay beyond the fastest repair write from which a link counts as full.
 	repairQueueDelay = 20 * time.Millisecond
@@ -32,7 +37,9 @@ type repairWindow struct {
 	minLatency time.Duration
 }
 
-func (w *repairWindow) getLimitBytes() int { return minRepairWindowBytes + w.extraBytes }
+func (w *repairWindow) getLimitBytes(roundTripTime time.Duration) int {
+	return max(minRepairWindowBytes, int(min(roundTripTime, time.Second).Seconds()*minRepairBytesPerSecond)) + w.extraBytes
+}
 
 func (w *repairWindow) recordReply(byteCount int, latency time.Duration) {
 	w.minLatency = min(cmp.Or(w.minLatency, latency), latency)
@@ -85,7 +92,7 @@ func (q *repairQueue) sendRepairs() {
 	for _, queued := range q.repairs {
 		usedBytes += queued.log.countRepairBytes()
 		for _, f := range queued.log.followers {
-			windowBytes = max(windowBytes, f.repairWindow.getLimitBytes())
+			windowBytes = max(windowBytes, f.repairWindow.getLimitBytes(queued.log.env.Network.RoundTripTime("")))
 		}
 	}
 	budgetBytes := windowBytes + minRepairWindowBytes - usedBytes
@@ -176,7 +183,7 @@ func (l *Log) sendRepair(budgetBytes int) {
 	l.fetcher.sendRequests()
 	for _, f := range l.followers {
 		if f.hasAnswered && f.stall.attemptCount == 0 {
-			l.sendEntries(f, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, f.repairWindow.getLimitBytes()-f.repair.byteCount))
+			l.sendEntries(f, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, f.repairWindow.getLimitBytes(l.env.Network.RoundTripTime(""))-f.repair.byteCount))
 		}
 	}
 }

@@ -174,6 +174,9 @@ func (l *Log) sendWrite(f *follower, class platform.Class, entries *replogpb.Ent
 		f.needsWrite, f.awaitsReply = false, true
 	}
 	write.Class = uint32(class)
+	if class == platform.ClassBulk && l.env.Clock.Now() >= l.repairStartTime+repairPromotionDelay {
+		class = platform.ClassData
+	}
 	l.send(f.member.Name, class, &replogpb.Message{Body: &replogpb.Message_Write{Write: write}})
 }
 
