@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
@@ -28,11 +29,18 @@ type Detector interface {
 	Health(name string) detector.Health
 }
 
+// Replicas is the part of the log service that a Gateway uses.
+type Replicas interface {
+	steplog.Replicas
+	IsKnownReplica(task ident.TaskID, name string) bool
+}
+
 // Gateway is one node's access to all tasks.
 type Gateway struct {
 	env         platform.Env
 	control     proxy.Control
 	detector    Detector
+	logs        Replicas
 	proxy       *proxy.Proxy
 	queues      map[ident.TaskID][]*requestQueue
 	producers   map[producerKey]*requestQueue
@@ -41,11 +49,12 @@ type Gateway struct {
 }
 
 // New returns the Gateway of this node.
-func New(env platform.Env, control proxy.Control, detector Detector, logs steplog.Replicas) *Gateway {
+func New(env platform.Env, control proxy.Control, detector Detector, logs Replicas) *Gateway {
 	g := &Gateway{
 		env:       env,
 		control:   control,
 		detector:  detector,
+		logs:      logs,
 		queues:    map[ident.TaskID][]*requestQueue{},
 		producers: map[producerKey]*requestQueue{},
 		sent:      map[uint64]*request{},
@@ -61,26 +70,34 @@ func New(env platform.Env, control proxy.Control, detector Detector, logs steplo
 }
 
 // SelectConsumerNodes returns the nodes whose gateways consumers of task should use. Either may be "". The standby is
-// preferred: it reads results from its own replica, and it is the owner after a failover.
+// preferred while it has a replica: it reads results from there, and it is the owner after a failover.
 func (g *Gateway) SelectConsumerNodes(task ident.TaskID) (preferred, fallback string) {
 	record, found := g.control.State().Task(task)
-	switch {
-	case !found:
+	if !found {
 		return "", ""
-	case record.Standby != "" && g.detector.Health(record.Standby) != detector.Failed:
+	}
+	return g.orderNodes(record, g.logs.IsKnownReplica(task, record.Standby))
+}
+
+func (g *Gateway) orderNodes(record *controlstate.Task, prefersStandby bool) (preferred, fallback string) {
+	if record.Standby == "" || g.detector.Health(record.Standby) == detector.Failed {
+		return record.Owner.Name, ""
+	}
+	if prefersStandby || g.detector.Health(record.Owner.Name) != detector.Alive {
 		return record.Standby, record.Owner.Name
 	}
-	return record.Owner.Name, ""
+	return record.Owner.Name, record.Standby
 }
 
 // SelectProducerNodes returns the nodes whose gateways producers of task should use. Either may be "". The owner is
 // preferred, because any other node forwards each payload. From the first suspicion of the owner it is the standby, so
 // that the unacknowledged messages arrive there before the assignment does.
 func (g *Gateway) SelectProducerNodes(task ident.TaskID) (preferred, fallback string) {
-	if record, found := g.control.State().Task(task); found && g.detector.Health(record.Owner.Name) == detector.Alive {
-		return record.Owner.Name, record.Standby
+	record, found := g.control.State().Task(task)
+	if !found {
+		return "", ""
 	}
-	return g.SelectConsumerNodes(task)
+	return g.orderNodes(record, false)
 }
 
 // sendRequest sends a request whose order among others does not matter.

@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/controlstate"
@@ -19,6 +20,20 @@ func (s *Service) Prepare(task ident.TaskID) {
 	if record, found := s.control.State().Task(task); found {
 		s.prepareSessions(record)
 	}
+}
+
+// IsKnownReplica reports whether the latest manifest that this node has seen makes the named node a current replica.
+func (s *Service) IsKnownReplica(task ident.TaskID, name string) bool {
+	local, found := s.replicas.Find(task)
+	if !found {
+		return false
+	}
+	known, _ := local.KnownManifest()
+	if known == nil {
+		return false
+	}
+	replicas := known.LastSegment().Replicas
+	return slices.ContainsFunc(replicas[:], func(member ident.Member) bool { return member.Name == name })
 }
 
 // ReadLocal returns the data of the entry that the owner of epoch appended at index, if this node stores it. It does
