@@ -11,7 +11,7 @@ func TestSendWindowFollowsTheCommitRate(t *testing.T) {
 	var window sendWindow
 	now := time.Unix(0, 0)
 	for _, bytesPerSecond := range []int{100_000_000, 100_000} {
-		for range 10_000 {
+		for range 20 * sendWindowTime.Milliseconds() {
 			now = now.Add(time.Millisecond)
 			window.recordAcknowledgement(bytesPerSecond/1000, now)
 		}
