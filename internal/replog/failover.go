@@ -129,9 +129,22 @@ func (l *Log) finishAdopting() {
 	}
 	// Replicas that have replied are asked again: one may have restarted and lost the entries that it reported.
 	if l.startAttempt(&l.failover.fenceRequest) {
+		if _, isUnavailable := l.fetcher.findUnavailable(); isUnavailable {
+			l.discardAbsentReplies()
+		}
 		for _, named := range l.layout.LastSegment().Replicas {
 			request := &replogpb.Message_FenceReplica{FenceReplica: &replogpb.FenceReplica{}}
 			l.send(named.Name, platform.ClassUrgent, &replogpb.Message{Body: request})
+		}
+	}
+}
+
+// discardAbsentReplies discards the replies of replicas that have since become lost or absent, because they may list
+// uncommitted entries that no other node has. This is as safe as a loss of those replies in the network.
+func (l *Log) discardAbsentReplies() {
+	for position, reply := range l.failover.replies {
+		if reply != nil && l.isAbsent(&l.failover.fenceRequest, reply.member) {
+			l.failover.replies[position] = nil
 		}
 	}
 }

@@ -144,3 +144,25 @@ func TestRolledBackWitnessDoesNotCompleteAFenceQuorum(t *testing.T) {
 	second.waitUntilCommitted(2 * time.Second)
 	second.requireComplete()
 }
+
+func TestReplyOfALostReplicaDoesNotBlockAdoption(t *testing.T) {
+	c, first := startWithSeparateWitnesses(t)
+	c.Isolate("n0")
+	first.appendEntries(1, 100)
+	c.RunFor(50 * time.Millisecond)
+	c.failNodes("n0", "n1", "n2")
+	c.Rejoin("n0")
+	for _, name := range []string{"n0", "n1", "n2"} {
+		c.Host(name).Start()
+	}
+	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool { return message.GetRead() == nil })
+	second := first.history.startOn("n1", "")
+	c.RunFor(10 * time.Second)
+	require.Contains(t, second.log.Status().Reason, "no reachable node has entry 6")
+
+	c.damageDisk("n0", (*sim.Host).WipeDisk)
+	c.Host("n0").Start()
+	c.Intercept = nil
+	second.waitUntilCommitted(5 * time.Second)
+	require.EqualValues(t, 5, second.adoptedIndex)
+}
