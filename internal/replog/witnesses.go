@@ -166,11 +166,11 @@ func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {
 	}
 }
 
-// sendRequests repeats each unfinished round to the members that have not replied.
+// sendRequests repeats each unfinished round to the members that have not replied or have restarted.
 func (c *witnessClient) sendRequests() {
 	if c.fence != nil && c.startAttempt(&c.fence.request) {
 		request := &replogpb.Message{Body: &replogpb.Message_FenceWitness{FenceWitness: &replogpb.FenceWitness{IsSalvage: c.isSalvaging}}}
-		c.sendToMissing(c.fence, request)
+		c.sendToRecipients(c.fence, request)
 		if c.isSalvaging {
 			c.askReplicas(request)
 		}
@@ -190,12 +190,12 @@ func (c *witnessClient) sendRequests() {
 func (c *witnessClient) sendManifest(round *witnessRound) {
 	if !c.hasWriteQuorum(round) && c.startAttempt(&round.request) {
 		store := &replogpb.StoreManifest{Generation: round.Generation, Manifest: c.latest.Encode()}
-		c.sendToMissing(round, &replogpb.Message{Body: &replogpb.Message_StoreManifest{StoreManifest: store}})
+		c.sendToRecipients(round, &replogpb.Message{Body: &replogpb.Message_StoreManifest{StoreManifest: store}})
 	}
 }
 
-func (c *witnessClient) sendToMissing(round *witnessRound, message *replogpb.Message) {
-	for _, member := range round.replies.Missing() {
+func (c *witnessClient) sendToRecipients(round *witnessRound, message *replogpb.Message) {
+	for _, member := range round.replies.ListRecipients() {
 		c.send(member.Name, platform.ClassUrgent, message)
 	}
 }

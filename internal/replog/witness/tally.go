@@ -44,8 +44,15 @@ func NewTally(members []ident.Member) *Tally {
 	return &Tally{members: members, missing: slices.Clone(members)}
 }
 
-// Record counts a reply, unless it is a duplicate or comes from a disk that is not in the set.
+// Record counts a reply, unless it is a duplicate or comes from a disk that is not in the set. It replaces the
+// reply of another restarted incarnation on the same disk.
 func (t *Tally) Record(from ident.Member) (isCounted bool) {
+	for index, restarted := range t.restarts {
+		if from.IsRestartOf(restarted.current) && from != restarted.earlier {
+			t.restarts[index].current = from
+			return true
+		}
+	}
 	position := slices.IndexFunc(t.missing, from.HasSameDisk)
 	switch {
 	case position < 0:
@@ -61,6 +68,16 @@ func (t *Tally) Record(from ident.Member) (isCounted bool) {
 
 // Missing returns the members that have not replied.
 func (t *Tally) Missing() []ident.Member { return t.missing }
+
+// ListRecipients returns the members to which the request must be repeated: the missing and the restarted ones. Only
+// a running incarnation can be confirmed to be intact, and the one that has replied may have ended.
+func (t *Tally) ListRecipients() []ident.Member {
+	recipients := slices.Clip(t.missing)
+	for _, restarted := range t.restarts {
+		recipients = append(recipients, restarted.earlier)
+	}
+	return recipients
+}
 
 // HasWriteQuorum reports whether the replies make a manifest durable.
 func (t *Tally) HasWriteQuorum(evidence Evidence) bool {

@@ -95,3 +95,24 @@ func TestStoreKeepsHighestManifestAndFenceEpoch(t *testing.T) {
 	_, isAccepted = store.Fence(task, 2)
 	require.False(t, isAccepted)
 }
+
+func TestWitnessThatRestartsAfterItsReplyCanBeConfirmed(t *testing.T) {
+	members := []ident.Member{{Name: "n0", Disk: 1}, {Name: "n1", Disk: 2}, {Name: "n2", Disk: 3}}
+	ended, running := members[0], members[0]
+	ended.Incarnation, running.Incarnation = 1, 2
+	evidence := Evidence{
+		IsLost:   func(ident.Member) bool { return false },
+		IsAbsent: func(ident.Member) bool { return true },
+		IsIntact: func(earlier, current ident.Member) bool { return earlier == members[0] && current == running },
+	}
+	tally := NewTally(members)
+	require.True(t, tally.Record(ended))
+	require.False(t, tally.HasFenceQuorum(evidence))
+	require.ElementsMatch(t, members, tally.ListRecipients())
+
+	require.True(t, tally.Record(running))
+	require.False(t, tally.Record(running))
+	require.True(t, tally.HasFenceQuorum(evidence))
+	require.True(t, tally.Record(members[1]))
+	require.False(t, tally.HasWriteQuorum(evidence), "two incarnations of n0 must count once")
+}
