@@ -40,3 +40,20 @@ To see what that is worth, 15 rules were broken one at a time.
 The wrong guess was that crashes, partitions and loss would exercise the witness rules. Successive witness sets overlapped
 almost completely, and a replaced owner stopped at the first rejection. The simulation now picks random sets, drops rejections
 and withholds single message types. Four rules are still covered only by `rules_test.go`.
+
+## Three stalled failovers in 100,000 whole-node seeds
+
+The seeds reproduce at commit 70d80b7. Each left tasks `data_unavailable` beyond the trial's 60 s. No quorum size changed.
+
+| Seed | Cause | Fix |
+| --- | --- | --- |
+| 1054599 | A restarted replica reported an uncommitted entry that only it had, and then lost its disk. The owner kept requiring that entry. | While no node delivers the entry, replies of lost and absent replicas are discarded. That equals a loss of the reply in the network. |
+| 1014628 | Three restarted witnesses answered the fence and restarted again. The owner kept verifying the ended incarnations, which cannot report their disk marks. | A round is repeated to restarted witnesses too, and the new reply replaces the old one. |
+| 1004628 | Two of five witnesses were destroyed and the others restarted, so disk marks had to confirm all three. One had both destroyed nodes as observers, and a third that had been destroyed 10 s earlier: among Down nodes, the choice went by hash alone. | Among Down nodes, a current observer stays. |
+
+The last two would have ended with the removal of the absent nodes, after 2 minutes. That wait remains when three of a
+node's five observers are gone.
+
+Any fix changes a seed's message order, so a passing seed proves little. With each fix enabled only after the stall had
+begun, 1054599 and 1014628 had identical logs up to then, and recovered. The observer fix acts before the faults and
+changes them, so its evidence is the recorded observer list and a directed test.

@@ -93,8 +93,15 @@ func (r *recorder) chooseObservers() []ident.Member {
 		return chosen
 	}
 	key := rendezvous.NewKey("disk marks", r.env.Self.Name)
+	rankByHistory := func(node *controlstate.Node) int {
+		if slices.ContainsFunc(r.observers, node.Member.HasSameDisk) {
+			return 0
+		}
+		return 1
+	}
 	ranked := slices.SortedFunc(slices.Values(r.state.Nodes()), func(a, b *controlstate.Node) int {
-		return cmp.Or(cmp.Compare(a.Status, b.Status), cmp.Compare(key.Score(a.Member.Name), key.Score(b.Member.Name)))
+		return cmp.Or(cmp.Compare(a.Status, b.Status), cmp.Compare(rankByHistory(a), rankByHistory(b)),
+			cmp.Compare(key.Score(a.Member.Name), key.Score(b.Member.Name)))
 	})
 	for _, node := range ranked {
 		if len(chosen) < observerCount && node.Member.Name != r.env.Self.Name && !slices.ContainsFunc(chosen, node.Member.HasSameDisk) {

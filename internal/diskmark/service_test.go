@@ -133,3 +133,25 @@ func TestLostMarkIsRepeatedAndIdleNodeSendsNothing(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.Equal(t, traffic, c.Traffic())
 }
+
+func TestDownObserverIsNotReplacedByAnotherDownNode(t *testing.T) {
+	world, authority := sim.NewWorld(1), controltest.NewAuthority()
+	var subject *Service
+	for index := range 3 * observerCount {
+		world.AddHost(fmt.Sprint("n", index), func(env platform.Env) {
+			subject = New(env, authority.Join(env, controlstate.Node{}).State())
+		}).Start()
+	}
+	world.RunFor(time.Second)
+	var others []ident.Member
+	for _, node := range subject.state.Nodes() {
+		if node.Member != subject.env.Self {
+			node.Status = controlstate.NodeDown
+			others = append(others, node.Member)
+		}
+	}
+	for _, observers := range [][]ident.Member{others[:observerCount], others[observerCount : 2*observerCount]} {
+		subject.observers = observers
+		require.ElementsMatch(t, observers, subject.chooseObservers())
+	}
+}
