@@ -122,7 +122,7 @@ slow samples are tasks with 256 KiB of state, while three to five of the twelve 
 | A loss beyond the promises was reported as a violation. | It is excused if the fault log shows it and the cluster gave an explicit error. The repair time is fixed at 10 s, so that a repair that never ends excuses nothing. |
 | A run passed although the control plane had not recovered, as long as all tasks ran. | A submission must be accepted after the faults, and every node must be a member. |
 | The coordinator had no test, and `all_faults` would have passed with faults that do nothing. | Tests of each selector, each action's conditions and each return, and `three_nodes`, in which clients must see each outage. |
-| Generated seed 5 failed because the deadline fell 1.2 s after a planned move, and statuses are sampled once a second. | A task that ran just before the deadline and runs again within 5 s of that report is not unrecovered. Messages keep the strict deadline. |
+| Generated seed 5 failed because the deadline fell 1.2 s after a planned move, and statuses are sampled once a second. | A task that ran just before the deadline and runs again within 5 s of that report is not unrecovered, if it runs in a new, planned epoch. The first form lacked that condition, and so also excused stalls and failovers. Messages keep the strict deadline. |
 | With four testbeds on one machine, three nodes in 40 runs found their port taken. The cause is unknown. | Client sockets take only ports that no node can have, nodes use ports below 16,000, and a node retries for 2 s. |
 | A `disk_limit` below 16 MiB failed only when nodes started. | `validate` reports it. |
 

@@ -192,17 +192,17 @@ func (r *run) waitForDelivery() error {
 	return r.waitForMoves(stopped)
 }
 
-// waitForMoves records the tasks of stopped as unrecovered, except those that the deadline has caught in a move: they
-// were running shortly before it, and are again shortly after it.
+// waitForMoves records the tasks of stopped as unrecovered, except those that the deadline has caught in a planned
+// move: they were running shortly before it, and are again shortly after it.
 func (r *run) waitForMoves(stopped []*checker.TaskStopped) error {
-	deadline := r.now()
-	wasRunningAfter := func(task *checker.TaskStopped, instant time.Duration) bool {
-		return r.tasks.Get(task.Task).WasRunningAt > instant
+	atDeadline := map[checker.EndpointID]measure.Task{}
+	for _, task := range stopped {
+		atDeadline[task.Task] = *r.tasks.Get(task.Task)
 	}
 	return r.waitUntil(workerTimeout, func() bool {
 		stopped = slices.DeleteFunc(stopped, func(task *checker.TaskStopped) bool {
-			hasResumed := wasRunningAfter(task, deadline)
-			isUnrecovered := !hasResumed && !wasRunningAfter(task, r.now()-maxMoveTime)
+			hasResumed := r.tasks.Get(task.Task).HasCompletedPlannedMove(atDeadline[task.Task])
+			isUnrecovered := !hasResumed && r.now()-atDeadline[task.Task].WasRunningAt >= maxMoveTime
 			if isUnrecovered {
 				r.recordUnrecovered(task)
 			}

@@ -257,3 +257,22 @@ func TestHistogramNeverUnderstates(t *testing.T) {
 	require.InDelta(t, 500.25, summary.P50, 0.25)
 	require.InDelta(t, 990.5, summary.P99, 0.5)
 }
+
+func TestOnlyANewPlannedEpochCompletesAPlannedMove(t *testing.T) {
+	stages := []scenario.Stage{{Name: "source", Parallelism: 1, OutputsPerInput: new(1.0)}}
+	table := NewTaskTable(workload.NewPlan([]scenario.Pipeline{{Name: "p", Count: 1, InputRate: 5, Producers: 1, Stages: stages}}, 1))
+	id := table.all[0]
+	table.ids["task"] = id
+	runInEpoch := func(epoch uint64, isPlanned bool) (hasMoved bool) {
+		earlier := *table.Get(id)
+		table.observeTrace(id, "n1", &history.Trace{Message: history.TaskAssigned, Node: "n1", Epoch: epoch, IsPlanned: isPlanned})
+		require.False(t, table.Get(id).HasCompletedPlannedMove(earlier))
+		status := &history.Status{Tasks: []history.TaskStatus{{Task: "task", Epoch: epoch, State: "running"}}}
+		table.Observe(checker.Record{Node: "n1", Event: status})
+		return table.Get(id).HasCompletedPlannedMove(earlier)
+	}
+	require.True(t, runInEpoch(1, true))
+	require.False(t, runInEpoch(1, true), "same epoch")
+	require.False(t, runInEpoch(2, false), "failover")
+	require.True(t, runInEpoch(3, true))
+}

@@ -25,7 +25,14 @@ type Task struct {
 	ReportedAt time.Duration
 	// WasRunningAt is the time of the latest report, of any owner, that the task runs.
 	WasRunningAt time.Duration
-	InputCount   uint64
+	// runningEpoch is the epoch of that report. plannedEpoch is the highest epoch whose assignment was planned.
+	runningEpoch, plannedEpoch uint64
+	InputCount                 uint64
+}
+
+// HasCompletedPlannedMove reports whether the task has run in a planned epoch in which its state earlier had not.
+func (t *Task) HasCompletedPlannedMove(earlier Task) bool {
+	return t.runningEpoch > earlier.runningEpoch && t.runningEpoch == t.plannedEpoch
 }
 
 // ListReplicas returns the current replica set.
@@ -94,7 +101,7 @@ func (t *TaskTable) Observe(record checker.Record) {
 				t.setOwner(id, record.Node, status.Epoch)
 				t.tasks[id].Status, t.tasks[id].ReportedAt = status, record.Time
 				if status.State == runner.StateRunning {
-					t.tasks[id].WasRunningAt = record.Time
+					t.tasks[id].WasRunningAt, t.tasks[id].runningEpoch = record.Time, status.Epoch
 				}
 			}
 		}
@@ -123,6 +130,9 @@ func (t *TaskTable) observeTrace(id checker.EndpointID, node string, trace *hist
 	switch task := &t.tasks[id]; trace.Message {
 	case history.TaskAssigned:
 		t.setOwner(id, trace.Node, trace.Epoch)
+		if trace.IsPlanned {
+			task.plannedEpoch = max(task.plannedEpoch, trace.Epoch)
+		}
 	case history.TaskAcquired:
 		t.setOwner(id, node, trace.Epoch)
 	case history.ReplicasChanged, history.LogRepaired:
