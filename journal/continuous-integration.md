@@ -7,3 +7,9 @@
 simulator the 3 s stall timeout therefore took effect after 4.05 s, or after 4.6 s if the owner was the lost node, because
 a failover restarts the backoff. A slower failover then exceeds 5 s. The backoff now ends at the stall timeout, and
 `TestPublishIsRefusedWithTwoNodes` requires the refusal within 3.4 s of virtual time in both cases.
+
+## A new member sent no heartbeat for up to 500 ms
+
+The logs of the same test showed a second cause: a node that was killed about 0.4 s after it joined was suspected only
+3 s after the join, by the audit. A node chose its observers once before it was a member, found none, and then waited
+for the 500 ms limit on such choices. A node without observers now chooses at its next heartbeat.

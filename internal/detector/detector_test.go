@@ -66,6 +66,19 @@ func TestAuditDetectsNodeThatFailsBeforeItsFirstHeartbeat(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutObserversChoosesThemAtItsNextHeartbeat(t *testing.T) {
+	fleet := startFleet(t, 1, 1, 1, fleettest.FieldRadio)
+	sender := newHeartbeatSender(fleet.Hosts()[0].Env(), fleet.Authority.State())
+	now := sender.env.Clock.Now()
+	sender.sendHeartbeat(now)
+	require.Empty(t, sender.observers)
+
+	fleet.AddNode()
+	sender.isChoiceStale = true
+	sender.sendHeartbeat(now + heartbeatInterval)
+	require.Len(t, sender.observers, 1)
+}
+
 func TestAuditDetectsNodeThatSendsButDoesNotReceive(t *testing.T) {
 	for _, name := range []string{"n000", suspect} {
 		fleet := startFieldFleet(t)

@@ -36,7 +36,8 @@ func newHeartbeatSender(env platform.Env, state *controlstate.State) *heartbeatS
 }
 
 func (s *heartbeatSender) sendHeartbeat(now time.Duration) {
-	if s.isChoiceStale && now >= s.nextChoiceAt {
+	// Only the slow audit detects the failure of a node without observers, so such a node does not wait for nextChoiceAt.
+	if s.isChoiceStale && (now >= s.nextChoiceAt || len(s.observers) == 0) {
 		s.isChoiceStale, s.nextChoiceAt = false, now+observerChoiceInterval
 		s.replaceObservers(chooseObservers(s.state, s.env.Self.Name))
 	}

@@ -104,16 +104,20 @@ func (f *fixture) findGatewayOutside(id ident.TaskID) *gateway.Gateway {
 
 func TestProducerExposesLostEntries(t *testing.T) {
 	f := startChain(t, 2, "handler: number")
+	// The task has no downstream task, which would expose the loss first if it restarted with the replicas.
+	pipeline, err := f.Submit("{name: single, stages: [{name: source, handler: identity}]}")
+	require.NoError(t, err)
+	id := ident.NewTaskID(pipeline.ID, 0, 0)
 	f.World.RunFor(10 * time.Second)
-	survivor := f.findGatewayOutside(f.source)
+	survivor := f.findGatewayOutside(id)
 	publish := func(sequence uint64) error {
-		return f.Await(func(done func(error)) { survivor.Publish(f.source, "p", sequence, nil, []gateway.Message{{}}, done) })
+		return f.Await(func(done func(error)) { survivor.Publish(id, "p", sequence, nil, []gateway.Message{{}}, done) })
 	}
 	require.NoError(t, publish(1))
-	f.rollBackReplicas(f.source, func() { require.NoError(t, publish(2)) })
+	f.rollBackReplicas(id, func() { require.NoError(t, publish(2)) })
 	require.NoError(t, f.WaitUntilHealthy())
 	require.Equal(t, errcode.DataUnavailable, errcode.Of(publish(3)))
-	require.Contains(t, f.waitForState(f.source, runner.StateDataUnavailable).Reason, "acknowledged sequence 2")
+	require.Contains(t, f.waitForState(id, runner.StateDataUnavailable).Reason, "acknowledged sequence 2")
 }
 
 func TestSubscriberExposesReplacedEntries(t *testing.T) {
