@@ -11,9 +11,10 @@ GORELEASER ?= $(or $(shell command -v goreleaser),$(TOOLS)/goreleaser)
 release: $(GORELEASER)
 	$(GORELEASER) release --clean $(if $(shell git tag --points-at HEAD --list 'v*'),,--snapshot)
 
+# The output is discarded, so optimization is disabled. That saves a third of the CPU time.
 cross-build:
 	for platform in linux/arm64 linux/arm darwin/arm64; do \
-		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -trimpath ./... || exit; \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -gcflags 'all=-N -l -dwarf=false' ./... || exit; \
 	done
 
 test: lint cross-build test-python test-unit test-processes test-benchmarks
