@@ -13,3 +13,11 @@ a failover restarts the backoff. A slower failover then exceeds 5 s. The backoff
 The logs of the same test showed a second cause: a node that was killed about 0.4 s after it joined was suspected only
 3 s after the join, by the audit. A node chose its observers once before it was a member, found none, and then waited
 for the 500 ms limit on such choices. A node without observers now chooses at its next heartbeat.
+
+## A false violation on two workers
+
+At 97% CPU, `TestAllFaultsOnTwoWorkers` once reported that a task had received a message that its producer had not
+published. The payload was intact, and the checker later saw it consumed and acknowledged, so two records were out of
+order. The likely cause, which was not reproduced: each clock estimate replaced the previous one, however slow its round
+trips were, and an error above the link delay of 10 ms sorts a receipt before its publication. An offset now starts at
+zero and changes only when a sample contradicts it, so it is exact for workers that share a clock.

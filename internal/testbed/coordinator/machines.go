@@ -104,7 +104,7 @@ func (s *session) connectMachines(scenarioSource []byte) error {
 			return err
 		}
 		nodeCount := (s.scenario.CountNodes() + machineCount - 1 - index) / machineCount
-		s.machines = append(s.machines, &machine{index: index, nodeCount: nodeCount, client: rpc.NewClient(conn)})
+		s.machines = append(s.machines, &machine{index: index, nodeCount: nodeCount, client: rpc.NewClient(conn), origin: s.origin})
 	}
 	return s.forEachMachine(func(m *machine) error {
 		setup := worker.Setup{
@@ -132,24 +132,41 @@ func (s *session) connectWorker() (net.Conn, error) {
 	return listener.Accept()
 }
 
-// synchronizeClock estimates the machine's clock offset from the fastest of several round trips. The error is at most
-// half of that round trip.
+// clockSample says that the start of the run, on a machine's clock, is within maxError of origin.
+type clockSample struct {
+	origin   time.Time
+	maxError time.Duration
+}
+
+// correctOrigin keeps previous unless the sample contradicts it. The samples of a busy machine are imprecise, and an
+// error above the link delay would sort a record before its cause.
+func (c clockSample) correctOrigin(previous time.Time) clockSample {
+	if difference := previous.Sub(c.origin).Abs(); difference <= c.maxError {
+		return clockSample{origin: previous, maxError: difference + c.maxError}
+	}
+	return c
+}
+
+// synchronizeClock checks the machine's clock offset against the fastest of several round trips. The error is at most
+// that round trip.
 func (s *session) synchronizeClock(m *machine) error {
 	ctx, cancel := context.WithTimeout(s.ctx, workerTimeout)
 	defer cancel()
-	if m.origin = s.origin; s.options.RemoteWorkerCount > 0 {
-		clockError := time.Duration(math.MaxInt64)
+	if s.options.RemoteWorkerCount > 0 {
+		best := clockSample{maxError: math.MaxInt64}
 		for range clockSampleCount {
 			var remoteTime time.Time
 			sentAt := s.now()
 			if err := m.call(ctx, "ReadClock", worker.Empty{}, &remoteTime); err != nil {
 				return err
 			}
-			if oneWayTime := (s.now() - sentAt) / 2; oneWayTime < clockError {
-				clockError, m.origin = oneWayTime, remoteTime.Add(-sentAt-oneWayTime)
+			if oneWayTime := (s.now() - sentAt) / 2; oneWayTime < best.maxError {
+				best = clockSample{origin: remoteTime.Add(-sentAt - oneWayTime), maxError: oneWayTime}
 			}
 		}
-		m.maxClockError.Store(max(m.maxClockError.Load(), int64(clockError)))
+		best = best.correctOrigin(m.origin)
+		m.origin = best.origin
+		m.maxClockError.Store(max(m.maxClockError.Load(), int64(best.maxError)))
 	}
 	return m.call(ctx, "SetOrigin", m.origin, nil)
 }
