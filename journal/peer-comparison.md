@@ -40,3 +40,10 @@ One 2 s run each. No window was best in both columns, so the default is 2,048 me
 | 512 | 17,000 | 44,900 |
 | 2,048 | 15,900 | 45,000 |
 | 8,192 | 18,400 | 36,600 |
+
+## Outcome
+
+The [results](../docs/performance.md#peers) meet the target on the link with fades, and miss it without them. Flink with
+a timeout of 500 ms is the reason: it is a third faster than its starting figure. It also restarted 3 and 6 times without a
+fault in about six minutes, and it still counts as the best peer. The comparison ran on four 8-core machines, each with
+all systems and 26 faults per measurement; the samples were pooled.

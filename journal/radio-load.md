@@ -41,3 +41,16 @@ differ in host load and other changes, and the first broke P1 (see [Failover tim
   drones 52 such roles and 17 Mbit/s of input, because substitutes are not recorded, so a chosen node never looked busier.
   With the better of two, the maximum is 28 to 32.
 - The rebalancer visited 32 nodes per round, in turn, so a saturated node waited up to 90 s. It now starts with the busiest.
+
+## Tighter balancing lost
+
+We expected an even load to shorten catch-up, and tried moves from 1.12 times the mean load instead of 1.35, with loads
+recorded at a change of 1.3 instead of 1.6. Each pair is one run, at the same time, on separate machines.
+
+| Scenario, seed | Kept | Tighter |
+| --- | --- | --- |
+| `field_small` 103: failover p50 / p99, ms | 674 / 1,171 | 744 / 13,715 |
+| `degraded_radio` 108 and 109: failover p99, s | 13.7 and 14.0 | 31.7, with four tasks still moving at the deadline; and 8.1 |
+| `small_disks` 200 to 202: thousands of results, of 240 | 226, 217, 223 | 229, 186, 212 |
+
+A move costs a repair on links that are already full. Only constants differed, so the variant has no commit.
