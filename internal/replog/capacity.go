@@ -29,6 +29,7 @@ type capacityState struct {
 	window                                      sendWindow
 	isBlocked, isCheckpointBlocked, isPressured bool
 	workingSetBytes                             int64
+	backlog                                     backlogDetector
 }
 
 // sendWindow bounds the uncommitted bytes of a log by what it commits in one windowInterval. A fast link then stays
@@ -72,7 +73,10 @@ func (l *Log) HasCheckpointCapacity() bool {
 func (l *Log) CountFreeWindowBytes() int64 {
 	weightedBytes, otherBytes := l.computeWeightedWindow(), l.service.uncommittedBytes-l.uncommittedBytes
 	baseBytes := weightedBytes
-	if !l.IsDiskPressured() {
+	if now := l.env.Clock.Now(); l.capacity.backlog.hasBacklog(now) {
+		weightedBytes = l.service.backlogShares.computeWindow(l.getLoad(), now, l.service.listLogs)
+		baseBytes = weightedBytes
+	} else if !l.IsDiskPressured() {
 		baseBytes = min(max(nodeWindowBytes-otherBytes, guaranteedWindowBytes, weightedBytes), minWindowBytes)
 	}
 	limitBytes := l.capacity.window.limitBytes() - minWindowBytes + baseBytes
@@ -83,14 +87,18 @@ func (l *Log) CountFreeWindowBytes() int64 {
 	return limitBytes - l.uncommittedBytes
 }
 
-// computeWeightedWindow returns a window in proportion to the log's usual rate. Backlogs are in that proportion too, so
-// with equal windows the busiest log would catch up long after all others.
+// computeWeightedWindow returns a window in proportion to the log's usual rate.
 func (l *Log) computeWeightedWindow() int64 {
-	var bytesPerSecond int64
-	if record, found := l.service.control.State().Task(l.task); found {
-		bytesPerSecond = int64(record.Load()) << 10
-	}
+	bytesPerSecond := l.getLoad() << 10
 	return min(max(bytesPerSecond*weightedWindowTime.Milliseconds()/1000, guaranteedWindowBytes/2), minWindowBytes)
+}
+
+// getLoad returns the log's usual rate in KiB/s, or 0 if its task was deleted.
+func (l *Log) getLoad() int64 {
+	if record, found := l.service.control.State().Task(l.task); found {
+		return int64(record.Load())
+	}
+	return 0
 }
 
 // IsWithinQuota is the part of HasCapacity that concerns disk space.
@@ -141,7 +149,14 @@ func (l *Log) noteBlocked(isBlocked *bool, hasCapacity bool) {
 }
 
 func (l *Log) isWithinWindow() bool {
-	return l.isAdopted() && l.CountFreeWindowBytes() > 0
+	if !l.isAdopted() {
+		return false
+	}
+	isFull := l.CountFreeWindowBytes() <= 0
+	if isFull {
+		l.capacity.backlog.recordFullWindow(l.env.Clock.Now())
+	}
+	return !isFull
 }
 
 func (l *Log) exceedsQuota(usage platform.DiskUsage) bool {

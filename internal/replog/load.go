@@ -11,8 +11,8 @@ const (
 	loadInterval = 5 * time.Second
 	// loadChangeFactor is the ratio to the recorded load from which a measurement is worth a consensus command.
 	loadChangeFactor = 1.6
-	// A rate that has collapsed is reported only after maxStalledCount measurements. A stalled pipeline resumes with a
-	// backlog, and needs the placement that its usual rate gave it.
+	// The rate of a stall or a catch-up is reported only after maxStalledCount measurements. A backlog needs the placement
+	// and the share of the link that the usual rate gives it.
 	maxStalledCount = 60
 	// A measurement lasts one interval for each retainedBytesPerInterval of the log. A large checkpoint would otherwise
 	// look like a high rate, and cause the move of the very task that is most expensive to move.
@@ -60,7 +60,8 @@ func (l *Log) measureLoad() (operation controlstate.SetLoad, hasChanged bool) {
 	recorded := float64(record.Load())
 	measured := float64(l.committedBytes-previous.committedBytes) / 1024 / loadInterval.Seconds() / float64(previous.intervalCount)
 	measured = min(max(measured, controlstate.MinLoad), controlstate.MaxLoad)
-	if measured < recorded/4 && previous.stalledCount < maxStalledCount {
+	isCatchingUp := recorded > controlstate.MinLoad && l.capacity.backlog.hasBacklog(l.env.Clock.Now())
+	if (measured < recorded/4 || isCatchingUp) && previous.stalledCount < maxStalledCount {
 		l.loadSample.stalledCount = previous.stalledCount + 1
 		return operation, false
 	}

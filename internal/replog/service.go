@@ -44,6 +44,7 @@ type Service struct {
 	scheduled []*Log
 	// uncommittedBytes is the sum over logs.
 	uncommittedBytes int64
+	backlogShares    backlogShares
 
 	flushAlarm   *platform.Alarm
 	reviewAlarm  *platform.Alarm
