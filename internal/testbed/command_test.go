@@ -30,7 +30,8 @@ func skipIfShort(t *testing.T) {
 	}
 }
 
-// runScenario requires a run without violations, and returns its report.
+// runScenario requires a run without violations, and returns its report. Its callers must not run in parallel: with the
+// race detector they would use most of 8 cores, and faults that start late fail the checks of their effects.
 func runScenario(t *testing.T, arguments ...string) (result report.Report) {
 	directory := t.TempDir()
 	var summary bytes.Buffer
@@ -55,7 +56,6 @@ func runScenario(t *testing.T, arguments ...string) (result report.Report) {
 
 func TestSmokeScenario(t *testing.T) {
 	skipIfShort(t)
-	t.Parallel()
 	result := runScenario(t, "../../scenarios/smoke.yaml")
 	require.Equal(t, 4, result.NodeLosses)
 	require.InEpsilon(t, 60*22, result.Messages.Scheduled, 0.1)
@@ -70,7 +70,6 @@ func TestSmokeScenario(t *testing.T) {
 
 func TestAllFaultsOnTwoWorkers(t *testing.T) {
 	skipIfShort(t)
-	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	address := listener.Addr().String()
@@ -94,7 +93,6 @@ func TestAllFaultsOnTwoWorkers(t *testing.T) {
 
 func TestEachFaultHasAnEffectOnThreeNodes(t *testing.T) {
 	skipIfShort(t)
-	t.Parallel()
 	result := runScenario(t, "testdata/three_nodes.yaml")
 	require.InEpsilon(t, 40.5*(62+4*3), result.Messages.Scheduled, 0.08, "load_burst")
 	for _, fault := range result.Faults[1:] {
