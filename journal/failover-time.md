@@ -48,3 +48,20 @@ that finds both that manifest and a newer one of the old epoch cannot tell which
 | 100 s, after the changes of [Radio load](radio-load.md) | 19, mostly 50-70% busy | 686 / 1,018 | 90 ms | 3 |
 
 The false failovers of the first came in bursts. We take them for stalls of the hosts, and did not prove that.
+
+## Every full run
+
+All complete runs of `field_peak` on 19 workers since the first that met the target. None broke a promise. One more was
+abandoned with the tighter balancing of [Radio load](radio-load.md), and one when a worker's VM was lost.
+
+| Commit | Seed | Failover p50 / p99, ms | Catch-up p99, ms | False failovers | RSS, MiB | Cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| `6154a6e` | 3 | 664 / 910 | 2,972 | 1 | 60 | 53 |
+| `3ba5e16` | 3 | 674 / 918 | 2,976 | 3 | 61 | 56 |
+| `3ba5e16` | 31 | 678 / 942 | 3,548 | 2 | 60 | 56 |
+| `d65de02` | 3 | 678 / 916 | 3,259 | 7 | 59 | 57 |
+| `d65de02` | 32 | 671 / 934 | 3,318 | 3 | 67 | 57 |
+| `d65de02` | 33 | 688 / 1,107 | 4,970 | 5 | 59 | 55 |
+
+All tuning used seed 3, and it has the best figures. The next gain is in tasks whose standby failed a second or two before their
+owner: they take 1.5 to 4 s, of which most is the checkpoint's transfer.

@@ -7,3 +7,12 @@ What is the failover time of `field_peak` when the hosts are not saturated?
 One 32-core machine cannot answer it. Three concurrent runs of `field_small`, which together are 30% of `field_peak`,
 kept such a machine 85% busy. The new transport saves about a fifth, so 600 nodes and their clients need an estimated
 55 to 80 cores. We use machines of 8 cores, and the fewest that stay below 85%.
+
+## Answers
+
+- `field_peak` needs 19 workers. With 12, the hosts peaked at 94%, and the p99 was 1.5 s.
+- `thousand_nodes` failed on 32 workers (`70d80b7`). The hosts were 83-95% busy before any fault. After 55 s, 381 false failovers
+  followed each other, the voters' uplinks filled with control traffic, and 125 tasks had not recovered at the deadline. On 47
+  workers it passes. **A cluster that runs out of CPU amplifies its overload**; nothing limits the rate of verdicts yet.
+- Does the release binary keep its promises under faults that our wrappers did not inject? Only separate machines can lose
+  power separately. On 12 of them [it did](../docs/performance.md#faults-from-outside-the-testbed).

@@ -110,10 +110,35 @@ full uplink then made it replace working followers every 5 s.
 Changes, whose gain has not been measured: for 20 s after its own restart, a voter waits at least 1.2 s before a verdict on a node that has sent heartbeats;
 and an owner whose own link is congested waits four times as long for a follower that answers.
 
+### 12. Repairs stalled on long links
+
+`degraded_radio` seed 108 lost two logs to three disk losses, because a repair took 25 s. The repair window now grows with the
+round trip, a repair gets priority after 3 s, and an incomplete follower is kept (`6d07ed2`). The seed then passed. Producers also
+start with a window of 48 KiB (`7edbad4`): seven windows of 256 KiB had overflowed one drone's queue. Neither was measured alone.
+
+### 13. Quiet pipelines took the link from busy ones
+
+In `small_disks` seed 200, the busiest pipeline drained at 18 messages a second, below its usual 27. Quiet logs recorded their
+catch-up rate as their load, which enlarged their windows. Logs with a backlog now divide the node's window by their usual
+rates, and do not record the catch-up (`d65de02`).
+
+| Seed 200 | Before | After |
+| --- | --- | --- |
+| Unacknowledged messages of the busiest pipeline at the deadline | 7,860 | 4,270 |
+| Results, of 239,000 | 226,472 | 227,174 |
+
+We expected this to pass the scenario. It changed the shares, and hardly the total. It may also cost some catch-up time on
+`field_peak` ([one pair of runs](failover-time.md#every-full-run): 2,976 to 3,259 ms).
+
 ## Open
 
-`degraded_radio` (full) has had no violation in the six runs since fix 5, but its failover p99 is 6 to 21 s against a target of 5 s. Most
-slow samples are tasks with 256 KiB of state, while three to five of the twelve masts are absent.
+- **`small_disks` misses its deadline** by 4-7% of the results on two workers. On one 8-core host, catch-up saturates the CPU,
+  and two of eight seeds collapsed into false failovers. The drain rate falls in the last 40 s, when only the busiest links
+  are still full. Not tried: moving a backlog to a node that has drained, and a longer checkpoint interval during catch-up.
+- `quorum_loss` seed 105 missed its deadline by 543 results on one host, which was at 100% for 50 s after the restart. Eleven runs
+  with other seeds on three workers passed.
+- `degraded_radio` misses its failover target. Most slow samples are tasks with 256 KiB of state, while three to five of the
+  twelve masts are absent.
 
 ## Audit of the testbed
 

@@ -38,6 +38,8 @@ These seeds reproduce at commit 70d80b7, and pass there with the fixes applied.
 A lost `SetWitnesses`, and an `Assign` that was undecided at the rollback, remain [limits of three voters](../docs/guarantees.md#restarts-and-rollbacks).
 Recording each epoch's writer on the replicas was rejected: it detects a reused epoch only if both owners write to one replica.
 
+After these fixes, 100,000 new seeds passed on the code of `d65de02`.
+
 ## Wrong guesses
 
 Random losses beyond the promises ended in `data_unavailable` once in 600 seeds, and without a quorum 42 times. Destroying the
