@@ -11,6 +11,9 @@ kept such a machine 85% busy. The new transport saves about a fifth, so 600 node
 ## Answers
 
 - `field_peak` needs 19 workers. With 12, the hosts peaked at 94%, and the p99 was 1.5 s.
+- `dropout` needs more. On 19 workers, the zone's p99 was 1,862 ms at `6154a6e` and 2,804 at `d65de02`, with hosts at 95% and 99%.
+  We suspected the window change of `d65de02`, and ran both sides of it on 30 workers: 1,674 ms before and 1,685 after. For the 50
+  random nodes, the p99 was 7,973 before and 3,364 after; for the zone's catch-up, 15 s before and 31 s after.
 - `thousand_nodes` failed on 32 workers (`70d80b7`). The hosts were 83-95% busy before any fault. After 55 s, 381 false failovers
   followed each other, the voters' uplinks filled with control traffic, and 125 tasks had not recovered at the deadline. On 47
   workers it passes. **A cluster that runs out of CPU amplifies its overload**; nothing limits the rate of verdicts yet.
