@@ -30,7 +30,7 @@ func TestBacklogsShareTheNodeWindowByUsualRate(t *testing.T) {
 	for index, owner := range owners {
 		log := owner.log
 		require.EqualValues(t, loads[index], log.getLoad(), "the rate of the catch-up must not be recorded")
-		commitRateBytes := log.capacity.window.limitBytes() - minWindowBytes
+		commitRateBytes := log.capacity.window.getCommitRateBytes()
 		require.Equal(t, nodeWindowBytes*log.getLoad()/500, log.CountFreeWindowBytes()+log.UncommittedBytes()-commitRateBytes)
 	}
 }

@@ -49,14 +49,17 @@ func (w *sendWindow) recordCommit(byteCount int64, now time.Duration) {
 	w.currentBytes += byteCount
 }
 
-func (w *sendWindow) limitBytes() int64 {
-	return min(minWindowBytes+max(w.currentBytes, w.previousBytes), maxWindowBytes)
+func (w *sendWindow) limitBytes() int64 { return minWindowBytes + w.getCommitRateBytes() }
+
+// getCommitRateBytes returns what the commit rate adds to the base of the window, which is at most minWindowBytes.
+func (w *sendWindow) getCommitRateBytes() int64 {
+	return min(max(w.currentBytes, w.previousBytes), maxWindowBytes-minWindowBytes)
 }
 
 // HasCapacity reports whether the uncommitted bytes are within the send window, and the log is within its quota on all
 // three disks. After it has returned false, Observer.OnWritable announces the change.
 func (l *Log) HasCapacity() bool {
-	hasCapacity := l.isWithinWindow() && l.findDisk(l.exceedsQuota) == ""
+	hasCapacity := l.isWithinWindow() && l.IsWithinQuota()
 	l.noteBlocked(&l.capacity.isBlocked, hasCapacity)
 	return hasCapacity
 }
@@ -79,7 +82,7 @@ func (l *Log) CountFreeWindowBytes() int64 {
 	} else if !l.IsDiskPressured() {
 		baseBytes = min(max(nodeWindowBytes-otherBytes, guaranteedWindowBytes, weightedBytes), minWindowBytes)
 	}
-	limitBytes := l.capacity.window.limitBytes() - minWindowBytes + baseBytes
+	limitBytes := baseBytes + l.capacity.window.getCommitRateBytes()
 	for _, usage := range l.iterateDisks {
 		diskBytes := computeDiskWindow(usage)
 		limitBytes = min(limitBytes, max(1, diskBytes, min(weightedBytes, maxDiskWindowCount*diskBytes)))
