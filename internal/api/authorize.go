@@ -91,3 +91,15 @@ func getClaims(ctx context.Context) pki.Claims {
 func hasRole(ctx context.Context, required pki.Role) bool {
 	return getClaims(ctx).Role.Allows(required)
 }
+
+// authorizeConsumer checks that consumer is a valid name whose cursors the request's token may use.
+func authorizeConsumer(ctx context.Context, consumer string) error {
+	if err := wire.ValidateName("consumer", consumer); err != nil {
+		return err
+	}
+	if claims := getClaims(ctx); !claims.AllowsConsumer(consumer) {
+		return errcode.New(errcode.PermissionDenied, "token %s allows the consumers %q; use one from `furrow token create --consumer %q`",
+			claims.ID, claims.Consumers, consumer)
+	}
+	return nil
+}

@@ -46,7 +46,7 @@ func (s *server) Fetch(
 	ctx context.Context, request *connect.Request[furrowv1.FetchRequest],
 ) (*connect.Response[furrowv1.FetchResponse], error) {
 	consumer, wait := request.Msg.GetConsumer(), time.Duration(request.Msg.GetWaitMs())*time.Millisecond
-	if err := wire.ValidateName("consumer", consumer); err != nil {
+	if err := authorizeConsumer(ctx, consumer); err != nil {
 		return nil, err
 	}
 	if wait > maxFetchWait {
@@ -121,7 +121,7 @@ func (s *server) Acknowledge(
 	ctx context.Context, request *connect.Request[furrowv1.AcknowledgeRequest],
 ) (*connect.Response[furrowv1.AcknowledgeResponse], error) {
 	consumer, deadLetters := request.Msg.GetConsumer(), request.Msg.GetDeadLetters()
-	if err := wire.ValidateName("consumer", consumer); err != nil {
+	if err := authorizeConsumer(ctx, consumer); err != nil {
 		return nil, err
 	}
 	pipeline, err := s.findPipeline(ctx, request.Msg.GetPipeline())
@@ -146,7 +146,7 @@ func (s *server) DeleteConsumer(
 	ctx context.Context, request *connect.Request[furrowv1.DeleteConsumerRequest],
 ) (*connect.Response[furrowv1.DeleteConsumerResponse], error) {
 	consumer, deadLetters := request.Msg.GetConsumer(), request.Msg.GetDeadLetters()
-	if err := wire.ValidateName("consumer", consumer); err != nil {
+	if err := authorizeConsumer(ctx, consumer); err != nil {
 		return nil, err
 	}
 	_, tasks, err := s.findOutputTasks(ctx, request.Msg.GetPipeline(), "", deadLetters)

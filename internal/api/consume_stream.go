@@ -7,7 +7,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"furrow.example/furrow/internal/api/wire"
 	"furrow.example/furrow/internal/gateway"
 	"furrow.example/furrow/internal/ident"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -39,7 +38,7 @@ func (s *server) ConsumeStream(
 	if err != nil {
 		return err
 	}
-	if err := wire.ValidateName("consumer", first.GetConsumer()); err != nil {
+	if err := authorizeConsumer(ctx, first.GetConsumer()); err != nil {
 		return err
 	}
 	pipeline, err := s.findPipelineByID(ctx, ident.PipelineID(first.GetTask().GetPipelineId()))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"furrow.example/furrow/internal/api/wire"
 	"furrow.example/furrow/internal/devcluster"
 	"furrow.example/furrow/internal/pki"
 )
@@ -25,24 +26,34 @@ func newTokenCommand(connector *connector) *cobra.Command {
 
 func newCreateTokenCommand() *cobra.Command {
 	var directory, role string
+	var consumers []string
 	command := &cobra.Command{
 		Use: "create", Short: "Print a new API token, offline", Args: requireArguments(0),
 		RunE: func(command *cobra.Command, _ []string) error {
+			for _, consumer := range consumers {
+				if err := wire.ValidateName("--consumer", consumer); err != nil {
+					return err
+				}
+			}
 			authority, err := pki.LoadAuthority(filepath.Join(directory, devcluster.AuthorityFile))
 			if err != nil {
 				return err
 			}
-			token, err := authority.IssueToken(pki.Role(role))
+			token, err := authority.IssueToken(pki.Role(role), consumers...)
 			if err != nil {
 				return err
 			}
 			id, err := pki.ParseTokenID(token)
 			command.Println(token)
 			command.PrintErrf("Record who holds this token. To invalidate it: furrow token revoke %s\n", id)
+			if pki.Role(role) == pki.RoleRead && len(consumers) == 0 {
+				command.PrintErrln("It reads status, definitions and logs. To consume results too, create one with --consumer NAME.")
+			}
 			return err
 		},
 	}
 	command.Flags().StringVar(&role, "role", string(pki.RoleRead), "admin, publish, read or monitor")
+	command.Flags().StringArrayVar(&consumers, "consumer", nil, "`NAME` under which a read token may consume results; repeatable")
 	return addDirectoryFlag(command, &directory)
 }
 

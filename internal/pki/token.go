@@ -8,16 +8,21 @@ import (
 	"encoding/base64"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"furrow.example/furrow/errcode"
 )
 
 // A token is "furrow1.ROLE.ID.SIGNATURE". The signature covers the first three fields. The prefix is the format
-// version, and separates tokens from certificates, which the same key signs.
+// version, and separates tokens from certificates, which the same key signs. ROLE is followed by "~" and the base64
+// encoding of each consumer name.
 const (
-	tokenPrefix   = "furrow1"
-	tokenIDLength = 12
+	tokenPrefix       = "furrow1"
+	tokenIDLength     = 12
+	consumerSeparator = "~"
+	// maxTokenConsumers keeps a token within the size limit of request headers.
+	maxTokenConsumers = 16
 )
 
 var tokenIDPattern = regexp.MustCompile(fmt.Sprintf(`^[A-Z2-7]{%d}$`, tokenIDLength))
@@ -27,6 +32,14 @@ type Claims struct {
 	Role Role
 	// ID names the token in revocations and logs. It is not secret.
 	ID string
+	// Consumers names the cursors that a token with RoleRead may use.
+	Consumers []string
+}
+
+// AllowsConsumer reports whether the token may create, move and delete the cursors of the named consumer. A cursor
+// decides which results are retained, so access to one is never implied by RoleRead.
+func (c Claims) AllowsConsumer(name string) bool {
+	return c.Role == RoleAdmin || slices.Contains(c.Consumers, name)
 }
 
 // ParseTokenID returns the id in text, which is an id or a whole token. Its errors do not quote text.
@@ -50,7 +63,7 @@ const (
 	RoleAdmin Role = "admin"
 	// RolePublish allows publishing messages.
 	RolePublish Role = "publish"
-	// RoleRead includes RoleMonitor, and allows consuming results. Moving or deleting a cursor releases results for good.
+	// RoleRead includes RoleMonitor, and allows reading definitions and logs, and consuming results as Claims.Consumers.
 	RoleRead Role = "read"
 	// RoleMonitor allows reading status and metrics. It changes nothing.
 	RoleMonitor Role = "monitor"
@@ -72,11 +85,25 @@ func (r Role) Allows(required Role) bool {
 }
 
 // IssueToken creates a bearer token that every node of the cluster accepts.
-func (a *Authority) IssueToken(role Role) (string, error) {
+func (a *Authority) IssueToken(role Role, consumers ...string) (string, error) {
 	if _, err := ParseRole(string(role)); err != nil {
 		return "", err
 	}
-	claims := strings.Join([]string{tokenPrefix, string(role), rand.Text()[:tokenIDLength]}, ".")
+	if len(consumers) > 0 && role != RoleRead {
+		return "", errcode.New(errcode.InvalidArgument, "a token with consumers must have the role %q, not %q", RoleRead, role)
+	}
+	if len(consumers) > maxTokenConsumers {
+		return "", errcode.New(errcode.InvalidArgument, "consumer count %d exceeds the limit of %d", len(consumers), maxTokenConsumers)
+	}
+	scope := []string{string(role)}
+	for _, consumer := range consumers {
+		scope = append(scope, base64.RawURLEncoding.EncodeToString([]byte(consumer)))
+	}
+	return a.signToken(strings.Join(scope, consumerSeparator))
+}
+
+func (a *Authority) signToken(scope string) (string, error) {
+	claims := strings.Join([]string{tokenPrefix, scope, rand.Text()[:tokenIDLength]}, ".")
 	digest := sha256.Sum256([]byte(claims))
 	signature, err := ecdsa.SignASN1(rand.Reader, a.key, digest[:])
 	if err != nil {
@@ -96,6 +123,22 @@ func (t *Trust) VerifyToken(token string) (Claims, error) {
 	if err != nil || t.certificate.CheckSignature(x509.ECDSAWithSHA256, []byte(claims), signature) != nil {
 		return Claims{}, errcode.New(errcode.Unauthenticated, "token was not issued by the authority of cluster %s", t.ClusterID())
 	}
-	role, err := ParseRole(fields[1])
-	return Claims{Role: role, ID: fields[2]}, err
+	return parseClaims(fields[1], fields[2])
+}
+
+func parseClaims(scope, id string) (Claims, error) {
+	fields := strings.Split(scope, consumerSeparator)
+	role, err := ParseRole(fields[0])
+	if err != nil {
+		return Claims{}, err
+	}
+	claims := Claims{Role: role, ID: id}
+	for _, encoded := range fields[1:] {
+		consumer, err := base64.RawURLEncoding.DecodeString(encoded)
+		if err != nil {
+			return Claims{}, errcode.New(errcode.Unauthenticated, "token %s has a malformed consumer name: %v", id, err)
+		}
+		claims.Consumers = append(claims.Consumers, string(consumer))
+	}
+	return claims, nil
 }

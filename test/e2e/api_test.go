@@ -28,8 +28,8 @@ func TestAPI(t *testing.T) {
 	})
 }
 
-func (c *cluster) createToken(role string) string {
-	return strings.TrimSpace(c.runCommand("", "token", "create", "--role", role))
+func (c *cluster) createToken(role string, flags ...string) string {
+	return strings.TrimSpace(c.runCommand("", append([]string{"token", "create", "--role", role}, flags...)...))
 }
 
 // writeConfig returns the path of a copy of client.yaml with another token.
@@ -131,7 +131,7 @@ func testTokensAndRoles(t *testing.T, c *cluster) {
 	c.requireFailure("PERMISSION_DENIED", definition, "pipeline", "submit", "-", "--config", config)
 	require.NotContains(t, c.postJSON(c.createToken("publish"), "GetPipeline", `{"name": "roles"}`, http.StatusOK), "handler")
 
-	config = c.writeConfig(c.createToken("read"))
+	config = c.writeConfig(c.createToken("read", "--consumer", "test"))
 	require.Equal(t, "1 line\n", c.runCommand("", "consume", "roles", "--consumer", "test", "--count", "1", "--config", config))
 	c.requireFailure("PERMISSION_DENIED", "line\n", "publish", "roles", "--config", config)
 	c.requireFailure("PERMISSION_DENIED", definition, "pipeline", "submit", "-", "--config", config)

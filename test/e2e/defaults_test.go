@@ -40,3 +40,29 @@ func TestDefaultsLoseNoResultAndLeakNoKey(t *testing.T) {
 	}
 	require.Equal(t, "1 south\n", c.runCommand("", "consume", "south", "--consumer", "test", "--count", "1"))
 }
+
+func TestReadTokenUsesOnlyItsOwnCursors(t *testing.T) {
+	c := startCluster(t, 3)
+	c.submitCountingPipeline("survey")
+	c.requireDelivery("survey", 1, 1)
+	c.runCommand("line-2\n", "publish", "survey")
+
+	requireRefusal := func(token string) {
+		for procedure, fields := range map[string]string{
+			"Fetch": "", "DeleteConsumer": "", "Acknowledge": `, "cursors": [{"stage": "output", "sequence": 2}]`,
+		} {
+			c.postJSON(token, procedure, `{"pipeline": "survey", "consumer": "test"`+fields+"}", http.StatusForbidden)
+		}
+		c.requireFailure("PERMISSION_DENIED.*--consumer", "", "consume", "survey", "--consumer", "test", "--config", c.writeConfig(token))
+	}
+	requireRefusal(c.createToken("read"))
+	requireRefusal(c.createToken("read", "--consumer", "tablet.1"))
+
+	// A replacement token continues at the same cursor.
+	for _, expected := range []string{"2 line-2\n", "3 line-3\n"} {
+		config := c.writeConfig(c.createToken("read", "--consumer", "other", "--consumer", "tablet.1"))
+		require.Equal(t, expected, c.runCommand("", "consume", "survey", "--consumer", "tablet.1", "--count", "1", "--config", config))
+		c.runCommand("line-3\n", "publish", "survey", "--producer", "once")
+	}
+	c.requireResults("survey", 2, 3)
+}
