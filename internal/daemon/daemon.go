@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -28,6 +29,7 @@ import (
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/pki"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/sandbox"
 	"furrow.example/furrow/internal/subprocess"
 	"furrow.example/furrow/internal/tasklog"
 	"furrow.example/furrow/internal/transport"
@@ -172,7 +174,7 @@ func (d *Daemon) startNode() (err error) {
 	if err != nil {
 		return err
 	}
-	subprocesses.PrepareArtifact = artifacts.PrepareDirectory
+	subprocesses.PrepareArtifact, subprocesses.StartCommand = artifacts.PrepareDirectory, d.startTaskCommand
 	d.Node = node.New(env, node.Config{
 		Control: control.Config{JoinAddresses: config.Join, Node: controlstate.Node{
 			Member:      self,
@@ -189,4 +191,15 @@ func (d *Daemon) startNode() (err error) {
 	})
 	d.Node.Query.ReadLogs = taskLogs.ReadLogs
 	return nil
+}
+
+// startTaskCommand starts a task process that has no access to the node's credentials and WAL.
+func (d *Daemon) startTaskCommand(command *exec.Cmd) error {
+	mechanism, err := sandbox.StartCommand(command, []string{d.config.CredentialsPath, filepath.Join(d.config.DataDirectory, WALDirectoryName)})
+	if err == nil && mechanism == sandbox.MechanismNone {
+		d.config.Logger.Warn("task process can access the node's credentials or WAL; allow unprivileged user namespaces on Linux")
+	} else if err == nil {
+		d.config.Logger.Info("task process started", "isolation", mechanism)
+	}
+	return err
 }

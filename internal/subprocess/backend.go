@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 
 	"furrow.example/furrow/internal/executor"
@@ -23,10 +24,15 @@ type Config struct {
 	PrepareArtifact func(ctx context.Context, artifactHash string) (directory string, err error)
 	// OpenOutput, if not nil, returns the destination of a stream of one process: "stdout" or "stderr".
 	OpenOutput func(id ident.TaskID, stream string) io.WriteCloser
+	// StartCommand, if not nil, replaces exec.Cmd.Start for task processes.
+	StartCommand func(*exec.Cmd) error
 }
 
 // NewFactory returns a factory that runs the stages that have a command, and passes the others to inProcess.
 func NewFactory(config Config, inProcess executor.BackendFactory) executor.BackendFactory {
+	if config.StartCommand == nil {
+		config.StartCommand = (*exec.Cmd).Start
+	}
 	installer := &pythonInstaller{directory: filepath.Join(config.Directory, "python")}
 	return func(id ident.TaskID, pipeline *furrowv1.PipelineSpec) executor.Backend {
 		stage := pipeline.Stages[id.StageIndex()]
@@ -74,7 +80,7 @@ func (b *backend) launchProcess() error {
 	}
 	options := processOptions{
 		arguments: b.stage.Command, directory: directory, memoryLimit: b.stage.MemoryBytes,
-		environment: buildEnvironment(os.Environ(), pythonPath),
+		environment: buildEnvironment(os.Environ(), pythonPath), startCommand: b.config.StartCommand,
 	}
 	if b.config.OpenOutput != nil {
 		options.stdout, options.stderr = b.config.OpenOutput(b.id, "stdout"), b.config.OpenOutput(b.id, "stderr")

@@ -26,6 +26,7 @@ type processOptions struct {
 	arguments, environment []string
 	directory              string
 	memoryLimit            uint64
+	startCommand           func(*exec.Cmd) error
 	// stdout and stderr are both nil or both set. They are closed when the process has exited.
 	stdout, stderr io.WriteCloser
 }
@@ -61,7 +62,7 @@ func startProcess(ctx context.Context, options processOptions) (*process, error)
 	group, err := startGuard(ctx)
 	if err == nil {
 		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
-		err = command.Start()
+		err = options.startCommand(command)
 	}
 	if err != nil {
 		kill(err)

@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,4 +67,26 @@ func TestReadTokenUsesOnlyItsOwnCursors(t *testing.T) {
 		c.runCommand("line-3\n", "publish", "survey", "--producer", "once")
 	}
 	c.requireResults("survey", 2, 3)
+}
+
+func TestTaskCannotReadItsNodesCredentialsOrWAL(t *testing.T) {
+	if exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", "true").Run() != nil {
+		t.Skip("hiding files in the temporary directory needs user namespaces")
+	}
+	const script = `
+import furrow, glob, os, tempfile
+@furrow.stateless
+def measure_files(context, message):
+    node = message.payload.decode()
+    with tempfile.TemporaryFile():
+        context.emit("", str(sum(len(open(path, "rb").read(1)) for path in [node + ".pem", *glob.glob(node + "/wal/*")])))
+measure_files.run()
+`
+	c := startCluster(t, 3)
+	c.startAgent("drone", "--join", c.listMembers()[0].Address, "--label", "class=drone")
+	c.runCommand(fmt.Sprintf("{name: files, stages: [{name: measure, command: [python3, -c, %q], constraints: {class: drone}}]}", script),
+		"pipeline", "submit", "-")
+	c.waitUntilHealthy("files")
+	c.runCommand(c.getPath("drone")+"\n", "publish", "files")
+	require.Equal(t, "0\n", c.runCommand("", "consume", "files", "--consumer", "test", "--count", "1"))
 }

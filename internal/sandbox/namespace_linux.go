@@ -1,0 +1,103 @@
+package sandbox
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Go runs no code between fork and exec. So this program starts again in the new namespaces, as a launcher with the
+// arguments "HIDDEN_PATH... -- PROGRAM ARGV...". It mounts over the hidden paths and executes PROGRAM, if there is one.
+const (
+	launcherName      = "furrow-task-launcher"
+	argumentSeparator = "--"
+	launchFailureCode = 127
+)
+
+// init takes over before main, which belongs to the user in a custom node binary. It runs on a locked thread.
+func init() {
+	if len(os.Args) == 0 || os.Args[0] != launcherName {
+		return
+	}
+	index := slices.Index(os.Args, argumentSeparator)
+	if err := runLauncher(os.Args[1:index], os.Args[index+1:]); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(launchFailureCode)
+	}
+	syscall.Exit(0) // os.Exit(0) sleeps for a second under the race detector.
+}
+
+// hasLaunchedProbe caches only success, because a failure may be transient.
+var hasLaunchedProbe atomic.Bool
+
+// supportsNamespaces runs the launcher, because AppArmor and seccomp can allow a namespace but forbid mounts in it.
+func supportsNamespaces() bool {
+	if probe := (&exec.Cmd{}); !hasLaunchedProbe.Load() && startInNamespace(probe, []string{"/proc"}) == nil && probe.Wait() == nil {
+		hasLaunchedProbe.Store(true)
+	}
+	return hasLaunchedProbe.Load()
+}
+
+func startInNamespace(command *exec.Cmd, hiddenPaths []string) error {
+	command.Args = slices.Concat([]string{launcherName}, hiddenPaths, []string{argumentSeparator, command.Path}, command.Args)
+	command.Path = "/proc/self/exe"
+	attributes := cmp.Or(command.SysProcAttr, &syscall.SysProcAttr{})
+	attributes.Cloneflags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS
+	attributes.UidMappings, attributes.GidMappings = buildIdentityMapping(os.Geteuid()), buildIdentityMapping(os.Getegid())
+	attributes.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN}
+	command.SysProcAttr = attributes
+	return command.Start()
+}
+
+// buildIdentityMapping maps ownID to itself. Root maps all ids, which keeps its access to the files of other users.
+func buildIdentityMapping(ownID int) []syscall.SysProcIDMap {
+	if os.Geteuid() == 0 {
+		return []syscall.SysProcIDMap{{Size: math.MaxInt32}}
+	}
+	return []syscall.SysProcIDMap{{ContainerID: ownID, HostID: ownID, Size: 1}}
+}
+
+func runLauncher(hiddenPaths, arguments []string) error {
+	for _, path := range hiddenPaths {
+		if err := mountOverPath(path); err != nil {
+			return fmt.Errorf("hide %s: %w", path, err)
+		}
+	}
+	if err := dropMountCapability(); err != nil {
+		return fmt.Errorf("drop CAP_SYS_ADMIN: %w", err)
+	}
+	if program := arguments[0]; program != "" {
+		return fmt.Errorf("execute %s: %w", program, syscall.Exec(program, arguments[1:], os.Environ()))
+	}
+	return nil
+}
+
+// mountOverPath makes path appear empty. Mounts do not propagate out of a less privileged namespace.
+func mountOverPath(path string) error {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return unix.Mount("tmpfs", path, "tmpfs", unix.MS_RDONLY, "")
+	}
+	return unix.Mount(os.DevNull, path, "", unix.MS_BIND, "")
+}
+
+func dropMountCapability() error {
+	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+	var sets [2]unix.CapUserData
+	if err := unix.Capget(&header, &sets[0]); err != nil {
+		return err
+	}
+	sets[0].Effective &^= 1 << unix.CAP_SYS_ADMIN
+	sets[0].Permitted &^= 1 << unix.CAP_SYS_ADMIN
+	sets[0].Inheritable = 0
+	if err := unix.Capset(&header, &sets[0]); err != nil {
+		return err
+	}
+	return unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) // Otherwise root regains the capability with exec.
+}
