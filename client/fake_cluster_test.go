@@ -96,7 +96,7 @@ func (c *fakeCluster) addNode() {
 	device, socket := c.openSocket()
 	node := &fakeNode{fakeCluster: c, address: socket.LocalAddr().String(), radio: device}
 	_, handler := furrowv1connect.NewFurrowServiceHandler(node)
-	server, err := radioquic.ServeHTTP3(socket, credentials.APIServerTLS(), handler)
+	server, err := radioquic.ServeHTTP3(socket, credentials.APIServerTLS(), handler, nil)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = server.Close() })
 	c.nodes = append(c.nodes, node)

@@ -9,6 +9,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/api/wire"
+	"furrow.example/furrow/internal/connlimit"
 	"furrow.example/furrow/internal/pki"
 	rpc "furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
@@ -73,6 +74,7 @@ func (a authorizer) authorizeRequest(request *http.Request) (*verifiedToken, err
 	if err != nil {
 		return nil, err
 	}
+	connlimit.MarkAuthenticated(request.Context(), token.validity)
 	required, found := requiredRoles[request.URL.Path]
 	if !found {
 		required = pki.RoleAdmin

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/api"
+	"furrow.example/furrow/internal/connlimit"
 	"furrow.example/furrow/internal/metrics"
 	"furrow.example/furrow/internal/radioquic"
 )
@@ -15,6 +16,13 @@ import (
 const (
 	readHeaderTimeout = 30 * time.Second
 	idleTimeout       = 2 * time.Minute
+	// maxHeaderBytes allows for the cookies that a browser has from other services on the host.
+	maxHeaderBytes = 32 << 10
+
+	// A client presents its token one round trip after it connects. The TCP limit includes handshakes in progress.
+	authenticationTimeout       = 30 * time.Second
+	maxUnauthenticatedTCPCount  = 512
+	maxUnauthenticatedQUICCount = 128
 )
 
 type sockets struct {
@@ -46,7 +54,8 @@ func (d *Daemon) startAPI() error {
 		Loop: d.Loop, Node: d.Node, Credentials: d.credentials, Logger: logger,
 		Metrics: metrics.NewHandler(d.Loop, d.Node, d.Transport),
 	})
-	udpServer, err := radioquic.ServeHTTP3(d.sockets.apiUDP, d.credentials.APIServerTLS(), handler)
+	quicLimiter := &connlimit.Limiter{MaxCount: maxUnauthenticatedQUICCount, Timeout: authenticationTimeout}
+	udpServer, err := radioquic.ServeHTTP3(d.sockets.apiUDP, d.credentials.APIServerTLS(), handler, quicLimiter.AddQUICConnection)
 	if err != nil {
 		return err
 	}
@@ -55,8 +64,11 @@ func (d *Daemon) startAPI() error {
 		TLSConfig:         d.credentials.APIServerTLS(),
 		ReadHeaderTimeout: readHeaderTimeout,
 		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
+	tcpLimiter := &connlimit.Limiter{MaxCount: maxUnauthenticatedTCPCount, Timeout: authenticationTimeout}
+	tcpLimiter.ConfigureServer(tcpServer)
 	d.resources = append(d.resources, udpServer, tcpServer)
 	go func() {
 		if err := ignoreClosed(tcpServer.ServeTLS(d.sockets.apiTCP, "", "")); err != nil {

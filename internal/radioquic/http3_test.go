@@ -68,7 +68,7 @@ func (f *fixture) listen(t *testing.T, address string) (*radio.Radio, net.Packet
 func (f *fixture) startServer(t *testing.T) {
 	var socket net.PacketConn
 	f.serverRadio, socket = f.listen(t, serverAddress)
-	server, err := radioquic.ServeHTTP3(socket, f.credentials.APIServerTLS(), connect.NewBidiStreamHandler(procedure, echoMessages))
+	server, err := radioquic.ServeHTTP3(socket, f.credentials.APIServerTLS(), connect.NewBidiStreamHandler(procedure, echoMessages), nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, server.Close()) })
 }

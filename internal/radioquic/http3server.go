@@ -23,11 +23,14 @@ type HTTP3Server struct {
 	server   *http3.Server
 }
 
-// ServeHTTP3 serves handler on socket in the background, until Close. It never closes socket.
-func ServeHTTP3(socket net.PacketConn, tlsConfig *tls.Config, handler http.Handler) (*HTTP3Server, error) {
+// ServeHTTP3 serves handler on socket in the background, until Close. It never closes socket. connContext, if not nil,
+// returns the base context of a new connection's requests.
+func ServeHTTP3(
+	socket net.PacketConn, tlsConfig *tls.Config, handler http.Handler, connContext func(context.Context, *quic.Conn) context.Context,
+) (*HTTP3Server, error) {
 	s := &HTTP3Server{
 		endpoint: NewEndpoint(socket, Options{ResetKey: deriveResetKey(tlsConfig)}),
-		server:   &http3.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes},
+		server:   &http3.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ConnContext: connContext},
 	}
 	if err := s.endpoint.Listen(withHTTP3Protocol(tlsConfig)); err != nil {
 		return nil, err
