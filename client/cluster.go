@@ -4,12 +4,22 @@ import (
 	"context"
 	"crypto/rand"
 
+	"furrow.example/furrow/internal/pki"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // Bootstrap founds the cluster on the node at address. It never moves to another node, which could found a second one.
-func (c *Client) Bootstrap(ctx context.Context, address string) error {
-	_, err := callNode(ctx, c, address, c.rpc.Bootstrap, &furrowv1.BootstrapRequest{})
+// authorityPEM is the content of authority.pem, which signs the request and is not sent.
+func (c *Client) Bootstrap(ctx context.Context, address string, authorityPEM []byte) error {
+	authority, err := pki.ParseAuthority(authorityPEM)
+	if err != nil {
+		return err
+	}
+	token, err := authority.IssueFounderToken()
+	if err != nil {
+		return err
+	}
+	_, err = callNode(context.WithValue(ctx, tokenKey{}, token), c, address, c.rpc.Bootstrap, &furrowv1.BootstrapRequest{})
 	return err
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/x509"
 	"errors"
@@ -25,6 +26,9 @@ type exchange struct {
 }
 
 type exchangeKey struct{}
+
+// tokenKey is the context key of a token that replaces Config.Token.
+type tokenKey struct{}
 
 // unansweredError means that a request may have reached a node whose answer did not arrive.
 type unansweredError struct{ error }
@@ -100,7 +104,8 @@ func (exchangeRouter) Do(request *http.Request) (*http.Response, error) {
 	}
 	request = request.Clone(request.Context())
 	request.URL.Host = e.endpoint.address
-	request.Header.Set("Authorization", "Bearer "+e.client.config.Token)
+	token, _ := request.Context().Value(tokenKey{}).(string)
+	request.Header.Set("Authorization", "Bearer "+cmp.Or(token, e.client.config.Token))
 	response, err := e.client.transport.RoundTrip(request)
 	if err != nil {
 		return nil, err

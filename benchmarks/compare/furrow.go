@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"os"
 	"os/exec"
 	"strconv"
 	"sync/atomic"
@@ -35,6 +36,10 @@ func startFurrow(ctx context.Context, c *cluster, agentFlags ...string) error {
 	if err != nil {
 		return err
 	}
+	authority, err := os.ReadFile(c.getPath("authority.pem"))
+	if err != nil {
+		return err
+	}
 	for _, n := range c.nodes {
 		arguments := append([]string{
 			"agent", "--data-dir", c.getPath(n.name), "--credentials", c.getPath(n.name + ".pem"),
@@ -44,7 +49,9 @@ func startFurrow(ctx context.Context, c *cluster, agentFlags ...string) error {
 			arguments = append(arguments, "--join", founder.address+furrowNodePort)
 		}
 		if err = c.startProcess(ctx, n, c.furrowPath, arguments...); err == nil && n == founder {
-			err = retryOperation(ctx, "bootstrap", func(ctx context.Context) error { return connection.Bootstrap(ctx, n.address+furrowAPIPort) })
+			err = retryOperation(ctx, "bootstrap", func(ctx context.Context) error {
+				return connection.Bootstrap(ctx, n.address+furrowAPIPort, authority)
+			})
 		}
 		if err != nil {
 			return err

@@ -16,7 +16,7 @@ import (
 
 const anyRole pki.Role = ""
 
-// requiredRoles lists the procedures that need less than pki.RoleAdmin. A new procedure is restricted by default.
+// requiredRoles lists the procedures that need another role than pki.RoleAdmin. A new procedure is restricted by default.
 var requiredRoles = map[string]pki.Role{
 	"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo":      anyRole,
 	"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo": anyRole,
@@ -28,6 +28,8 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServicePublishStreamProcedure:  pki.RolePublish,
 	rpc.FurrowServiceGetProducerProcedure:    pki.RolePublish,
 	rpc.FurrowServiceForgetProducerProcedure: pki.RolePublish,
+
+	rpc.FurrowServiceBootstrapProcedure: pki.RoleFounder,
 
 	metricsPath: pki.RoleMonitor,
 

@@ -3,27 +3,21 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"path/filepath"
 	"strings"
 
 	"github.com/jedib0t/go-pretty/v6/table"
 	"github.com/spf13/cobra"
 
+	"furrow.example/furrow/internal/devcluster"
+	"furrow.example/furrow/internal/pki"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 func newClusterCommand(connector *connector) *cobra.Command {
 	return newGroupCommand("cluster", "Found, inspect and recover a cluster",
-		&cobra.Command{
-			Use:   "bootstrap",
-			Short: "Found the cluster, once",
-			Long: "Found the cluster on the node at --address, or at the first configured address.\n\n" +
-				"Run it once in a cluster's life. The other nodes join through their --join addresses.",
-			Args: requireArguments(0),
-			RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
-				address := in.configuredAddresses[0]
-				return in.printOnSuccess(in.client.Bootstrap(ctx, address), "Founded the cluster on the node at %s.", address)
-			}),
-		},
+		newBootstrapCommand(connector),
 		addJSONFlag(&cobra.Command{
 			Use: "status", Short: "Show the quorum, the voters and the tasks that need attention", Args: requireArguments(0),
 			RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
@@ -36,6 +30,27 @@ func newClusterCommand(connector *connector) *cobra.Command {
 		}),
 		newRecoverCommand(connector),
 	)
+}
+
+func newBootstrapCommand(connector *connector) *cobra.Command {
+	var directory string
+	command := &cobra.Command{
+		Use:   "bootstrap",
+		Short: "Found the cluster, once",
+		Long: "Found the cluster on the node at --address, or at the first configured address. This needs " + devcluster.AuthorityFile + ".\n\n" +
+			"Run it once in a cluster's life. The other nodes join through their --join addresses.",
+		Args: requireArguments(0),
+		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+			authority, err := pki.LoadAuthority(filepath.Join(cmp.Or(directory, filepath.Dir(connector.getConfigPath())), devcluster.AuthorityFile))
+			if err != nil {
+				return fmt.Errorf("%w; set --dir to the directory that `furrow init` wrote", err)
+			}
+			address := in.configuredAddresses[0]
+			return in.printOnSuccess(in.client.Bootstrap(ctx, address, authority.Encode()), "Founded the cluster on the node at %s.", address)
+		}),
+	}
+	command.Flags().StringVar(&directory, "dir", "", "`DIRECTORY` of "+devcluster.AuthorityFile+" (default: that of the client configuration)")
+	return command
 }
 
 func printClusterStatus(command *cobra.Command, status *furrowv1.ClusterStatus) {

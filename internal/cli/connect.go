@@ -54,6 +54,8 @@ func (c *connector) registerFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.timeout, "timeout", defaultTimeout, "how long to wait for the cluster")
 }
 
+func (c *connector) getConfigPath() string { return cmp.Or(c.configPath, os.Getenv(configVariable)) }
+
 // withClient returns a command's run function. --timeout bounds all of run.
 func (c *connector) withClient(run func(context.Context, *invocation) error) runFunction {
 	return c.withStreamingClient(func(ctx context.Context, in *invocation) error {
@@ -66,7 +68,7 @@ func (c *connector) withClient(run func(context.Context, *invocation) error) run
 // withStreamingClient is withClient for a command that applies --timeout itself.
 func (c *connector) withStreamingClient(run func(context.Context, *invocation) error) runFunction {
 	return func(command *cobra.Command, arguments []string) error {
-		path := cmp.Or(c.configPath, os.Getenv(configVariable))
+		path := c.getConfigPath()
 		if path == "" {
 			return errcode.New(errcode.InvalidArgument,
 				"set --config or %s to the client.yaml that `furrow init` or `furrow dev` wrote", configVariable)

@@ -36,7 +36,7 @@ func (c *Cluster) bootstrapOnce(ctx context.Context) error {
 		}()
 	}
 	err := c.pollNode(ctx, founder, func(ctx context.Context, connection *client.Client) error {
-		if err := connection.Bootstrap(ctx, founder.node.APIAddress); errcode.Of(err) != errcode.AlreadyExists {
+		if err := connection.Bootstrap(ctx, founder.node.APIAddress, c.authority.Encode()); errcode.Of(err) != errcode.AlreadyExists {
 			return err
 		}
 		return nil

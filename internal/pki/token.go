@@ -59,7 +59,7 @@ func ParseTokenID(text string) (string, error) {
 type Role string
 
 const (
-	// RoleAdmin allows every request, including those that run code on the nodes.
+	// RoleAdmin allows every request but Bootstrap, including those that run code on the nodes.
 	RoleAdmin Role = "admin"
 	// RolePublish allows publishing messages.
 	RolePublish Role = "publish"
@@ -67,9 +67,11 @@ const (
 	RoleRead Role = "read"
 	// RoleMonitor allows reading status and metrics. It changes nothing.
 	RoleMonitor Role = "monitor"
+	// RoleFounder allows Bootstrap. A node that can be bootstrapped knows no revocations, so no stored token has this role.
+	RoleFounder Role = "founder"
 )
 
-// ParseRole returns the role with the given name.
+// ParseRole returns the role with the given name, if users may hold tokens with it.
 func ParseRole(name string) (Role, error) {
 	switch role := Role(name); role {
 	case RoleAdmin, RolePublish, RoleRead, RoleMonitor:
@@ -81,7 +83,7 @@ func ParseRole(name string) (Role, error) {
 
 // Allows reports whether r may make a request that needs the role required.
 func (r Role) Allows(required Role) bool {
-	return r == RoleAdmin || r == required || r == RoleRead && required == RoleMonitor
+	return r == required || r == RoleAdmin && required != RoleFounder || r == RoleRead && required == RoleMonitor
 }
 
 // IssueToken creates a bearer token that every node of the cluster accepts.
@@ -101,6 +103,9 @@ func (a *Authority) IssueToken(role Role, consumers ...string) (string, error) {
 	}
 	return a.signToken(strings.Join(scope, consumerSeparator))
 }
+
+// IssueFounderToken creates a token for one Bootstrap request. The caller must not store it.
+func (a *Authority) IssueFounderToken() (string, error) { return a.signToken(string(RoleFounder)) }
 
 func (a *Authority) signToken(scope string) (string, error) {
 	claims := strings.Join([]string{tokenPrefix, scope, rand.Text()[:tokenIDLength]}, ".")
@@ -128,11 +133,10 @@ func (t *Trust) VerifyToken(token string) (Claims, error) {
 
 func parseClaims(scope, id string) (Claims, error) {
 	fields := strings.Split(scope, consumerSeparator)
-	role, err := ParseRole(fields[0])
-	if err != nil {
+	claims := Claims{Role: Role(fields[0]), ID: id}
+	if _, err := ParseRole(fields[0]); err != nil && claims.Role != RoleFounder {
 		return Claims{}, err
 	}
-	claims := Claims{Role: role, ID: id}
 	for _, encoded := range fields[1:] {
 		consumer, err := base64.RawURLEncoding.DecodeString(encoded)
 		if err != nil {

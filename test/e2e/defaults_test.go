@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -89,4 +90,20 @@ measure_files.run()
 	c.waitUntilHealthy("files")
 	c.runCommand(c.getPath("drone")+"\n", "publish", "files")
 	require.Equal(t, "0\n", c.runCommand("", "consume", "files", "--consumer", "test", "--count", "1"))
+}
+
+func TestWipedNodeRefusesABootstrapFromARevokedToken(t *testing.T) {
+	c := startCluster(t, 3)
+	revoked := c.createToken("admin")
+	c.runCommand("", "token", "revoke", revoked)
+	c.stopDev()
+	require.NoError(t, os.RemoveAll(c.nodes[0].DataDirectory))
+	argv := c.nodes[0].Argv
+	c.startProcess("wiped", argv[1:slices.Index(argv, "--join")]...)
+	c.waitForAddresses("wiped")
+
+	c.postJSON(revoked, "Bootstrap", "{}", http.StatusForbidden)
+	c.requireFailure("INVALID_ARGUMENT", "", "token", "create", "--role", "founder")
+	c.requireFailure("authority.pem", "", "cluster", "bootstrap", "--dir", t.TempDir())
+	require.False(t, c.getClusterStatus().IsMember)
 }

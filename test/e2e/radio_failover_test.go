@@ -87,7 +87,7 @@ func startRadioCluster(b *testing.B, nodeCount int) (*client.Client, map[string]
 	connection, err := client.New(config)
 	require.NoError(b, err)
 	b.Cleanup(func() { connection.Close() })
-	require.NoError(b, connection.Bootstrap(b.Context(), config.Addresses[0]))
+	require.NoError(b, connection.Bootstrap(b.Context(), config.Addresses[0], authority.Encode()))
 	return connection, links
 }
 

@@ -19,7 +19,8 @@ const (
 // admin is the operator's access to the cluster: the public client, over the emulated network.
 type admin struct {
 	*session
-	dialer worker.Dialer
+	authority *pki.Authority
+	dialer    worker.Dialer
 	// access has no addresses.
 	access worker.Access
 	client *client.Client
@@ -29,7 +30,7 @@ func newAdmin(s *session, authority *pki.Authority) (*admin, error) {
 	token, err := authority.IssueToken(pki.RoleAdmin)
 	link := overrideRadio(radio.Conditions{}, s.scenario.Network)
 	link.Fades = radio.Fades{} // Fades belong to nodes.
-	return &admin{session: s, access: worker.Access{Authority: string(authority.Trust().Encode()), Token: token, Radio: link}}, err
+	return &admin{session: s, authority: authority, access: worker.Access{Authority: string(authority.Trust().Encode()), Token: token, Radio: link}}, err
 }
 
 // buildAccess returns the access through nodes.

@@ -68,7 +68,9 @@ func (r *run) bootstrap(founder *node) (err error) {
 	r.loop.Post(func() { r.fleet.admit(founder) })
 	ctx, cancel := context.WithTimeout(r.ctx, startupTimeout)
 	defer cancel()
-	err = retryRequest(ctx, func(ctx context.Context) error { return r.admin.client.Bootstrap(ctx, access.APIAddresses[0]) })
+	err = retryRequest(ctx, func(ctx context.Context) error {
+		return r.admin.client.Bootstrap(ctx, access.APIAddresses[0], r.admin.authority.Encode())
+	})
 	if err != nil {
 		return err
 	}
