@@ -27,6 +27,7 @@ type window struct {
 	size int
 
 	roundStart     time.Time
+	firstAckTime   time.Time
 	bestDelayRatio float64
 	roundBytes     int
 	// isLimited records that a sender had to wait in this round. Otherwise delay says nothing about size.
@@ -42,6 +43,9 @@ func newWindow(now time.Time) window {
 
 // recordAck adds one sample, and reports whether it ended the round.
 func (w *window) recordAck(now time.Time, roundTripTime time.Duration, delayRatio float64, ackedBytes int) bool {
+	if w.bestDelayRatio == 0 {
+		w.firstAckTime = now
+	}
 	w.bestDelayRatio = max(w.bestDelayRatio, delayRatio)
 	w.ackedBytes += ackedBytes
 	w.roundBytes += ackedBytes
@@ -49,9 +53,10 @@ func (w *window) recordAck(now time.Time, roundTripTime time.Duration, delayRati
 	if elapsed < roundTripTime {
 		return false
 	}
-	if w.isLimited && w.bestDelayRatio < 1 {
+	if w.isLimited && w.bestDelayRatio < 1 && now.Sub(w.firstAckTime) >= roundTripTime/2 {
 		// Behind a queue, what is delivered is the sender's share of the link. This lets many senders that start
-		// together reach their shares in one round.
+		// together reach their shares in one round. The round after an idle period ends with its first
+		// acknowledgements, so its roundBytes say nothing about the link.
 		w.size = min(w.size, 2*w.roundBytes)
 	}
 	switch lossFraction := w.takeLossFraction(); {
