@@ -179,7 +179,7 @@ func (t *Transport) confirmSession(s *session, received hello) error {
 	p.setMember(s.member)
 	p.latestAddress, p.dialer.needsContact = s.address.String(), false
 	t.stats.HandshakeCount++
-	t.handleEarlyPackets(s, time.Now())
+	t.handleEarlyPackets(s)
 	p.activate()
 	p.recordReachable()
 	p.restartDial() // ends a dial loop that has become redundant

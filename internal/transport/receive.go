@@ -11,8 +11,14 @@ import (
 )
 
 // maxEarlyPackets bounds the packets that wait for their handshake to finish. A dialer sends its first packets right
-// behind its hello, which passes through more goroutines than they do.
-const maxEarlyPackets = 64
+// behind its hello. If the hello is lost, a whole initial window waits, together with the probes that follow it.
+const maxEarlyPackets = 128
+
+// earlyPacket is a sealed packet that has arrived before the hello of its session.
+type earlyPacket struct {
+	udpbatch.Packet
+	arrivalTime time.Time
+}
 
 // handshakeSocket is the socket as QUIC sees it. The goroutine that reads it handles all other packets on the way.
 type handshakeSocket struct {
@@ -62,7 +68,7 @@ func (t *Transport) handlePackets(packets []udpbatch.Packet) (quicPackets []udpb
 func (t *Transport) handleSealedPacket(packet udpbatch.Packet, now time.Time) {
 	s := t.sessions[readSessionID(packet.Data)]
 	if s == nil || !s.isConfirmed() {
-		t.holdEarlyPacket(packet)
+		t.holdEarlyPacket(packet, now)
 		if s == nil { // The answer is no larger than the packet and is never answered, so it amplifies nothing.
 			packet.Data[0] = packetUnknownSession
 			t.writePackets(packet.Data[:sessionIDEnd], packet.Source)
@@ -87,20 +93,21 @@ func (t *Transport) handleUnknownSession(id sessionID) {
 	}
 }
 
-func (t *Transport) holdEarlyPacket(packet udpbatch.Packet) {
+func (t *Transport) holdEarlyPacket(packet udpbatch.Packet, now time.Time) {
 	if len(t.earlyPackets) == maxEarlyPackets {
 		t.earlyPackets = dropPrefix(t.earlyPackets, 1)
 	}
 	packet.Data = bytes.Clone(packet.Data)
-	t.earlyPackets = append(t.earlyPackets, packet)
+	t.earlyPackets = append(t.earlyPackets, earlyPacket{packet, now})
 }
 
-// handleEarlyPackets needs confirmed to be in t.sessions.
-func (t *Transport) handleEarlyPackets(confirmed *session, now time.Time) {
-	t.earlyPackets = slices.DeleteFunc(t.earlyPackets, func(packet udpbatch.Packet) bool {
+// handleEarlyPackets needs confirmed to be in t.sessions. Each packet counts as received at its arrivalTime, because
+// congestion control would take the wait for the hello for a queue.
+func (t *Transport) handleEarlyPackets(confirmed *session) {
+	t.earlyPackets = slices.DeleteFunc(t.earlyPackets, func(packet earlyPacket) bool {
 		isMatch := readSessionID(packet.Data) == confirmed.id
 		if isMatch {
-			t.handleSealedPacket(packet, now)
+			t.handleSealedPacket(packet.Packet, packet.arrivalTime)
 		}
 		return isMatch
 	})

@@ -55,7 +55,7 @@ type Transport struct {
 	probeBudget        tokenBucket
 	stats              Stats
 	scheduler          scheduler
-	earlyPackets       []udpbatch.Packet
+	earlyPackets       []earlyPacket
 	// content and sendBuffer are reused for each packet.
 	content    content
 	sendBuffer []byte
