@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,6 +20,7 @@ import (
 	"furrow.example/furrow/internal/producerhash"
 	"furrow.example/furrow/internal/radioquic"
 	"furrow.example/furrow/internal/testbed/radio"
+	"furrow.example/furrow/internal/virtualtime"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
@@ -63,7 +63,7 @@ type fakeNode struct {
 }
 
 func runWithCluster(t *testing.T, test func(t *testing.T, cluster *fakeCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		authority, err := pki.GenerateAuthority()
 		require.NoError(t, err)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -5,17 +5,16 @@ import (
 	"crypto/tls"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/testbed/radio"
+	"furrow.example/furrow/internal/virtualtime"
 )
 
 // handshakeCounter counts the distinct connection ids in the long-header packets written to it.
@@ -39,8 +38,7 @@ func (c *handshakeCounter) countHandshakes() int {
 }
 
 func TestDialsToSilentNodesAreBoundedAndDoNotStarveLaterOnes(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // With more, the timers of a bubble crash the race detector.
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var network radio.MemoryNetwork
 		socket := &handshakeCounter{PacketConn: network.Listen(netip.MustParseAddrPort("127.0.0.1:1")), connectionIDs: map[string]bool{}}
 		endpoint := NewEndpoint(socket, Options{})

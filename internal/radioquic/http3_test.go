@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +20,7 @@ import (
 	"furrow.example/furrow/internal/pki"
 	"furrow.example/furrow/internal/radioquic"
 	"furrow.example/furrow/internal/testbed/radio"
+	"furrow.example/furrow/internal/virtualtime"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -42,9 +42,7 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
-	// With one thread, runs vary less, and the timers of a bubble do not crash the race detector.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		authority, err := pki.GenerateAuthority()
 		require.NoError(t, err)
 		f := &fixture{}

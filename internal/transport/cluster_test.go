@@ -7,11 +7,9 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -22,6 +20,7 @@ import (
 	"furrow.example/furrow/internal/pki"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testbed/radio"
+	"furrow.example/furrow/internal/virtualtime"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -65,9 +64,7 @@ func (c *testCluster) useLoopback() *testCluster {
 
 // runInVirtualTime runs test in a synctest bubble, where time.Sleep is exact and takes no real time.
 func runInVirtualTime(t *testing.T, conditions radio.Conditions, test func(t *testing.T, cluster *testCluster)) {
-	// With one thread, runs vary less, and the timers of a bubble do not crash the race detector.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	synctest.Test(t, func(t *testing.T) { test(t, newTestCluster(t, conditions)) })
+	virtualtime.RunTest(t, func(t *testing.T) { test(t, newTestCluster(t, conditions)) })
 }
 
 // receipt describes one received message. Tests use the class as the service, so that the receiver learns it.
