@@ -8,7 +8,6 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/api/wire"
-	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // procedure is a unary method of the generated client.
@@ -23,7 +22,7 @@ func callNode[Request, Response any](
 	go func() {
 		for sleep(e.ctx, wire.KeepaliveInterval) {
 			// The exchange sees the response, or its absence.
-			_, _ = c.rpc.Discover(e.ctx, connect.NewRequest(&furrowv1.DiscoverRequest{}))
+			_, _ = e.callDiscover(0)
 		}
 	}()
 	response, err := send(e.ctx, connect.NewRequest(request))

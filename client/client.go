@@ -31,6 +31,7 @@ type Client struct {
 	artifactRPC furrowv1connect.ArtifactServiceClient
 	transport   *radioquic.HTTP3Transport
 	endpoints   *endpointSet
+	revocations *revocationList
 	// ownSocket is nil if the caller supplied Config.PacketConn.
 	ownSocket net.PacketConn
 
@@ -53,7 +54,7 @@ func New(config Config) (*Client, error) {
 		return nil, errcode.New(errcode.InvalidArgument, "authority in client configuration: %v", err)
 	}
 
-	c := &Client{config: config, endpoints: newEndpointSet(config.Addresses)}
+	c := &Client{config: config, endpoints: newEndpointSet(config.Addresses), revocations: loadRevocationList(config.RevokedNodesPath, trust)}
 	socket := config.PacketConn
 	if socket == nil {
 		if socket, err = net.ListenUDP("udp", nil); err != nil {
@@ -61,7 +62,9 @@ func New(config Config) (*Client, error) {
 		}
 		c.ownSocket = socket
 	}
-	c.transport = radioquic.NewHTTP3Transport(socket, trust.APIClientTLS())
+	tlsConfig := trust.APIClientTLS()
+	tlsConfig.VerifyConnection = c.revocations.verifyConnection
+	c.transport = radioquic.NewHTTP3Transport(socket, tlsConfig)
 	// The host is a placeholder that exchangeRouter replaces, so that one set of stubs serves all nodes.
 	c.rpc = furrowv1connect.NewFurrowServiceClient(exchangeRouter{}, "https://"+pki.APIServerName,
 		connect.WithAcceptCompression("gzip", nil, nil))

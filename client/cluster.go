@@ -60,6 +60,9 @@ func (c *Client) DrainNode(ctx context.Context, name string) error {
 // RevokeNode locks the named node out of the cluster permanently.
 func (c *Client) RevokeNode(ctx context.Context, name string) error {
 	_, err := callMutation(ctx, c, c.rpc.RevokeNode, &furrowv1.RevokeNodeRequest{Name: name, RequestId: rand.Text()})
+	if err == nil {
+		c.learnRevocations(name)
+	}
 	return err
 }
 

@@ -22,6 +22,8 @@ type Config struct {
 	// DisableDiscovery restricts the client to Addresses, for example behind a port forward.
 	DisableDiscovery bool `yaml:"disable_discovery,omitempty"`
 
+	// RevokedNodesPath, if set, is the file in which the client keeps the node revocations that it learns. LoadConfig sets it.
+	RevokedNodesPath string `yaml:"-"`
 	// PacketConn, if not nil, carries all traffic instead of a new UDP socket. The caller closes it.
 	PacketConn net.PacketConn `yaml:"-"`
 	// OnRetry, if not nil, receives each error after which the client retries. It may be called concurrently.
@@ -38,6 +40,7 @@ func LoadConfig(path string) (Config, error) {
 	if err := yamlfile.Decode(content, &config); err != nil {
 		return Config{}, errcode.New(errcode.InvalidArgument, "client configuration %s: %v", path, err)
 	}
+	config.RevokedNodesPath = path + revokedNodesSuffix
 	return config, nil
 }
 

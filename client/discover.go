@@ -79,20 +79,33 @@ func (c *Client) FindLiveNode(ctx context.Context) (string, error) {
 }
 
 func (c *Client) probeNode(ctx context.Context, address string) probeResult {
-	request := &furrowv1.DiscoverRequest{}
+	var addressCount uint32
 	if !c.config.DisableDiscovery {
-		request.AddressCount = c.endpoints.getDiscoveryCount()
+		addressCount = c.endpoints.getDiscoveryCount()
 	}
 	e := c.startExchange(ctx, address, maxSilenceTimeout)
-	response, err := c.rpc.Discover(e.ctx, connect.NewRequest(request))
+	response, err := e.callDiscover(addressCount)
 	if err := e.finish(err); err != nil {
 		return probeResult{address: address, err: err}
 	}
 	e.recordFirstResponse()
-	c.learnAddresses(response.Msg.GetAddresses()...)
+	c.learnAddresses(response.GetAddresses()...)
 	// In a smaller cluster every address counts, and asking for all of them is cheap.
-	if len(response.Msg.GetAddresses()) >= discoveryCount {
+	if len(response.GetAddresses()) >= discoveryCount {
 		c.endpoints.recordDiscovery()
 	}
-	return probeResult{address: address, isConnected: !response.Msg.GetIsDetached()}
+	return probeResult{address: address, isConnected: !response.GetIsDetached()}
+}
+
+// callDiscover asks the node of the exchange for addressCount addresses, and applies the revocations that it reports.
+func (e *exchange) callDiscover(addressCount uint32) (*furrowv1.DiscoverResponse, error) {
+	c := e.client
+	request := &furrowv1.DiscoverRequest{AddressCount: addressCount, RevocationHash: c.revocations.hash.Load()}
+	response, err := c.rpc.Discover(e.ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	c.learnRevocations(response.Msg.GetRevokedNodes()...)
+	c.revocations.hash.Store(response.Msg.GetRevocationHash())
+	return response.Msg, nil
 }

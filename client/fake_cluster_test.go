@@ -42,6 +42,7 @@ type fakeCluster struct {
 
 	mutex         sync.Mutex
 	preferredNode int
+	revokedNodes  []string
 	publishError  error
 	receivedCount int
 	results       [partitionCount][]*furrowv1.Result
@@ -125,7 +126,9 @@ func (n *fakeNode) Discover(
 	context.Context, *connect.Request[furrowv1.DiscoverRequest],
 ) (*connect.Response[furrowv1.DiscoverResponse], error) {
 	addresses := []string{n.nodes[0].address, n.nodes[1].address, n.nodes[2].address}
-	return connect.NewResponse(&furrowv1.DiscoverResponse{IsDetached: n.isDetached.Load(), Addresses: addresses}), nil
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return connect.NewResponse(&furrowv1.DiscoverResponse{IsDetached: n.isDetached.Load(), Addresses: addresses, RevokedNodes: n.revokedNodes}), nil
 }
 
 func (n *fakeNode) SubmitPipeline(

@@ -189,6 +189,7 @@ func (s *streamSupervisor) startAttempt(ctx context.Context, address string, isS
 		case <-ctx.Done():
 		}
 	}
+	s.attempts.Go(attempt.refreshRevocations)
 	s.attempts.Go(func() { attempt.report(streamEvent{err: attempt.finish(s.runAttempt(attempt))}) })
 	return attempt
 }

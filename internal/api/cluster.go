@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 
 	"connectrpc.com/connect"
+	"github.com/cespare/xxhash/v2"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/control"
@@ -22,9 +24,16 @@ func (s *server) Discover(
 ) (*connect.Response[furrowv1.DiscoverResponse], error) {
 	response := &furrowv1.DiscoverResponse{Node: s.node.Env.Self.Name}
 	var nodes []*controlstate.Node
-	err := s.loop.Call(ctx, func() { response.IsDetached, nodes = !s.node.Control.IsConnected(), s.node.Control.State().Nodes() })
+	err := s.loop.Call(ctx, func() {
+		state := s.node.Control.State()
+		response.IsDetached, response.RevokedNodes, nodes = !s.node.Control.IsConnected(), state.RevokedNames(), state.Nodes()
+	})
 	if err != nil {
 		return nil, err
+	}
+	response.RevocationHash = xxhash.Sum64String(strings.Join(response.GetRevokedNodes(), " "))
+	if response.GetRevocationHash() == request.Msg.GetRevocationHash() {
+		response.RevokedNodes = nil
 	}
 	if count := int(min(request.Msg.GetAddressCount(), maxDiscoveryCount)); count > 0 {
 		for _, index := range rand.Perm(len(nodes)) {

@@ -1,6 +1,8 @@
 package controlstate
 
 import (
+	"slices"
+
 	"furrow.example/furrow/internal/ident"
 )
 
@@ -61,6 +63,9 @@ func (s *State) IsRevoked(name string) bool {
 	_, found := s.revokedNames.get(name)
 	return found
 }
+
+// RevokedNames returns the names that are locked out of the cluster, sorted.
+func (s *State) RevokedNames() []string { return slices.Clone(s.revokedNames.keys) }
 
 // Pipeline returns the record of a pipeline.
 func (s *State) Pipeline(id ident.PipelineID) (*Pipeline, bool) { return s.pipelines.get(id) }

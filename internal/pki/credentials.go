@@ -82,7 +82,7 @@ func (c *Credentials) PeerTLS(expectedName string) *tls.Config {
 	return config
 }
 
-// GetPeerName returns the name of the node at the other end of a connection that PeerTLS verified.
+// GetPeerName returns the name of the node at the other end of a verified connection.
 func GetPeerName(state tls.ConnectionState) string {
 	return state.PeerCertificates[0].Subject.CommonName
 }

@@ -25,6 +25,9 @@ func newTrust(certificate *x509.Certificate) *Trust {
 	return &Trust{certificate: certificate, roots: roots}
 }
 
+// Name returns the common name of the authority.
+func (t *Trust) Name() string { return t.certificate.Subject.CommonName }
+
 // ClusterID returns a short fingerprint of the authority's public key.
 func (t *Trust) ClusterID() string {
 	digest := sha256.Sum256(t.certificate.RawSubjectPublicKeyInfo)

@@ -36,6 +36,8 @@ type clientConnection struct {
 	dialed chan struct{}
 	client *http3.ClientConn
 	err    error
+	// tlsState is set after the handshake. The transport's mutex guards it.
+	tlsState *tls.ConnectionState
 }
 
 func (c *clientConnection) hasEnded() bool {
@@ -102,6 +104,10 @@ func (t *HTTP3Transport) runConnection(ctx context.Context, address string, conn
 		return
 	}
 	connection.client = (&http3.Transport{DisableCompression: true}).NewClientConn(conn.Conn)
+	t.mutex.Lock()
+	connection.tlsState = new(conn.ConnectionState().TLS)
+	connection.err = t.reverifyConnection(address, connection) // ReverifyConnections may have run since the handshake.
+	t.mutex.Unlock()
 	close(connection.dialed)
 	select {
 	case <-conn.Context().Done():
@@ -114,6 +120,10 @@ func (t *HTTP3Transport) runConnection(ctx context.Context, address string, conn
 func (t *HTTP3Transport) removeConnection(address string, connection *clientConnection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.removeConnectionLocked(address, connection)
+}
+
+func (t *HTTP3Transport) removeConnectionLocked(address string, connection *clientConnection) {
 	connection.cancel()
 	if t.connections[address] == connection {
 		delete(t.connections, address)
@@ -128,6 +138,27 @@ func (t *HTTP3Transport) CloseConnection(address string) {
 	if connection != nil {
 		t.removeConnection(address, connection)
 	}
+}
+
+// ReverifyConnections closes the connections that VerifyConnection of the TLS configuration no longer accepts.
+func (t *HTTP3Transport) ReverifyConnections() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for address, connection := range t.connections {
+		_ = t.reverifyConnection(address, connection)
+	}
+}
+
+// reverifyConnection needs the mutex.
+func (t *HTTP3Transport) reverifyConnection(address string, connection *clientConnection) error {
+	if t.tlsConfig.VerifyConnection == nil || connection.tlsState == nil {
+		return nil
+	}
+	err := t.tlsConfig.VerifyConnection(*connection.tlsState)
+	if err != nil {
+		t.removeConnectionLocked(address, connection)
+	}
+	return err
 }
 
 // Close ends all connections and notifies their servers.

@@ -6,9 +6,12 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/client"
 )
 
 func TestCommandsPreserveTheOperatorsFiles(t *testing.T) {
@@ -106,4 +109,44 @@ func TestWipedNodeRefusesABootstrapFromARevokedToken(t *testing.T) {
 	c.requireFailure("INVALID_ARGUMENT", "", "token", "create", "--role", "founder")
 	c.requireFailure("authority.pem", "", "cluster", "bootstrap", "--dir", t.TempDir())
 	require.False(t, c.getClusterStatus().IsMember)
+}
+
+func TestClientsSendNothingToARevokedNode(t *testing.T) {
+	const script = `
+import sys, furrow.client
+furrow.client.Client.from_config(sys.argv[1], timeout_seconds=1).create_consumer("absent", "test").fetch()
+`
+	c := startCluster(t, 3)
+	c.runCommand("", "node", "enroll", "stolen")
+	c.runCommand("", "node", "revoke", "stolen", "--address", c.nodes[0].APIAddress)
+	// This node does not know that it is revoked.
+	c.startProcess("stolen", "agent", "--data-dir", "stolen", "--credentials", "stolen.pem", "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0")
+	_, stolenAddress := c.waitForAddresses("stolen")
+	config, err := client.LoadConfig(c.getPath("client.yaml"))
+	require.NoError(t, err)
+
+	for language, newCommand := range map[string]func(configPath string) *exec.Cmd{
+		"go": func(configPath string) *exec.Cmd {
+			return c.newCommand(t.Context(), "pipeline", "status", "absent", "--config", configPath, "--timeout", "1s")
+		},
+		"python": func(configPath string) *exec.Cmd {
+			command := exec.CommandContext(t.Context(), "python3", "-c", script, configPath)
+			command.Dir = "../../sdk/python"
+			return command
+		},
+	} {
+		waitForError := func(address, expected string) {
+			config.Addresses, config.DisableDiscovery = []string{address}, true
+			encoded, err := config.Encode()
+			require.NoError(t, err)
+			c.waitUntil(language+" client reports "+expected, func() bool {
+				output, _ := newCommand(c.writeFile(language+".yaml", string(encoded))).CombinedOutput()
+				c.lastOutput = string(output)
+				return strings.Contains(c.lastOutput, expected)
+			})
+		}
+		waitForError(c.nodes[0].APIAddress, "NOT_FOUND")
+		waitForError(stolenAddress, `node "stolen" is revoked`)
+	}
+	require.Equal(t, c.readFile("go.yaml.revoked"), c.readFile("python.yaml.revoked"))
 }

@@ -24,9 +24,11 @@ const (
 type DiscoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many addresses to return; at most 32.
-	AddressCount  uint32 `protobuf:"varint,1,opt,name=address_count,json=addressCount,proto3" json:"address_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AddressCount uint32 `protobuf:"varint,1,opt,name=address_count,json=addressCount,proto3" json:"address_count,omitempty"`
+	// The revocation_hash of an earlier response, from any node.
+	RevocationHash uint64 `protobuf:"fixed64,2,opt,name=revocation_hash,json=revocationHash,proto3" json:"revocation_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DiscoverRequest) Reset() {
@@ -66,15 +68,25 @@ func (x *DiscoverRequest) GetAddressCount() uint32 {
 	return 0
 }
 
+func (x *DiscoverRequest) GetRevocationHash() uint64 {
+	if x != nil {
+		return x.RevocationHash
+	}
+	return 0
+}
+
 type DiscoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The node is not a member, or has lost contact with the majority of the voters. Prefer another one.
 	IsDetached bool `protobuf:"varint,2,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	// The API addresses of a random sample of the live members.
-	Addresses     []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Addresses []string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Send nothing to a server whose certificate has one of these common names. Empty if the request has the same hash.
+	RevokedNodes   []string `protobuf:"bytes,4,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
+	RevocationHash uint64   `protobuf:"fixed64,5,opt,name=revocation_hash,json=revocationHash,proto3" json:"revocation_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DiscoverResponse) Reset() {
@@ -126,6 +138,20 @@ func (x *DiscoverResponse) GetAddresses() []string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *DiscoverResponse) GetRevokedNodes() []string {
+	if x != nil {
+		return x.RevokedNodes
+	}
+	return nil
+}
+
+func (x *DiscoverResponse) GetRevocationHash() uint64 {
+	if x != nil {
+		return x.RevocationHash
+	}
+	return 0
 }
 
 type BootstrapRequest struct {
@@ -1029,14 +1055,17 @@ var File_furrow_v1_cluster_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1cfurrow/v1/pipeline_api.proto\"6\n" +
+	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1cfurrow/v1/pipeline_api.proto\"_\n" +
 	"\x0fDiscoverRequest\x12#\n" +
-	"\raddress_count\x18\x01 \x01(\rR\faddressCount\"e\n" +
+	"\raddress_count\x18\x01 \x01(\rR\faddressCount\x12'\n" +
+	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\xb3\x01\n" +
 	"\x10DiscoverResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vis_detached\x18\x02 \x01(\bR\n" +
 	"isDetached\x12\x1c\n" +
-	"\taddresses\x18\x03 \x03(\tR\taddresses\"\x12\n" +
+	"\taddresses\x18\x03 \x03(\tR\taddresses\x12#\n" +
+	"\rrevoked_nodes\x18\x04 \x03(\tR\frevokedNodes\x12'\n" +
+	"\x0frevocation_hash\x18\x05 \x01(\x06R\x0erevocationHash\"\x12\n" +
 	"\x10BootstrapRequest\"\x13\n" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +

@@ -7,11 +7,15 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Any
+
+from furrow._revocations import RevocationList
 
 _SERVER_NAME = "furrow.internal"
 _RETRYABLE_CODES = {"BACKPRESSURE", "DATA_UNAVAILABLE", "INSUFFICIENT_REPLICAS", "OUTCOME_UNKNOWN", "UNAVAILABLE"}
 _MAX_ADDRESS_COUNT = 32
+_DISCOVERY_INTERVAL_SECONDS = 10.0
 # Each timeout of a call lengthens the next one, so that a large request completes on a slow link.
 _INITIAL_SILENCE_TIMEOUT_SECONDS = 3.0
 
@@ -26,7 +30,13 @@ class FurrowError(Exception):
 
 class Connection:
     def __init__(
-        self, addresses: Sequence[str], token: str, authority: str, timeout_seconds: float, use_discovery: bool
+        self,
+        addresses: Sequence[str],
+        token: str,
+        authority: str,
+        timeout_seconds: float,
+        use_discovery: bool,
+        revoked_nodes_path: Path | None,
     ) -> None:
         if not addresses or isinstance(addresses, str):
             raise ValueError(f"addresses {addresses!r} must be a list with at least one HOST:PORT")
@@ -37,6 +47,9 @@ class Connection:
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls.load_verify_locations(cadata=authority)
         self._http: http.client.HTTPConnection | None = None
+        self._peer_certificate: Any = None
+        self._revocations = RevocationList(revoked_nodes_path)
+        self._next_discovery_time = 0.0
 
     def close(self) -> None:
         if self._http is not None:
@@ -73,13 +86,21 @@ class Connection:
             tcp = socket.create_connection((self._http.host, self._http.port), timeout_seconds)
             tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             self._http.sock = self._tls.wrap_socket(tcp, server_hostname=_SERVER_NAME)
-            if self._use_discovery:
-                response = self._send_request(self._http, "Discover", {"addressCount": _MAX_ADDRESS_COUNT})
-                addresses = dict.fromkeys([self._addresses[0], *response.get("addresses", []), *self._addresses])
-                self._addresses = deque(list(addresses)[: 2 * _MAX_ADDRESS_COUNT])
-        if self._http.sock is not None:
-            self._http.sock.settimeout(timeout_seconds)
+            self._peer_certificate, self._next_discovery_time = self._http.sock.getpeercert(), 0.0
+            self._revocations.verify_peer(self._peer_certificate)
+        self._http.sock.settimeout(timeout_seconds)
+        if time.monotonic() >= self._next_discovery_time:
+            self._discover_nodes(self._http)
         return self._http
+
+    def _discover_nodes(self, connection: http.client.HTTPConnection) -> None:
+        request = {"addressCount": _MAX_ADDRESS_COUNT if self._use_discovery else 0}
+        response = self._send_request(connection, "Discover", request)
+        self._next_discovery_time = time.monotonic() + _DISCOVERY_INTERVAL_SECONDS
+        addresses = dict.fromkeys([self._addresses[0], *response.get("addresses", []), *self._addresses])
+        self._addresses = deque(list(addresses)[: 2 * _MAX_ADDRESS_COUNT])
+        self._revocations.add_names(response.get("revokedNodes", []), self._peer_certificate)
+        self._revocations.verify_peer(self._peer_certificate)
 
     def _send_request(self, connection: http.client.HTTPConnection, procedure: str, request: dict[str, Any]) -> Any:
         connection.request("POST", f"/furrow.v1.FurrowService/{procedure}", json.dumps(request).encode(), self._headers)

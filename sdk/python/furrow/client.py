@@ -163,8 +163,9 @@ class Client:
         *,
         timeout_seconds: float = 60,
         use_discovery: bool = True,
+        revoked_nodes_path: Path | None = None,
     ) -> None:
-        self._connection = Connection(addresses, token, authority, timeout_seconds, use_discovery)
+        self._connection = Connection(addresses, token, authority, timeout_seconds, use_discovery, revoked_nodes_path)
 
     @classmethod
     def from_config(cls, path: str | Path | None = None, *, timeout_seconds: float = 60) -> "Client":
@@ -174,7 +175,13 @@ class Client:
         values = read_config_file(Path(path))
         credentials = values["token"][0], "\n".join(values["authority"])
         use_discovery = values.get("disable_discovery") != ["true"]
-        return cls(values["addresses"], *credentials, timeout_seconds=timeout_seconds, use_discovery=use_discovery)
+        return cls(
+            values["addresses"],
+            *credentials,
+            timeout_seconds=timeout_seconds,
+            use_discovery=use_discovery,
+            revoked_nodes_path=Path(f"{path}.revoked"),
+        )
 
     @contextmanager
     def open_producer(self, pipeline: str, name: str = "", *, stage: str = "") -> Iterator[Producer]:

@@ -111,10 +111,12 @@ type FurrowServiceClient interface {
 	// Discover reports that the node is alive, and names other nodes.
 	Discover(context.Context, *connect.Request[v1.DiscoverRequest]) (*connect.Response[v1.DiscoverResponse], error)
 	// Bootstrap founds the cluster on the node that receives it. Never send it to two nodes.
+	// It needs a token that `furrow cluster bootstrap` signs with the authority's key.
 	Bootstrap(context.Context, *connect.Request[v1.BootstrapRequest]) (*connect.Response[v1.BootstrapResponse], error)
 	// GetClusterStatus reports the quorum, the voters and the tasks that need attention.
 	GetClusterStatus(context.Context, *connect.Request[v1.GetClusterStatusRequest]) (*connect.Response[v1.ClusterStatus], error)
 	// RecoverCluster forces a new voter set after a permanent loss of the quorum. Never send it to two nodes.
+	// It needs a token that `furrow cluster bootstrap` signs with the authority's key.
 	RecoverCluster(context.Context, *connect.Request[v1.RecoverClusterRequest]) (*connect.Response[v1.RecoverClusterResponse], error)
 	// ListNodes lists the members with their load.
 	ListNodes(context.Context, *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error)
@@ -497,10 +499,12 @@ type FurrowServiceHandler interface {
 	// Discover reports that the node is alive, and names other nodes.
 	Discover(context.Context, *connect.Request[v1.DiscoverRequest]) (*connect.Response[v1.DiscoverResponse], error)
 	// Bootstrap founds the cluster on the node that receives it. Never send it to two nodes.
+	// It needs a token that `furrow cluster bootstrap` signs with the authority's key.
 	Bootstrap(context.Context, *connect.Request[v1.BootstrapRequest]) (*connect.Response[v1.BootstrapResponse], error)
 	// GetClusterStatus reports the quorum, the voters and the tasks that need attention.
 	GetClusterStatus(context.Context, *connect.Request[v1.GetClusterStatusRequest]) (*connect.Response[v1.ClusterStatus], error)
 	// RecoverCluster forces a new voter set after a permanent loss of the quorum. Never send it to two nodes.
+	// It needs a token that `furrow cluster bootstrap` signs with the authority's key.
 	RecoverCluster(context.Context, *connect.Request[v1.RecoverClusterRequest]) (*connect.Response[v1.RecoverClusterResponse], error)
 	// ListNodes lists the members with their load.
 	ListNodes(context.Context, *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error)
