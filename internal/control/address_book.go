@@ -38,6 +38,7 @@ func (b *addressBook) applyChange(change controlstate.Change) {
 			b.env.Network.Revoke(name)
 		case !found:
 			delete(b.moved, name)
+			b.env.Network.Forget(name)
 		case node.Status != controlstate.NodeDown || b.moved[name] == "":
 			delete(b.moved, name)
 			b.env.Network.SetAddress(name, node.Address)

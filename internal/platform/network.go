@@ -84,6 +84,8 @@ type Network interface {
 
 	// SetAddress records where the named node listens. A node that has sent a message can be answered without it.
 	SetAddress(name, address string)
+	// Forget lets the network discard the address and sessions of the named node after minutes without traffic.
+	Forget(name string)
 	// Revoke discards the sessions of the named node, and refuses its handshakes.
 	Revoke(name string)
 	// ScheduleHandshake is EnsureSession after a random delay of up to a few seconds, for a node that the whole cluster

@@ -212,6 +212,7 @@ func (n *network) RoundTripTime(string) time.Duration {
 
 // Simulated links have no addresses or handshakes, and report no queue.
 
+func (*network) Forget(string)            {}
 func (*network) SetAddress(_, _ string)   {}
 func (*network) ScheduleHandshake(string) {}
 func (*network) EnsureSession(string)     {}

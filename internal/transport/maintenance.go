@@ -42,6 +42,7 @@ func (t *Transport) maintainPeers() {
 	var leastRecent *peer
 	for _, p := range t.peers {
 		p.maintain(now)
+		p.deleteIfExpired(now)
 		if p.smoothedRTT > 0 && now.Sub(p.lastHeardTime) < 2*maintenanceInterval {
 			recentRTTs = append(recentRTTs, p.smoothedRTT)
 		}

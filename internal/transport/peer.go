@@ -26,6 +26,9 @@ type peer struct {
 	// member is the incarnation that sent the last hello.
 	member    ident.Member
 	isRevoked bool
+	// The record expires when unusedDuration, the time since the last getPeer, reaches retention.
+	retention      time.Duration
+	unusedDuration time.Duration
 
 	// advertisedAddress comes from SetAddress. latestAddress comes from there or from a handshake, whichever was later.
 	advertisedAddress, latestAddress string
@@ -61,6 +64,7 @@ type peer struct {
 }
 
 func (p *peer) setAddress(address string) {
+	p.retention = memberRetention
 	if address == p.advertisedAddress {
 		return
 	}

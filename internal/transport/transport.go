@@ -48,6 +48,7 @@ type Transport struct {
 
 	mutex              sync.Mutex
 	peers              map[string]*peer
+	firstCounters      sendCounters
 	sessions           map[sessionID]*session
 	addressLookups     map[string]*addressLookup
 	reconnectListeners []func(name string)
@@ -220,8 +221,9 @@ func (t *Transport) updatePeer(name string, update func(*peer)) {
 func (t *Transport) getPeer(name string) *peer {
 	p := t.peers[name]
 	if p == nil {
-		p = &peer{transport: t, name: name, path: t.scheduler.uplink.NewPath()}
+		p = t.newPeer(name)
 		t.peers[name] = p
 	}
+	p.unusedDuration = 0
 	return p
 }
