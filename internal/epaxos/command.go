@@ -7,8 +7,8 @@ import (
 	"furrow.example/furrow/internal/ident"
 )
 
-// MaxCommandBytes bounds the encoded size of a Command, so that it fits in one record of the store.
-const MaxCommandBytes = 300 << 10
+// MaxCommandBytes bounds the encoded size of a Command. It holds the largest pipeline definition.
+const MaxCommandBytes = 1<<20 + 16<<10
 
 // Command is the unit of ordering. Two commands conflict if one writes a key that the other reads or writes, or if
 // either is a Reconfigure. A Command is immutable once proposed.

@@ -40,10 +40,9 @@ func loadInstanceLog(store platform.Store, config Config) *instanceLog {
 		executed:  make(prefixSet, voterCount),
 	}
 	for coordinator := range voterCount {
-		commands := newStream(streamCommands, config.Epoch, coordinator)
-		for _, index := range store.ListIndexes(commands) {
-			encoded := readMessage[epaxospb.Command](store, commands, index)
-			log.setCommand(log.getOrCreate(InstanceID{coordinator, index}), encoded)
+		for _, index := range store.ListIndexes(newStream(streamCommands, config.Epoch, coordinator)) {
+			id := InstanceID{coordinator, index}
+			log.setCommand(log.getOrCreate(id), log.readCommand(id))
 		}
 		records := newStream(streamRecords, config.Epoch, coordinator)
 		for _, index := range store.ListIndexes(records) {
@@ -76,7 +75,7 @@ func (l *instanceLog) saveCommand(target *instance, encoded *epaxospb.Command) {
 	if target.command != nil || encoded == nil {
 		return
 	}
-	l.store.Put(newStream(streamCommands, l.epoch, target.id.Coordinator), target.id.Index, platform.Encode(encoded))
+	l.writeCommand(target.id, encoded)
 	l.setCommand(target, encoded)
 }
 

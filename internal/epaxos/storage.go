@@ -23,6 +23,8 @@ const (
 	// streamCommands and streamRecords hold a Command and a Record at each index of one coordinator.
 	streamCommands
 	streamRecords
+	// streamCommandParts holds what exceeds the first commandPartBytes of each Command.
+	streamCommandParts
 )
 
 // chunkBytes is the unit in which snapshots are stored and transferred.

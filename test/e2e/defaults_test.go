@@ -150,3 +150,14 @@ furrow.client.Client.from_config(sys.argv[1], timeout_seconds=1).create_consumer
 	}
 	require.Equal(t, c.readFile("go.yaml.revoked"), c.readFile("python.yaml.revoked"))
 }
+
+func TestLargestPipelineFileSurvivesARestart(t *testing.T) {
+	c := startCluster(t, 3)
+	prefix, suffix := strings.TrimSuffix(fmt.Sprintf(countingPipeline, "large"), "}\n")+", config: {table: ", "}}\n"
+	definition := prefix + strings.Repeat("x", 1<<20-len(prefix+suffix)) + suffix
+	c.requireFailure("TOO_LARGE", definition+"\n", "pipeline", "submit", "-")
+	c.runCommand(definition, "pipeline", "submit", "-")
+	c.stopDev()
+	c.startDev()
+	c.requireDelivery("large", 1, 3)
+}
