@@ -92,7 +92,7 @@ func TestRevokedNodeCannotRejoin(t *testing.T) {
 
 func TestClusterOutlivesAllOriginalNodes(t *testing.T) {
 	const nodeCount = 5
-	c := startCluster(t, 1, nodeCount, 3)
+	c := startCluster(t, 1, nodeCount, 4)
 	for index := range 3 * nodeCount {
 		names := nameNodes(index, index+nodeCount+1)
 		oldest, newest := names[0], names[nodeCount]
@@ -100,7 +100,7 @@ func TestClusterOutlivesAllOriginalNodes(t *testing.T) {
 		c.waitForConvergence()
 		c.crashNodes(oldest)
 		c.removeNode(newest, oldest)
-		c.setVoters(names[1:4]...)
+		c.setVoters(names[1:5]...)
 		c.requireSuccess(c.submit(newest, 0, newCreation(ident.PipelineID(index+1))))
 	}
 	c.waitForConvergence()

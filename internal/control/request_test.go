@@ -78,7 +78,6 @@ func TestSubmitNeedsThreeNodes(t *testing.T) {
 	c.waitForConvergence()
 	c.requireSuccess(c.submit("n1", 1, newCreation(1)))
 
-	c.setVoters("n0", "n1", "n2")
 	c.crashNodes("n2")
 	require.Equal(t, errcode.OutcomeUnknown, errcode.Of(c.submit("n1", 2, newCreation(2)).err), "two copies are not enough")
 	c.markDown("n0", "n2")
@@ -87,6 +86,16 @@ func TestSubmitNeedsThreeNodes(t *testing.T) {
 	c.startNodes("n2")
 	c.waitForConvergence()
 	c.requireSuccess(c.submit("n0", 2, newCreation(2)))
+}
+
+func TestSubmitIsRefusedByTwoOfThreeVoters(t *testing.T) {
+	c := startCluster(t, 1, 3, 3)
+	c.crashNodes("n2")
+	require.Equal(t, errcode.InsufficientReplicas, errcode.Of(c.submit("n1", 1, newCreation(1)).err))
+	c.startNodes("n2")
+	c.waitForConvergence()
+	require.False(t, c.hasPipeline("n1", 1))
+	c.requireSuccess(c.submit("n1", 1, newCreation(1)))
 }
 
 func TestSubmitWithoutClusterIsRefused(t *testing.T) {

@@ -90,14 +90,20 @@ func (r *requester) admit(c *call, checkTimeout time.Duration) {
 		r.refuse(c, errcode.New(errcode.NoQuorum,
 			"node %q knows no cluster: check its join addresses, or bootstrap a new cluster", r.env.Self.Name))
 	case c.IsSubmission:
-		r.group.CheckQuorum(checkTimeout, func(hasQuorum bool) { r.admitSubmission(c, hasQuorum, checkTimeout) })
+		r.group.CountResponders(len(r.listMembers(requiredCopyCount)), checkTimeout, func(responderCount int, hasQuorum bool) {
+			r.admitSubmission(c, responderCount, hasQuorum, checkTimeout)
+		})
 	default:
 		r.sendRequest(c)
 	}
 }
 
-func (r *requester) admitSubmission(c *call, hasQuorum bool, checkTimeout time.Duration) {
-	switch memberCount := len(r.listMembers(requiredCopyCount)); {
+func (r *requester) admitSubmission(c *call, responderCount int, hasQuorum bool, checkTimeout time.Duration) {
+	memberCount := len(r.listMembers(requiredCopyCount))
+	if responderCount < len(r.group.Config().Voters) {
+		memberCount = min(memberCount, responderCount) // Two of three voters need seconds to mark the third Down.
+	}
+	switch {
 	case r.state.HasExecuted(c.ID):
 		r.complete(c)
 	case !hasQuorum:
@@ -180,8 +186,8 @@ func (r *requester) completeExecutedCalls() {
 	}
 }
 
-// complete reports the results of an executed request. A quorum of a small configuration has fewer than three nodes,
-// so a submission also waits for three views, from any of which a forced recovery can continue.
+// complete reports the results of an executed request. A submission also waits for three views, from any of which
+// a forced recovery can continue.
 func (r *requester) complete(c *call) {
 	results, _ := r.state.FindResults(c.Request)
 	if !c.IsSubmission {

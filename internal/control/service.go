@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/internal/epaxos"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/relay"
 )
 
 const (
@@ -42,6 +43,8 @@ type Service struct {
 	prober    *prober
 	joiner    *joiner
 
+	relayedNetwork *relay.Network
+
 	watchers []func(controlstate.Change)
 	// isStarted is false within New, so that changes accumulate until the watchers are registered.
 	isStarted bool
@@ -54,7 +57,11 @@ type Service struct {
 func New(env platform.Env, config Config) *Service {
 	loaded := view.Load(env)
 	s := &Service{local: local{env: env, view: loaded, state: loaded.State()}}
-	s.group = epaxos.NewGroup(env, application{s})
+	// A quorum of three voters needs each of them, so one failed link must not separate two.
+	s.relayedNetwork = relay.NewNetwork(env, s.state)
+	consensusEnv := env
+	consensusEnv.Network = s.relayedNetwork
+	s.group = epaxos.NewGroup(consensusEnv, application{s})
 	s.addresses = newAddressBook(s.local, config)
 	s.fetcher = newFetcher(s.local)
 	s.publisher = newPublisher(s.local)
@@ -76,6 +83,9 @@ func New(env platform.Env, config Config) *Service {
 
 // State returns this node's view. The pointer never changes. Until IsMember, the view may be arbitrarily old.
 func (s *Service) State() *controlstate.State { return s.state }
+
+// RelayedNetwork returns the node's network with routes through the members of the view.
+func (s *Service) RelayedNetwork() *relay.Network { return s.relayedNetwork }
 
 // Watch adds a listener that runs after each change of the view, before any other event.
 func (s *Service) Watch(watcher func(controlstate.Change)) { s.watchers = append(s.watchers, watcher) }

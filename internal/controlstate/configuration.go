@@ -9,13 +9,6 @@ import (
 // generationShift positions the cluster generation in configuration epochs and task epochs.
 const generationShift = 32
 
-const (
-	// maxRollbacks is the number of voters whose disks may be rolled back at once.
-	maxRollbacks = 2
-	// maxLostAssignCount is the assumed bound on the Assigns of one task that a rolled-back quorum loses.
-	maxLostAssignCount = 100
-)
-
 // ClusterID returns the random id that was drawn at bootstrap, or 0 if this state knows no cluster.
 func (s *State) ClusterID() uint64 { return s.clusterID }
 
@@ -47,25 +40,12 @@ func (s *State) Bootstrap(clusterID uint64, founder Node) {
 
 // Reconfigure executes a barrier: it starts the next configuration epoch with the given voters.
 func (s *State) Reconfigure(voters []ident.Member) {
-	if s.mayHaveLostCommands(voters) {
-		for _, task := range s.listReplicatedTasks() {
-			s.taskEpochFloor = max(s.taskEpochFloor, task.Epoch)
-		}
-		s.taskEpochFloor += maxLostAssignCount
-	}
 	s.configEpoch++
 	s.voters = slices.Clip(slices.Clone(voters))
 	s.proposals.closeEpoch()
 	s.submissions.closeEpoch()
 	s.pruneFencedAddresses()
 	s.change.Voters = true
-}
-
-// mayHaveLostCommands reports whether a whole quorum may have been rolled back: it has maxRollbacks voters, and at
-// least that many incarnations are not among nextVoters.
-func (s *State) mayHaveLostCommands(nextVoters []ident.Member) bool {
-	replaced := slices.DeleteFunc(slices.Clone(s.voters), func(voter ident.Member) bool { return slices.Contains(nextVoters, voter) })
-	return len(s.voters)/2+1 == maxRollbacks && len(replaced) >= maxRollbacks
 }
 
 // pruneFencedAddresses reads all node records, which only a barrier may do.

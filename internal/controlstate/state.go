@@ -13,8 +13,6 @@ type State struct {
 	configEpoch     uint64
 	voters          []ident.Member
 	fencedAddresses []string
-	// taskEpochFloor is below the epoch of every later Assign.
-	taskEpochFloor uint64
 
 	nodes           table[string, *Node]
 	revokedNames    table[string, struct{}]

@@ -52,6 +52,16 @@ func (i *instance) endAttempt() {
 	i.attempt, i.stall = nil, nil
 }
 
+// restartAttempts must follow a relaxation of r.quorums. An attempt may have all its replies, and only a reply makes it
+// count them again.
+func (r *replica) restartAttempts() {
+	for _, pending := range r.log.listUncommitted() {
+		if pending.attempt != nil {
+			r.beginRecovery(pending)
+		}
+	}
+}
+
 func (i *instance) isInStage(stage epaxospb.Kind) bool {
 	return i.attempt != nil && i.attempt.stage == stage
 }

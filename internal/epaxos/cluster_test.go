@@ -141,6 +141,7 @@ func (c *cluster) describeNodes() (description string) {
 	for _, node := range c.nodes {
 		g := node.group
 		description += fmt.Sprintf("%v: epoch=%d snapshotEpoch=%d isVoter=%t pending=%d", g.env.Self, g.config.Epoch, g.snapshotEpoch, g.IsVoter(), len(node.pending))
+		description += fmt.Sprintf(" stored=%v", g.storage.getConfig())
 		if r := g.replica; r != nil {
 			description += fmt.Sprintf(" self=%+v isVoting=%t known=%v committed=%v executed=%v", r.self, r.isVoting, r.log.known, r.log.committed, r.log.executed)
 		}

@@ -60,16 +60,8 @@ func (r *replica) handlePreAcceptReply(from voter, target *instance, vote record
 
 // beginSlowPath proposes the union of a quorum's dependencies. Any two such quorums share a voter, which saw one of
 // two conflicting commands first and so added it to the dependencies of the other.
-//
-// If a whole majority may have been rolled back, it proposes Nop for any command but a Reconfigure. The command is
-// resubmitted, and so follows the Reconfigure from which the application learns that commands may be lost.
 func (r *replica) beginSlowPath(target *instance) {
-	proposed := value{dependencies: target.attempt.fastPath.dependencies}
-	mayHaveLostCommands := r.quorums.majority <= maxRollbacks && target.attempt.replies.unrestarted.count() < r.quorums.majority
-	if mayHaveLostCommands && !target.command.IsReconfigure() {
-		proposed = value{isNop: true}
-	}
-	r.beginStage(target, epaxospb.Kind_KIND_ACCEPT, proposed)
+	r.beginStage(target, epaxospb.Kind_KIND_ACCEPT, value{dependencies: target.attempt.fastPath.dependencies})
 }
 
 func (r *replica) handleAcceptReply(from voter, target *instance) {

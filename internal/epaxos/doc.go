@@ -24,7 +24,7 @@
 //
 // A configuration names each voter's disk and incarnation. A node with another disk is not that voter. A node with
 // another incarnation is a restarted voter, whose disk may be an old copy. The invariants hold if at most two voters
-// of a configuration, and fewer than a majority, lose fsynced state. See quorum.go, restart.go and wiped.go.
+// of a configuration of three or more lose fsynced state. See quorum.go, restart.go, wiped.go and absence.go.
 //
 // # Reconfiguration
 //

@@ -30,6 +30,8 @@ type Group struct {
 
 	// replica runs the stored configuration, if this node is one of its voters.
 	replica *replica
+	// absence belongs to replica.
+	absence *absenceCheck
 	// restart is not nil if replica is that of a restarted voter.
 	restart *restart
 	// previous is the last closed replica, for a limited time.
@@ -105,15 +107,16 @@ func (g *Group) handleEnvelope(from ident.Member, envelope *epaxospb.Envelope) {
 	}
 	if epoch != g.config.Epoch {
 		g.sendAnnouncement(from.Name, epoch > g.config.Epoch)
-	} else if envelope.GetProbe() != nil {
-		g.reportWipedDisk(from)
+	}
+	if envelope.GetProbe() != nil {
+		g.reportWipedDisk(from, epoch)
+	}
+	if g.replica != nil && epoch == g.replica.config.Epoch {
+		g.updateQuorums(from, envelope.GetProbeReply())
 	}
 
 	switch body := envelope.GetBody().(type) {
 	case *epaxospb.Envelope_ProbeReply:
-		if g.replica != nil && epoch == g.replica.config.Epoch {
-			g.replica.recordWipedVoter(from)
-		}
 		g.handleProbeReply(from, epoch, body.ProbeReply)
 	case *epaxospb.Envelope_ChunkRequest:
 		g.serveChunk(from.Name, epoch, body.ChunkRequest.GetIndex())
@@ -125,6 +128,20 @@ func (g *Group) handleEnvelope(from ident.Member, envelope *epaxospb.Envelope) {
 		g.routeToReplica(from, envelope)
 	}
 }
+
+// updateQuorums runs for each message of the replica's epoch. reply is nil unless the message is one.
+func (g *Group) updateQuorums(sender ident.Member, reply *epaxospb.ProbeReply) {
+	if reply != nil && len(reply.GetKnown()) == 0 {
+		g.replica.recordWipedVoter(sender.Name)
+	} else if from, isVoter := g.replica.config.findVoter(sender); isVoter {
+		g.absence.noteMessage(from, reply != nil)
+		if reply != nil { // A wiped voter may return with its state.
+			g.replica.quorums.wiped &^= voterSet(0).with(from.index)
+		}
+	}
+}
+
+func (g *Group) handleStall() { g.absence.start() }
 
 func (g *Group) routeToReplica(from ident.Member, envelope *epaxospb.Envelope) {
 	switch epoch := envelope.GetEpoch(); {

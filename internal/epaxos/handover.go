@@ -97,8 +97,7 @@ func (h *handover) confirmHolder(member ident.Member) {
 		return
 	}
 	h.holders = h.holders.with(holder.index)
-	voterCount := len(config.Voters)
-	if h.holders.count() >= max(newQuorums(voterCount).majority, min(maxRollbacks+1, voterCount)) {
+	if h.holders.count() >= newQuorums(len(config.Voters)).regular {
 		h.group.deleteState()
 	}
 }

@@ -13,6 +13,8 @@ const (
 	maxPostponedRounds = 48
 	// maxBackoffRounds bounds the random delay that separates competing recoveries.
 	maxBackoffRounds = 16
+	// stallCheckCount consecutive checks, half a round apart, outlast a commit on the slow path.
+	stallCheckCount = 6
 )
 
 // stall times another voter's attempt to decide an instance.
@@ -31,6 +33,8 @@ type stall struct {
 type monitor struct {
 	replica *replica
 	alarm   *platform.Alarm
+	// checkCount counts the consecutive checks that have found an uncommitted instance.
+	checkCount int
 }
 
 func newMonitor(r *replica) *monitor {
@@ -49,7 +53,11 @@ func (m *monitor) schedule() {
 func (m *monitor) checkInstances() {
 	uncommitted := m.replica.log.listUncommitted()
 	if len(uncommitted) == 0 {
+		m.checkCount = 0
 		return
+	}
+	if m.checkCount++; m.checkCount%stallCheckCount == 0 {
+		m.replica.owner.handleStall()
 	}
 	round, isBlocked := estimateRound(m.replica.env), m.isOwnCommandBlocked()
 	m.alarm.Reset(round / 2)

@@ -9,10 +9,22 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-// CheckQuorum reports whether a quorum of voters answers within timeout. It proposes nothing, and works on any node
-// that knows a configuration.
+// CheckQuorum reports whether a quorum of voters answers within timeout. Two of three count, although they first wait
+// for the third. It proposes nothing, and works on any node that knows a configuration.
 func (g *Group) CheckQuorum(timeout time.Duration, done func(hasQuorum bool)) {
-	g.beginProbe(g.Config, timeout, (*probeResult).hasQuorum, func(result *probeResult) { done(result.hasQuorum()) })
+	g.CountResponders(0, timeout, func(_ int, hasQuorum bool) { done(hasQuorum) })
+}
+
+// CountResponders is CheckQuorum that also waits for minCount voters.
+func (g *Group) CountResponders(minCount int, timeout time.Duration, done func(responderCount int, hasQuorum bool)) {
+	isSufficient := func(result *probeResult) bool { return result.hasQuorum() && len(result.replies) >= minCount }
+	g.beginProbe(g.Config, timeout, isSufficient, func(result *probeResult) { done(len(result.replies), result.hasQuorum()) })
+}
+
+// probeAllVoters waits until all voters of config have answered, or timeout has passed.
+func (g *Group) probeAllVoters(config Config, timeout time.Duration, done func(*probeResult)) {
+	hasAllReplies := func(result *probeResult) bool { return len(result.replies) == len(config.Voters) }
+	g.beginProbe(func() Config { return config }, timeout, hasAllReplies, done)
 }
 
 // progress is the durable state of a voter at some time after the start of a probe.
@@ -30,7 +42,9 @@ type probeResult struct {
 }
 
 func (r *probeResult) hasQuorum() bool {
-	return len(r.replies) > 0 && newQuorums(len(r.config.Voters)).isQuorum(r.responders)
+	sizes := newQuorums(len(r.config.Voters))
+	sizes.regular = sizes.majority
+	return len(r.replies) > 0 && sizes.isQuorum(r.responders)
 }
 
 // probe polls the voters of a configuration until their replies suffice or its deadline passes.

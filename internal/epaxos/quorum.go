@@ -9,11 +9,14 @@ const maxRollbacks = 2
 //
 //	voters      1  2  3  4  5  7  9  11  13  15
 //	majority    1  2  2  3  3  4  5   6   7   8
+//	regular     1  2  3  3  3  4  5   6   7   8
 //	enlarged    1  2  3  4  5  6  7   8   9  10
 //	fast        1  2  3  4  4  6  7   9  10  12
 type quorums struct {
-	// majority is the size of a quorum of unrestarted voters.
 	majority int
+	// regular is the size of a quorum of unrestarted voters: a majority that outlasts maxRollbacks losses. See
+	// absence.go for the exception.
+	regular int
 	// enlarged is the size of a quorum that needs restarted voters. Its intersection with any other quorum contains
 	// a voter that has lost nothing.
 	enlarged int
@@ -33,13 +36,14 @@ type quorums struct {
 // remember their commits, which a rolled-back coordinator does not.
 func newQuorums(voterCount int) quorums {
 	majority := voterCount/2 + 1
+	regular := min(voterCount, max(majority, maxRollbacks+1))
 	enlarged := min(voterCount, majority+maxRollbacks)
 	fastSlack := max(0, enlarged-maxRollbacks-1) / 2
-	return quorums{majority: majority, enlarged: enlarged, fast: voterCount - fastSlack, fastSlack: fastSlack}
+	return quorums{majority: majority, regular: regular, enlarged: enlarged, fast: voterCount - fastSlack, fastSlack: fastSlack}
 }
 
 func (q quorums) isQuorum(voters tally) bool {
-	return voters.unrestarted.count() >= q.majority || (voters.all|q.wiped).count() >= q.enlarged
+	return voters.unrestarted.count() >= q.regular || (voters.all|q.wiped).count() >= q.enlarged
 }
 
 // voterSet is a set of indexes into Config.Voters.

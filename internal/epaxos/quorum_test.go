@@ -10,7 +10,6 @@ import (
 func TestQuorumSizesSupportRecovery(t *testing.T) {
 	for voterCount := 3; voterCount <= MaxVoters; voterCount++ {
 		sizes := newQuorums(voterCount)
-		rollbackCount := min(maxRollbacks, sizes.majority-1)
 		for size := range voterCount + 1 {
 			for restartedCount := range size + 1 {
 				var voters tally
@@ -21,8 +20,8 @@ func TestQuorumSizesSupportRecovery(t *testing.T) {
 					continue
 				}
 				description := []any{"voterCount=%d size=%d restartedCount=%d", voterCount, size, restartedCount}
-				intactCount := size - min(restartedCount, rollbackCount)
-				require.Greater(t, intactCount+sizes.majority, voterCount, description...)
+				intactCount := size - min(restartedCount, maxRollbacks)
+				require.Greater(t, intactCount+sizes.regular, voterCount, description...)
 				require.Greater(t, voters.countReliable(), 2*sizes.fastSlack, description...)
 			}
 		}

@@ -63,10 +63,10 @@ func TestLearnerAheadOfBarrierBecomesVoterWithoutDownload(t *testing.T) {
 }
 
 func TestLaggingVoterCrossesBarrierWithoutDownload(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
+	c := newCluster(t, 1, 4, 4)
 	c.world.Isolate("n2")
 	resubmitted := c.proposeWrite(2, 0)
-	c.proposeReconfigure(0, 0, 1, 2)
+	c.proposeReconfigure(0, 0, 1, 2, 3)
 	c.executeWrite(0, 0)
 	c.healNetwork()
 	c.waitForVoters(2*time.Second, 0, 1, 2)
@@ -165,6 +165,7 @@ func TestFaultCase07FaultAtEachStepOfReconfigure(t *testing.T) {
 func TestFaultCase07RemovedVotersDoNotReviveEpoch(t *testing.T) {
 	c, oldVoters, newVoters := newCluster(t, 1, 3, 6), listRange(0, 3), listRange(3, 6)
 	c.world.Isolate("n2")
+	c.executeWrite(0, 1) // The others count voter 2 as absent from now on.
 	c.proposeReconfigure(0, newVoters...)
 	c.waitForVoters(5*time.Second, newVoters...)
 	c.world.RunFor(time.Minute)

@@ -143,6 +143,9 @@ func TestDeadCoordinatorBlocksExecutionForFewRounds(t *testing.T) {
 // With one variable for the promised and the accepted ballot, voter 0 would report its stale value as the newest.
 func TestFaultCase16SuccessiveRecoveries(t *testing.T) {
 	c, target := newCluster(t, 1, 3, 3), InstanceID{0, 1}
+	for _, node := range c.nodes {
+		node.group.replica.quorums.regular = 2 // As if each voter counted another as absent.
+	}
 	c.proposeAmong([]int{0, 1}, epaxospb.Kind_KIND_ACCEPT)
 
 	c.connectOnly([]int{1, 2}, epaxospb.Kind_KIND_COMMIT)

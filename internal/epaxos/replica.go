@@ -14,6 +14,8 @@ type replicaOwner interface {
 	executeInstance(source *replica, id InstanceID, command *Command)
 	// submitProposals is called when canPropose may have become true.
 	submitProposals()
+	// handleStall is called repeatedly while instances stay uncommitted.
+	handleStall()
 }
 
 // replica is one voter of one configuration.

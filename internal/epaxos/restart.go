@@ -16,7 +16,7 @@ const (
 
 // restart runs on a restarted voter until its configuration ends.
 //
-// The voter's disk may be an old copy, so it does not vote while a majority of unrestarted voters answers: those
+// The voter's disk may be an old copy, so it does not vote while a quorum of unrestarted voters answers: those
 // can replace it. Otherwise it waits for an enlarged quorum, copies all commits of that quorum, and only then votes.
 // The only command that it proposes is a Reconfigure to the voters that answer, under their current incarnations.
 // A configuration thus resumes unattended after all of its voters have lost power.
@@ -41,9 +41,7 @@ func (s *restart) probeVoters() {
 	if g.restart != s {
 		return
 	}
-	hasAllReplies := func(result *probeResult) bool { return len(result.replies) == len(result.config.Voters) }
-	getConfig := func() Config { return s.replica.config }
-	g.beginProbe(getConfig, restartProbeRounds*estimateRound(g.env), hasAllReplies, func(result *probeResult) {
+	g.probeAllVoters(s.replica.config, restartProbeRounds*estimateRound(g.env), func(result *probeResult) {
 		if g.restart == s {
 			s.handleProbeResult(result)
 			g.env.Clock.AfterFunc(restartPauseRounds*estimateRound(g.env), s.probeVoters)
@@ -54,7 +52,7 @@ func (s *restart) probeVoters() {
 func (s *restart) handleProbeResult(result *probeResult) {
 	r := s.replica
 	s.nextVoters = nil
-	if result.responders.unrestarted.count() >= r.quorums.majority || !r.quorums.isQuorum(result.responders) || !s.mergeProgress(result) {
+	if result.responders.unrestarted.count() >= r.quorums.regular || !r.quorums.isQuorum(result.responders) || !s.mergeProgress(result) {
 		return
 	}
 	if !r.isVoting {
@@ -67,8 +65,15 @@ func (s *restart) handleProbeResult(result *probeResult) {
 	// The restarted voters propose one probe apart, in the order of the configuration, so that usually only one does.
 	var voters []ident.Member
 	rank := 0
-	for _, index := range slices.Sorted(maps.Keys(result.replies)) {
-		voters = append(voters, result.replies[index].member)
+	for index, member := range r.config.Voters {
+		reply, hasReplied := result.replies[index]
+		if !hasReplied {
+			if len(result.replies) <= maxRollbacks { // The responders alone would not outlast maxRollbacks losses.
+				voters = append(voters, member)
+			}
+			continue
+		}
+		voters = append(voters, reply.member)
 		if index < r.self.index && !result.responders.unrestarted.contains(index) {
 			rank++
 		}

@@ -220,19 +220,88 @@ func TestWipedVotersDoNotReplaceTheAbsentIntactOne(t *testing.T) {
 	require.EqualValues(t, 1, c.nodes[4].state.Registers[0].LastWriter)
 }
 
-func TestCommandFollowsReconfigureAfterTwoOfThreeVotersRestart(t *testing.T) {
+func TestThreeVotersSurviveTwoLosses(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isWiped=%t", isWiped), func(t *testing.T) {
+			c := newCluster(t, 1, 3, 3)
+			images := []sim.DiskImage{c.hosts[0].CopyDisk(), c.hosts[1].CopyDisk()}
+			c.executeWrite(0, 0)
+			c.world.Isolate(c.hosts[2].Name)
+			c.proposeWrite(0, 1) // The history fails the test if this executes and is then lost.
+			c.world.RunFor(absenceProbeCount * absenceProbeTimeout)
+
+			for index, image := range images {
+				c.hosts[index].RestoreDisk(image)
+			}
+			if isWiped {
+				c.hosts[0].WipeDisk()
+			}
+			c.restartNodes(0, 1)
+			c.healNetwork()
+			c.waitForVoters(5*time.Second, 1, 2)
+			require.Len(t, c.nodes[2].group.Config().Voters, 3)
+			require.EqualValues(t, 1, c.nodes[2].state.Registers[0].LastWriter)
+			require.Less(t, c.executeWrite(2, 1), time.Second)
+		})
+	}
+}
+
+func TestTwoOfThreeVotersCommitOnlyWhileTheThirdIsAbsent(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
-	c.executeWrite(2, 0)
-	c.restartNodes(0, 1)
-	// The restarted voters vote, but cannot propose the Reconfigure before they have recovered their skipped instances.
-	isRecoveryBlocked := true
-	c.filterMessages(func(_, _ int, envelope *epaxospb.Envelope) bool {
-		return !isRecoveryBlocked || envelope.GetInstance().GetKind() != epaxospb.Kind_KIND_RECOVER
-	})
-	c.world.RunFor(time.Second)
-	write := c.proposeWrite(2, 0)
-	c.world.RunFor(time.Second)
-	isRecoveryBlocked = false
-	c.waitUntil(10*time.Second, "the write executes", func() bool { return c.history.hasExecuted(write) })
-	require.EqualValues(t, 2, c.nodes[2].group.Config().Epoch)
+	for range 2 {
+		c.world.Isolate(c.hosts[2].Name)
+		require.Greater(t, c.executeWrite(0, 0), absenceProbeCount*absenceProbeTimeout)
+		require.Less(t, c.executeWrite(1, 0), time.Second)
+		c.healNetwork()
+		c.executeWrite(2, 0)
+	}
+}
+
+func TestIsolatedVoterCountsNoOtherAsAbsent(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.world.Isolate(c.hosts[0].Name)
+	proposed := c.proposeWrite(0, 0)
+	c.world.RunFor(time.Minute)
+	c.healNetwork()
+	c.world.Isolate(c.hosts[2].Name)
+	c.world.RunFor(5 * time.Second)
+	require.False(t, c.history.hasExecuted(proposed))
+}
+
+func TestVoterWithSlowDiskIsNotAbsent(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.hosts[2].SyncDelay = 2 * absenceProbeTimeout
+	for range 10 {
+		c.proposeWrite(0, 0)
+		require.False(t, c.world.RunUntil(2*time.Second, func() bool { return c.nodes[0].group.replica.quorums.regular < 3 }))
+	}
+}
+
+// Voter 2 alone executes a Reconfigure and announces the next epoch. It then loses all state of the ended one.
+func TestEpochEndsAgainWithoutTheVoterThatSkipsIt(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isWiped=%t", isWiped), func(t *testing.T) {
+			c, voters := newCluster(t, 1, 5, 5), listRange(0, 5)
+			image := c.hosts[2].CopyDisk()
+			c.proposeReconfigure(2, voters...)
+			c.world.RunFor(time.Second)
+			c.filterMessages(func(_, _ int, envelope *epaxospb.Envelope) bool {
+				return isVote(envelope) || envelope.GetInstance().GetKind() == epaxospb.Kind_KIND_PRE_ACCEPT ||
+					envelope.GetAnnouncement() != nil || envelope.GetStatus() != nil
+			})
+			c.proposeReconfigure(2, voters...)
+			c.waitUntil(time.Minute, "announcement", func() bool { return c.nodes[0].group.Config().Epoch == 3 })
+
+			c.hosts[2].RestoreDisk(image)
+			if isWiped {
+				c.hosts[2].WipeDisk()
+			}
+			c.restartNodes(2)
+			c.nodes[0].group.sendAnnouncement(c.hosts[2].Name, false)
+			c.world.RunFor(round)
+			c.restartNodes(1, 3, 4)
+			c.healNetwork()
+			c.waitForVoters(30*time.Second, 0, 1, 3, 4)
+		})
+	}
 }

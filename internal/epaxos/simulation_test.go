@@ -25,7 +25,7 @@ type simulationSize struct {
 	unreliableDiskCount int
 }
 
-var simulationSizes = []simulationSize{{1, 1, 3, 0}, {3, 2, 4, 1}, {5, 4, 6, 2}, {9, 7, 10, 2}, {15, 13, 15, 2}}
+var simulationSizes = []simulationSize{{1, 1, 3, 0}, {3, 2, 4, 1}, {5, 4, 6, 2}, {9, 7, 10, 2}, {15, 13, 15, 2}, {3, 3, 4, 2}}
 
 func TestRandomFaults(t *testing.T) {
 	firstSeed, seedCount := readSetting(t, "FURROW_SIM_FIRST_SEED", 1), readSetting(t, "FURROW_SIM_SEEDS", defaultSeedCount)
@@ -132,5 +132,5 @@ func (c *cluster) hasSurvivingQuorum() bool {
 	}
 	majority := len(voters)/2 + 1
 	return len(c.listUnrestartedVoters()) >= majority || diskCount >= min(majority+2, len(voters)) ||
-		majority > 2 && diskCount >= max(majority, len(voters)-2)
+		diskCount >= max(majority, len(voters)-2)
 }

@@ -1,6 +1,7 @@
 package epaxos
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -67,6 +68,11 @@ func (s *configStore) getConfig() Config {
 
 func (s *configStore) hasSnapshot() bool { return s.header.GetSnapshot() != nil }
 
+// mayHaveStored reports false only if this disk has never held the state of epoch.
+func (s *configStore) mayHaveStored(epoch uint64) bool {
+	return cmp.Or(s.header.GetDeletedEpoch(), s.header.GetEpoch()) >= epoch
+}
+
 // saveSnapshot makes config the stored configuration, and deletes the state of all others.
 func (s *configStore) saveSnapshot(config Config, snapshot []byte) {
 	digest := &epaxospb.SnapshotDigest{Checksum: xxhash.Sum64(snapshot)}
@@ -83,7 +89,11 @@ func (s *configStore) saveSnapshot(config Config, snapshot []byte) {
 func (s *configStore) saveTombstone(config Config) { s.replaceHeader(config, nil) }
 
 func (s *configStore) replaceHeader(config Config, digest *epaxospb.SnapshotDigest) {
-	s.header = &epaxospb.Header{Epoch: config.Epoch, Voters: ident.EncodeMembers(config.Voters), Snapshot: digest}
+	header := &epaxospb.Header{Epoch: config.Epoch, Voters: ident.EncodeMembers(config.Voters), Snapshot: digest}
+	if digest == nil {
+		header.DeletedEpoch = s.header.GetEpoch()
+	}
+	s.header = header
 	s.store.Put(newStream(streamHeader, 0, 0), 0, platform.Encode(s.header))
 	for _, stream := range s.store.ListStreams(platform.SpaceConsensus) {
 		kind, epoch := streamKind(stream.ID[0]), stream.ID[1]

@@ -124,6 +124,7 @@ func (g *Group) runStoredConfig() {
 		return
 	}
 	g.replica = newReplica(g.env, config, g, &g.counters)
+	g.absence = &absenceCheck{group: g, replica: g.replica}
 	if self.isRestarted {
 		g.restart = newRestart(g)
 	}
@@ -151,7 +152,7 @@ func (g *Group) closeReplica() {
 	for _, unresolved := range g.proposals.takeInFlight() {
 		g.abandonProposal(unresolved)
 	}
-	g.previous, g.replica, g.restart = g.replica, nil, nil
+	g.previous, g.replica, g.absence, g.restart = g.replica, nil, nil, nil
 	epoch := g.previous.config.Epoch
 	g.env.Clock.AfterFunc(previousRetention, func() {
 		if g.previous != nil && g.previous.config.Epoch == epoch {

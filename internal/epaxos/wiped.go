@@ -12,43 +12,36 @@ import (
 // too few may remain for an enlarged quorum. But it is one of the maxRollbacks losses for which that quorum is
 // enlarged, and therefore counts towards it. That equals the answer of a restarted voter which is rolled back to
 // the start of the epoch before every request, which the invariants allow.
+//
+// So does a voter that knows the next configuration and has no state of this one, which it therefore never joins. Its
+// empty records are true or lost, and the epoch has ended, so the others only derive its commits again.
 
-// findWipedVoter returns the index of the voter that has the name of member and another disk.
-func (c Config) findWipedVoter(member ident.Member) (index int, found bool) {
-	index = slices.IndexFunc(c.Voters, func(v ident.Member) bool { return v.Name == member.Name && !v.HasSameDisk(member) })
-	return index, index >= 0
-}
-
-// reportWipedDisk answers the probe of a restarted voter if this node is a wiped one. The empty reply goes to all
-// voters, because each counts its own quorums.
-func (g *Group) reportWipedDisk(prober ident.Member) {
+// reportWipedDisk answers a probe of epoch with an empty reply, if this node is a wiped voter that a quorum may need.
+func (g *Group) reportWipedDisk(prober ident.Member, epoch uint64) {
+	reply := &epaxospb.Envelope{Epoch: epoch, Body: &epaxospb.Envelope_ProbeReply{ProbeReply: &epaxospb.ProbeReply{}}}
 	from, _ := g.config.findVoter(prober)
-	if _, isWiped := g.config.findWipedVoter(g.env.Self); !isWiped || !from.isRestarted {
-		return
-	}
-	reply := &epaxospb.Envelope{Epoch: g.config.Epoch, Body: &epaxospb.Envelope_ProbeReply{ProbeReply: &epaxospb.ProbeReply{}}}
-	for _, member := range g.config.Voters {
-		g.send(member.Name, platform.ClassUrgent, reply)
+	sizes, self := newQuorums(len(g.config.Voters)), g.env.Self
+	isFormerDisk := func(member ident.Member) bool { return member.Name == self.Name && !member.HasSameDisk(self) }
+	switch {
+	case epoch+1 == g.config.Epoch && !g.storage.mayHaveStored(epoch):
+		g.send(prober.Name, platform.ClassUrgent, reply)
+	case epoch != g.config.Epoch || !slices.ContainsFunc(g.config.Voters, isFormerDisk):
+	case from.isRestarted || sizes.regular > sizes.majority:
+		for _, member := range g.config.Voters { // Each counts its own quorums.
+			g.send(member.Name, platform.ClassUrgent, reply)
+		}
 	}
 }
 
-// recordWipedVoter takes the sender of a message of this replica's epoch. That sender knows the configuration, so it
-// is not a process from before the voter's disk. Every quorum keeps a majority of real answers.
-func (r *replica) recordWipedVoter(sender ident.Member) {
+// recordWipedVoter takes the sender of an empty probe reply. Every quorum keeps a majority of real answers.
+func (r *replica) recordWipedVoter(name string) {
 	q := &r.quorums
-	if q.majority <= maxRollbacks { // A wiped voter and a rolled-back one may have been a whole quorum.
-		return
-	}
-	index, isWiped := r.config.findWipedVoter(sender)
-	if !isWiped || q.wiped.contains(index) || q.wiped.count() == q.enlarged-q.majority {
+	index := slices.IndexFunc(r.config.Voters, func(member ident.Member) bool { return member.Name == name })
+	if index < 0 || q.wiped.contains(index) || q.wiped.count() == q.enlarged-q.majority {
 		return
 	}
 	q.wiped = q.wiped.with(index)
-	for _, pending := range r.log.listUncommitted() {
-		if pending.attempt != nil { // It may have all its replies, and only a reply makes it count them again.
-			r.beginRecovery(pending)
-		}
-	}
+	r.restartAttempts()
 }
 
 // addWipedRecords adds to evidence the empty records of the wiped voters.

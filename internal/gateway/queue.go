@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/proxy"
 	"furrow.example/furrow/internal/proxy/proxypb"
+	"furrow.example/furrow/internal/replog/manifest"
 )
 
 const (
@@ -185,13 +188,20 @@ func (q *requestQueue) handleTimeout() {
 	q.advance()
 }
 
-// checkPlacement returns an error if the task does not exist, or has had no owner for too long.
+// checkPlacement returns an error if the task does not exist, or has had no live owner for too long.
 func (q *requestQueue) checkPlacement() error {
 	if _, found := q.gateway.control.State().Task(q.task); !found {
 		return proxy.NewNotFoundError(q.task)
 	}
 	if q.location.Node == "" && q.isStalled() {
 		return errcode.New(errcode.Unavailable, "task %s is not placed on any node", q.task)
+	}
+	// Two of three voters need longer than stallTimeout to assign an owner that would report this.
+	if g := q.gateway; q.isStalled() && g.detector.Health(q.location.Node) == detector.Failed {
+		isFailed := func(node *controlstate.Node) bool { return g.detector.Health(node.Member.Name) == detector.Failed }
+		if live := slices.DeleteFunc(slices.Clone(g.control.State().Nodes()), isFailed); len(live) < manifest.ReplicaCount {
+			return errcode.New(errcode.InsufficientReplicas, "%d of the required %d nodes can store the log", len(live), manifest.ReplicaCount)
+		}
 	}
 	return nil
 }

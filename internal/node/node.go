@@ -12,7 +12,6 @@ import (
 	"furrow.example/furrow/internal/placement"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/query"
-	"furrow.example/furrow/internal/relay"
 	"furrow.example/furrow/internal/replog"
 	"furrow.example/furrow/internal/runner"
 	"furrow.example/furrow/internal/scheduler"
@@ -48,7 +47,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector)
 
 	// The parts above choose among many peers, and must see links as they are. Those below need particular nodes.
-	env.Network = relay.NewNetwork(env, n.Control.State())
+	env.Network = n.Control.RelayedNetwork()
 	n.Logs = replog.New(env, n.Control, n.Detector, n.Placement, diskmark.New(env, n.Control.State()))
 	n.Artifacts = artifact.New(env, n.Control)
 	n.Runner = runner.New(env, n.Control, n.Detector, n.Logs, config.Launcher)

@@ -15,6 +15,8 @@ import (
 const (
 	// minVoterCount is the least that a cluster which has reached it keeps, absent voters included.
 	minVoterCount = 3
+	// evenVoterCount is the only useful even count. A quorum has at least three voters, so a fourth is a spare.
+	evenVoterCount = 4
 	// Up to smallClusterVoterCount, as many nodes as possible vote. Beyond it, one in nodesPerVoter does.
 	smallClusterVoterCount = 9
 	nodesPerVoter          = 3
@@ -25,9 +27,12 @@ const (
 	minVoterUptime = 10 * time.Second
 )
 
-// CountVoters returns the number of voters of a cluster that has grown to nodeCount nodes. It is always odd.
+// CountVoters returns the number of voters of a cluster that has grown to nodeCount nodes. It is odd, or evenVoterCount.
 func CountVoters(nodeCount int) int {
 	count := max(1, min(nodeCount, max(smallClusterVoterCount, nodeCount/nodesPerVoter), maxVoterCount))
+	if count == evenVoterCount {
+		return count
+	}
 	return count - (1 - count%2)
 }
 

@@ -15,7 +15,7 @@ import (
 )
 
 func TestCountVoters(t *testing.T) {
-	for nodeCount, expected := range map[int]int{0: 1, 1: 1, 2: 1, 3: 3, 4: 3, 8: 7, 9: 9, 32: 9, 33: 11, 44: 13, 45: 15, 600: 15} {
+	for nodeCount, expected := range map[int]int{0: 1, 1: 1, 2: 1, 3: 3, 4: 4, 6: 5, 8: 7, 9: 9, 32: 9, 33: 11, 44: 13, 45: 15, 600: 15} {
 		require.Equal(t, expected, CountVoters(nodeCount), "%d nodes", nodeCount)
 	}
 }
@@ -40,7 +40,7 @@ func TestChooseVotersAcceptsItsOwnResult(t *testing.T) {
 		state.Reconfigure(members[:CountVoters(rapid.IntRange(1, len(members)).Draw(t, "previousNodeCount"))])
 		getCondition := func(string) placement.Condition { return placement.Stable }
 		voters := chooseVoters(state, getCondition, func(name string) time.Duration { return uptimes[name] })
-		require.Equal(t, 1, len(voters)%2)
+		require.Contains(t, []int{1, 3, 4, 5, 7, 9, 11, 13, 15}, len(voters))
 		state.Reconfigure(voters)
 		require.Equal(t, voters, chooseVoters(state, getCondition, func(name string) time.Duration { return uptimes[name] }))
 		require.Equal(t, voters, chooseVoters(state, getCondition, func(string) time.Duration { return 0 }))

@@ -18,7 +18,8 @@ import (
 // It skips messages that may have been trimmed, and runs in which a disk has lost data.
 func (t *trial) checkThreeCopies(message gateway.Message) {
 	published := t.findStep(message.Payload)
-	if t.counts["fault: stale disk"]+t.counts["fault: lost disk"] > 0 || t.accepted[published.task][published] != nil ||
+	lossCount := t.counts["fault: stale disk"] + t.counts["fault: stale quorum"] + t.counts["fault: lost disk"]
+	if lossCount > 0 || t.accepted[published.task][published] != nil ||
 		len(spec.ListReaders(t.pipeline.Spec, published.task.StageIndex())) == 0 {
 		return
 	}

@@ -1,6 +1,8 @@
 package simulator
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"furrow.example/furrow/internal/platform"
@@ -55,6 +57,8 @@ type faultInjector struct {
 	oldDisks    map[string]sim.DiskImage
 	isRetired   map[string]bool
 	counts      map[string]int
+	// finishRollback ends the latest rollBackQuorum, which must not outlast its round. It may be nil.
+	finishRollback func()
 }
 
 func newFaultInjector(cluster *Cluster, counts map[string]int) *faultInjector {
@@ -104,6 +108,9 @@ func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	}
 
 	f.isActive = false
+	if f.finishRollback != nil {
+		f.finishRollback()
+	}
 	f.cluster.events.logger.Info("FAULTS END")
 	f.world.Heal()
 	f.world.Link = RadioLink
@@ -143,6 +150,7 @@ var faultKinds = []faultKind{
 	{"power loss", (*faultInjector).cutPower},
 	{"fleet power loss", (*faultInjector).cutAllPower},
 	{"stale disk", (*faultInjector).rollBackDisk},
+	{"stale quorum", (*faultInjector).rollBackQuorum},
 	lostDisk,
 }
 
@@ -255,6 +263,27 @@ func (f *faultInjector) rollBackDisk(host *sim.Host) func() {
 	f.budget.staleDiskCount--
 	host.RestoreDisk(image)
 	return func() { f.startHost(host) }
+}
+
+// rollBackQuorum isolates host, and then rolls two other hosts back to the start of the isolation. In a small cluster,
+// the fewest possible disks keep what was decided meanwhile.
+func (f *faultInjector) rollBackQuorum(host *sim.Host) func() {
+	if f.budget.staleDiskCount < 2 {
+		return nil
+	}
+	f.budget.staleDiskCount = 0
+	others := slices.DeleteFunc(slices.Clone(f.world.Hosts()), func(other *sim.Host) bool { return other == host || f.isRetired[other.Name] })
+	indexes := f.world.Random.Perm(len(others))[:2]
+	images := []sim.DiskImage{others[indexes[0]].CopyDisk(), others[indexes[1]].CopyDisk()}
+	reconnect := f.disconnectHost(host)
+	f.finishRollback = sync.OnceFunc(func() {
+		for position, index := range indexes {
+			others[index].RestoreDisk(images[position])
+			f.startHost(others[index])
+		}
+		reconnect()
+	})
+	return f.finishRollback
 }
 
 func (f *faultInjector) loseDisk(host *sim.Host) func() {

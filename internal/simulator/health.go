@@ -8,6 +8,7 @@ import (
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/node"
+	"furrow.example/furrow/internal/scheduler"
 )
 
 // WaitUntilHealthy runs the world until the cluster can take any two further losses: every active node is a member,
@@ -26,7 +27,7 @@ func (c *Cluster) checkHealth() error {
 		}
 	}
 	voters := state.Voters()
-	if minimum := min(9, len(active)-1+len(active)%2); len(voters) < minimum {
+	if minimum := min(9, scheduler.CountVoters(len(active))); len(voters) < minimum {
 		return fmt.Errorf("voters are %v; expected at least %d", voters, minimum)
 	}
 	for _, voter := range voters {

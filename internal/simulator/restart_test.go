@@ -26,18 +26,26 @@ func TestFaultCase01EveryNodeLosesPowerAndTwoReplicasNeverReturn(t *testing.T) {
 	}
 }
 
-// rollBackNodes restarts nodes on disks that lack the last two seconds of messages.
-func (c *chain) rollBackNodes(names ...string) {
+// copyDisks returns a function that restarts the nodes on the disks that they have now.
+func (c *chain) copyDisks(names ...string) (restoreDisks func()) {
 	images := map[string]sim.DiskImage{}
 	for _, name := range names {
 		images[name] = c.World.Host(name).CopyDisk()
 	}
+	return func() {
+		for _, name := range names {
+			c.World.Host(name).RestoreDisk(images[name])
+		}
+		c.startNodes(names...)
+	}
+}
+
+// rollBackNodes restarts nodes on disks that lack the last two seconds of messages.
+func (c *chain) rollBackNodes(names ...string) {
+	restoreDisks := c.copyDisks(names...)
 	c.publish(40, 0)
 	c.requireDelivery()
-	for _, name := range names {
-		c.World.Host(name).RestoreDisk(images[name])
-	}
-	c.startNodes(names...)
+	restoreDisks()
 }
 
 func TestRolledBackReplicasWaitForTheAbsentIntactOne(t *testing.T) {

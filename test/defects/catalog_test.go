@@ -92,6 +92,13 @@ var catalog = []defect{
 		check:    check{"internal/epaxos", "TestFaultCase02RestartedVoterCompletesNoMajority", "Error"},
 	},
 	{
+		name:     "P6 commit on two of three voters",
+		file:     "internal/epaxos/quorum.go",
+		original: "max(majority, maxRollbacks+1)",
+		mutated:  "majority",
+		check:    check{"internal/epaxos", "TestThreeVotersSurviveTwoLosses", "is committed as both"},
+	},
+	{
 		name:     "EPaxos with one ballot variable",
 		file:     "internal/epaxos/acceptor.go",
 		original: "target.promisedBallot = promised",

@@ -1278,7 +1278,9 @@ type Header struct {
 	Epoch  uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Voters []*identpb.Member      `protobuf:"bytes,2,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Absent once a former voter has deleted its state.
-	Snapshot      *SnapshotDigest `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Snapshot *SnapshotDigest `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Without a snapshot: the last epoch whose snapshot was stored, or 0 if it is unknown.
+	DeletedEpoch  uint64 `protobuf:"varint,4,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1334,13 @@ func (x *Header) GetSnapshot() *SnapshotDigest {
 		return x.Snapshot
 	}
 	return nil
+}
+
+func (x *Header) GetDeletedEpoch() uint64 {
+	if x != nil {
+		return x.DeletedEpoch
+	}
+	return 0
 }
 
 var File_furrow_epaxos_v1_epaxos_proto protoreflect.FileDescriptor
@@ -1414,11 +1423,12 @@ const file_furrow_epaxos_v1_epaxos_proto_rawDesc = "" +
 	"\x05Chunk\x128\n" +
 	"\x06digest\x18\x01 \x01(\v2 .furrow.epaxos.v1.SnapshotDigestR\x06digest\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x8d\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xb2\x01\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12/\n" +
 	"\x06voters\x18\x02 \x03(\v2\x17.furrow.ident.v1.MemberR\x06voters\x12<\n" +
-	"\bsnapshot\x18\x03 \x01(\v2 .furrow.epaxos.v1.SnapshotDigestR\bsnapshot*_\n" +
+	"\bsnapshot\x18\x03 \x01(\v2 .furrow.epaxos.v1.SnapshotDigestR\bsnapshot\x12#\n" +
+	"\rdeleted_epoch\x18\x04 \x01(\x04R\fdeletedEpoch*_\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12PHASE_PRE_ACCEPTED\x10\x01\x12\x12\n" +

@@ -1,0 +1,90 @@
+package simulator_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/controlstate"
+)
+
+// Three of four live nodes accept a pipeline and its messages, and two of those three are then rolled back.
+func TestFourLiveNodesSurviveTwoRollbacks(t *testing.T) {
+	for _, nodeCount := range []int{4, 5} {
+		for seed := range uint64(12) {
+			t.Run(fmt.Sprintf("nodes=%d/seed=%d", nodeCount, seed), func(t *testing.T) {
+				first := startChain(t, seed, nodeCount)
+				first.crashNodes(first.listNodes()[4:]...)
+				first.World.RunFor(15 * time.Second) // The voters shrink meanwhile.
+				isolated := first.listNodes()[seed%4]
+				connected := excludeNames(first.listNodes()[:4], isolated)
+				restoreDisks := first.copyDisks(excludeNames(connected, connected[seed/4])...)
+
+				first.World.Host(isolated).Pause()
+				first.World.Isolate(isolated)
+				first.requireDelivery()
+				second := addChain(t, first.Cluster, "second")
+				restoreDisks()
+				first.World.Heal()
+				first.World.Host(isolated).Resume()
+
+				first.requireDelivery()
+				second.requireDelivery()
+				require.NoError(t, first.WaitUntilHealthy())
+			})
+		}
+	}
+}
+
+func TestFourNodesFailOverWithinOneSecond(t *testing.T) {
+	for seed := range uint64(8) {
+		c := startChain(t, seed, 4)
+		c.crashNodes(c.getOwner(c.source))
+		crashTime := c.World.Now()
+		c.publish(1, 0)
+		c.waitUntil("the acknowledgement", func() bool { return c.producer.PendingCount() == 0 })
+		t.Logf("seed %d: acknowledged after %v", seed, c.World.Now()-crashTime)
+		require.Less(t, c.World.Now()-crashTime, time.Second, "seed %d", seed)
+	}
+}
+
+func TestThreeNodesReplaceALostOne(t *testing.T) {
+	c := startChain(t, 1, 3)
+	c.crashNodes(c.getOwner(c.source))
+	c.AddNode()
+	crashTime := c.World.Now()
+	c.requireDelivery()
+	t.Log("delivery resumed after", c.World.Now()-crashTime)
+	require.Less(t, c.World.Now()-crashTime, 15*time.Second)
+	require.NoError(t, c.WaitUntilHealthy())
+}
+
+func TestThreeNodesSurviveAWipedAndARolledBackDisk(t *testing.T) {
+	for seed := range uint64(3) {
+		c := startChain(t, seed, 3)
+		restoreDisk := c.copyDisks(c.listNodes()[seed])
+		second := addChain(t, c.Cluster, "second")
+		c.World.Hosts()[(seed+1)%3].WipeDisk()
+		restoreDisk()
+		c.startNodes(c.listNodes()...)
+		second.requireDelivery()
+		require.NoError(t, c.WaitUntilHealthy())
+	}
+}
+
+func TestThreeVotersCommitAcrossAFailedLink(t *testing.T) {
+	c := startChain(t, 1, 3)
+	eventCounts := c.countEvents()
+	c.World.Block("n1", "n2")
+	c.World.Block("n2", "n1")
+	c.publish(100, 0)
+	for _, name := range c.listNodes() {
+		require.NoError(t, c.Await(func(done func(error)) {
+			read := []controlstate.Operation{controlstate.ReadPipeline{ID: c.pipeline.ID}}
+			c.Node(name).Control.Propose(0, read, 5*time.Second, func(_ []error, err error) { done(err) })
+		}))
+	}
+	require.Zero(t, eventCounts["voting without an absent voter"])
+}
