@@ -35,7 +35,7 @@ These seeds reproduce at commit 70d80b7, and pass there with the fixes applied.
 | 1006979: a failover stayed in phase `copying` | The tail reached the owner's replica outside its fetcher, as a write of another node's tentative failover does. The owner never requested an fsync for it. | Adoption requests an fsync if the tail is not covered by one. |
 | 1060043: three voters never regained a quorum | A Down voter was replaced by a destroyed node that had failed but was not yet Down. The other two then restarted, which needs all three. | A failed non-voter ranks after an absent voter. The seed's later faults differ with the fix. |
 
-A lost `SetWitnesses`, and an `Assign` that was undecided at the rollback, remain [limits of three voters](../docs/guarantees.md#restarts-and-rollbacks).
+The floor did not cover a lost `SetWitnesses` or an undecided `Assign`, and [quorums of three](three-voters.md) have replaced it.
 Recording each epoch's writer on the replicas was rejected: it detects a reused epoch only if both owners write to one replica.
 
 After these fixes, 100,000 new seeds passed on the code of `d65de02`.
@@ -47,4 +47,4 @@ replicas of one task reaches it 16 times in 300.
 
 ## Planted defects
 
-`make defects` plants 13, and each is caught. The random trials are the named check of six. The others name directed tests.
+`make defects` plants 14, and each is caught. The random trials are the named check of six. The others name directed tests.

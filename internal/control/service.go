@@ -123,10 +123,10 @@ func (s *Service) Reconfigure(voters []ident.Member) { s.batcher.reconfigure(sli
 func (s *Service) CheckQuorum(done func(hasQuorum bool)) { s.group.CheckQuorum(quorumTimeout, done) }
 
 // ConfirmDeleted reports whether a pipeline, which some node has seen, is absent in a linearizable read.
-// It reports false if the read fails.
+// It reports false if the read fails, or comes from a sole voter, whose disk may be an old copy.
 func (s *Service) ConfirmDeleted(id ident.PipelineID, done func(isDeleted bool)) {
 	s.Propose(0, []controlstate.Operation{controlstate.ReadPipeline{ID: id}}, readTimeout, func(results []error, err error) {
-		done(err == nil && errcode.Of(results[0]) == errcode.NotFound)
+		done(err == nil && errcode.Of(results[0]) == errcode.NotFound && !ident.IsFoundingConfigEpoch(s.state.ConfigEpoch()))
 	})
 }
 

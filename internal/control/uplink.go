@@ -90,6 +90,9 @@ func (u *uplink) pollVoters() {
 	if u.findVoterIndex() == 0 && u.tickCount%slowSearchTicks == 0 {
 		fenced := u.state.FencedAddresses()
 		u.pollAddresses(u.fencedRotation.takeNext(fenced, max(2, len(fenced)/fencingRoundCount)))
+		if ident.IsFoundingConfigEpoch(u.state.ConfigEpoch()) { // The cluster may have grown since this disk was copied.
+			u.pollAddresses(u.joinRotation.takeNext(u.addresses.joinAddresses, 2))
+		}
 	}
 }
 

@@ -33,14 +33,14 @@ func (s *State) FencedAddresses() []string { return s.fencedAddresses }
 
 // Bootstrap turns an empty state into that of a new cluster whose only member and voter is founder.
 func (s *State) Bootstrap(clusterID uint64, founder Node) {
-	s.clusterID = clusterID
+	s.clusterID, s.configEpoch = clusterID, ident.FoundingConfigEpoch
 	Join{Node: founder}.apply(s)
 	s.Reconfigure([]ident.Member{founder.Member})
 }
 
 // Reconfigure executes a barrier: it starts the next configuration epoch with the given voters.
 func (s *State) Reconfigure(voters []ident.Member) {
-	s.configEpoch++
+	s.configEpoch = ident.ComputeNextConfigEpoch(s.configEpoch, len(voters))
 	s.voters = slices.Clip(slices.Clone(voters))
 	s.proposals.closeEpoch()
 	s.submissions.closeEpoch()
@@ -68,7 +68,7 @@ func (s *State) StartGeneration(generation uint64, survivor Node) {
 		}
 	}
 	s.fencedAddresses = sortUnique(addresses)
-	s.configEpoch = generation << generationShift
+	s.configEpoch = generation<<generationShift + ident.FoundingConfigEpoch
 	s.Reconfigure([]ident.Member{survivor.Member})
 	Join{Node: survivor}.apply(s)
 	for _, task := range s.listReplicatedTasks() {

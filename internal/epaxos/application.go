@@ -10,7 +10,8 @@ package epaxos
 type Application interface {
 	// Execute applies a command, unless the application has already applied the instance or is in a later epoch.
 	// Conflicting commands arrive in the same order on all voters. An aborted instance arrives as the zero Command.
-	// A Reconfigure is the last command of its epoch, and moves the application to the start of epoch+1.
+	// A Reconfigure is the last command of its epoch, and moves the application to the start of the one that
+	// ident.ComputeNextConfigEpoch returns.
 	Execute(epoch uint64, id InstanceID, command Command)
 	// Snapshot encodes the current state and position. The Group calls it when the application has reached the start
 	// of a configuration. Any later position serves as well, because Execute skips what a snapshot contains.

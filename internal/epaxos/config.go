@@ -12,7 +12,7 @@ const MaxVoters = 15
 
 // Config is the fixed voter set of one epoch. The zero Config means that no configuration is known.
 type Config struct {
-	// Epoch rises by one at each Reconfigure. Forced recovery raises its high 32 bits.
+	// Epoch rises at each Reconfigure. Forced recovery raises its high 32 bits.
 	Epoch  uint64
 	Voters []ident.Member
 }
@@ -22,6 +22,11 @@ type voter struct {
 	index int
 	// isRestarted is set if the node runs on the voter's disk in another incarnation.
 	isRestarted bool
+}
+
+// followsEpoch reports whether c is the configuration directly after that of epoch.
+func (c Config) followsEpoch(epoch uint64) bool {
+	return c.Epoch == ident.ComputeNextConfigEpoch(epoch, len(c.Voters))
 }
 
 // findVoter returns the voter on whose disk member runs.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"furrow.example/furrow/internal/ident"
 )
 
 // previousRetention is how long the commits of a finished epoch stay in memory. A voter that lags by more needs a
@@ -65,7 +67,7 @@ func (g *Group) executeInstance(source *replica, id InstanceID, command *Command
 		source.close()
 		g.proposals.resubmit(g.proposals.takeInFlight()...)
 		g.application.Execute(epoch, id, *command)
-		g.Adopt(Config{Epoch: epoch + 1, Voters: command.Voters})
+		g.Adopt(Config{Epoch: ident.ComputeNextConfigEpoch(epoch, len(command.Voters)), Voters: command.Voters})
 	}
 }
 
@@ -98,7 +100,7 @@ func (g *Group) enterConfig(config Config, obtainSnapshot func()) {
 // Any later epoch proves that the handover was completed.
 func (g *Group) needsSnapshot() bool {
 	_, isVoter := g.config.findVoter(g.env.Self)
-	isPrecedingVoter := g.replica != nil && g.replica.config.Epoch+1 == g.config.Epoch
+	isPrecedingVoter := g.replica != nil && g.config.followsEpoch(g.replica.config.Epoch)
 	return g.snapshotEpoch != g.config.Epoch && (isVoter || isPrecedingVoter)
 }
 

@@ -23,7 +23,7 @@ func (g *Group) reportWipedDisk(prober ident.Member, epoch uint64) {
 	sizes, self := newQuorums(len(g.config.Voters)), g.env.Self
 	isFormerDisk := func(member ident.Member) bool { return member.Name == self.Name && !member.HasSameDisk(self) }
 	switch {
-	case epoch+1 == g.config.Epoch && !g.storage.mayHaveStored(epoch):
+	case g.config.followsEpoch(epoch) && !g.storage.mayHaveStored(epoch):
 		g.send(prober.Name, platform.ClassUrgent, reply)
 	case epoch != g.config.Epoch || !slices.ContainsFunc(g.config.Voters, isFormerDisk):
 	case from.isRestarted || sizes.regular > sizes.majority:

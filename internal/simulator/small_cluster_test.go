@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/simulator"
 )
 
 // Three of four live nodes accept a pipeline and its messages, and two of those three are then rolled back.
@@ -87,4 +88,32 @@ func TestThreeVotersCommitAcrossAFailedLink(t *testing.T) {
 		}))
 	}
 	require.Zero(t, eventCounts["voting without an absent voter"])
+}
+
+func TestFounderRejoinsOnTheDiskFromItsBootstrap(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 1})
+			require.NoError(t, err)
+			founder := cluster.World.Hosts()[0]
+			image := founder.CopyDisk()
+			for range 2 + seed%3 {
+				cluster.AddNode()
+			}
+			require.NoError(t, cluster.WaitUntilHealthy())
+			c := addChain(t, cluster, "chain")
+
+			founder.RestoreDisk(image)
+			c.World.Isolate(founder.Name)
+			for range 2 * (seed % 4) { // Each restart adds a configuration to the fork.
+				founder.Start()
+				c.World.RunFor(3 * time.Second)
+				founder.Crash()
+			}
+			c.World.Heal()
+			founder.Start()
+			require.NoError(t, c.WaitUntilHealthy())
+			c.requireDelivery()
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/internal/control/controlpb"
 	"furrow.example/furrow/internal/epaxos"
+	"furrow.example/furrow/internal/ident"
 )
 
 // Position identifies the content of a view independently of execution order: all commands of earlier epochs, and a
@@ -49,7 +50,7 @@ func (p Position) hasInstance(id epaxos.InstanceID) bool {
 // addEntry returns the position after an entry of the current epoch.
 func (p Position) addEntry(entry *controlpb.Entry) Position {
 	if len(entry.GetVoters()) > 0 {
-		return Position{epoch: p.epoch + 1}
+		return Position{epoch: ident.ComputeNextConfigEpoch(p.epoch, len(entry.GetVoters()))}
 	}
 	return p.addInstances(decodeInstance(entry.GetInstance()))
 }

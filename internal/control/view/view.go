@@ -102,6 +102,9 @@ func (v *View) executeBatch(payload []byte) error {
 // ListEntriesAfter returns the entries that this view has and position lacks, in execution order.
 // found is false if some of them are no longer retained, so that only a snapshot can replace them.
 func (v *View) ListEntriesAfter(position Position) (entries []*controlpb.Entry, found bool) {
+	if ident.IsFoundingConfigEpoch(position.epoch) && position.epoch != v.position.epoch { // It may be on a fork.
+		return nil, false
+	}
 	return v.backlog.listAfter(position)
 }
 

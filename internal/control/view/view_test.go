@@ -50,7 +50,7 @@ func startView(world *sim.World, name string) (*sim.Host, func() *View) {
 func applyNops(view *View, coordinator, count int) {
 	for range count {
 		id := epaxos.InstanceID{Coordinator: coordinator, Index: view.position.prefixes[coordinator] + 1}
-		view.Apply(NewEntry(1, id, epaxos.Command{}))
+		view.Apply(NewEntry(view.position.epoch, id, epaxos.Command{}))
 	}
 }
 
