@@ -42,6 +42,8 @@ promises, 120 runs with a 12 s absence and two rollbacks within 2 s of its end l
 - **One rollback split a cluster of any size.** The founder returned with its disk from the bootstrap, was a quorum by itself,
   and reused the number of the next configuration. 16 of 20 runs never became healthy. A wait for contact would depend on
   timing, so configuration epochs now jump when a cluster first has three voters, and the fork always loses.
+- **Dropped verdicts after a power loss.** A voter does not act for 2 s after it has rejoined, and a verdict from that time
+  was repeated only 3 to 5 s later. It is now deferred. In 60 seeds of fault case 1, the slowest resumption fell from 15.5 to 14.2 s.
 
 ## Not solved
 

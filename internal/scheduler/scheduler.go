@@ -111,8 +111,12 @@ func (s *Scheduler) handleVerdict(verdict detector.Verdict) {
 			s.proposer.proposeFailover(node)
 		}
 	}
+	delay := s.view.getRemainingSettleTime()
 	if verdict.IsDuplicate {
-		s.view.env.Clock.AfterFunc(time.Duration(max(1, s.view.rankSelf(verdict.Node.Member.Name)))*s.view.getBackoff(), proposeFailover)
+		delay += time.Duration(max(1, s.view.rankSelf(verdict.Node.Member.Name))) * s.view.getBackoff()
+	}
+	if delay > 0 {
+		s.view.env.Clock.AfterFunc(delay, proposeFailover)
 	} else {
 		proposeFailover()
 	}

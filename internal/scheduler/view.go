@@ -30,11 +30,15 @@ type view struct {
 
 // canAct reports whether this node may propose commands of its own accord.
 func (v *view) canAct() bool {
-	if !v.control.IsVoter() || !v.state.IsLive(v.env.Self) {
-		return false
+	return v.control.IsVoter() && v.state.IsLive(v.env.Self) && v.getRemainingSettleTime() == 0
+}
+
+// getRemainingSettleTime returns what is left of restartSettleTime after this node has joined again.
+func (v *view) getRemainingSettleTime() time.Duration {
+	if own, found := v.state.Node(v.env.Self.Name); !found || own.JoinCount == 1 {
+		return 0
 	}
-	own, _ := v.state.Node(v.env.Self.Name)
-	return own.JoinCount == 1 || v.history.getUptime(own.Member.Name) >= restartSettleTime
+	return max(0, restartSettleTime-v.history.getUptime(v.env.Self.Name))
 }
 
 // getBackoff returns the time within which another voter's command normally reaches this node's state.
