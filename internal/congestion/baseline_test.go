@@ -21,3 +21,20 @@ func TestPathForgetsAnUplinkQueueThatWasOnlyJitter(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, path.WindowBytes(), initialWindow)
 }
+
+func TestWindowRecoversFromDelayInBothDirectionsBeforeTheLongRebasePeriod(t *testing.T) {
+	const initialRTT, addedOneWayDelay = 58 * time.Millisecond, 55 * time.Millisecond
+	path, now := NewUplink().NewPath(), time.Now()
+	runRound := func(roundTripTime time.Duration) {
+		now = now.Add(roundTripTime)
+		path.SetBytesInFlight(path.WindowBytes())
+		require.False(t, path.CanSend(true))
+		sample := path.DiscountReverseDelay(roundTripTime, NewTimestamp(now.Add(-roundTripTime/2)), now)
+		path.RecordAck(now, path.uplink.window.size, sample, roundTripTime)
+	}
+	runRound(initialRTT)
+	for start := now; path.baseline.minRTT == initialRTT; runRound(initialRTT + 2*addedOneWayDelay) {
+		require.Less(t, now.Sub(start), longRebasePeriod/2)
+	}
+	require.Equal(t, initialWindow, path.WindowBytes())
+}

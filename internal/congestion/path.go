@@ -166,6 +166,10 @@ func (p *Path) classifyLoad(now time.Time) load {
 		return loadFull
 	case p.window.size == minWindow:
 		return loadMinimum
+	case p.uplink.window.size == minWindow && p.window.size <= 2*minWindow && p.reverse.excess > maxCountedReverseDelay:
+		// The additive increase can keep the window of a longer path just above minWindow. Its acknowledgements are late
+		// too, unlike those of a receiver with many senders.
+		return loadMinimum
 	case min(p.window.size, p.uplink.window.size) <= 2*minWindow:
 		return loadNearMinimum
 	case p.window.isLimited, p.uplink.queueDelay > 0:
