@@ -45,6 +45,7 @@ type fakeCluster struct {
 	revokedNodes  []string
 	publishError  error
 	receivedCount int
+	batchCount    int
 	results       [partitionCount][]*furrowv1.Result
 	producers     [partitionCount]map[string]*furrowv1.ProducerPosition
 	cursors       [partitionCount]uint64
@@ -166,6 +167,7 @@ func (n *fakeNode) PublishStream(
 	}
 	var acknowledged uint64
 	return serveFakeStream(ctx, n, stream, func(request *furrowv1.PublishStreamRequest) error {
+		n.batchCount++
 		if n.receivedCount += len(request.GetMessages()); n.publishError != nil {
 			return n.publishError
 		}

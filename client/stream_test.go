@@ -224,7 +224,8 @@ func TestProducerRetriesAfterBackpressure(t *testing.T) {
 		require.InDelta(t, 60, acceptedCount, 4)
 
 		cluster.runLocked(func() {
-			require.Less(t, cluster.receivedCount, 2*acceptedCount, "each retry sent the whole window")
+			require.Less(t, cluster.receivedCount, acceptedCount+cluster.batchCount, "a retry sent more than one message")
+			require.Less(t, cluster.batchCount, 80, "retries in 20 s at the shortest interval of the backoff")
 			cluster.publishError = nil
 		})
 		require.NoError(t, producer.Close(cluster.ctx))

@@ -75,14 +75,13 @@ func TestParseNamesTheMistake(t *testing.T) {
 }
 
 func TestDistributionsHaveTheirMedian(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
 	for distribution, expected := range map[RandomSize]float64{
 		{Constant: 7}:                               7,
 		{Kind: Exponential, Mean: 1000}:             693,
 		{Kind: Uniform, Min: 1000, Max: 3000}:       2000,
 		{Kind: Lognormal, Median: 1000, Sigma: 1.2}: 1000,
 	} {
-		samples := make([]float64, 20_000)
+		random, samples := rand.New(rand.NewPCG(1, 1)), make([]float64, 20_000)
 		for index := range samples {
 			samples[index] = float64(distribution.Draw(random))
 		}
