@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -21,7 +22,22 @@ import (
 // maxUnflushedCount bounds the results that wait for their acknowledgement while output is continuous.
 const maxUnflushedCount = 1024
 
-// resultPrinter is one run of the consume command. It acknowledges a result only after it has written it.
+// pipePollInterval is how often an idle command checks whether the results in its output pipe have been read.
+const pipePollInterval = 100 * time.Millisecond
+
+type pipeState struct {
+	unreadBytes int64
+	isClosed    bool
+}
+
+// printedResult is a result whose line ends at endOffset of the output.
+type printedResult struct {
+	client.Result
+	endOffset int64
+}
+
+// resultPrinter is one run of the consume command. It acknowledges a result only after it has written it,
+// and it has left the output pipe, if there is one.
 type resultPrinter struct {
 	*invocation
 	config          client.ConsumerConfig
@@ -30,9 +46,11 @@ type resultPrinter struct {
 	isJSON          bool
 	outputDirectory string
 
-	consumer  *client.Consumer
-	output    *bufio.Writer
-	unflushed []client.Result
+	consumer       *client.Consumer
+	output         *bufio.Writer
+	unacknowledged []printedResult
+	unflushedCount int
+	printedBytes   int64
 }
 
 // resultRecord is the JSON form of a result. Exactly one of its last three fields is present.
@@ -96,7 +114,7 @@ func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
 	// The cursor is committed after a signal too, so that the next run repeats nothing.
 	closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), p.timeout)
 	defer cancelClose()
-	return p.explainTimeout(cmp.Or(err, p.flushOutput(), p.consumer.Close(closeCtx)))
+	return p.explainTimeout(cmp.Or(err, p.finishOutput(), p.consumer.Close(closeCtx)))
 }
 
 func (p *resultPrinter) printResults(ctx context.Context) error {
@@ -109,8 +127,9 @@ func (p *resultPrinter) printResults(ctx context.Context) error {
 			return err
 		}
 		result.Payload = nil
-		p.unflushed = append(p.unflushed, result)
-		if p.consumer.BufferedCount() == 0 || len(p.unflushed) >= maxUnflushedCount {
+		p.unacknowledged = append(p.unacknowledged, printedResult{result, p.printedBytes})
+		p.unflushedCount++
+		if p.consumer.BufferedCount() == 0 || p.unflushedCount >= maxUnflushedCount {
 			if err := p.flushOutput(); err != nil {
 				return err
 			}
@@ -127,6 +146,18 @@ func (p *resultPrinter) receiveResult(ctx context.Context) (client.Result, error
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, p.timeout)
 		defer cancel()
+	}
+	for len(p.unacknowledged) > 0 && p.consumer.BufferedCount() == 0 && ctx.Err() == nil {
+		pollCtx, cancel := context.WithTimeout(ctx, pipePollInterval)
+		result, err := p.consumer.Receive(pollCtx)
+		hasTimedOut := err != nil && pollCtx.Err() != nil
+		cancel()
+		if !hasTimedOut {
+			return result, err
+		}
+		if err := p.flushOutput(); err != nil {
+			return client.Result{}, err
+		}
 	}
 	return p.consumer.Receive(ctx)
 }
@@ -150,6 +181,7 @@ func (p *resultPrinter) printResult(result client.Result) (err error) {
 	}
 	if err == nil {
 		_, err = fmt.Fprintf(p.output, "%s\n", line)
+		p.printedBytes += int64(len(line)) + 1
 	}
 	return err
 }
@@ -159,14 +191,31 @@ func (p *resultPrinter) flushOutput() error {
 		return err
 	}
 	if err := p.syncOutput(); err != nil {
-		p.unflushed = nil // Linux reports a write error to only one fsync, so a later success proves nothing.
+		p.unacknowledged = nil // Linux reports a write error to only one fsync, so a later success proves nothing.
 		return err
 	}
-	for _, result := range p.unflushed {
-		p.consumer.Acknowledge(result)
+	pipe := inspectPipe(p.OutOrStdout())
+	p.unflushedCount = 0
+	p.acknowledgeResults(p.printedBytes - pipe.unreadBytes)
+	if pipe.isClosed && len(p.unacknowledged) > 0 {
+		return fmt.Errorf("the reader of standard output left %d results unread; the next run repeats them", len(p.unacknowledged))
 	}
-	p.unflushed = p.unflushed[:0]
 	return nil
+}
+
+// finishOutput also acknowledges the results in an open pipe, whose reader may be waiting for this process to exit.
+func (p *resultPrinter) finishOutput() error {
+	err := p.flushOutput()
+	if err == nil {
+		p.acknowledgeResults(p.printedBytes)
+	}
+	return err
+}
+
+func (p *resultPrinter) acknowledgeResults(endOffset int64) {
+	for ; len(p.unacknowledged) > 0 && p.unacknowledged[0].endOffset <= endOffset; p.unacknowledged = p.unacknowledged[1:] {
+		p.consumer.Acknowledge(p.unacknowledged[0].Result)
+	}
 }
 
 func newConsumerCommand(connector *connector) *cobra.Command {

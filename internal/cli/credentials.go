@@ -112,7 +112,7 @@ func checkNoCredentials(directory string) error {
 }
 
 func isCredentialFile(path string) bool {
-	if filepath.Base(path) == devcluster.ClientConfigFile {
+	if extension := filepath.Ext(path); extension == ".yaml" || extension == ".yml" {
 		config, err := client.LoadConfig(path)
 		return err == nil && config.Token != ""
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -31,6 +32,9 @@ func TestDefaultsLoseNoResultAndLeakNoKey(t *testing.T) {
 	c := startCluster(t, 3)
 	c.requireFailure("authority.pem holds cluster credentials",
 		"{name: leak, stages: [{name: run, command: [python3, main.py], artifact: .}]}", "pipeline", "submit", "-")
+	c.writeConfig(c.createToken("admin"))
+	c.requireFailure("other.yaml holds cluster credentials",
+		"{name: leak, stages: [{name: run, command: [python3, main.py], artifact: other.yaml}]}", "pipeline", "submit", "-")
 
 	for _, name := range []string{"north", "south"} {
 		c.submitCountingPipeline(name)
@@ -160,4 +164,23 @@ func TestLargestPipelineFileSurvivesARestart(t *testing.T) {
 	c.stopDev()
 	c.startDev()
 	c.requireDelivery("large", 1, 3)
+}
+
+func TestConsumeKeepsTheResultsThatAFailedReaderLeftInItsPipe(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells the writer of a pipe how much is unread")
+	}
+	c := startCluster(t, 3)
+	c.submitCountingPipeline("survey")
+	c.runCommand("line-1\n", "publish", "survey")
+	command := c.newCommand(t.Context(), "consume", "survey", "--consumer", "test", "--follow")
+	pipe, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	_, err = pipe.Read(make([]byte, 1))
+	require.NoError(t, err)
+	require.NoError(t, pipe.Close())
+	require.NoError(t, command.Process.Signal(os.Interrupt))
+	_ = command.Wait()
+	require.Equal(t, "1 line-1\n", c.runCommand("", "consume", "survey", "--consumer", "test"))
 }
