@@ -25,5 +25,5 @@ the life of the cluster.
 ## Remaining exposure
 
 A node that has not received the revocation still accepts the token: one in a minority partition, or one with an empty
-disk before it joins. Refusing all tokens there would also refuse `bootstrap`, `recover` and `cluster status`. A forced
-recovery can lose a revocation, like any other recent change.
+disk before it joins. Refusing all tokens there would also refuse `recover` and `cluster status`. A forced
+recovery can lose a revocation, like any other recent change. [No token](access-defaults.md#revocations) allows `bootstrap`.
