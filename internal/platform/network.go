@@ -101,6 +101,8 @@ type Network interface {
 	RoundTripTime(name string) time.Duration
 	// QueuedBytes returns the size of the messages to the named node that have not been transmitted yet.
 	QueuedBytes(name string) int
+	// ThrottleInboundBulk asks all peers to send this node ClassBulk at a minimal rate, from now until duration has passed.
+	ThrottleInboundBulk(duration time.Duration)
 }
 
 // HandleMessages registers a handler for the decoded messages of service. Malformed messages are logged and dropped.

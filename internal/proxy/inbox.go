@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"math"
+	"slices"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/ident"
@@ -217,6 +218,11 @@ func (b *Inbox) CountBacklog() uint64 {
 		}
 	}
 	return count
+}
+
+// IsReceiving reports whether an upstream task has yet to answer, or to send committed messages for which it has credit.
+func (b *Inbox) IsReceiving() bool {
+	return slices.ContainsFunc(b.inputs, func(in *input) bool { return in.subscription != nil && in.subscription.isReceiving() })
 }
 
 // Err returns a DataUnavailable error if an upstream log does not hold the next message.

@@ -89,6 +89,10 @@ func (p *Proxy) Subscribe(config SubscriptionConfig) *Subscription {
 // EndSequence returns the highest sequence number of the edge that is known to be committed.
 func (s *Subscription) EndSequence() uint64 { return max(s.endSequence, s.assembler.position.Sequence) }
 
+func (s *Subscription) isReceiving() bool {
+	return s.deliveryCount == 0 || s.assembler.position.Sequence < s.endSequence && s.receivedBytes < s.grantedBytes
+}
+
 // GrantCredit reports that messages of the given total Size have been consumed.
 func (s *Subscription) GrantCredit(bytes int) {
 	s.unconsumedBytes = max(0, s.unconsumedBytes-bytes)

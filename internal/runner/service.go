@@ -3,7 +3,8 @@
 // Reading order: Service follows the control state and starts an ownedTask for each assignment. An ownedTask
 // recovers the task's log and connects the parts around it. Its supervisor launches the task's code: a
 // replayer brings the instance to the end of the log, then a processor runs new steps. The checkpointer bounds that
-// replay, and the requestServer answers gateways. A standby does in advance whatever needs no ownership.
+// replay, and the requestServer answers gateways. A standby does in advance whatever needs no ownership, and the
+// downlinkScheduler keeps that work from delaying a takeover.
 package runner
 
 import (
@@ -34,6 +35,7 @@ type dependencies struct {
 	logs     *replog.Service
 	launcher executor.Launcher
 	proxy    *proxy.Proxy
+	downlink *downlinkScheduler
 }
 
 // Service runs every task whose owner is this incarnation of this node.
@@ -47,7 +49,7 @@ type Service struct {
 // New starts the Service.
 func New(env platform.Env, control proxy.Control, detector Detector, logs *replog.Service, launcher executor.Launcher) *Service {
 	s := &Service{
-		dependencies: &dependencies{env: env, control: control, logs: logs, launcher: launcher},
+		dependencies: &dependencies{env: env, control: control, logs: logs, launcher: launcher, downlink: newDownlinkScheduler(env)},
 		tasks:        map[ident.TaskID]*ownedTask{},
 	}
 	s.proxy = proxy.New(env, proxy.Config{Control: control, Replicas: logs, Service: platform.ServiceDelivery, OnMessage: s.handleMessage})

@@ -38,6 +38,8 @@ type standby struct {
 	// isCaching means that all inputs after the checkpoint at checkpointIndex are copied to this node's disk.
 	isCaching       bool
 	checkpointIndex uint64
+	// hasEnded means that this node has become the owner, or that another one is the standby.
+	hasEnded bool
 }
 
 func newStandby(shared *dependencies, id ident.TaskID) *standby {
@@ -81,6 +83,7 @@ func (s *standby) setTakeoverLikely(isLikely bool) {
 	}
 	s.isTakeoverLikely = isLikely
 	if isLikely {
+		s.downlink.addTakeover(func() bool { return s.isTakeoverLikely && !s.hasEnded })
 		s.logs.Prepare(s.id)
 		s.ensureSessions()
 	}
@@ -98,32 +101,40 @@ func (s *standby) setTakeoverLikely(isLikely bool) {
 	}
 }
 
-// followCheckpoints keeps the inputs since the last checkpoint on disk, if they are too many to fetch on demand.
-func (s *standby) followCheckpoints() {
+// followCheckpoints keeps the inputs since the last checkpoint on disk, if they are too many to fetch on demand. Unless
+// mayStart, it only maintains an existing cache. It reports whether the task needed a new one.
+func (s *standby) followCheckpoints(mayStart bool) (needsStart bool) {
 	if s.isTakeoverLikely {
-		return
+		return false
 	}
 	if proxy.MustEvictCache(s.env.Store) {
 		s.closeInbox()
 		s.checkpointIndex = 0
-		return
+		return false
 	}
 	index := s.replica.FindCheckpointIndex()
 	if index == s.checkpointIndex || !s.isCaching && !proxy.HasCacheRoom(s.env.Store) {
-		return
+		return false
 	}
 	checkpoint, found := s.replica.ReadCheckpoint(index)
+	needsCache := found && getIntervalBytes(int64(checkpoint.SnapshotBytes)) > maxOnDemandBytes
+	if needsStart = needsCache && !s.isCaching; needsStart && !mayStart {
+		return true
+	}
 	if found {
 		s.checkpointIndex = index
 	}
-	if !found || getIntervalBytes(int64(checkpoint.SnapshotBytes)) <= maxOnDemandBytes {
+	if !needsCache {
 		s.closeInbox()
-		return
+		return false
 	}
 	s.seekInbox(checkpoint.Inputs)
 	s.inbox.EnableCache()
 	s.isCaching = true
+	return needsStart
 }
+
+func (s *standby) isFillingCache() bool { return !s.hasEnded && s.isCaching && s.inbox.IsReceiving() }
 
 func (s *standby) seekInbox(positions steplog.InputPositions) {
 	if s.inbox == nil {

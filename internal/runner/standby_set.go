@@ -48,6 +48,7 @@ func (s *standbySet) promote(id ident.TaskID) preparation {
 		return preparation{}
 	}
 	promoted.cancelLoad()
+	promoted.hasEnded = true
 	delete(s.standbys, id)
 	return promoted.preparation
 }
@@ -82,6 +83,7 @@ func (s *standbySet) reconcileStandby(id ident.TaskID) {
 	case existing != nil && !isStandby:
 		existing.closeInbox()
 		existing.closeInstance()
+		existing.hasEnded = true
 		delete(s.standbys, id)
 	}
 }
@@ -111,7 +113,9 @@ func (s *standbySet) checkOwner(existing *standby) {
 func (s *standbySet) tick() {
 	s.tickCount++
 	for _, existing := range s.listStandbys() {
-		existing.followCheckpoints()
+		if needsStart := existing.followCheckpoints(false); needsStart {
+			s.downlink.queueCacheFill(existing)
+		}
 		if s.tickCount%ticksPerRenewal == 0 {
 			s.renew(existing)
 		}

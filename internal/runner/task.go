@@ -58,7 +58,15 @@ func startTask(shared *dependencies, record *controlstate.Task, pipeline *contro
 	t.supervisor = newSupervisor(t, prepared.instance)
 	t.announceDownstream()
 	t.loadLocalHistory(prepared.wasStandby)
+	if isTakeover := record.Witnesses.Generation > 0; isTakeover {
+		t.downlink.addTakeover(t.needsDownlink)
+	}
 	return t
+}
+
+// needsDownlink reports whether the task waits for its log or for a backlog of inputs.
+func (t *ownedTask) needsDownlink() bool {
+	return !t.isClosed && (!t.isLogOpen || t.writer == nil || t.inbox.IsReceiving())
 }
 
 // announceDownstream tells consumers to subscribe here. Their standbys may be taking over at the same time.

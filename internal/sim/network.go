@@ -215,6 +215,9 @@ func (n *network) RoundTripTime(string) time.Duration {
 func (*network) Forget(string)            {}
 func (*network) SetAddress(_, _ string)   {}
 func (*network) ScheduleHandshake(string) {}
-func (*network) EnsureSession(string)     {}
-func (*network) HasSession(string) bool   { return true }
-func (*network) QueuedBytes(string) int   { return 0 }
+
+// ThrottleInboundBulk has no effect, because simulated downlinks have no bandwidth limit.
+func (*network) ThrottleInboundBulk(time.Duration) {}
+func (*network) EnsureSession(string)              {}
+func (*network) HasSession(string) bool            { return true }
+func (*network) QueuedBytes(string) int            { return 0 }

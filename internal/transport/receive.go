@@ -117,7 +117,7 @@ func (p *peer) handleContent(packetNumber uint64, c *content, now time.Time) {
 	p.markActive()
 	p.recordHeard(now)
 	if c.flags&flagAck != 0 {
-		p.handleAck(c.ack, c.flags&flagPaused != 0, now)
+		p.handleAck(c.ack, c.flags, now)
 	}
 	inbox := p.transport.inbox
 	if c.flags&flagHeartbeat != 0 && inbox.hasCapacity(platform.ClassHeartbeat, maxInboxBytes) {

@@ -45,8 +45,8 @@ type flight struct {
 	// progressTime is the time of the last ack of anything new, or of the first message after an idle period.
 	progressTime  time.Time
 	lastProbeTime time.Time
-	// isPaused is the flagPaused of the last ack.
-	isPaused bool
+	// isPaused and isBulkThrottled are the flags of the last ack.
+	isPaused, isBulkThrottled bool
 }
 
 func (p *peer) recordSent(sent sentSpan) {
@@ -60,7 +60,7 @@ func (p *peer) recordSent(sent sentSpan) {
 	}
 }
 
-func (p *peer) handleAck(received ack, isPaused bool, now time.Time) {
+func (p *peer) handleAck(received ack, flags byte, now time.Time) {
 	f, ackedEnd := &p.flight, received.packets.end()
 	if ackedEnd > p.nextPacketNumber || ackedEnd < f.ackedEnd {
 		return
@@ -80,7 +80,7 @@ func (p *peer) handleAck(received ack, isPaused bool, now time.Time) {
 		p.recordRTT(now.Sub(newest.sendTime) - received.delay)
 		p.forwardRTT = p.path.DiscountReverseDelay(p.latestRTT, received.sendTime, now)
 	}
-	f.ackedEnd, f.isPaused = ackedEnd, isPaused
+	f.ackedEnd, f.isPaused, f.isBulkThrottled = ackedEnd, flags&flagPaused != 0, flags&flagBulkThrottled != 0
 	p.detectLosses(now)
 	if !hasProgress {
 		return

@@ -43,6 +43,8 @@ func (p *peer) findSendableLane(maxClass platform.Class, now time.Time) (id lane
 		return 0, false
 	case id == laneExpress:
 		return id, true
+	case id == laneBulk && p.flight.isBulkThrottled && p.path.BytesInFlight() > 0:
+		return 0, false
 	case p.flight.isPaused && class != platform.ClassUrgent, !p.path.CanSend(class == platform.ClassBulk):
 		return 0, false
 	default:
@@ -165,6 +167,9 @@ func (w *trainWriter) startPacket(flags byte) {
 		w.plaintext[0] |= flagAck
 		if !p.transport.inbox.hasCapacity(platform.ClassData, pauseInboxBytes) {
 			w.plaintext[0] |= flagPaused
+		}
+		if w.now.Before(p.transport.bulkThrottleEndTime) {
+			w.plaintext[0] |= flagBulkThrottled
 		}
 	}
 }

@@ -57,6 +57,8 @@ type Transport struct {
 	stats              Stats
 	scheduler          scheduler
 	earlyPackets       []earlyPacket
+	// Acks carry flagBulkThrottled until bulkThrottleEndTime.
+	bulkThrottleEndTime time.Time
 	// content and sendBuffer are reused for each packet.
 	content    content
 	sendBuffer []byte
@@ -205,6 +207,13 @@ func (t *Transport) QueuedBytes(name string) (unsentBytes int) {
 		}
 	}
 	return unsentBytes
+}
+
+// ThrottleInboundBulk implements platform.Network.
+func (t *Transport) ThrottleInboundBulk(duration time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.bulkThrottleEndTime = time.Now().Add(duration)
 }
 
 // updatePeer runs update with the mutex held, unless name is this node.

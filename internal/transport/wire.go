@@ -22,6 +22,8 @@ const (
 	// flagAckRequest asks for an ack without delay.
 	flagAckRequest
 	flagHeartbeat
+	// flagBulkThrottled accompanies an ack while the sender needs its downlink. It limits laneBulk to one packet in flight.
+	flagBulkThrottled
 
 	// maxFragmentHeaderBytes allows four bytes for each of the values below 2^28.
 	maxFragmentHeaderBytes = 2 + binary.MaxVarintLen64 + 3*4 + 2
