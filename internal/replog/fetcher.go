@@ -3,16 +3,23 @@ package replog
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/replog/replogpb"
 )
 
-// maxFetchBytes bounds the entries of one reply, unless it has only one.
-const maxFetchBytes = 256 << 10
+const (
+	// maxFetchBytes bounds the entries of one reply, unless it has only one.
+	maxFetchBytes = 256 << 10
+	// maxReadAheadCount bounds the concurrent fetches that precede the calls of Log.Read.
+	maxReadAheadCount = 4
+)
 
 // fetcher copies entries from other replicas to the local one, for adoption, repair and Log.Read. A fetch tries its
-// sources in turn, and then all of them every maxRetryDelay.
+// sources in turn, and then all of them every maxRetryDelay. It waits longer for a source that answers probes: the
+// reply is then slow because a link is full, and a second copy would add to that.
 type fetcher struct {
 	*session
 	*content
@@ -26,6 +33,8 @@ type fetch struct {
 	index, lastIndex uint64
 	maxBytes         int
 	isRepair         bool
+	// prefersSecondSource spreads concurrent fetches over two uplinks.
+	prefersSecondSource bool
 	// done is set for Log.Read.
 	done func([]Entry)
 
@@ -33,19 +42,44 @@ type fetch struct {
 	// source is the node of the last attempt. It is empty once every source has failed.
 	source        string
 	isUnavailable bool
+	// transferDeadline is how long source is awaited if it answers probes.
+	transferDeadline time.Duration
 }
 
 func (f *fetcher) start(started *fetch) { f.fetches = append(f.fetches, started) }
 
+// startRead starts the fetches for Log.Read. If maxBytes exceeds one reply, done gets the first entry alone, and the
+// missing entries after it are fetched in concurrent parts for the next calls.
+func (f *fetcher) startRead(from uint64, maxBytes int, done func([]Entry)) {
+	lastIndex, partCount := min(f.lastIndex, f.layout.FindHeld(f.localExtents(), from)-1), maxReadAheadCount
+	isRequested := false
+	for _, pending := range f.fetches {
+		isRequested = isRequested || !pending.isRepair && pending.index == from && pending.maxBytes >= maxFetchBytes
+		if !pending.isRepair && pending.index > from {
+			lastIndex, partCount = min(lastIndex, pending.index-1), partCount-1
+		}
+	}
+	if maxBytes <= maxFetchBytes || partCount <= 0 || isRequested || !admitsBytes(f.env.Store.Usage(), platform.ClassBulk, maxBytes) {
+		f.start(&fetch{index: from, lastIndex: lastIndex, maxBytes: maxBytes, done: done})
+		return
+	}
+	f.start(&fetch{index: from, lastIndex: from, done: done})
+	for index := from + 1; index <= lastIndex; partCount-- {
+		partEnd := index + (lastIndex-index)/uint64(partCount)
+		f.start(&fetch{index: index, lastIndex: partEnd, maxBytes: maxFetchBytes, prefersSecondSource: partCount%2 == 1})
+		index = partEnd + 1
+	}
+}
+
 func (f *fetcher) cancelAll() { f.fetches = nil }
 
 func (f *fetcher) isFetching(index uint64) bool {
-	return slices.ContainsFunc(f.fetches, func(pending *fetch) bool { return pending.index == index })
+	return slices.ContainsFunc(f.fetches, func(pending *fetch) bool { return pending.index == index && !pending.isRepair })
 }
 
-func (f *fetcher) isRepairing(firstIndex, lastIndex uint64) bool {
+func (f *fetcher) isFetchingAny(firstIndex, lastIndex uint64) bool {
 	return slices.ContainsFunc(f.fetches, func(pending *fetch) bool {
-		return pending.isRepair && pending.index <= lastIndex && firstIndex <= pending.lastIndex
+		return pending.index <= lastIndex && firstIndex <= pending.lastIndex
 	})
 }
 
@@ -69,17 +103,25 @@ func (f *fetcher) findUnavailable() (index uint64, found bool) {
 }
 
 func (f *fetcher) sendRequests() {
-	for _, pending := range f.fetches {
-		if !f.hasPassed(pending.request.deadline) {
+	for position, pending := range f.fetches {
+		isDuplicate := slices.ContainsFunc(f.fetches[:position], func(earlier *fetch) bool {
+			return earlier.index == pending.index && !earlier.isRepair
+		})
+		if isDuplicate || !f.hasPassed(pending.request.deadline) || f.extendDeadline(pending) {
 			continue
 		}
 		sources, timeout := f.listSources(pending.index), maxRetryDelay
+		if pending.prefersSecondSource && len(sources) > 1 && f.detector.Health(sources[1]) == detector.Alive {
+			sources[0], sources[1] = sources[1], sources[0]
+		}
 		attempt := pending.request.attemptCount
 		pending.source, pending.isUnavailable = "", attempt > len(sources)
 		if attempt < len(sources) {
 			pending.source, sources = sources[attempt], sources[attempt:attempt+1]
 			if !pending.isRepair {
 				timeout = 2 * computeReplyTimeout(f.env, pending.source)
+				pending.transferDeadline = f.env.Clock.Now() + maxTransferAllowance
+				f.peers.probe(pending.source)
 			}
 		}
 		f.recordAttempt(&pending.request, timeout)
@@ -98,6 +140,18 @@ func (f *fetcher) sendRequests() {
 	}
 }
 
+// extendDeadline postpones the next attempt of pending and returns true, if its source answers probes.
+func (f *fetcher) extendDeadline(pending *fetch) bool {
+	now, timeout := f.env.Clock.Now(), 2*computeReplyTimeout(f.env, pending.source)
+	if source := f.peers.get(pending.source); now >= pending.transferDeadline || source.answerTime < min(source.probeTime, now-timeout) {
+		return false
+	}
+	f.peers.probe(pending.source)
+	pending.request.deadline = now + timeout
+	f.alarm.FireWithin(timeout)
+	return true
+}
+
 // handleReply accepts entries from any node and any attempt, because epoch and index name their content.
 func (f *fetcher) handleReply(from string, entries *replogpb.Entries) {
 	_, byteCount, isValid := measureEntries(entries)
@@ -112,7 +166,7 @@ func (f *fetcher) handleReply(from string, entries *replogpb.Entries) {
 	case byteCount == 0:
 		for _, pending := range f.fetches {
 			if isRequested(pending) && pending.source == from {
-				pending.request.deadline = 0
+				pending.request.deadline, pending.transferDeadline = 0, 0
 			}
 		}
 	case f.fetches[position].done == nil || admitsBytes(f.env.Store.Usage(), platform.ClassBulk, byteCount):
@@ -127,7 +181,10 @@ func (f *fetcher) handleReply(from string, entries *replogpb.Entries) {
 func (f *fetcher) finishNext() (found bool) {
 	for position, pending := range f.fetches {
 		if pending.index < f.firstIndex {
-			pending.index, pending.request = f.firstIndex, retry{}
+			pending.index, pending.request, pending.transferDeadline = f.firstIndex, retry{}, 0
+			if pending.done != nil {
+				pending.lastIndex = f.lastIndex
+			}
 		}
 		if pending.index > pending.lastIndex || f.isStoredLocally(pending.index) {
 			if f.take(position).done != nil {

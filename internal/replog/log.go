@@ -110,7 +110,7 @@ func (l *Log) Read(from uint64, maxBytes int, done func([]Entry)) {
 		done(l.readLocal(from, maxBytes))
 		return
 	}
-	l.fetcher.start(&fetch{index: from, lastIndex: l.lastIndex, maxBytes: maxBytes, done: done})
+	l.fetcher.startRead(from, maxBytes, done)
 	l.schedule()
 }
 

@@ -47,7 +47,8 @@ func (o *outbox) send(to string, class platform.Class, message *replogpb.Message
 		limit = maxUrgentBatchBytes
 	}
 	batch, byteCount := o.getBatch(route{to, class}), message.SizeVT()+messageFramingBytes
-	if len(batch.messages) > 0 && batch.byteCount+byteCount > limit {
+	// A batch arrives as a whole, so a large reply to a read would delay the messages before it.
+	if len(batch.messages) > 0 && (batch.byteCount+byteCount > limit || message.GetReadReply() != nil) {
 		o.transmit(batch)
 	}
 	batch.messages = append(batch.messages, message)

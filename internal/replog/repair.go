@@ -175,7 +175,7 @@ func (l *Log) sendRepair(budgetBytes int) {
 		_, segmentEnd := l.layout.FindSegment(index)
 		if !admitsBytes(l.env.Store.Usage(), platform.ClassBulk, 0) {
 			l.pollDisk(l.env.Self.Name)
-		} else if !l.fetcher.isRepairing(index, segmentEnd) {
+		} else if !l.fetcher.isFetchingAny(index, segmentEnd) {
 			l.fetcher.start(&fetch{index: index, lastIndex: segmentEnd, maxBytes: maxWriteBytes, isRepair: true})
 		}
 		index = l.layout.FindMissing(l.localExtents(), segmentEnd+1)

@@ -104,6 +104,14 @@ func (t *ownedTask) loadLocalHistory(wasStandby bool) {
 func (t *ownedTask) OnAdopted(lastIndex uint64) {
 	t.cancelLoad()
 	t.cancelLoad = steplog.LoadHistory(t.env.Clock, t.log, lastIndex, t.localHistory, t.finishRecovery)
+	if t.localHistory == nil && t.inbox.HasUpstream() {
+		// The history may have to come from other nodes. The inputs for its replay travel meanwhile.
+		steplog.LoadCheckpointInputs(t.log, lastIndex, func(inputs steplog.InputPositions) {
+			if t.writer == nil {
+				t.inbox.Seek(inputs)
+			}
+		})
+	}
 	t.localHistory = nil
 }
 

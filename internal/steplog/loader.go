@@ -26,6 +26,28 @@ func LoadHistory(clock platform.Clock, log Reader, lastIndex uint64, prefix *His
 	}
 }
 
+// LoadCheckpointInputs passes done the input positions of the checkpoint from which LoadHistory would start. It reads
+// only two entries, and never calls done unless they describe a snapshot. done may run from within this call.
+func LoadCheckpointInputs(log Reader, lastIndex uint64, done func(InputPositions)) {
+	log.Read(lastIndex, 1, func(last []replog.Entry) {
+		if len(last) == 0 {
+			return
+		}
+		index, err := findCheckpointIndex(last[0])
+		if err != nil || index == 0 {
+			return
+		}
+		log.Read(index, 1, func(first []replog.Entry) {
+			if len(first) == 0 {
+				return
+			}
+			if record, isComplete, _ := new(Decoder).Decode(first[0]); isComplete && record.Checkpoint.GetHasSnapshot() {
+				done(summarizeCheckpoint(record).Inputs)
+			}
+		})
+	})
+}
+
 type loader struct {
 	log             Reader
 	lastIndex       uint64

@@ -82,9 +82,13 @@ func (r LocalReplica) ReadCheckpoint(index uint64) (CheckpointSummary, bool) {
 	if !found || record.Checkpoint == nil {
 		return CheckpointSummary{}, false
 	}
+	return summarizeCheckpoint(record), true
+}
+
+func summarizeCheckpoint(record Record) CheckpointSummary {
 	state := decodeState(record.Checkpoint.State)
 	state.apply(record)
-	return CheckpointSummary{SnapshotBytes: record.Checkpoint.SnapshotBytes, Inputs: state.inputs}, true
+	return CheckpointSummary{SnapshotBytes: record.Checkpoint.SnapshotBytes, Inputs: state.inputs}
 }
 
 // IsCheckpointCurrent reports whether this copy's committed entries reach into epoch, and the entries that follow
