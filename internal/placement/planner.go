@@ -43,6 +43,8 @@ type nodeLoad struct {
 	// owned and standby are sums of controlstate.Task.Load. owned includes the node's vote.
 	owned, standby int
 	reserved       reservation
+	// newStandbyCount is the number of planned roles as standby, each of which needs a copy of a log.
+	newStandbyCount int
 }
 
 // NewPlanner returns a Planner without planned changes.
@@ -75,6 +77,9 @@ func (p *Planner) SetRoles(id ident.TaskID, owner ident.Member, standby string) 
 	if loads := p.standbyLoads[recorded.Owner.Name]; loads != nil {
 		loads[updated.Standby] -= updated.Load()
 		loads[standby] += updated.Load()
+	}
+	if standby != "" && standby != recorded.Standby && !recorded.Owner.IsZero() {
+		p.getLoad(standby).newStandbyCount++
 	}
 	updated.Owner, updated.Standby = owner, standby
 	p.countRoles(&updated, 1)

@@ -13,8 +13,9 @@ const (
 	maxRatedCount = 128
 )
 
-// conditionCosts is the conflict cost of a node that may be about to fail.
-var conditionCosts = [...]int{Flapping: 150 * controlstate.MinLoad, Suspected: 500 * controlstate.MinLoad}
+// conditionCosts is the conflict cost of a node that may be about to fail. That of Flapping is a small part of a
+// link, so that the stable nodes of a fleet under heavy churn are not overloaded.
+var conditionCosts = [...]int{Flapping: 20 * controlstate.MinLoad, Suspected: 500 * controlstate.MinLoad}
 
 // rating is the cost of giving a role to a node. Its unit is that of controlstate.Task.Load.
 type rating struct {

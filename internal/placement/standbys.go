@@ -13,6 +13,8 @@ const (
 	costStandbyIsConsumer       = 30 * controlstate.MinLoad
 	costStandbyOwnerZone        = 200 * controlstate.MinLoad
 	costStandbyNoCapacity       = 400 * controlstate.MinLoad
+	// costStandbyPerCopy spreads the repairs after one failure, which the emptiest node would otherwise receive alone.
+	costStandbyPerCopy = 6 * controlstate.MinLoad
 	// sameOwnerLoadFactor weighs the tasks that a standby would take over in the same failover, which compete for its link.
 	sameOwnerLoadFactor = 3
 )
@@ -38,7 +40,7 @@ func (p *Planner) ChooseStandby(task *controlstate.Task) string {
 				costIf(name == consumer, costStandbyIsConsumer) +
 				costIf(slices.Contains(consumerZones, node.Zone), costStandbyConsumerZone) +
 				costIf(ownerCounts[name] > 0, costStandbyOwnsPipelineTask),
-			load: load.owned + load.standby + sameOwnerLoadFactor*sameOwnerLoads[name],
+			load: load.owned + load.standby + sameOwnerLoadFactor*sameOwnerLoads[name] + load.newStandbyCount*costStandbyPerCopy,
 		}, node != owner
 	}
 	if node := p.runSearch(search{task: task, role: "standby", rateNode: rateNode}); node != nil {

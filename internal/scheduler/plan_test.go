@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -140,4 +141,18 @@ func BenchmarkPlanFailover(b *testing.B) {
 		node := state.Nodes()[index%600]
 		computeOperations(state, node.Member.Name, func(p *plan) { p.markDown(node) })
 	}
+}
+
+func TestRepairsOfOneFailureSpreadBeyondAnEmptyNode(t *testing.T) {
+	fleet := startFleet(t, 1, 12, 12, nil)
+	for range 96 {
+		fleet.createPipeline(&furrowv1.StageSpec{Name: "a"})
+	}
+	fleet.waitUntil(time.Second, fleet.areAllTasksProtected)
+	state, failed := fleet.state, fleet.getNode("n005")
+	roleCount := len(state.TasksOwnedBy("n005")) + len(state.TasksWithStandby("n005"))
+	state.Apply(controlstate.Join{Node: controlstate.Node{Member: ident.Member{Name: "empty"}, Zone: "other"}})
+	state.Apply(computeOperations(state, "n005", func(p *plan) { p.markDown(failed) })...)
+	require.NotEmpty(t, state.TasksWithStandby("empty"))
+	require.LessOrEqual(t, len(state.TasksWithStandby("empty")), roleCount/3)
 }
