@@ -68,12 +68,15 @@ func chooseObservers(state *controlstate.State, name string) []ident.Member {
 }
 
 // listDependents returns the nodes that react to the health of the named node, unsorted and with duplicates: the
-// standbys of its tasks and, if it has failed, the owners of their neighbors and of the tasks whose standby it is,
-// and the voters, which must neither repeat the verdict nor assign tasks to it.
+// standbys of its tasks, the voters, which must neither repeat the verdict nor assign tasks to it, and, if it has
+// failed, the owners of its tasks' neighbors and of the tasks whose standby it is.
 func listDependents(state *controlstate.State, name string, hasFailed bool) []string {
 	var names []string
 	for _, task := range state.TasksOwnedBy(name) {
 		names = append(names, task.Standby)
+	}
+	for _, voter := range state.Voters() {
+		names = append(names, voter.Name)
 	}
 	if !hasFailed {
 		return names
@@ -87,9 +90,6 @@ func listDependents(state *controlstate.State, name string, hasFailed bool) []st
 	}
 	for _, task := range state.TasksWithStandby(name) {
 		names = append(names, task.Owner.Name)
-	}
-	for _, voter := range state.Voters() {
-		names = append(names, voter.Name)
 	}
 	return names
 }

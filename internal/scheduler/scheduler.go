@@ -56,7 +56,7 @@ type Scheduler struct {
 
 // New starts the scheduler.
 func New(env platform.Env, control Control, detector Detector) *Scheduler {
-	shared := &view{env: env, control: control, state: control.State(), detector: detector}
+	shared := &view{env: env, control: control, state: control.State(), detector: detector, suspicionTimes: map[string]time.Duration{}}
 	shared.history = newMembershipHistory(env.Clock, shared.state)
 	s := &Scheduler{view: shared, proposer: newProposer(shared)}
 	s.mover = &mover{view: shared}
@@ -69,6 +69,7 @@ func New(env platform.Env, control Control, detector Detector) *Scheduler {
 		s.proposer.proposePlan(func(p *plan) { p.reviewPipelines(ids...) })
 	})
 	control.Watch(s.handleChange)
+	detector.Watch(shared.recordHealth)
 	detector.Watch(s.handleSuspicion)
 	detector.WatchVerdicts(s.handleVerdict)
 	platform.HandleMessages(env, platform.ServiceScheduler, s.handleIntent)

@@ -283,3 +283,14 @@ func TestChurnConvergesAndHonorsConstraints(t *testing.T) {
 func TestSameSeedGivesSameAssignments(t *testing.T) {
 	require.Equal(t, runChurn(t, 1).listTasks(), runChurn(t, 1).listTasks())
 }
+
+func TestTaskIsAssignedOnceWhenItsStandbyFailsWithItsOwner(t *testing.T) {
+	for seed := range uint64(10) {
+		fleet := startSurveyFleet(t, seed)
+		task := fleet.listTasks()[0]
+		fleet.Disconnect(task.Owner.Name, task.Standby)
+		fleet.RunFor(2 * time.Second)
+		require.True(t, fleet.areAllTasksProtected())
+		require.Equal(t, task.Epoch+1, fleet.getTask(task.ID).Epoch, "seed %d", seed)
+	}
+}

@@ -26,6 +26,8 @@ type view struct {
 	state    *controlstate.State
 	detector Detector
 	history  *membershipHistory
+	// suspicionTimes holds when this node learned of each current suspicion.
+	suspicionTimes map[string]time.Duration
 }
 
 // canAct reports whether this node may propose commands of its own accord.
@@ -75,7 +77,7 @@ func (v *view) reservesCapacity(task ident.TaskID) bool {
 
 func (v *view) getCondition(name string) placement.Condition {
 	switch health := v.detector.Health(name); {
-	case health == detector.Failed:
+	case health == detector.Failed, v.isVerdictImminent(name):
 		return placement.Failed
 	case health == detector.Suspected:
 		return placement.Suspected
@@ -84,6 +86,21 @@ func (v *view) getCondition(name string) placement.Condition {
 	default:
 		return placement.Stable
 	}
+}
+
+func (v *view) recordHealth(name string, health detector.Health) {
+	if health == detector.Suspected {
+		v.suspicionTimes[name] = v.env.Clock.Now()
+	} else {
+		delete(v.suspicionTimes, name)
+	}
+}
+
+// isVerdictImminent reports whether the suspicion of the named node has outlasted most fades. When nodes fail together,
+// the failover of one must not choose another, whose verdict may be a few milliseconds behind.
+func (v *view) isVerdictImminent(name string) bool {
+	suspicionTime, isSuspected := v.suspicionTimes[name]
+	return isSuspected && v.env.Clock.Now()-suspicionTime >= v.getBackoff()/3
 }
 
 func (v *view) newPlanner() *placement.Planner { return placement.NewPlanner(v.state, v.getCondition) }
