@@ -76,6 +76,9 @@ func (f *follower) acknowledge(holdings manifest.Holdings, manifestCounter uint6
 			f.repairWindow.recordReply(previousBytes-f.repair.byteCount, latency)
 		}
 	}
+	if len(f.tail.writes) > 0 && f.held.Covers(f.tail.writes[0].extent) {
+		f.repairWindow.recordLatency(now - f.tail.writes[0].sendTime)
+	}
 	hasProgressed := f.tail.acknowledge(f.held, firstIndex, now) || len(f.tail.writes) == 0 && f.acknowledgedNotice != previous
 
 	// A reply without progress after a stall follows the writes in flight, so those are lost.

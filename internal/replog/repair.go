@@ -19,7 +19,7 @@ const (
 	// not prolong it without limit.
 	repairPromotionDelay = 3 * time.Second
 	maxRepairWindowBytes = 1 << 20
-	// repairQueueDelay is the delay beyond the fastest repair write from which a link counts as full.
+	// repairQueueDelay is the delay beyond the fastest write from which a link counts as full.
 	repairQueueDelay = 20 * time.Millisecond
 	// maxRepairWriteBytes spreads a window over several writes, so that each reply releases a short burst.
 	maxRepairWriteBytes = 16 << 10
@@ -34,15 +34,21 @@ const (
 // delay every append and failover on both nodes.
 type repairWindow struct {
 	extraBytes int
+	// minLatency includes the appends before the repair, because even its first writes queue behind other repairs.
 	minLatency time.Duration
 }
 
 func (w *repairWindow) getLimitBytes(roundTripTime time.Duration) int {
-	return max(minRepairWindowBytes, int(min(roundTripTime, time.Second).Seconds()*minRepairBytesPerSecond)) + w.extraBytes
+	roundTripTime = min(roundTripTime, cmp.Or(w.minLatency, roundTripTime), time.Second) // A queue must not raise the limit.
+	return max(minRepairWindowBytes, int(roundTripTime.Seconds()*minRepairBytesPerSecond)) + w.extraBytes
+}
+
+func (w *repairWindow) recordLatency(latency time.Duration) {
+	w.minLatency = min(cmp.Or(w.minLatency, latency), latency)
 }
 
 func (w *repairWindow) recordReply(byteCount int, latency time.Duration) {
-	w.minLatency = min(cmp.Or(w.minLatency, latency), latency)
+	w.recordLatency(latency)
 	if latency > w.minLatency+max(repairQueueDelay, w.minLatency/3) {
 		byteCount = -byteCount
 	}
