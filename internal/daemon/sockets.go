@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
+	"syscall"
 	"time"
 
 	"furrow.example/furrow/internal/api"
@@ -36,15 +38,31 @@ func (d *Daemon) openSockets() (err error) {
 		return err
 	}
 	d.resources = append(d.resources, d.sockets.node)
-	if d.sockets.apiTCP, err = net.Listen("tcp", d.config.API); err != nil {
+	if d.sockets.apiTCP, d.sockets.apiUDP, err = listenTCPAndUDP(d.config.API, d.config.System.ListenPacket); err != nil {
 		return err
 	}
-	d.resources = append(d.resources, d.sockets.apiTCP)
-	if d.sockets.apiUDP, err = d.config.System.ListenPacket(d.sockets.apiTCP.Addr().String()); err != nil {
-		return err
-	}
-	d.resources = append(d.resources, d.sockets.apiUDP)
+	d.resources = append(d.resources, d.sockets.apiTCP, d.sockets.apiUDP)
 	return d.config.deriveAdvertisedAddresses(d.sockets.node.LocalAddr(), d.sockets.apiTCP.Addr())
+}
+
+// listenTCPAndUDP binds one port for both protocols. For port 0 the kernel chooses a free TCP port, which may be in
+// use for UDP.
+func listenTCPAndUDP(address string, listenPacket func(string) (net.PacketConn, error)) (net.Listener, net.PacketConn, error) {
+	const maxAttemptCount = 10
+	for attemptCount := 1; ; attemptCount++ {
+		listener, err := net.Listen("tcp", address)
+		if err != nil {
+			return nil, nil, err
+		}
+		socket, err := listenPacket(listener.Addr().String())
+		if err == nil {
+			return listener, socket, nil
+		}
+		err = errors.Join(err, listener.Close())
+		if !strings.HasSuffix(address, ":0") || !errors.Is(err, syscall.EADDRINUSE) || attemptCount == maxAttemptCount {
+			return nil, nil, err
+		}
+	}
 }
 
 // startAPI serves one handler over HTTP/1.1 and HTTP/2 for general tools, and over HTTP/3 for clients on the radio.
