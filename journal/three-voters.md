@@ -31,6 +31,8 @@ Times are virtual, on the field radio.
 - Four nodes that lose two for good always need a forced recovery. Before, they needed none if one of the two was the learner.
 - One failed link would stop two of three coordinators, so consensus now uses the relay.
 - `INSUFFICIENT_REPLICAS` came from a task's next owner, and took 8.1 s instead of 3. The gateway now reports it by itself.
+- A verdict about the third voter commits when that voter returns, which then rejoins within 60 ms. A submission in that
+  time was refused (1 of 6,000 trials of 3 to 5 nodes), so submissions now count the voters that answer, not the view's members.
 
 The trials have a new fault, which isolates one node and rolls two others back to the start of the isolation. Outside the
 promises, 120 runs with a 12 s absence and two rollbacks within 2 s of its end lost nothing either.

@@ -90,7 +90,8 @@ func (r *requester) admit(c *call, checkTimeout time.Duration) {
 		r.refuse(c, errcode.New(errcode.NoQuorum,
 			"node %q knows no cluster: check its join addresses, or bootstrap a new cluster", r.env.Self.Name))
 	case c.IsSubmission:
-		r.group.CountResponders(len(r.listMembers(requiredCopyCount)), checkTimeout, func(responderCount int, hasQuorum bool) {
+		nodeCount := max(len(r.listMembers(requiredCopyCount)), len(r.group.Config().Voters))
+		r.group.CountResponders(min(nodeCount, requiredCopyCount), checkTimeout, func(responderCount int, hasQuorum bool) {
 			r.admitSubmission(c, responderCount, hasQuorum, checkTimeout)
 		})
 	default:
@@ -99,9 +100,10 @@ func (r *requester) admit(c *call, checkTimeout time.Duration) {
 }
 
 func (r *requester) admitSubmission(c *call, responderCount int, hasQuorum bool, checkTimeout time.Duration) {
-	memberCount := len(r.listMembers(requiredCopyCount))
-	if responderCount < len(r.group.Config().Voters) {
-		memberCount = min(memberCount, responderCount) // Two of three voters need seconds to mark the third Down.
+	// Replies are more recent than the view: two of three voters mark the third Down late, even after its return.
+	memberCount := responderCount
+	if len(r.group.Config().Voters) < requiredCopyCount {
+		memberCount = len(r.listMembers(requiredCopyCount))
 	}
 	switch {
 	case r.state.HasExecuted(c.ID):
