@@ -8,9 +8,9 @@
 //
 //   - Replica and witness: server.go answers owners from the packages replica and witness; collector.go deletes what
 //     is no longer needed.
-//   - Owner: one Log per task. failover.go opens it, replication.go commits entries, followers.go and witnesses.go
-//     replace members, repair.go restores the third copy, fetcher.go reads from other nodes, and capacity.go applies
-//     backpressure.
+//   - Owner: one Log per task. failover.go opens it, replication.go commits entries, forwarding.go relieves a full
+//     uplink, followers.go and witnesses.go replace members, repair.go restores the third copy, fetcher.go reads from
+//     other nodes, and capacity.go applies backpressure.
 //   - Standby: standby.go prepares a failover, and tentative.go starts it before the assignment has committed.
 //
 // Handlers only record what they learn and schedule the Log. Once per loop iteration, Log.advance derives every action

@@ -38,13 +38,23 @@ type follower struct {
 	urgentBytes int
 	// isWaitingForDisk is set while the tail is held back because the follower's disk would refuse it.
 	isWaitingForDisk bool
+	// lastForwardedIndex is the last entry that was sent through the other follower.
+	lastForwardedIndex uint64
+	// lossTime is when a stall last showed that writes were lost.
+	lossTime time.Duration
 }
 
 // notice is the state that a follower must learn even if no entry follows.
 type notice struct{ manifestCounter, firstIndex uint64 }
 
 func newFollower(member ident.Member, joinCounter uint64) *follower {
-	return &follower{member: member, joinCounter: joinCounter, needsWrite: true}
+	return &follower{member: member, joinCounter: joinCounter, needsWrite: true, lossTime: never}
+}
+
+// recordNotice records that a write on the tail carries current, and the commit index at committedBytes.
+func (f *follower) recordNotice(current notice, committedBytes int64) {
+	f.sentNotice, f.announcedBytes, f.noticeDeadline = current, committedBytes, 0
+	f.needsWrite, f.awaitsReply = false, true
 }
 
 // isAwaited reports whether a reply is outstanding for anything but repair, which may be slow on a working link.
@@ -83,6 +93,9 @@ func (f *follower) acknowledge(holdings manifest.Holdings, manifestCounter uint6
 
 	// A reply without progress after a stall follows the writes in flight, so those are lost.
 	isLost := f.stall.attemptCount > 0 && !hasProgressed
+	if isLost {
+		f.lossTime = now
+	}
 	if isLost || isRefused {
 		f.rewind()
 	}
@@ -95,7 +108,7 @@ func (f *follower) acknowledge(holdings manifest.Holdings, manifestCounter uint6
 // rewind treats everything in flight as lost.
 func (f *follower) rewind() {
 	f.sent, f.sentNotice = slices.Clone(f.held), f.acknowledgedNotice
-	f.tail, f.repair = transfer{}, transfer{}
+	f.tail, f.repair, f.lastForwardedIndex = transfer{}, transfer{}, 0
 	f.needsWrite = f.needsWrite || f.awaitsReply
 }
 

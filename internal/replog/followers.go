@@ -7,7 +7,6 @@ import (
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/ident"
-	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/replog/manifest"
 )
 
@@ -257,7 +256,7 @@ func (l *Log) watchProgress(f *follower) {
 	if !l.hasPassed(deadline+allowance) || !l.startAttempt(&f.stall) {
 		return
 	}
-	l.sendWrite(f, platform.ClassData, nil, 0)
+	l.sendEmptyWrite(f)
 	isFollower := func(candidate ident.Member) bool { return l.findFollower(candidate.Name) != nil }
 	others := slices.DeleteFunc(slices.Clone(l.followers), func(other *follower) bool { return other == f })
 	if successor, found := l.findCandidate(others, func(candidate ident.Member) bool {
@@ -283,6 +282,7 @@ func (l *Log) computeTransferAllowance(f *follower) time.Duration {
 // then travel concurrently, and nothing commits until both are durable.
 func (l *Log) openSegment(followers []*follower) {
 	l.followers = followers
+	l.rewindForwardedWrites()
 	l.publish(l.layout.WithSegment(l.commitIndex, manifest.ReplicaSet{l.env.Self, followers[0].member, followers[1].member}))
 	l.segmentVersion, l.isRepairReported = l.layout.Version, false
 	l.repairStartTime = l.env.Clock.Now() + repairDelayRoundTrips*l.env.Network.RoundTripTime("")

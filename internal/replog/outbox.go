@@ -8,8 +8,9 @@ import (
 const (
 	// maxUrgentBatchBytes keeps a batch within one packet, so that the loss of another packet cannot delay it.
 	maxUrgentBatchBytes = 900
-	// maxBatchBytes keeps a batch within the size up to which the network preserves order.
-	maxBatchBytes = 384 << 10
+	// maxBatchBytes bounds a batch of several messages. A batch is delivered only when it is complete, so a long one would
+	// keep the receiver from storing or forwarding its first writes while the others are on the link.
+	maxBatchBytes = 32 << 10
 	// messageFramingBytes bounds what a batch adds to the size of each message.
 	messageFramingBytes = 4
 )
@@ -20,6 +21,8 @@ type outbox struct {
 	env        platform.Env
 	flushAlarm *platform.Alarm
 	isFlushing bool
+	// countUncommittedBytes returns the sum over this node's logs.
+	countUncommittedBytes func() int64
 	// batches is in order of first use, and positions indexes it.
 	batches   []pendingBatch
 	positions map[route]int
@@ -36,8 +39,8 @@ type pendingBatch struct {
 	byteCount int
 }
 
-func newOutbox(env platform.Env, flushAlarm *platform.Alarm) *outbox {
-	return &outbox{env: env, flushAlarm: flushAlarm, positions: map[route]int{}}
+func newOutbox(env platform.Env, flushAlarm *platform.Alarm, countUncommittedBytes func() int64) *outbox {
+	return &outbox{env: env, flushAlarm: flushAlarm, countUncommittedBytes: countUncommittedBytes, positions: map[route]int{}}
 }
 
 // send queues message, which is encoded at the latest by finishFlush.
@@ -85,9 +88,10 @@ func (o *outbox) finishFlush() {
 func (o *outbox) transmit(batch *pendingBatch) {
 	usage := o.env.Store.Usage()
 	o.env.Network.Send(batch.route.to, platform.ServiceLog, batch.route.class, &replogpb.Batch{
-		Messages:      batch.messages,
-		LiveBytes:     usage.LiveBytes,
-		CapacityBytes: usage.CapacityBytes,
+		Messages:         batch.messages,
+		LiveBytes:        usage.LiveBytes,
+		CapacityBytes:    usage.CapacityBytes,
+		UncommittedBytes: o.countUncommittedBytes(),
 	})
 	batch.messages, batch.byteCount = nil, 0
 }

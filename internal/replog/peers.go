@@ -23,6 +23,8 @@ type peer struct {
 
 	usage     platform.DiskUsage
 	usageTime time.Duration
+	// uncommittedBytes is the sum over the logs that the node owns. It grows when the node's uplink is full.
+	uncommittedBytes int64
 	// answerTime is when the node last showed that both directions of its link and its disk work.
 	answerTime time.Duration
 	// timeoutTime is when the node last timed out as a follower.
@@ -73,16 +75,17 @@ func (t *peerTable) getOrCreate(name string) *peer {
 	return known
 }
 
-// observe records the sender and the disk usage of a batch. It reports whether logs that got no message must react:
+// observe records the sender of a batch and its load. It reports whether logs that got no message must react:
 // because the sender has restarted, or the level of its filling disk has changed.
-func (t *peerTable) observe(from ident.Member, usage platform.DiskUsage) (hasChanged bool) {
-	usage = platform.DiskUsage{
-		LiveBytes:     min(max(usage.LiveBytes, 0), maxDiskBytes),
-		CapacityBytes: min(max(usage.CapacityBytes, 0), maxDiskBytes),
+func (t *peerTable) observe(from ident.Member, batch *replogpb.Batch) (hasChanged bool) {
+	usage := platform.DiskUsage{
+		LiveBytes:     min(max(batch.LiveBytes, 0), maxDiskBytes),
+		CapacityBytes: min(max(batch.CapacityBytes, 0), maxDiskBytes),
 	}
 	sender := t.getOrCreate(from.Name)
 	hasChanged = sender.member != from || computeFillLevel(sender.usage) != computeFillLevel(usage)
 	sender.member, sender.usage, sender.usageTime = from, usage, t.env.Clock.Now()
+	sender.uncommittedBytes = max(batch.UncommittedBytes, 0)
 	return hasChanged
 }
 

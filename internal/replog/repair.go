@@ -189,7 +189,7 @@ func (l *Log) sendRepair(budgetBytes int) {
 	l.fetcher.sendRequests()
 	for _, f := range l.followers {
 		if f.hasAnswered && f.stall.attemptCount == 0 {
-			l.sendEntries(f, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, f.repairWindow.getLimitBytes(l.env.Network.RoundTripTime(""))-f.repair.byteCount))
+			l.sendEntries(f, nil, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, f.repairWindow.getLimitBytes(l.env.Network.RoundTripTime(""))-f.repair.byteCount))
 		}
 	}
 }

@@ -83,21 +83,32 @@ func (l *Log) replicate() {
 		if !f.isAwaited() {
 			f.progressTime = l.env.Clock.Now()
 		}
-		windowBytes := maxWriteBytes
-		if f.hasAnswered {
-			windowBytes = 2 * int(l.capacity.window.limitBytes())
-		}
-		f.isWaitingForDisk = l.sendEntries(f, platform.ClassData, l.commitIndex+1, l.lastIndex, windowBytes-f.tail.byteCount)
+	}
+	if forwarder, target := l.chooseForwarder(); forwarder != nil {
+		l.sendTail(forwarder, target)
+	}
+	for _, f := range l.followers {
+		l.sendTail(f, nil)
 		if l.isNoticeDue(f) {
-			l.sendWrite(f, platform.ClassData, nil, 0)
+			l.sendEmptyWrite(f)
 		}
 		l.watchProgress(f)
 	}
 }
 
+// sendTail sends f the uncommitted entries that fit in its window. f passes them on to target, unless that is nil.
+func (l *Log) sendTail(f, target *follower) {
+	windowBytes := maxWriteBytes
+	if f.hasAnswered {
+		windowBytes = 2 * int(l.capacity.window.limitBytes())
+	}
+	f.isWaitingForDisk = l.sendEntries(f, target, platform.ClassData, l.commitIndex+1, l.lastIndex, windowBytes-f.tail.byteCount)
+}
+
 // sendEntries sends the local entries from firstIndex to lastIndex that f neither holds nor has been sent, until
-// budgetBytes is used up. It reports whether it stopped at a full disk.
-func (l *Log) sendEntries(f *follower, class platform.Class, firstIndex, lastIndex uint64, budgetBytes int) (isWaitingForDisk bool) {
+// budgetBytes is used up. It reports whether it stopped at a full disk. f passes those that target needs next on to it,
+// unless target is nil.
+func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex, lastIndex uint64, budgetBytes int) (isWaitingForDisk bool) {
 	name, queue, maxBytes := f.member.Name, &f.tail, maxWriteBytes
 	if class == platform.ClassBulk {
 		queue, maxBytes = &f.repair, maxRepairWriteBytes
@@ -120,7 +131,12 @@ func (l *Log) sendEntries(f *follower, class platform.Class, firstIndex, lastInd
 			l.pollDisk(name)
 			return true
 		}
-		l.sendWrite(f, class, entries, byteCount)
+		write := &replogpb.Write{Entries: entries}
+		if target != nil && l.canForward(target, extent, byteCount) {
+			write.ForwardTo = target.member.Encode()
+			l.recordForwardedWrite(target, extent, byteCount)
+		}
+		l.sendWrite(f, class, write, byteCount)
 		f.sent.Add(extent)
 		queue.add(extent, byteCount, l.env.Clock.Now())
 		budgetBytes -= byteCount
@@ -154,14 +170,12 @@ func (l *Log) buildNotice() notice {
 	return notice{manifestCounter: l.layout.Version.Counter, firstIndex: l.firstIndex}
 }
 
-func (l *Log) sendWrite(f *follower, class platform.Class, entries *replogpb.Entries, byteCount int) {
-	write := &replogpb.Write{
-		Counter:     l.counter,
-		Incarnation: f.member.Incarnation,
-		Entries:     entries,
-		CommitIndex: l.commitIndex,
-		FirstIndex:  l.firstIndex,
-	}
+func (l *Log) sendEmptyWrite(f *follower) { l.sendWrite(f, platform.ClassData, &replogpb.Write{}, 0) }
+
+// sendWrite adds the state of the log to write, whose entries have byteCount bytes.
+func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write, byteCount int) {
+	write.Counter, write.Incarnation = l.counter, f.member.Incarnation
+	write.CommitIndex, write.FirstIndex = l.commitIndex, l.firstIndex
 	if class != platform.ClassBulk {
 		current := l.buildNotice()
 		if f.sentNotice.manifestCounter < current.manifestCounter {
@@ -170,8 +184,7 @@ func (l *Log) sendWrite(f *follower, class platform.Class, entries *replogpb.Ent
 		if f.urgentBytes = max(f.urgentBytes-byteCount-writeOverheadBytes, 0); f.urgentBytes > 0 {
 			class = platform.ClassUrgent
 		}
-		f.sentNotice, f.announcedBytes, f.noticeDeadline = current, l.committedBytes, 0
-		f.needsWrite, f.awaitsReply = false, true
+		f.recordNotice(current, l.committedBytes)
 	}
 	write.Class = uint32(class)
 	if class == platform.ClassBulk && l.env.Clock.Now() >= l.repairStartTime+repairPromotionDelay {

@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"cmp"
 	"slices"
 
 	"furrow.example/furrow/internal/ident"
@@ -36,6 +37,7 @@ func (s *server) serve(from string, message *replogpb.Message) (isRequest bool) 
 	origin := request{from: from, task: ident.TaskID(message.GetTask()), epoch: message.GetEpoch()}
 	switch body := message.GetBody().(type) {
 	case *replogpb.Message_Write:
+		origin.from = cmp.Or(body.Write.GetOwner(), from)
 		s.serveWrite(origin, body.Write)
 	case *replogpb.Message_Read:
 		s.serveRead(origin, body.Read)
@@ -77,6 +79,9 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 		return
 	}
 
+	if write.ForwardTo != nil {
+		s.forwardWrite(origin, write)
+	}
 	if sent, isValid := manifest.Decode(write.Manifest); isValid && sent.Version.Epoch == origin.epoch {
 		target.NoteManifest(sent)
 	}

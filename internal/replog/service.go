@@ -67,7 +67,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 	s.reviewAlarm = platform.NewAlarm(env.Clock, s.reviewMembers)
 	s.witnessAlarm = platform.NewAlarm(env.Clock, s.reviewWitnesses)
 	s.sessionAlarm = platform.NewAlarm(env.Clock, s.checkSessions)
-	s.outbox = newOutbox(env, s.flushAlarm)
+	s.outbox = newOutbox(env, s.flushAlarm, func() int64 { return s.uncommittedBytes })
 	s.peers = newPeerTable(env, control, s.outbox)
 	s.proposer = newWitnessProposer(env, control, s.listLogs)
 	s.renewer = newEpochRenewer(env, control)
@@ -124,7 +124,7 @@ func (s *Service) flush() {
 }
 
 func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
-	if s.peers.observe(from, platform.DiskUsage{LiveBytes: batch.LiveBytes, CapacityBytes: batch.CapacityBytes}) {
+	if s.peers.observe(from, batch) {
 		s.scheduleLogs()
 	}
 	for _, message := range batch.Messages {

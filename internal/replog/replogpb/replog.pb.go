@@ -22,14 +22,16 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Batch holds the messages of one class that one loop iteration sends to one node, and the sender's disk usage.
+// Batch holds the messages of one class that one loop iteration sends to one node, and the sender's load.
 type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Messages      []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
 	LiveBytes     int64                  `protobuf:"varint,2,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	CapacityBytes int64                  `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sum over the logs that the sender owns.
+	UncommittedBytes int64 `protobuf:"varint,4,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -79,6 +81,13 @@ func (x *Batch) GetLiveBytes() int64 {
 func (x *Batch) GetCapacityBytes() int64 {
 	if x != nil {
 		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *Batch) GetUncommittedBytes() int64 {
+	if x != nil {
+		return x.UncommittedBytes
 	}
 	return 0
 }
@@ -405,7 +414,11 @@ type Write struct {
 	// The first index that is not trimmed.
 	FirstIndex uint64 `protobuf:"varint,6,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// The latest manifest, if the follower has not been sent it.
-	Manifest      *Manifest `protobuf:"bytes,7,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Manifest *Manifest `protobuf:"bytes,7,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The other follower, if the receiver must pass this write on to it.
+	ForwardTo *identpb.Member `protobuf:"bytes,8,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	// In a write that a follower has passed on, the name of the node that gets the reply.
+	Owner         string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +500,20 @@ func (x *Write) GetManifest() *Manifest {
 		return x.Manifest
 	}
 	return nil
+}
+
+func (x *Write) GetForwardTo() *identpb.Member {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return nil
+}
+
+func (x *Write) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 // WriteReply is sent when holdings are fsynced.
@@ -1614,12 +1641,13 @@ var File_furrow_replog_v1_replog_proto protoreflect.FileDescriptor
 
 const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\x84\x01\n" +
+	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xb1\x01\n" +
 	"\x05Batch\x125\n" +
 	"\bmessages\x18\x01 \x03(\v2\x19.furrow.replog.v1.MessageR\bmessages\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\x02 \x01(\x03R\tliveBytes\x12%\n" +
-	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\"\x8d\b\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\x12+\n" +
+	"\x11uncommitted_bytes\x18\x04 \x01(\x03R\x10uncommittedBytes\"\x8d\b\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
@@ -1642,7 +1670,7 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\x05probe\x18\x10 \x01(\v2\x17.furrow.replog.v1.ProbeH\x00R\x05probe\x12?\n" +
 	"\vprobe_reply\x18\x11 \x01(\v2\x1c.furrow.replog.v1.ProbeReplyH\x00R\n" +
 	"probeReplyB\x06\n" +
-	"\x04body\"\x8a\x02\n" +
+	"\x04body\"\xd8\x02\n" +
 	"\x05Write\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -1651,7 +1679,10 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\fcommit_index\x18\x05 \x01(\x04R\vcommitIndex\x12\x1f\n" +
 	"\vfirst_index\x18\x06 \x01(\x04R\n" +
 	"firstIndex\x126\n" +
-	"\bmanifest\x18\a \x01(\v2\x1a.furrow.replog.v1.ManifestR\bmanifest\"\xa8\x01\n" +
+	"\bmanifest\x18\a \x01(\v2\x1a.furrow.replog.v1.ManifestR\bmanifest\x126\n" +
+	"\n" +
+	"forward_to\x18\b \x01(\v2\x17.furrow.ident.v1.MemberR\tforwardTo\x12\x14\n" +
+	"\x05owner\x18\t \x01(\tR\x05owner\"\xa8\x01\n" +
 	"\n" +
 	"WriteReply\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x126\n" +
@@ -1797,22 +1828,23 @@ var file_furrow_replog_v1_replog_proto_depIdxs = []int32{
 	15, // 15: furrow.replog.v1.Message.probe_reply:type_name -> furrow.replog.v1.ProbeReply
 	16, // 16: furrow.replog.v1.Write.entries:type_name -> furrow.replog.v1.Entries
 	19, // 17: furrow.replog.v1.Write.manifest:type_name -> furrow.replog.v1.Manifest
-	17, // 18: furrow.replog.v1.WriteReply.holdings:type_name -> furrow.replog.v1.Holdings
-	16, // 19: furrow.replog.v1.ReadReply.entries:type_name -> furrow.replog.v1.Entries
-	19, // 20: furrow.replog.v1.FenceWitnessReply.manifest:type_name -> furrow.replog.v1.Manifest
-	19, // 21: furrow.replog.v1.StoreManifest.manifest:type_name -> furrow.replog.v1.Manifest
-	18, // 22: furrow.replog.v1.StoreManifestReply.version:type_name -> furrow.replog.v1.Version
-	18, // 23: furrow.replog.v1.Manifest.version:type_name -> furrow.replog.v1.Version
-	22, // 24: furrow.replog.v1.Manifest.runs:type_name -> furrow.replog.v1.Manifest.Run
-	23, // 25: furrow.replog.v1.Manifest.segments:type_name -> furrow.replog.v1.Manifest.Segment
-	18, // 26: furrow.replog.v1.ReplicaRecord.accepted:type_name -> furrow.replog.v1.Version
-	19, // 27: furrow.replog.v1.WitnessRecord.manifest:type_name -> furrow.replog.v1.Manifest
-	24, // 28: furrow.replog.v1.Manifest.Segment.replicas:type_name -> furrow.ident.v1.Member
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	24, // 18: furrow.replog.v1.Write.forward_to:type_name -> furrow.ident.v1.Member
+	17, // 19: furrow.replog.v1.WriteReply.holdings:type_name -> furrow.replog.v1.Holdings
+	16, // 20: furrow.replog.v1.ReadReply.entries:type_name -> furrow.replog.v1.Entries
+	19, // 21: furrow.replog.v1.FenceWitnessReply.manifest:type_name -> furrow.replog.v1.Manifest
+	19, // 22: furrow.replog.v1.StoreManifest.manifest:type_name -> furrow.replog.v1.Manifest
+	18, // 23: furrow.replog.v1.StoreManifestReply.version:type_name -> furrow.replog.v1.Version
+	18, // 24: furrow.replog.v1.Manifest.version:type_name -> furrow.replog.v1.Version
+	22, // 25: furrow.replog.v1.Manifest.runs:type_name -> furrow.replog.v1.Manifest.Run
+	23, // 26: furrow.replog.v1.Manifest.segments:type_name -> furrow.replog.v1.Manifest.Segment
+	18, // 27: furrow.replog.v1.ReplicaRecord.accepted:type_name -> furrow.replog.v1.Version
+	19, // 28: furrow.replog.v1.WitnessRecord.manifest:type_name -> furrow.replog.v1.Manifest
+	24, // 29: furrow.replog.v1.Manifest.Segment.replicas:type_name -> furrow.ident.v1.Member
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_furrow_replog_v1_replog_proto_init() }
