@@ -40,9 +40,12 @@ func (s *backlogShares) computeWindow(load int64, now time.Duration, listLogs fu
 		*s = backlogShares{expiryTime: now + windowInterval}
 		for _, log := range listLogs() {
 			if log.capacity.backlog.hasBacklog(now) {
-				s.totalLoad += log.getLoad()
+				s.totalLoad += log.getBacklogWeight()
 			}
 		}
 	}
 	return min(max(nodeWindowBytes*load/max(s.totalLoad, load, 1), minBacklogWindowBytes), minWindowBytes)
 }
+
+// getBacklogWeight is positive also for a log that has been idle.
+func (l *Log) getBacklogWeight() int64 { return max(l.getLoad(), loadNoise) }

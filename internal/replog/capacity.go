@@ -77,7 +77,7 @@ func (l *Log) CountFreeWindowBytes() int64 {
 	weightedBytes, otherBytes := l.computeWeightedWindow(), l.service.uncommittedBytes-l.uncommittedBytes
 	baseBytes := weightedBytes
 	if now := l.env.Clock.Now(); l.capacity.backlog.hasBacklog(now) {
-		weightedBytes = l.service.backlogShares.computeWindow(l.getLoad(), now, l.service.listLogs)
+		weightedBytes = l.service.backlogShares.computeWindow(l.getBacklogWeight(), now, l.service.listLogs)
 		baseBytes = weightedBytes
 	} else if !l.IsDiskPressured() {
 		baseBytes = min(max(nodeWindowBytes-otherBytes, guaranteedWindowBytes, weightedBytes), minWindowBytes)
@@ -94,14 +94,6 @@ func (l *Log) CountFreeWindowBytes() int64 {
 func (l *Log) computeWeightedWindow() int64 {
 	bytesPerSecond := l.getLoad() << 10
 	return min(max(bytesPerSecond*weightedWindowTime.Milliseconds()/1000, guaranteedWindowBytes/2), minWindowBytes)
-}
-
-// getLoad returns the log's usual rate in KiB/s, or 0 if its task was deleted.
-func (l *Log) getLoad() int64 {
-	if record, found := l.service.control.State().Task(l.task); found {
-		return int64(record.Load())
-	}
-	return 0
 }
 
 // IsWithinQuota is the part of HasCapacity that concerns disk space.

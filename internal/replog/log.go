@@ -57,8 +57,7 @@ type Log struct {
 	witnesses *witnessClient
 	fetcher   *fetcher
 	capacity  capacityState
-	// loadSample is where the current measurement of the log's rate started.
-	loadSample loadSample
+	load      loadMeter
 }
 
 func newLog(service *Service, task *controlstate.Task, observer Observer) *Log {

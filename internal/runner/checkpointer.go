@@ -139,6 +139,11 @@ func (c *checkpointer) start(step *steplogpb.Step, snapshot []byte, hasSnapshot 
 	return record
 }
 
+// computeAmortizedBytes returns the part of a checkpoint that steps of stepBytes cause.
+func (c *checkpointer) computeAmortizedBytes(stepBytes int) int64 {
+	return int64(stepBytes) * c.checkpointBytes / getIntervalBytes(c.checkpointBytes)
+}
+
 func (c *checkpointer) addChunkCredit(stepBytes int) {
 	c.chunkCredit = min(c.chunkCredit+stepBytes, len(c.unsent))
 }

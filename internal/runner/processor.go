@@ -131,6 +131,7 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 		loggedBytes += record.EncodedBytes
 	}
 
+	p.task.log.AddLoad(int64(loggedBytes) + p.task.checkpointer.computeAmortizedBytes(max(inputBytes, loggedBytes)))
 	if p.instance.traits.IsStateless {
 		if inbox := p.task.inbox; inbox.HasUpstream() {
 			consumed := p.task.writer.State().CopyInputs()
