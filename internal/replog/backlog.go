@@ -44,7 +44,7 @@ func (s *backlogShares) computeWindow(load int64, now time.Duration, listLogs fu
 			}
 		}
 	}
-	return min(max(nodeWindowBytes*load/max(s.totalLoad, load, 1), minBacklogWindowBytes), minWindowBytes)
+	return min(max(nodeWindowBytes*load/max(s.totalLoad, load, 1), minBacklogWindowBytes), nodeWindowBytes)
 }
 
 // getBacklogWeight is positive also for a log that has been idle.

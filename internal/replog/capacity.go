@@ -155,7 +155,7 @@ func (l *Log) isWithinWindow() bool {
 }
 
 func (l *Log) exceedsQuota(usage platform.DiskUsage) bool {
-	return l.RetainedBytes() >= computeAppendQuota(usage, max(l.capacity.workingSetBytes, minWorkingSetBytes, 4*l.computeWeightedWindow()))
+	return l.RetainedBytes() >= computeAppendQuota(usage, max(l.capacity.workingSetBytes+8*l.computeWeightedWindow(), minWorkingSetBytes))
 }
 
 // SetWorkingSet records how much the log must retain to run efficiently. On a filling disk, that precedes all backlogs.
