@@ -18,8 +18,13 @@ const (
 	maxDiskWindowCount = 4
 	// minWorkingSetBytes lets a log continue while it retains one entry of the largest size.
 	minWorkingSetBytes = MaxEntryBytes + guaranteedWindowBytes
+	// quotaRateSeconds is how much of its usual rate a log may retain beyond its working set, while releases are in flight.
+	quotaRateSeconds = 8
 	// windowInterval is the queueing delay that a log may cause beyond that of minWindowBytes.
 	windowInterval = 100 * time.Millisecond
+	// commitRateTime is the time over which the commit rate is averaged. On a full link, a whole window commits at once,
+	// which must not count as the rate of one windowInterval.
+	commitRateTime = time.Second
 	// diskPollInterval is how often a blocked log asks for the usage of the disk that blocks it.
 	diskPollInterval = 500 * time.Millisecond
 )
@@ -35,25 +40,21 @@ type capacityState struct {
 // sendWindow bounds the uncommitted bytes of a log by what it commits in one windowInterval. A fast link then stays
 // busy, and on a slow one neither the queue nor the tail that a failover must copy grows long.
 type sendWindow struct {
-	intervalStart               time.Duration
-	currentBytes, previousBytes int64
+	// recentBytes is the sum of the committed bytes, each decayed by its age at updateTime.
+	recentBytes float64
+	updateTime  time.Duration
 }
 
 func (w *sendWindow) recordCommit(byteCount int64, now time.Duration) {
-	switch age := now - w.intervalStart; {
-	case age >= 2*windowInterval:
-		*w = sendWindow{intervalStart: now}
-	case age >= windowInterval:
-		*w = sendWindow{intervalStart: now, previousBytes: w.currentBytes}
-	}
-	w.currentBytes += byteCount
+	decay := max(0, 1-float64(now-w.updateTime)/float64(commitRateTime))
+	w.recentBytes, w.updateTime = w.recentBytes*decay+float64(byteCount), now
 }
 
 func (w *sendWindow) limitBytes() int64 { return minWindowBytes + w.getCommitRateBytes() }
 
 // getCommitRateBytes returns what the commit rate adds to the base of the window, which is at most minWindowBytes.
 func (w *sendWindow) getCommitRateBytes() int64 {
-	return min(max(w.currentBytes, w.previousBytes), maxWindowBytes-minWindowBytes)
+	return min(int64(w.recentBytes)/int64(commitRateTime/windowInterval), maxWindowBytes-minWindowBytes)
 }
 
 // HasCapacity reports whether the uncommitted bytes are within the send window, and the log is within its quota on all
@@ -76,8 +77,8 @@ func (l *Log) HasCheckpointCapacity() bool {
 func (l *Log) CountFreeWindowBytes() int64 {
 	weightedBytes, otherBytes := l.computeWeightedWindow(), l.service.uncommittedBytes-l.uncommittedBytes
 	baseBytes := weightedBytes
-	if now := l.env.Clock.Now(); l.capacity.backlog.hasBacklog(now) {
-		weightedBytes = l.service.backlogShares.computeWindow(l.getBacklogWeight(), now, l.service.listLogs)
+	if weight := l.getBacklogWeight(); weight > 0 {
+		weightedBytes = l.computeBacklogWindow(weight)
 		baseBytes = weightedBytes
 	} else if !l.IsDiskPressured() {
 		baseBytes = min(max(nodeWindowBytes-otherBytes, guaranteedWindowBytes, weightedBytes), minWindowBytes)
@@ -155,7 +156,8 @@ func (l *Log) isWithinWindow() bool {
 }
 
 func (l *Log) exceedsQuota(usage platform.DiskUsage) bool {
-	return l.RetainedBytes() >= computeAppendQuota(usage, max(l.capacity.workingSetBytes+8*l.computeWeightedWindow(), minWorkingSetBytes))
+	rateBytes := l.getLoad() * 1024 * quotaRateSeconds
+	return l.RetainedBytes() >= computeAppendQuota(usage, max(l.capacity.workingSetBytes, minWorkingSetBytes), rateBytes)
 }
 
 // SetWorkingSet records how much the log must retain to run efficiently. On a filling disk, that precedes all backlogs.

@@ -48,12 +48,14 @@ func computeQuota(usage platform.DiskUsage) int64 {
 
 // computeAppendQuota returns where the appends of a log with the given working set block. A backlog beyond that set stops
 // earlier, and leaves the space to the working sets: without it, large checkpoints follow each other and fill the link.
-func computeAppendQuota(usage platform.DiskUsage, workingSetBytes int64) int64 {
+// rateBytes has a share of its own, so that a busy log blocks later than the quiet ones with the same working set.
+func computeAppendQuota(usage platform.DiskUsage, workingSetBytes, rateBytes int64) int64 {
 	const maxHeadroomBytes = 6 << 20
 	// A disk of up to twice that size cannot spare any.
 	headroomBytes := min(max(usage.CapacityBytes/2-maxHeadroomBytes, 0), maxHeadroomBytes)
 	backlogBytes := (computeFreeBytes(usage, sharedPercent) - headroomBytes) * quotaFactor
-	return max(backlogBytes, min(workingSetBytes, computeFreeBytes(usage, quotaPercent)/quotaFactor))
+	shareBytes := computeFreeBytes(usage, quotaPercent) / quotaFactor
+	return max(backlogBytes, min(workingSetBytes, shareBytes)+min(rateBytes, shareBytes))
 }
 
 // computeReserve returns how many bytes a consuming task's log may retain on a disk besides its checkpoint. Like the

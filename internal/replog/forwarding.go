@@ -65,13 +65,14 @@ func (l *Log) rewindForwardedWrites() {
 // forwardWrite passes write on to the other follower, which replies to the owner.
 func (s *server) forwardWrite(origin request, write *replogpb.Write) {
 	forwarded := &replogpb.Write{
-		Owner:       origin.from,
-		Counter:     write.Counter,
-		Incarnation: write.ForwardTo.Incarnation,
-		Class:       write.Class,
-		Entries:     write.Entries,
-		CommitIndex: write.CommitIndex,
-		FirstIndex:  write.FirstIndex,
+		Owner:         origin.from,
+		Counter:       write.Counter,
+		Incarnation:   write.ForwardTo.Incarnation,
+		Class:         write.Class,
+		Entries:       write.Entries,
+		CommitIndex:   write.CommitIndex,
+		FirstIndex:    write.FirstIndex,
+		BacklogWeight: write.BacklogWeight,
 	}
 	message := &replogpb.Message{Task: uint64(origin.task), Epoch: origin.epoch, Body: &replogpb.Message_Write{Write: forwarded}}
 	s.outbox.send(write.ForwardTo.Name, platform.ClassData, message)

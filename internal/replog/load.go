@@ -9,15 +9,14 @@ import (
 
 const (
 	loadInterval = 5 * time.Second
-	// The usual rate is the mean of about maxMeanCount intervals. A change by restartFactor starts a new mean.
-	maxMeanCount  = 12
-	restartFactor = 2
+	// The usual rate is the mean of about maxMeanCount intervals. A rise by stepFactor starts a new mean, and a fall
+	// by that factor is a stall.
+	maxMeanCount = 12
+	stepFactor   = 2
 	// reportFactor is the ratio to the recorded load from which the usual rate is worth a consensus command.
 	reportFactor = 1.3
 	// loadNoise is the difference in KiB/s that a few messages more or less cause in an interval.
 	loadNoise = 8
-	// stallDivisor is the fraction of the usual rate below which a log has stalled.
-	stallDivisor = 4
 	// maxDisturbedCount is the number of intervals after which a stall or a catch-up counts as usual.
 	maxDisturbedCount = 120
 )
@@ -34,13 +33,14 @@ type loadEstimator struct {
 
 // addInterval records a measurement. isLimited means that the log's disks or its link, and not its inputs, set the rate.
 func (e *loadEstimator) addInterval(rate float64, isLimited bool) {
-	isDisturbed := e.usualRate > loadNoise && (isLimited || e.deficit > 0 || rate < e.usualRate/stallDivisor)
+	isStep := differsByFactor(rate, e.usualRate, stepFactor)
+	isDisturbed := e.usualRate > loadNoise && (isLimited || e.deficit > 0 || isStep && rate < e.usualRate)
 	if isDisturbed && e.disturbedCount < maxDisturbedCount {
 		e.deficit = max(0, e.deficit+e.usualRate-rate)
 		e.disturbedCount++
 		return
 	}
-	if differsByFactor(rate, e.usualRate, restartFactor) {
+	if isStep {
 		e.meanCount = 0
 	}
 	meanCount := min(e.meanCount+1, maxMeanCount)

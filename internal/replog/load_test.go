@@ -26,7 +26,8 @@ func TestUsualRateAveragesNoiseAndFollowsAStepAtOnce(t *testing.T) {
 
 func TestUsualRateExcludesAStallAndItsCatchUp(t *testing.T) {
 	estimator := loadEstimator{usualRate: 100, meanCount: 1}
-	estimator.addIntervals(60, 0, false)
+	estimator.addIntervals(5, 40, false)
+	estimator.addIntervals(57, 0, false)
 	estimator.addIntervals(30, 300, false)
 	require.InDelta(t, 100, estimator.usualRate, 0.01)
 

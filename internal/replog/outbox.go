@@ -21,8 +21,7 @@ type outbox struct {
 	env        platform.Env
 	flushAlarm *platform.Alarm
 	isFlushing bool
-	// countUncommittedBytes returns the sum over this node's logs.
-	countUncommittedBytes func() int64
+	newBatch   func([]*replogpb.Message) *replogpb.Batch
 	// batches is in order of first use, and positions indexes it.
 	batches   []pendingBatch
 	positions map[route]int
@@ -39,8 +38,8 @@ type pendingBatch struct {
 	byteCount int
 }
 
-func newOutbox(env platform.Env, flushAlarm *platform.Alarm, countUncommittedBytes func() int64) *outbox {
-	return &outbox{env: env, flushAlarm: flushAlarm, countUncommittedBytes: countUncommittedBytes, positions: map[route]int{}}
+func newOutbox(env platform.Env, flushAlarm *platform.Alarm, newBatch func([]*replogpb.Message) *replogpb.Batch) *outbox {
+	return &outbox{env: env, flushAlarm: flushAlarm, newBatch: newBatch, positions: map[route]int{}}
 }
 
 // send queues message, which is encoded at the latest by finishFlush.
@@ -86,12 +85,6 @@ func (o *outbox) finishFlush() {
 }
 
 func (o *outbox) transmit(batch *pendingBatch) {
-	usage := o.env.Store.Usage()
-	o.env.Network.Send(batch.route.to, platform.ServiceLog, batch.route.class, &replogpb.Batch{
-		Messages:         batch.messages,
-		LiveBytes:        usage.LiveBytes,
-		CapacityBytes:    usage.CapacityBytes,
-		UncommittedBytes: o.countUncommittedBytes(),
-	})
+	o.env.Network.Send(batch.route.to, platform.ServiceLog, batch.route.class, o.newBatch(batch.messages))
 	batch.messages, batch.byteCount = nil, 0
 }

@@ -25,6 +25,8 @@ type peer struct {
 	usageTime time.Duration
 	// uncommittedBytes is the sum over the logs that the node owns. It grows when the node's uplink is full.
 	uncommittedBytes int64
+	// followedBacklogWeight is the total weight of the backlogs on the node's downlink.
+	followedBacklogWeight int64
 	// answerTime is when the node last showed that both directions of its link and its disk work.
 	answerTime time.Duration
 	// timeoutTime is when the node last timed out as a follower.
@@ -85,7 +87,7 @@ func (t *peerTable) observe(from ident.Member, batch *replogpb.Batch) (hasChange
 	sender := t.getOrCreate(from.Name)
 	hasChanged = sender.member != from || computeFillLevel(sender.usage) != computeFillLevel(usage)
 	sender.member, sender.usage, sender.usageTime = from, usage, t.env.Clock.Now()
-	sender.uncommittedBytes = max(batch.UncommittedBytes, 0)
+	sender.uncommittedBytes, sender.followedBacklogWeight = max(batch.UncommittedBytes, 0), batch.FollowedBacklogWeight
 	return hasChanged
 }
 

@@ -176,6 +176,8 @@ func (l *Log) sendEmptyWrite(f *follower) { l.sendWrite(f, platform.ClassData, &
 func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write, byteCount int) {
 	write.Counter, write.Incarnation = l.counter, f.member.Incarnation
 	write.CommitIndex, write.FirstIndex = l.commitIndex, l.firstIndex
+	write.BacklogWeight = uint32(l.getBacklogWeight())
+	l.service.ownedBacklogs.setWeight(l.task, int64(write.BacklogWeight), l.env.Clock.Now())
 	if class != platform.ClassBulk {
 		current := l.buildNotice()
 		if f.sentNotice.manifestCounter < current.manifestCounter {

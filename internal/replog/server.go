@@ -15,7 +15,8 @@ import (
 // server answers the requests of owners to this node's replicas and witnesses. It drops malformed requests.
 type server struct {
 	// recentReads holds the latest requests for entries, oldest first.
-	recentReads []servedRead
+	recentReads      []servedRead
+	followedBacklogs backlogShares
 
 	env       platform.Env
 	outbox    *outbox
@@ -79,6 +80,7 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 		return
 	}
 
+	s.followedBacklogs.setWeight(origin.task, int64(write.BacklogWeight), s.env.Clock.Now())
 	if write.ForwardTo != nil {
 		s.forwardWrite(origin, write)
 	}

@@ -44,7 +44,7 @@ type Service struct {
 	scheduled []*Log
 	// uncommittedBytes is the sum over logs.
 	uncommittedBytes int64
-	backlogShares    backlogShares
+	ownedBacklogs    backlogShares
 
 	flushAlarm   *platform.Alarm
 	reviewAlarm  *platform.Alarm
@@ -62,12 +62,14 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 		marks:     marks,
 		replicas:  replica.Load(env.Store),
 		logs:      map[ident.TaskID]*Log{},
+
+		ownedBacklogs: newBacklogShares(),
 	}
 	s.flushAlarm = platform.NewAlarm(env.Clock, s.flush)
 	s.reviewAlarm = platform.NewAlarm(env.Clock, s.reviewMembers)
 	s.witnessAlarm = platform.NewAlarm(env.Clock, s.reviewWitnesses)
 	s.sessionAlarm = platform.NewAlarm(env.Clock, s.checkSessions)
-	s.outbox = newOutbox(env, s.flushAlarm, func() int64 { return s.uncommittedBytes })
+	s.outbox = newOutbox(env, s.flushAlarm, s.newBatch)
 	s.peers = newPeerTable(env, control, s.outbox)
 	s.proposer = newWitnessProposer(env, control, s.listLogs)
 	s.renewer = newEpochRenewer(env, control)
@@ -81,6 +83,8 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 		witnesses: witnesses,
 		marks:     marks,
 		collector: newCollector(env, control, s.outbox, s.replicas, witnesses),
+
+		followedBacklogs: newBacklogShares(),
 	}
 
 	platform.HandleMessages(env, platform.ServiceLog, s.handleBatch)
@@ -121,6 +125,18 @@ func (s *Service) flush() {
 	s.scheduled = slices.Delete(s.scheduled, 0, count)
 	s.repairs.sendRepairs()
 	s.outbox.finishFlush()
+}
+
+// newBatch returns a batch of messages that also reports this node's load.
+func (s *Service) newBatch(messages []*replogpb.Message) *replogpb.Batch {
+	usage := s.env.Store.Usage()
+	return &replogpb.Batch{
+		Messages:              messages,
+		LiveBytes:             usage.LiveBytes,
+		CapacityBytes:         usage.CapacityBytes,
+		UncommittedBytes:      s.uncommittedBytes,
+		FollowedBacklogWeight: s.server.followedBacklogs.getTotalWeight(s.env.Clock.Now()),
+	}
 }
 
 func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {

@@ -33,7 +33,9 @@ type processor struct {
 	backlog  backlog
 	// batchSteps starts at 1, so that a slow handler's first output is not delayed by a large batch.
 	batchSteps int
-	isBusy     bool
+	// expansion is the ratio of logged bytes to input bytes in the last batch, and at least 1.
+	expansion float64
+	isBusy    bool
 	// unannouncedBytes is the size of the inputs that a stateless task has consumed since its last urgent release.
 	unannouncedBytes int64
 }
@@ -46,6 +48,7 @@ func newProcessor(task *ownedTask, instance *instance, replayed backlog) *proces
 		inputs:     newInputSelector(task, instance),
 		backlog:    replayed,
 		batchSteps: 1,
+		expansion:  1,
 	}
 }
 
@@ -82,6 +85,7 @@ func (p *processor) startBatch(limit batchLimit) {
 		}
 		p.batchSteps = 1
 	}
+	limit.byteCount = max(1, int64(float64(limit.byteCount)/p.expansion))
 	batch := p.inputs.takeBatch(p.batchSteps, limit)
 	if len(batch) == 0 {
 		return
@@ -147,6 +151,7 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 		p.task.checkpointer.addChunkCredit(max(inputBytes, loggedBytes))
 	}
 
+	p.expansion = max(1, float64(loggedBytes)/float64(max(1, inputBytes)))
 	stepCount := int64(len(batch))
 	limitByTime := stepCount * int64(targetBatchTime) / max(1, int64(handlerTime))
 	limitByBytes := stepCount * maxBatchBytes / int64(loggedBytes)

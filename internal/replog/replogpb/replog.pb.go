@@ -30,8 +30,10 @@ type Batch struct {
 	CapacityBytes int64                  `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// The sum over the logs that the sender owns.
 	UncommittedBytes int64 `protobuf:"varint,4,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sum of Write.backlog_weight over the logs that the sender follows.
+	FollowedBacklogWeight int64 `protobuf:"varint,5,opt,name=followed_backlog_weight,json=followedBacklogWeight,proto3" json:"followed_backlog_weight,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -88,6 +90,13 @@ func (x *Batch) GetCapacityBytes() int64 {
 func (x *Batch) GetUncommittedBytes() int64 {
 	if x != nil {
 		return x.UncommittedBytes
+	}
+	return 0
+}
+
+func (x *Batch) GetFollowedBacklogWeight() int64 {
+	if x != nil {
+		return x.FollowedBacklogWeight
 	}
 	return 0
 }
@@ -418,7 +427,9 @@ type Write struct {
 	// The other follower, if the receiver must pass this write on to it.
 	ForwardTo *identpb.Member `protobuf:"bytes,8,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	// In a write that a follower has passed on, the name of the node that gets the reply.
-	Owner         string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The log's claim on the receiver's downlink while it has a backlog, and otherwise 0.
+	BacklogWeight uint32 `protobuf:"varint,10,opt,name=backlog_weight,json=backlogWeight,proto3" json:"backlog_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +525,13 @@ func (x *Write) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *Write) GetBacklogWeight() uint32 {
+	if x != nil {
+		return x.BacklogWeight
+	}
+	return 0
 }
 
 // WriteReply is sent when holdings are fsynced.
@@ -1641,13 +1659,14 @@ var File_furrow_replog_v1_replog_proto protoreflect.FileDescriptor
 
 const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xb1\x01\n" +
+	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xe9\x01\n" +
 	"\x05Batch\x125\n" +
 	"\bmessages\x18\x01 \x03(\v2\x19.furrow.replog.v1.MessageR\bmessages\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\x02 \x01(\x03R\tliveBytes\x12%\n" +
 	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\x12+\n" +
-	"\x11uncommitted_bytes\x18\x04 \x01(\x03R\x10uncommittedBytes\"\x8d\b\n" +
+	"\x11uncommitted_bytes\x18\x04 \x01(\x03R\x10uncommittedBytes\x126\n" +
+	"\x17followed_backlog_weight\x18\x05 \x01(\x03R\x15followedBacklogWeight\"\x8d\b\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
@@ -1670,7 +1689,7 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\x05probe\x18\x10 \x01(\v2\x17.furrow.replog.v1.ProbeH\x00R\x05probe\x12?\n" +
 	"\vprobe_reply\x18\x11 \x01(\v2\x1c.furrow.replog.v1.ProbeReplyH\x00R\n" +
 	"probeReplyB\x06\n" +
-	"\x04body\"\xd8\x02\n" +
+	"\x04body\"\xff\x02\n" +
 	"\x05Write\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -1682,7 +1701,9 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\bmanifest\x18\a \x01(\v2\x1a.furrow.replog.v1.ManifestR\bmanifest\x126\n" +
 	"\n" +
 	"forward_to\x18\b \x01(\v2\x17.furrow.ident.v1.MemberR\tforwardTo\x12\x14\n" +
-	"\x05owner\x18\t \x01(\tR\x05owner\"\xa8\x01\n" +
+	"\x05owner\x18\t \x01(\tR\x05owner\x12%\n" +
+	"\x0ebacklog_weight\x18\n" +
+	" \x01(\rR\rbacklogWeight\"\xa8\x01\n" +
 	"\n" +
 	"WriteReply\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x126\n" +

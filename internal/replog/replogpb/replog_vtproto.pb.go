@@ -51,6 +51,11 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowedBacklogWeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowedBacklogWeight))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.UncommittedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncommittedBytes))
 		i--
@@ -452,6 +457,11 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BacklogWeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogWeight))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Owner) > 0 {
 		i -= len(m.Owner)
@@ -1562,6 +1572,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.UncommittedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncommittedBytes))
 	}
+	if m.FollowedBacklogWeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FollowedBacklogWeight))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1807,6 +1820,9 @@ func (m *Write) SizeVT() (n int) {
 	l = len(m.Owner)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BacklogWeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogWeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2294,6 +2310,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UncommittedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowedBacklogWeight", wireType)
+			}
+			m.FollowedBacklogWeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowedBacklogWeight |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3278,6 +3313,25 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Owner = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogWeight", wireType)
+			}
+			m.BacklogWeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogWeight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
