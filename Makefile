@@ -17,7 +17,11 @@ cross-build:
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -gcflags 'all=-N -l -dwarf=false' ./... || exit; \
 	done
 
-test: lint cross-build test-python test-unit test-processes test-benchmarks
+# A second job uses the cores that downloads and the slowest unit tests leave idle. The process tests inject faults on
+# a schedule, so nothing runs beside them.
+test:
+	$(MAKE) -j 2 lint test-unit cross-build test-python test-benchmarks
+	$(MAKE) test-processes
 
 lint: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners ./...
