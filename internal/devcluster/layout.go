@@ -33,7 +33,8 @@ const (
 
 const (
 	// Ports come from below the range that kernels give to outgoing sockets, so a stopped node's ports stay free.
-	firstPort, portCount = 10000, 20000
+	// That range usually starts at 32768, but in some sandboxes and virtual machines at 16000.
+	firstPort, portCount = 10000, 6000
 	maxJoinCount         = 16
 )
 

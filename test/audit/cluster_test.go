@@ -98,7 +98,11 @@ func (c *devCluster) startProcess(name string, argv []string) (pid int) {
 // signalNodes fails the test if a node has exited by itself.
 func (c *devCluster) signalNodes(signal syscall.Signal, nodes []*node) {
 	for _, member := range nodes {
-		require.NoError(c.t, syscall.Kill(member.PID, signal), "node %s", member.Name)
+		if err := syscall.Kill(member.PID, signal); err != nil {
+			const tailBytes = 8000
+			log, _ := os.ReadFile(filepath.Join(c.directory, member.Name+".log"))
+			require.NoError(c.t, err, "the log of node %s ends with:\n%s", member.Name, log[max(0, len(log)-tailBytes):])
+		}
 	}
 }
 

@@ -102,12 +102,17 @@ func unpackFixture(t *testing.T) *cluster {
 
 func TestDiskFormat1Opens(t *testing.T) {
 	c := unpackFixture(t)
-	for _, address := range regexp.MustCompile(`127\.0\.0\.1:\d+`).FindAllString(c.readFile("layout.json"), -1) {
-		c.waitUntil(fmt.Sprintf("the stored address %s is free", address), func() bool {
+	// The stored ports are ephemeral ones on some hosts, where any client may take them.
+	port := 9900
+	c.writeFile("layout.json", regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(c.readFile("layout.json"), func(string) (address string) {
+		c.waitUntil("a port is free", func() bool {
+			port++
+			address = fmt.Sprint("127.0.0.1:", port)
 			socket, err := net.ListenPacket("udp", address)
 			return err == nil && socket.Close() == nil
 		})
-	}
+		return address
+	}))
 	c.startDev()
 	require.Len(t, c.nodes, 3)
 
