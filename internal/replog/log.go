@@ -2,6 +2,7 @@ package replog
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/controlstate"
@@ -142,7 +143,8 @@ func (l *Log) UncommittedBytes() int64 { return l.uncommittedBytes }
 // RetainedBytes returns the size of the entries that this node stores, which after repair are all untrimmed ones.
 func (l *Log) RetainedBytes() int64 { return l.local.ByteCount() }
 
-// HasReplica reports whether the named node is a current replica that stores the entry at index.
+// HasReplica reports whether the named node is a current replica that stores the entry at index. During a failover, it
+// trusts the manifest about a node that has not answered yet.
 func (l *Log) HasReplica(node string, index uint64) bool {
 	if !l.isAdopted() || index < l.firstIndex {
 		return false
@@ -151,6 +153,10 @@ func (l *Log) HasReplica(node string, index uint64) bool {
 		return l.isStoredLocally(index)
 	}
 	named := l.findFollower(node)
+	if l.phase != phaseOpen && (named == nil || !named.hasAnswered) {
+		replicas, _ := l.layout.FindSegment(index)
+		return slices.ContainsFunc(replicas[:], func(member ident.Member) bool { return member.Name == node })
+	}
 	return named != nil && l.layout.FindMissing(named.held, index) > index
 }
 

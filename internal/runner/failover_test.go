@@ -139,3 +139,34 @@ func TestSubscriberExposesReplacedEntries(t *testing.T) {
 	require.Len(t, received, 3)
 	f.waitForState(f.sink, runner.StateDataUnavailable)
 }
+
+func TestReplayAfterAFleetRestartReadsInputsFromTheLocalReplica(t *testing.T) {
+	for seed := range uint64(6) { // The seed decides whether the subscription precedes the adoption of the upstream log.
+		require.Zero(t, countPayloadBytesOfReplayAfterRestart(t, seed), "seed %d", seed)
+	}
+}
+
+func countPayloadBytesOfReplayAfterRestart(t *testing.T, seed uint64) (payloadBytes int) {
+	f := startChain(t, seed, "handler: number, config: {state_bytes: 100000}")
+	f.publish(90, 4000)
+	f.requireResults()
+	owner, previousReplayCount := f.getOwner(f.middle).Name, f.replayCount
+	for _, host := range f.World.Hosts() {
+		host.Crash()
+	}
+	f.interceptEnvelopes(func(packet sim.Packet, envelope *proxypb.Envelope) bool {
+		for _, part := range envelope.GetDelivery().GetParts() {
+			if packet.To == owner && packet.Service == platform.ServiceDelivery {
+				payloadBytes += len(part.Payload)
+			}
+		}
+		return true
+	})
+	for _, host := range f.World.Hosts() {
+		host.Start()
+	}
+	f.waitUntil("the inputs are replayed", func() bool { return f.replayCount > previousReplayCount })
+	f.waitForState(f.middle, runner.StateRunning)
+	require.Equal(t, owner, f.getOwner(f.middle).Name)
+	return payloadBytes
+}
