@@ -79,3 +79,8 @@ func (p *Planner) GradeStandby(task *controlstate.Task, name string) StandbyGrad
 		return StandbyIndependent
 	}
 }
+
+// CanKeepStandby reports whether the named node has the highest grade as the standby of task, and has not failed.
+func (p *Planner) CanKeepStandby(task *controlstate.Task, name string) bool {
+	return p.GradeStandby(task, name) == StandbyIndependent && p.getCondition(name) != Failed
+}

@@ -140,7 +140,7 @@ func TestSubscriberExposesReplacedEntries(t *testing.T) {
 	f.waitForState(f.sink, runner.StateDataUnavailable)
 }
 
-func TestReplayAfterAFleetRestartReadsInputsFromTheLocalReplica(t *testing.T) {
+func TestFleetRestartKeepsRolesAndReplaysLocalInputs(t *testing.T) {
 	for seed := range uint64(6) { // The seed decides whether the subscription precedes the adoption of the upstream log.
 		require.Zero(t, countPayloadBytesOfReplayAfterRestart(t, seed), "seed %d", seed)
 	}
@@ -151,6 +151,7 @@ func countPayloadBytesOfReplayAfterRestart(t *testing.T, seed uint64) (payloadBy
 	f.publish(90, 4000)
 	f.requireResults()
 	owner, previousReplayCount := f.getOwner(f.middle).Name, f.replayCount
+	standby := f.GetTask(f.middle).Standby
 	for _, host := range f.World.Hosts() {
 		host.Crash()
 	}
@@ -168,5 +169,6 @@ func countPayloadBytesOfReplayAfterRestart(t *testing.T, seed uint64) (payloadBy
 	f.waitUntil("the inputs are replayed", func() bool { return f.replayCount > previousReplayCount })
 	f.waitForState(f.middle, runner.StateRunning)
 	require.Equal(t, owner, f.getOwner(f.middle).Name)
+	require.Equal(t, standby, f.GetTask(f.middle).Standby)
 	return payloadBytes
 }

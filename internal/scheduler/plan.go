@@ -101,7 +101,10 @@ func (p *plan) hasRunningOwner(task *controlstate.Task) bool {
 func (p *plan) assignTask(task *controlstate.Task, owner ident.Member) step {
 	isFailover := !task.Owner.IsZero() && !p.hasRunningOwner(task)
 	p.planner.SetRoles(task.ID, owner, "")
-	standby := p.planner.ChooseStandby(p.planner.Task(task.ID))
+	standby := task.Standby // It holds the log, so any other costs a repair.
+	if planned := p.planner.Task(task.ID); !p.planner.CanKeepStandby(planned, standby) {
+		standby = p.planner.ChooseStandby(planned)
+	}
 	p.planner.SetRoles(task.ID, owner, standby)
 	operation := controlstate.Assign{Task: task.ID, Epoch: task.Epoch, Owner: owner, Standby: standby}
 	return step{operation: operation, task: task, isFailover: isFailover}
