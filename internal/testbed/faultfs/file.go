@@ -24,6 +24,8 @@ type fileState struct {
 	size, syncedSize int64
 	unsynced         []write
 	hasUnsyncedName  bool
+	// unreported holds the writes that are in the real file while its fsync runs. They survive the process.
+	unreported []write
 	// syncMutex serializes the calls of Sync. It is taken before FS.mutex.
 	syncMutex sync.Mutex
 }
@@ -95,9 +97,9 @@ func (f *file) Sync() error {
 	if err := errors.Join(f.flushWrites(writes, size), f.backing.Sync()); err != nil {
 		return err
 	}
-	for _, synced := range writes {
-		f.fs.config.OnSynced(synced.data)
-	}
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	f.fs.reportFlushedWrites(f.fileState)
 	return nil
 }
 
@@ -109,7 +111,7 @@ func (f *file) flushWrites(writes []write, size int64) error {
 			return err
 		}
 	}
-	f.unsynced, f.syncedSize = slices.Delete(f.unsynced, 0, len(writes)), size
+	f.unsynced, f.unreported, f.syncedSize = slices.Delete(f.unsynced, 0, len(writes)), writes, size
 	return nil
 }
 

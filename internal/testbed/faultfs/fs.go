@@ -152,6 +152,7 @@ func (f *FS) CrashProcess() error {
 	f.mutex.Lock()
 	var err error
 	for _, state := range f.files {
+		f.reportFlushedWrites(state)
 		err = errors.Join(err, f.persistWrites(state.path, state.unsynced))
 	}
 	return err
@@ -163,6 +164,7 @@ func (f *FS) CutPower(random *rand.Rand) error {
 	f.mutex.Lock()
 	var err error
 	for path, state := range f.files {
+		f.reportFlushedWrites(state)
 		switch isTorn := random.IntN(2) == 0; {
 		case isTorn:
 			err = errors.Join(err, f.persistWrites(path, tearWrites(state.unsynced, random)))
@@ -190,6 +192,13 @@ func tearWrites(writes []write, random *rand.Rand) []write {
 		}
 	}
 	return surviving
+}
+
+func (f *FS) reportFlushedWrites(state *fileState) {
+	for _, flushed := range state.unreported {
+		f.config.OnSynced(flushed.data)
+	}
+	state.unreported = nil
 }
 
 func (f *FS) persistWrites(path string, writes []write) error {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -146,4 +147,33 @@ func TestCorruptDamagesWrittenData(t *testing.T) {
 	require.NoError(t, disk.write("a", 0, "written data"+string(make([]byte, 1<<16))).Sync())
 	require.NoError(t, Corrupt(disk.config.DataDirectory, rand.New(rand.NewPCG(1, 1))))
 	require.NotContains(t, disk.readRealFiles()["a"], "written data")
+}
+
+// interruptedFile closes syncStarted when Sync is called, and ends the calling goroutine there.
+type interruptedFile struct {
+	vfs.File
+	syncStarted chan struct{}
+}
+
+func (f interruptedFile) Sync() error {
+	close(f.syncStarted)
+	runtime.Goexit()
+	return nil
+}
+
+func TestWriteThatSurvivesAnInterruptedSyncIsReported(t *testing.T) {
+	cutPower := func(disk *FS) error { return disk.CutPower(rand.New(rand.NewPCG(1, 0))) }
+	for _, endProcess := range []func(*FS) error{cutPower, (*FS).CrashProcess} {
+		disk := newTestDisk(t)
+		opened, syncStarted := disk.write("a", 0, "data").(*file), make(chan struct{})
+		require.NoError(t, disk.SyncDirectory(disk.config.DataDirectory))
+		opened.backing = interruptedFile{opened.backing, syncStarted}
+		go func() { _ = opened.Sync() }()
+		<-syncStarted
+		require.Empty(t, disk.synced)
+
+		require.NoError(t, endProcess(disk.FS))
+		require.Equal(t, "data", disk.readRealFiles()["a"])
+		require.Equal(t, []string{"data"}, disk.synced)
+	}
 }
