@@ -62,6 +62,68 @@ abandoned with the tighter balancing of [Radio load](radio-load.md), and one whe
 | `d65de02` | 3 | 678 / 916 | 3,259 | 7 | 59 | 57 |
 | `d65de02` | 32 | 671 / 934 | 3,318 | 3 | 67 | 57 |
 | `d65de02` | 33 | 688 / 1,107 | 4,970 | 5 | 59 | 55 |
+| `c7e6aba`, with extra logging | 33 | 686 / 978 | 3,540 | 4 | 59 | 54 |
 
-All tuning used seed 3, and it has the best figures. The next gain is in tasks whose standby failed a second or two before their
-owner: they take 1.5 to 4 s, of which most is the checkpoint's transfer.
+Until `d65de02`, all tuning used seed 3, and it has the best figures.
+
+## Takeovers without a replica
+
+A task whose standby failed just before its owner took 1.5 to 24 s. We had counted 256 KiB of checkpoint, or 110 ms. A last stage
+also needs up to 768 KiB of steps and as much of inputs, so the bound is up to 0.75 s of an idle downlink.
+
+A log of every node's transport queues showed that the new owner's downlink was not idle. A failure creates about 16 new standbys,
+and placement gave most to the emptiest node. Fifteen senders then shared its link equally, for repairs and input caches. A read
+that took longer than 250 ms was also repeated to every replica, to dead ones that answered on their return, and by the repair.
+
+The test scenario is `field_small` with 15 masts and no churn. Every 12 s, two masts fail for 4 s, 0 to 1.5 s apart, and every 24 s
+two tractors. Each row adds to the one before. Runs are single, on hosts that were 63-82% busy, so only the totals are beyond doubt.
+
+| Change | Seconds beyond 1 s, summed over the failovers of seeds 1, 2, 3 | Total | Failover p99, s |
+| --- | --- | --- | --- |
+| None | 60, 108, 85 | 254 | 9.5, 13.0, 8.3 |
+| Standbys fill input caches one at a time, and not during a takeover (`efb42a3`) | 26, 43, 72 | 142 | 3.7, 6.3, 8.1 |
+| A flag in acks throttles repairs to a node during its takeovers (`efb42a3`) | 12, 39, 73 | 125 | 2.5, 4.8, 10.2 |
+| Parallel fetch without duplicates, and inputs at the same time (`0037fe2`) | 30, 57, 27 | 114 | 4.2, 10.1, 3.8 |
+| Each new standby role makes a node costlier for the next (`68750ce`) | 20, 18, 47 | 84 | 2.8, 2.5, 4.4 |
+
+Voters now also hear of suspicions, and skip a standby whose verdict is imminent (`8e9a598`). When five of 60 nodes fail together, ten
+times, the tasks with a second assignment fell from 21 and 25 to 2 and 4. In a third pair they rose from 13 to 16: that host reached
+99%, and had four false failovers. The cost of a flapping node fell from 2,400 to 320 KiB/s, which was not measured alone.
+
+## Repairs caused the slow catch-up
+
+The repair window took its baseline from its own first writes, which already queued behind other repairs, and its minimum grew
+with the measured round trip. Round trips stayed at 150-200 ms during repairs. The baseline now includes earlier appends (`4ce5b31`).
+
+| `field_small`, seeds 301 to 305 | Failover p99, s | Catch-up p99, s | Repair p99, s |
+| --- | --- | --- | --- |
+| Before both sections | 0.9, 1.5, 18.0, 1.0, 4.5 | 9.9, 5.0, 35.3, 4.7, 15.5 | 16.1, 4.9, 20.4, 5.1, 15.0 |
+| With the previous section | 1.1, 1.0, 2.7, 1.1, 1.0 | 5.7, 4.0, 16.6, 4.6, 4.5 | 8.3, 4.2, 10.2, 5.3, 8.1 |
+| **And the new baseline**, with two fixes of congestion control | 1.5, 1.2, 1.3, 1.1, 1.5 | 4.8, 3.2, 6.8, 3.5, 5.3 | 6.9, 4.9, 10.8, 5.7, 9.4 |
+| And half the minimum window; rejected for its repair time | 1.5, 0.9, none, 0.9, 1.5 | 3.0, 3.8, none, 3.2, 5.3 | 9.1, 7.8, none, 6.0, 10.5 |
+
+The failover p99 of `degraded_radio` with those seeds is 4.8, 5.2, 8.7, 5.4 and 6.0 s. Of the 1,047 catch-up samples of the last
+`field_peak`, 26 exceed 3 s. Most coincide with a queue on a busy node, a move or a second failure. Seven show none of these: a sample
+ends only after 2 s without a result later than 1 s, and we suspect fades, which make results that late at any time.
+
+Also rejected: sending the first entries after a takeover in separate urgent writes of 4 KiB. The p90 of `degraded_radio` fell by
+90 to 230 ms, but the median of `field_small` changed by -7, +5, +25 and +6 ms, and that has no margin.
+
+Not tried: a third replica that is eligible to own a last stage, fetching steps without their outputs, and hedging a consumer's
+attempt at a fallback node that has failed too.
+
+## After a power cut
+
+Delivery resumed after 13.7 and 25.7 s in `quorum_loss` (seeds 311 and 312), because the downlinks of masts carried data that was
+already on their disks or on another's:
+
+- An owner served subscriptions before its followers had reported what they held, so it sent all replay inputs as payloads.
+- A restarted owner kept its task but got another standby, so its log needed a repair.
+
+With both fixed, seeds 311 to 316 resume after 9.7, 10.1, 11.2, 11.3, 12.2 and 15.1 s. Earlier runs of seeds 311 to 314, which also
+had the rejected urgent writes, took 9.9, 9.7, 8.2 and 16.6 s.
+
+Two of those four reported P1 for one message each. The testbed's file system reported a write only after the real
+fsync, although the write already survived a power cut during it. Until now, the copy to another standby would have hidden that.
+A power cut or crash now reports those writes, and the six later runs had no violation. We found this by reading the code, and did not
+trace the two messages.
