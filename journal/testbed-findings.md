@@ -132,9 +132,8 @@ We expected this to pass the scenario. It changed the shares, and hardly the tot
 
 ## Open
 
-- **`small_disks` misses its deadline** by 4-7% of the results on two workers. On one 8-core host, catch-up saturates the CPU,
-  and two of eight seeds collapsed into false failovers. The drain rate falls in the last 40 s, when only the busiest links
-  are still full. Not tried: moving a backlog to a node that has drained, and a longer checkpoint interval during catch-up.
+- `small_disks` still missed its deadline by 4-7% of the results after these fixes, and on one 8-core host two of eight seeds
+  collapsed into false failovers. [Draining a backlog](backlog-drain.md) has the causes and what made it pass.
 - `quorum_loss` seed 105 missed its deadline by 543 results on one host, which was at 100% for 50 s after the restart. Eleven runs
   with other seeds on three workers passed.
 - `degraded_radio` misses its failover target. Most slow samples are tasks with 256 KiB of state, while three to five of the
