@@ -85,6 +85,7 @@ two tractors. Each row adds to the one before. Runs are single, on hosts that we
 | A flag in acks throttles repairs to a node during its takeovers (`efb42a3`) | 12, 39, 73 | 125 | 2.5, 4.8, 10.2 |
 | Parallel fetch without duplicates, and inputs at the same time (`0037fe2`) | 30, 57, 27 | 114 | 4.2, 10.1, 3.8 |
 | Each new standby role makes a node costlier for the next (`68750ce`) | 20, 18, 47 | 84 | 2.8, 2.5, 4.4 |
+| All changes below; with `--reduce-wakeups`, so the hosts were 47-59% busy | 10, 14, 11 | 36 | 2.1, 2.3, 2.1 |
 
 Voters now also hear of suspicions, and skip a standby whose verdict is imminent (`8e9a598`). When five of 60 nodes fail together, ten
 times, the tasks with a second assignment fell from 21 and 25 to 2 and 4. In a third pair they rose from 13 to 16: that host reached
@@ -101,6 +102,9 @@ with the measured round trip. Round trips stayed at 150-200 ms during repairs. T
 | With the previous section | 1.1, 1.0, 2.7, 1.1, 1.0 | 5.7, 4.0, 16.6, 4.6, 4.5 | 8.3, 4.2, 10.2, 5.3, 8.1 |
 | **And the new baseline**, with two fixes of congestion control | 1.5, 1.2, 1.3, 1.1, 1.5 | 4.8, 3.2, 6.8, 3.5, 5.3 | 6.9, 4.9, 10.8, 5.7, 9.4 |
 | And half the minimum window; rejected for its repair time | 1.5, 0.9, none, 0.9, 1.5 | 3.0, 3.8, none, 3.2, 5.3 | 9.1, 7.8, none, 6.0, 10.5 |
+
+Repeated runs with `--reduce-wakeups` had a failover p99 of 0.9 to 2.2 s. One of `degraded_radio` had five false failovers within 20 ms,
+which we take for a stalled core.
 
 The failover p99 of `degraded_radio` with those seeds is 4.8, 5.2, 8.7, 5.4 and 6.0 s. Of the 1,047 catch-up samples of the last
 `field_peak`, 26 exceed 3 s. Most coincide with a queue on a busy node, a move or a second failure. Seven show none of these: a sample
