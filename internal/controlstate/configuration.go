@@ -40,6 +40,7 @@ func (s *State) Bootstrap(clusterID uint64, founder Node) {
 
 // Reconfigure executes a barrier: it starts the next configuration epoch with the given voters.
 func (s *State) Reconfigure(voters []ident.Member) {
+	s.raiseTaskEpochFloor(voters)
 	s.configEpoch = ident.ComputeNextConfigEpoch(s.configEpoch, len(voters))
 	s.voters = slices.Clip(slices.Clone(voters))
 	s.proposals.closeEpoch()

@@ -1,6 +1,9 @@
 package controlstate
 
 import (
+	"cmp"
+	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -160,4 +163,29 @@ func TestTokenRevocationSurvivesSnapshot(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, restored.IsTokenRevoked("A"))
 	require.False(t, restored.IsTokenRevoked("B") || restored.IsRevoked("A"))
+}
+
+func TestAssignSkipsEpochsOnlyInClustersWhoseStoredCommandsDo(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, restartCount       int
+		configEpoch, expectedIncrement uint64
+	}{{3, 1, 1, 1}, {3, 2, 1, 101}, {3, 3, 1, 101}, {5, 5, 1, 1}, {3, 3, ident.FoundingConfigEpoch, 1}} {
+		state := newExampleState(t)
+		state.configEpoch = test.configEpoch
+		voters := slices.Clone(state.Voters())
+		for len(voters) < test.voterCount {
+			voters = append(voters, ident.Member{Name: "voter" + strconv.Itoa(len(voters))})
+		}
+		state.Reconfigure(voters)
+		for index := range test.restartCount {
+			voters[index].Incarnation++
+		}
+		state.Reconfigure(voters)
+
+		restored := copyState(t, state)
+		previous := slices.MaxFunc(restored.listReplicatedTasks(), func(a, b *Task) int { return cmp.Compare(a.Epoch, b.Epoch) })
+		mustApply(t, restored, Assign{Task: previous.ID, Epoch: previous.Epoch, Owner: voters[0]})
+		assigned, _ := restored.Task(previous.ID)
+		require.Equal(t, previous.Epoch+test.expectedIncrement, assigned.Epoch, "%+v", test)
+	}
 }

@@ -17,6 +17,7 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 		ConfigEpoch:     s.configEpoch,
 		Voters:          ident.EncodeMembers(s.voters),
 		FencedAddresses: s.fencedAddresses,
+		TaskEpochFloor:  s.taskEpochFloor,
 		RevokedNames:    slices.Clone(s.revokedNames.keys),
 		RevokedTokens:   slices.Clone(s.revokedTokens.keys),
 		Tasks:           EncodeTasks(s.listReplicatedTasks()),
@@ -48,6 +49,7 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	state := NewState()
 	state.clusterID, state.configEpoch = snapshot.GetClusterId(), snapshot.GetConfigEpoch()
 	state.voters, state.fencedAddresses = ident.DecodeMembers(snapshot.GetVoters()), snapshot.GetFencedAddresses()
+	state.taskEpochFloor = snapshot.GetTaskEpochFloor()
 	for _, encoded := range snapshot.GetNodes() {
 		node := decodeNode(encoded)
 		node.Labels = state.interner.internMap(node.Labels)

@@ -13,6 +13,8 @@ type State struct {
 	configEpoch     uint64
 	voters          []ident.Member
 	fencedAddresses []string
+	// taskEpochFloor is below the epoch of every later Assign. See epoch_floor.go.
+	taskEpochFloor uint64
 
 	nodes           table[string, *Node]
 	revokedNames    table[string, struct{}]

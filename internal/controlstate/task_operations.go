@@ -26,10 +26,15 @@ func (o Assign) apply(state *State) verdict {
 	task, result := state.matchTask(o.Task, o.Epoch)
 	if result == succeeded {
 		task.Owner, task.Standby = o.Owner, o.Standby
-		task.Epoch = max(task.Epoch, state.Generation()<<generationShift) + 1
+		task.Epoch = state.ComputeNextEpoch(task.Epoch)
 		state.storeTask(task)
 	}
 	return result
+}
+
+// ComputeNextEpoch returns the epoch that an Assign gives a task whose epoch is taskEpoch.
+func (s *State) ComputeNextEpoch(taskEpoch uint64) uint64 {
+	return max(taskEpoch, s.taskEpochFloor, TruncateToGeneration(s.configEpoch)) + 1
 }
 
 // SetStandby changes the standby of a task whose epoch is Epoch.

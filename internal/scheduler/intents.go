@@ -57,7 +57,7 @@ func (s *Scheduler) handleIntent(_ ident.Member, intent *schedulerpb.Intent) {
 		return
 	}
 	expected := *record
-	expected.Owner, expected.Epoch, expected.Standby = env.Self, s.view.getNextEpoch(record), intent.Standby
+	expected.Owner, expected.Epoch, expected.Standby = env.Self, s.view.state.ComputeNextEpoch(record.Epoch), intent.Standby
 	for _, listener := range s.assignmentListeners {
 		listener(&expected)
 	}

@@ -105,13 +105,9 @@ func (v *view) isVerdictImminent(name string) bool {
 
 func (v *view) newPlanner() *placement.Planner { return placement.NewPlanner(v.state, v.getCondition) }
 
-// getNextEpoch returns the epoch that an Assign gives task.
-func (v *view) getNextEpoch(task *controlstate.Task) uint64 {
-	return max(task.Epoch, v.state.Generation()<<32) + 1
-}
-
 // logAssignment writes the trace event of an Assign that has executed. Its task was previous before.
 func (v *view) logAssignment(previous *controlstate.Task, owner string, isPlanned bool) {
 	v.env.Logger.Info("task assigned",
-		"task", previous.ID.String(), "epoch", v.getNextEpoch(previous), "node", owner, "previous", previous.Owner.Name, "planned", isPlanned)
+		"task", previous.ID.String(), "epoch", v.state.ComputeNextEpoch(previous.Epoch),
+		"node", owner, "previous", previous.Owner.Name, "planned", isPlanned)
 }

@@ -995,8 +995,10 @@ type Snapshot struct {
 	Submissions     []*ExecutedRequests    `protobuf:"bytes,9,rep,name=submissions,proto3" json:"submissions,omitempty"`
 	FencedAddresses []string               `protobuf:"bytes,10,rep,name=fenced_addresses,json=fencedAddresses,proto3" json:"fenced_addresses,omitempty"`
 	RevokedTokens   []string               `protobuf:"bytes,11,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Every later Assign issues a higher task epoch.
+	TaskEpochFloor uint64 `protobuf:"varint,12,opt,name=task_epoch_floor,json=taskEpochFloor,proto3" json:"task_epoch_floor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1104,6 +1106,13 @@ func (x *Snapshot) GetRevokedTokens() []string {
 		return x.RevokedTokens
 	}
 	return nil
+}
+
+func (x *Snapshot) GetTaskEpochFloor() uint64 {
+	if x != nil {
+		return x.TaskEpochFloor
+	}
+	return 0
 }
 
 type SetWitnesses_Change struct {
@@ -1411,7 +1420,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x0ekib_per_second\x18\b \x01(\rR\fkibPerSecond\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
-	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xcc\x04\n" +
+	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xde\x04\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1425,7 +1434,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\vsubmissions\x18\t \x03(\v2(.furrow.controlstate.v1.ExecutedRequestsR\vsubmissions\x12)\n" +
 	"\x10fenced_addresses\x18\n" +
 	" \x03(\tR\x0ffencedAddresses\x12%\n" +
-	"\x0erevoked_tokens\x18\v \x03(\tR\rrevokedTokensJ\x04\b\f\x10\rR\x10task_epoch_floorB<Z:furrow.example/furrow/internal/controlstate/controlstatepbb\x06proto3"
+	"\x0erevoked_tokens\x18\v \x03(\tR\rrevokedTokens\x12(\n" +
+	"\x10task_epoch_floor\x18\f \x01(\x04R\x0etaskEpochFloorB<Z:furrow.example/furrow/internal/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once

@@ -1250,6 +1250,11 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TaskEpochFloor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TaskEpochFloor))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.RevokedTokens) > 0 {
 		for iNdEx := len(m.RevokedTokens) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RevokedTokens[iNdEx])
@@ -1989,6 +1994,9 @@ func (m *Snapshot) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TaskEpochFloor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TaskEpochFloor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5037,6 +5045,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedTokens = append(m.RevokedTokens, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TaskEpochFloor", wireType)
+			}
+			m.TaskEpochFloor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TaskEpochFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
