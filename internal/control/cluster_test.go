@@ -31,11 +31,13 @@ type testCluster struct {
 	// addresses holds where each host listens from its next start.
 	addresses     map[string]string
 	hostByAddress map[string]string
+	// proposalTimeout applies to mustPropose.
+	proposalTimeout time.Duration
 }
 
 func newTestCluster(t testing.TB, seed uint64) *testCluster {
 	c := &testCluster{
-		TB: t, World: sim.NewWorld(seed),
+		TB: t, World: sim.NewWorld(seed), proposalTimeout: requestTimeout,
 		services: map[string]*Service{}, addresses: map[string]string{}, hostByAddress: map[string]string{},
 	}
 	if os.Getenv("FURROW_SIM_LOG") != "" {
@@ -219,7 +221,7 @@ func (c *testCluster) requireSuccess(o *outcome) {
 func (c *testCluster) mustPropose(name string, operations ...controlstate.Operation) {
 	c.Helper()
 	o := &outcome{}
-	c.services[name].Propose(0, operations, requestTimeout, o.record)
+	c.services[name].Propose(0, operations, c.proposalTimeout, o.record)
 	c.requireSuccess(c.waitForOutcome(o))
 }
 

@@ -14,7 +14,7 @@ import (
 // FuzzHandleEnvelope checks that no message makes a voter, a learner or a node without a cluster panic or go
 // backwards. The seeds are one real message of each kind.
 func FuzzHandleEnvelope(f *testing.F) {
-	recorded, isSeeded := startCluster(f, 1, 3, 1), map[string]bool{}
+	recorded, isSeeded := startCluster(f, 1, 4, 3), map[string]bool{}
 	recorded.interceptControl(func(packet sim.Packet, envelope *controlpb.Envelope) bool {
 		if kind := fmt.Sprintf("%T", envelope.GetBody()); !isSeeded[kind] {
 			isSeeded[kind] = true
@@ -23,8 +23,8 @@ func FuzzHandleEnvelope(f *testing.F) {
 		return true
 	})
 	assign := controlstate.Assign{Task: ident.NewTaskID(1, 0, 0), Owner: recorded.services["n1"].env.Self}
-	recorded.requireSuccess(recorded.submit("n2", 0, newCreation(1), assign))
-	recorded.addNode("n3", "n0")
+	recorded.requireSuccess(recorded.submit("n3", 0, newCreation(1), assign))
+	recorded.addNode("n4", "n0")
 	recorded.waitForConvergence()
 
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -91,8 +91,15 @@ func TestRevokedNodeCannotRejoin(t *testing.T) {
 }
 
 func TestClusterOutlivesAllOriginalNodes(t *testing.T) {
+	// Two of three voters commit only after the third has been silent for 7 s.
+	t.Run("three voters", func(t *testing.T) { replaceAllNodes(t, 3, 7*time.Second+requestTimeout) })
+	t.Run("four voters", func(t *testing.T) { replaceAllNodes(t, 4, requestTimeout) })
+}
+
+func replaceAllNodes(t *testing.T, voterCount int, proposalTimeout time.Duration) {
 	const nodeCount = 5
-	c := startCluster(t, 1, nodeCount, 4)
+	c := startCluster(t, 1, nodeCount, voterCount)
+	c.proposalTimeout = proposalTimeout
 	for index := range 3 * nodeCount {
 		names := nameNodes(index, index+nodeCount+1)
 		oldest, newest := names[0], names[nodeCount]
@@ -100,7 +107,7 @@ func TestClusterOutlivesAllOriginalNodes(t *testing.T) {
 		c.waitForConvergence()
 		c.crashNodes(oldest)
 		c.removeNode(newest, oldest)
-		c.setVoters(names[1:5]...)
+		c.setVoters(names[1 : 1+voterCount]...)
 		c.requireSuccess(c.submit(newest, 0, newCreation(ident.PipelineID(index+1))))
 	}
 	c.waitForConvergence()
@@ -114,7 +121,11 @@ func TestClusterRestartsAfterEveryNodeLosesPower(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			c := startCluster(t, 1, size.nodeCount, size.voterCount)
 			for id := ident.PipelineID(1); id <= 2; id++ {
-				c.requireSuccess(c.submit("n2", 0, newCreation(id)))
+				if size.voterCount < requiredCopyCount {
+					c.mustPropose("n2", newCreation(id))
+				} else {
+					c.requireSuccess(c.submit("n2", 0, newCreation(id)))
+				}
 				c.crashNodes(nameNodes(0, size.nodeCount)...)
 				c.startNodes(nameNodes(0, size.nodeCount)...)
 				restartTime := c.Now()

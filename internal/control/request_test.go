@@ -76,10 +76,17 @@ func TestSubmitNeedsThreeNodes(t *testing.T) {
 	require.Equal(t, errcode.InsufficientReplicas, errcode.Of(c.submit("n1", 1, newCreation(1)).err))
 	c.addNode("n2", "n1")
 	c.waitForConvergence()
+	require.Equal(t, errcode.Unavailable, errcode.Of(c.submit("n1", 1, newCreation(1)).err), "one vote is not enough")
+	c.setVoters("n0", "n1", "n2")
 	c.requireSuccess(c.submit("n1", 1, newCreation(1)))
 
+	// n2 fails after the admission, and the timeout lets the other two commit without it.
+	pending, requester := &outcome{}, c.services["n1"].requester
+	c.services["n1"].Submit(2, []controlstate.Operation{newCreation(2)}, 3*requestTimeout, pending.record)
+	require.True(t, c.RunUntil(time.Second, func() bool { return len(requester.calls) == 1 && requester.calls[0].phase == phaseProposing }))
 	c.crashNodes("n2")
-	require.Equal(t, errcode.OutcomeUnknown, errcode.Of(c.submit("n1", 2, newCreation(2)).err), "two copies are not enough")
+	require.Equal(t, errcode.OutcomeUnknown, errcode.Of(c.waitForOutcome(pending).err), "two copies are not enough")
+	require.True(t, c.hasPipeline("n1", 2))
 	c.markDown("n0", "n2")
 	require.Equal(t, errcode.OutcomeUnknown, errcode.Of(c.submit("n0", 2, newCreation(2)).err))
 	require.Equal(t, errcode.InsufficientReplicas, errcode.Of(c.submit("n0", 3, newCreation(3)).err))

@@ -99,24 +99,31 @@ func (r *requester) admit(c *call, checkTimeout time.Duration) {
 	}
 }
 
+// admitSubmission counts the voters that have answered, and not the members of the view: only votes outlast a rollback,
+// and two of three voters mark the third Down late, even after its return.
 func (r *requester) admitSubmission(c *call, responderCount int, hasQuorum bool, checkTimeout time.Duration) {
-	// Replies are more recent than the view: two of three voters mark the third Down late, even after its return.
-	memberCount := responderCount
-	if len(r.group.Config().Voters) < requiredCopyCount {
-		memberCount = len(r.listMembers(requiredCopyCount))
-	}
 	switch {
 	case r.state.HasExecuted(c.ID):
 		r.complete(c)
 	case !hasQuorum:
 		r.refuse(c, errcode.New(errcode.NoQuorum, "no majority of the voters %v answered within %s",
 			listNames(r.state.Voters()), checkTimeout))
-	case memberCount < requiredCopyCount:
-		r.refuse(c, errcode.New(errcode.InsufficientReplicas, "the cluster has %d live nodes; a submission needs %d",
-			memberCount, requiredCopyCount))
+	case responderCount < requiredCopyCount:
+		r.refuse(c, r.newMissingVotersError(responderCount))
 	default:
 		r.sendRequest(c)
 	}
+}
+
+func (r *requester) newMissingVotersError(responderCount int) error {
+	liveCount := responderCount
+	if responderCount == 1 { // A quorum of one is a founder, whose other members do not vote yet.
+		liveCount = len(r.listMembers(requiredCopyCount))
+	}
+	if liveCount == requiredCopyCount {
+		return errcode.New(errcode.Unavailable, "the cluster is still adding voters; a submission needs %d", requiredCopyCount)
+	}
+	return errcode.New(errcode.InsufficientReplicas, "the cluster has %d live nodes; a submission needs %d", liveCount, requiredCopyCount)
 }
 
 // listMembers returns the names of up to limit nodes that are not Down.

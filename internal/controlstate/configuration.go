@@ -41,12 +41,27 @@ func (s *State) Bootstrap(clusterID uint64, founder Node) {
 // Reconfigure executes a barrier: it starts the next configuration epoch with the given voters.
 func (s *State) Reconfigure(voters []ident.Member) {
 	s.raiseTaskEpochFloor(voters)
+	if s.isFounderRestart(voters) {
+		// The founder's disk may be an old copy. A node that has seen a later configuration never joins this one, so
+		// the founder cannot make it a voter of a second configuration with the same epoch.
+		for _, node := range slices.Clone(s.Nodes()) {
+			if node.Member.Name != voters[0].Name {
+				s.setNodeStatus(*node, NodeDown)
+			}
+		}
+	}
 	s.configEpoch = ident.ComputeNextConfigEpoch(s.configEpoch, len(voters))
 	s.voters = slices.Clip(slices.Clone(voters))
 	s.proposals.closeEpoch()
 	s.submissions.closeEpoch()
 	s.pruneFencedAddresses()
 	s.change.Voters = true
+}
+
+// isFounderRestart reports whether nextVoters is another incarnation of the only voter of a founding configuration.
+func (s *State) isFounderRestart(nextVoters []ident.Member) bool {
+	return ident.IsFoundingConfigEpoch(s.configEpoch) && len(s.voters) == 1 && len(nextVoters) == 1 &&
+		nextVoters[0] != s.voters[0] && nextVoters[0].HasSameDisk(s.voters[0])
 }
 
 // pruneFencedAddresses reads all node records, which only a barrier may do.

@@ -69,7 +69,7 @@ func TestLaggingVoterCrossesBarrierWithoutDownload(t *testing.T) {
 	c.proposeReconfigure(0, 0, 1, 2, 3)
 	c.executeWrite(0, 0)
 	c.healNetwork()
-	c.waitForVoters(2*time.Second, 0, 1, 2)
+	c.waitForVoters(2*time.Second, 0, 1, 2, 3)
 	require.True(t, c.history.hasExecuted(resubmitted))
 	require.Zero(t, c.sumCounters(countDownloads))
 }

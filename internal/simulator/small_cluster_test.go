@@ -117,3 +117,57 @@ func TestFounderRejoinsOnTheDiskFromItsBootstrap(t *testing.T) {
 		})
 	}
 }
+
+// The founder's disk lists three members, which it must not make the voters of a second configuration.
+func TestIsolatedFounderRejoinsOnADiskFromBeforeItsMembersVoted(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 1})
+			require.NoError(t, err)
+			founder := cluster.World.Hosts()[0]
+			for range 2 + seed%3 {
+				cluster.AddNode()
+			}
+			state := cluster.Node(founder.Name).Control.State()
+			require.True(t, cluster.World.RunUntil(time.Minute, func() bool { return len(state.Nodes()) >= 3 }))
+			cluster.World.RunFor(time.Duration(seed) * time.Millisecond)
+			image := founder.CopyDisk()
+			require.NoError(t, cluster.WaitUntilHealthy())
+			c := addChain(t, cluster, "chain")
+
+			founder.RestoreDisk(image)
+			c.World.Isolate(founder.Name)
+			founder.Start()
+			c.World.RunFor(20 * time.Second)
+			c.World.Heal()
+			require.NoError(t, c.WaitUntilHealthy())
+			c.requireDelivery()
+		})
+	}
+}
+
+// A founder that has just restarted stays the only voter for 2 s after the third node has joined.
+func TestFirstSubmissionSurvivesARollbackOfTheFounder(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 2})
+			require.NoError(t, err)
+			founder := cluster.World.Hosts()[0]
+			image := founder.CopyDisk()
+			founder.Crash()
+			founder.Start()
+			cluster.AddNode()
+			var pipeline *controlstate.Pipeline
+			require.NoError(t, cluster.WaitUntil(func() error {
+				pipeline, err = cluster.Submit(formatChain(fmt.Sprint("chain-", cluster.World.Now().Milliseconds())))
+				return err
+			}))
+
+			founder.RestoreDisk(image)
+			founder.Start()
+			require.NoError(t, cluster.WaitUntilHealthy())
+			_, found := cluster.Node(founder.Name).Control.State().Pipeline(pipeline.ID)
+			require.True(t, found, "P1: the accepted pipeline is lost")
+		})
+	}
+}
