@@ -32,9 +32,9 @@ func buildValidHistory() *History {
 	history.Publications[0] = slices.Repeat([]Publication{{Key: "k", SentAt: start, AcknowledgedAt: start}}, 3)
 	for _, stage := range finalStages {
 		for offset, counts := range []string{"1 1", "2 1 1", "3 2", "4 2 2", "5 3", "6 3 3"} {
-			history.Deliveries[0] = append(history.Deliveries[0], Delivery{summarizeResult(client.Result{
+			history.Deliveries[0] = append(history.Deliveries[0], Delivery{Options{}.summarizeResult(client.Result{
 				Stage: stage, Sequence: uint64(offset + 1), Epoch: 2, ID: fmt.Sprint(stage, offset), Key: "k",
-				Payload: append([]byte(counts+" "), buildPayload(0, offset/2)...),
+				Payload: append([]byte(counts+" "), Options{}.buildPayload(0, offset/2)...),
 			}), start.Add(time.Duration(offset/2) * time.Second)})
 		}
 	}
@@ -66,7 +66,7 @@ func TestEachCheckDetectsItsViolation(t *testing.T) {
 		{Integrity, "Key:other", func(_ *History, received []Delivery) { received[0].Key = "other" }},
 		{Integrity, "Header:1 1 0 9", func(_ *History, received []Delivery) { received[0].Header = "1 1 0 9" }},
 		{Integrity, "HasValidPadding:false", func(_ *History, received []Delivery) {
-			received[0].Result = summarizeResult(client.Result{Key: "k", Payload: []byte("1 1 0 0|damaged")})
+			received[0].Result = Options{}.summarizeResult(client.Result{Key: "k", Payload: []byte("1 1 0 0|damaged")})
 		}},
 		{NoRewind, "stage:merge", func(_ *History, received []Delivery) { received[1].Header, received[2].Header = "2 2 0 1", "3 1 1 0 0" }},
 		{NoRewind, "stage:ingest", func(_ *History, received []Delivery) { received[1].Header = "2 1 1 0 1" }},

@@ -21,7 +21,7 @@ func (r *recorder) runProducer(ctx, loading context.Context, connection *client.
 	keys := rand.NewZipf(rand.New(rand.NewPCG(r.options.Seed, uint64(producerIndex))), zipfExponent, 1, keyCount-1)
 	start, interval := time.Now(), producerCount*time.Second/time.Duration(r.options.MessageRate)
 	for index := 0; sleep(loading, time.Until(start.Add(time.Duration(index)*interval))); index++ {
-		message := client.Message{Key: fmt.Sprint("key-", keys.Uint64()), Payload: buildPayload(producerIndex, index)}
+		message := client.Message{Key: fmt.Sprint("key-", keys.Uint64()), Payload: r.options.buildPayload(producerIndex, index)}
 		r.updateHistory(func(h *History) {
 			h.Publications[producerIndex] = append(h.Publications[producerIndex], Publication{Key: message.Key, SentAt: time.Now()})
 		})
@@ -51,7 +51,7 @@ func (r *recorder) runConsumer(ctx context.Context, connection *client.Client, i
 			if err != nil {
 				return fmt.Errorf("receive after sequences %v: %w", lastSequences, err)
 			}
-			delivery := Delivery{summarizeResult(result), time.Now()}
+			delivery := Delivery{r.options.summarizeResult(result), time.Now()}
 			lastSequences[delivery.Task] = delivery.Sequence
 			r.updateHistory(func(h *History) { h.Deliveries[index] = append(h.Deliveries[index], delivery) })
 			consumer.Acknowledge(result)

@@ -18,7 +18,6 @@ import (
 )
 
 const (
-	nodeCount = 7
 	// waitTimeout only ends a test that would otherwise hang.
 	waitTimeout  = 90 * time.Second
 	pollInterval = 50 * time.Millisecond
@@ -51,7 +50,7 @@ func buildFurrow(t *testing.T) string {
 	return path
 }
 
-func startDevCluster(t *testing.T, furrowPath string) *devCluster {
+func startDevCluster(t *testing.T, furrowPath string, nodeCount int) *devCluster {
 	c := &devCluster{t: t, directory: t.ArtifactDir()}
 	c.startProcess("dev", []string{furrowPath, "dev", "--nodes", fmt.Sprint(nodeCount), "--dir", c.directory})
 	c.waitForSuccess(func(context.Context) error {
@@ -142,7 +141,7 @@ func (c *devCluster) waitUntilHealthy() {
 			c.signalNodes(0, c.Nodes)
 			status, err := member.direct.GetClusterStatus(ctx)
 			problemCount := len(status.GetAbsentVoters()) + len(status.GetWaitingTasks()) + len(status.GetUnderReplicatedTasks())
-			if err == nil && (!status.GetIsMember() || !status.GetHasQuorum() || len(status.GetVoters()) != nodeCount || problemCount > 0) {
+			if err == nil && (!status.GetIsMember() || !status.GetHasQuorum() || len(status.GetVoters()) != len(c.Nodes) || problemCount > 0) {
 				return fmt.Errorf("the cluster is not healthy: %v", status)
 			}
 			return err

@@ -30,29 +30,43 @@ type injector struct {
 	refused []Submission
 }
 
-var faults = []struct {
-	name   string
-	inject func(*injector)
-}{
-	{"kill an owner", func(i *injector) { i.restartNodes(i.chooseHolders(1), nil) }},
-	{"kill two holders", func(i *injector) { i.restartNodes(i.chooseHolders(2), nil) }},
-	{"kill all nodes", func(i *injector) { i.restartNodes(i.Nodes, nil) }},
-	{"kill all nodes and wipe two holders", (*injector).wipeDuringPowerLoss},
-	{"pause an owner", func(i *injector) { i.pauseNodes(i.chooseHolders(1), i.waitRandomTime) }},
-	{"pause two holders", func(i *injector) { i.pauseNodes(i.chooseHolders(2), i.waitRandomTime) }},
-	{"wipe two holders", func(i *injector) { i.restartNodes(i.chooseHolders(2), os.RemoveAll) }},
-	{"flip bits on two holders", func(i *injector) { i.restartNodes(i.chooseHolders(2), i.flipBits) }},
-	{"roll back two holders while the third is paused", (*injector).rollBackHolders},
-	{"restart nodes before earlier failovers end", (*injector).restartRepeatedly},
-	{"kill the voter majority", (*injector).killVoterMajority},
+type fault struct {
+	name string
+	// minNodeCount is the smallest cluster that must survive the fault unattended.
+	minNodeCount int
+	inject       func(*injector)
+}
+
+// scenario is a cluster, its load and its faults.
+type scenario struct {
+	nodeCount, largeMessagePeriod int
+	faults                        []fault
+}
+
+var defaultFaults = []fault{
+	{"kill an owner", 3, func(i *injector) { i.restartNodes(i.chooseHolders(1), nil) }},
+	{"kill two holders", 3, func(i *injector) { i.restartNodes(i.chooseHolders(2), nil) }},
+	{"kill all nodes", 3, func(i *injector) { i.restartNodes(i.Nodes, nil) }},
+	{"kill all nodes and wipe two holders", 5, (*injector).wipeDuringPowerLoss},
+	{"pause an owner", 3, func(i *injector) { i.pauseNodes(i.chooseHolders(1), i.waitRandomTime) }},
+	{"pause two holders", 3, func(i *injector) { i.pauseNodes(i.chooseHolders(2), i.waitRandomTime) }},
+	{"wipe two holders", 5, func(i *injector) { i.restartNodes(i.chooseHolders(2), os.RemoveAll) }},
+	{"flip bits on two holders", 5, func(i *injector) { i.restartNodes(i.chooseHolders(2), i.flipBits) }},
+	{"roll back two holders while the third is paused", 3, (*injector).rollBackHolders},
+	{"restart nodes before earlier failovers end", 3, (*injector).restartRepeatedly},
+	{"kill the voter majority", 7, (*injector).killVoterMajority},
 }
 
 // TestPromisesHoldUnderFaults injects every fault once per round, in seeded order. FURROW_AUDIT_SEEDS,
 // FURROW_AUDIT_FIRST_SEED and FURROW_AUDIT_ROUNDS select longer runs, and -artifacts keeps the logs and disks.
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	furrowPath, firstSeed := buildFurrow(t), getSetting(t, "FURROW_AUDIT_FIRST_SEED")
+	runSeeds(t, buildFurrow(t), scenario{nodeCount: 7, faults: defaultFaults})
+}
+
+func runSeeds(t *testing.T, furrowPath string, selected scenario) {
+	firstSeed := getSetting(t, "FURROW_AUDIT_FIRST_SEED")
 	for offset := range getSetting(t, "FURROW_AUDIT_SEEDS") {
-		t.Run(strconv.Itoa(firstSeed+offset), func(t *testing.T) { runTrial(t, furrowPath, uint64(firstSeed+offset)) })
+		t.Run(strconv.Itoa(firstSeed+offset), func(t *testing.T) { runTrial(t, furrowPath, selected, uint64(firstSeed+offset)) })
 	}
 }
 
@@ -65,9 +79,13 @@ func getSetting(t *testing.T, variable string) int {
 	return value
 }
 
-func runTrial(t *testing.T, furrowPath string, seed uint64) {
-	i := &injector{devCluster: startDevCluster(t, furrowPath), random: rand.New(rand.NewPCG(seed, 0))}
-	options := Options{Config: i.config, MessageRate: 200, SubmissionInterval: time.Second, DrainTimeout: waitTimeout, Seed: seed}
+func runTrial(t *testing.T, furrowPath string, selected scenario, seed uint64) {
+	faults := slices.DeleteFunc(slices.Clone(selected.faults), func(f fault) bool { return f.minNodeCount > selected.nodeCount })
+	i := &injector{devCluster: startDevCluster(t, furrowPath, selected.nodeCount), random: rand.New(rand.NewPCG(seed, 0))}
+	options := Options{
+		Config: i.config, MessageRate: 200, LargeMessagePeriod: selected.largeMessagePeriod,
+		SubmissionInterval: time.Second, DrainTimeout: waitTimeout, Seed: seed,
+	}
 	history, err := Record(t.Context(), options, func(pipeline string) {
 		i.pipeline = pipeline
 		i.waitUntilHealthy()
@@ -136,7 +154,7 @@ func (i *injector) wipeDuringPowerLoss() {
 }
 
 func (i *injector) restartRepeatedly() {
-	candidates := i.chooseHolders(5)
+	candidates := i.chooseHolders(min(5, len(i.Nodes)))
 	for range 8 {
 		i.random.Shuffle(len(candidates), func(a, b int) { candidates[a], candidates[b] = candidates[b], candidates[a] })
 		i.pauseNodes(candidates[1:2], func() {
@@ -162,22 +180,29 @@ func (i *injector) flipBits(directory string) error {
 	})
 }
 
-// rollBackHolders lets two stale replicas answer before the only one that has the acknowledged entries.
-func (i *injector) rollBackHolders() {
-	holders := i.chooseHolders(3)
-	for _, member := range holders[:2] {
+// copyDirectories saves the data directories that restoreDirectory returns to.
+func (i *injector) copyDirectories(nodes []*node) {
+	for _, member := range nodes {
 		i.pauseNodes([]*node{member}, func() {
 			require.NoError(i.t, os.CopyFS(member.DataDirectory+".stale", os.DirFS(member.DataDirectory)))
 		})
 	}
+}
+
+func restoreDirectory(directory string) error {
+	if err := os.RemoveAll(directory); err != nil {
+		return err
+	}
+	return os.Rename(directory+".stale", directory)
+}
+
+// rollBackHolders lets two stale replicas answer before the only one that has the acknowledged entries.
+func (i *injector) rollBackHolders() {
+	holders := i.chooseHolders(3)
+	i.copyDirectories(holders[:2])
 	i.waitRandomTime()
 	i.pauseNodes(holders[2:], func() {
-		i.restartNodes(holders[:2], func(directory string) error {
-			if err := os.RemoveAll(directory); err != nil {
-				return err
-			}
-			return os.Rename(directory+".stale", directory)
-		})
+		i.restartNodes(holders[:2], restoreDirectory)
 		time.Sleep(maxFaultDuration)
 	})
 }

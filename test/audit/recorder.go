@@ -25,6 +25,8 @@ type Options struct {
 	Config client.Config
 	// MessageRate is the number of messages per second of all producers together.
 	MessageRate int
+	// One message in LargeMessagePeriod has 300 KiB. The default is 2000.
+	LargeMessagePeriod int
 	// SubmissionInterval is the time between two submissions of an idle pipeline.
 	SubmissionInterval time.Duration
 	// DrainTimeout bounds the wait for outstanding acknowledgements and results after the load has ended.

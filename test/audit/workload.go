@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,10 +19,10 @@ const (
 	consumerCount = 2
 	keyCount      = 200
 	zipfExponent  = 1.2
-	// One message in largeMessagePeriod needs several log entries.
-	largeMessagePeriod = 2000
-	largePaddingBytes  = 300 << 10
-	maxPaddingBytes    = 2 << 10
+	// A large message needs several log entries.
+	defaultLargeMessagePeriod = 2000
+	largePaddingBytes         = 300 << 10
+	maxPaddingBytes           = 2 << 10
 )
 
 // Each message reaches merge twice, directly and through branch. The order in which ingest and merge take their
@@ -66,10 +67,10 @@ func parseHeader(text string) (parsed header, isValid bool) {
 	return header{mergeCount: numbers[0], branchCount: numbers[1], ingestCount: numbers[2], producer: numbers[3], index: numbers[4]}, true
 }
 
-func buildPadding(producer, index int) []byte {
+func (o Options) buildPadding(producer, index int) []byte {
 	random := rand.New(rand.NewPCG(uint64(producer), uint64(index)))
 	size := random.IntN(maxPaddingBytes)
-	if random.IntN(largeMessagePeriod) == 0 {
+	if random.IntN(cmp.Or(o.LargeMessagePeriod, defaultLargeMessagePeriod)) == 0 {
 		size = largePaddingBytes
 	}
 	padding := make([]byte, size)
@@ -79,16 +80,16 @@ func buildPadding(producer, index int) []byte {
 	return padding
 }
 
-func buildPayload(producer, index int) []byte {
-	return append(fmt.Appendf(nil, "%d %d|", producer, index), buildPadding(producer, index)...)
+func (o Options) buildPayload(producer, index int) []byte {
+	return append(fmt.Appendf(nil, "%d %d|", producer, index), o.buildPadding(producer, index)...)
 }
 
-func summarizeResult(result client.Result) Result {
+func (o Options) summarizeResult(result client.Result) Result {
 	text, padding, _ := bytes.Cut(result.Payload, []byte("|"))
 	parsed, isValid := parseHeader(string(text))
 	return Result{
 		Task: Task{result.Stage, result.Partition}, Sequence: result.Sequence, Epoch: result.Epoch, ID: result.ID, Key: result.Key,
-		Header: string(text), HasValidPadding: isValid && bytes.Equal(padding, buildPadding(parsed.producer, parsed.index)),
+		Header: string(text), HasValidPadding: isValid && bytes.Equal(padding, o.buildPadding(parsed.producer, parsed.index)),
 	}
 }
 
