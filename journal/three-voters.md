@@ -12,7 +12,7 @@ in the other, a failover stayed in phase `fencing`. Random trials had found the 
 
 | Option | Result |
 | --- | --- |
-| Skip 100 task epochs after two restarts (commit 9822748) | Removed. It covered neither witness changes nor submissions. |
+| Skip 100 task epochs after two restarts (commit 9822748) | Only clusters that began with it keep it, to replay their logs. It covered neither witness changes nor submissions. |
 | Delay each effect until three views have the decision | Not built. Submissions already did that, and were lost all the same: recovery does not read views, so the voters reused the instance and a learner diverged. |
 | Replicas refuse a reissued epoch | Not built. It detects one symptom, and only if both owners write to one replica. |
 | Disk marks | Not built. They miss the last second, and restore nothing. |
@@ -46,6 +46,8 @@ promises, 120 runs with a 12 s absence and two rollbacks within 2 s of its end l
   timing, so configuration epochs now jump when a cluster first has three voters, and the fork always loses.
 - **Dropped verdicts after a power loss.** A voter does not act for 2 s after it has rejoined, and a verdict from that time
   was repeated only 3 to 5 s later. It is now deferred. In 60 seeds of fault case 1, the slowest resumption fell from 15.5 to 14.2 s.
+
+The [independent review](independent-check.md) found three more.
 
 ## Not solved
 
