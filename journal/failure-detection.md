@@ -78,6 +78,10 @@ together count once, and the nodes with the very longest silences are disregarde
 radio, which the baseline does not predict, there were false verdicts in the first two minutes and none in the 289
 fades of the next five; the longest timeout was then 690 ms.
 
+Those rules let an episode through. In one `field_peak` run, nodes stalled while the cluster started, verdicts then took up to
+690 ms, and the median failover rose from about 680 to 736 ms. The likely cause is that a sample counted until 128 others had
+followed it. The learned value is now also at most 1.1 times the longest of the last 40 silences.
+
 ## Who may accuse
 
 A proposal from the minority side of a partition cannot commit, but it may commit when the partition heals, and would

@@ -115,6 +115,7 @@ func (t *timing) recordSilence(sample silenceSample) {
 
 // updateLearnedTimeout sets the learned timeout a tenth above the longest usual silence. It disregards the nodes with
 // the very longest ones, at least one, so that neither one bad radio nor a few short outages slow every failover.
+// Nor does an episode of long silences, once samplesPerOutlier shorter ones have followed it.
 func (t *timing) updateLearnedTimeout(now time.Duration) {
 	t.samples = slices.DeleteFunc(t.samples, func(sample silenceSample) bool { return now-sample.endedAt > maxSampleAge })
 	longestByNode := map[string]time.Duration{}
@@ -124,6 +125,8 @@ func (t *timing) updateLearnedTimeout(now time.Duration) {
 	descending := slices.SortedFunc(maps.Values(longestByNode), func(a, b time.Duration) int { return cmp.Compare(b, a) })
 	t.learnedTimeout = 0
 	if outlierCount := 1 + len(t.samples)/samplesPerOutlier; outlierCount < len(descending) {
-		t.learnedTimeout = descending[outlierCount] * 11 / 10
+		recent := t.samples[max(0, len(t.samples)-samplesPerOutlier):]
+		longestRecent := slices.MaxFunc(recent, func(a, b silenceSample) int { return cmp.Compare(a.duration, b.duration) })
+		t.learnedTimeout = min(descending[outlierCount], longestRecent.duration) * 11 / 10
 	}
 }
