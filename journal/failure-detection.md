@@ -80,7 +80,8 @@ fades of the next five; the longest timeout was then 690 ms.
 
 Those rules let an episode through. In one `field_peak` run, nodes stalled while the cluster started, verdicts then took up to
 690 ms, and the median failover rose from about 680 to 736 ms. The likely cause is that a sample counted until 128 others had
-followed it. The learned value is now also at most 1.1 times the longest of the last 40 silences.
+followed it. The learned value is now also at most 1.2 times the longest of the last 40 silences. With 1.1, the simulated
+field radio had 4 false verdicts in 773 fades, which failed its test.
 
 ## Who may accuse
 

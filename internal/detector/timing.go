@@ -127,6 +127,7 @@ func (t *timing) updateLearnedTimeout(now time.Duration) {
 	if outlierCount := 1 + len(t.samples)/samplesPerOutlier; outlierCount < len(descending) {
 		recent := t.samples[max(0, len(t.samples)-samplesPerOutlier):]
 		longestRecent := slices.MaxFunc(recent, func(a, b silenceSample) int { return cmp.Compare(a.duration, b.duration) })
-		t.learnedTimeout = min(descending[outlierCount], longestRecent.duration) * 11 / 10
+		// The fewer samples need a wider margin.
+		t.learnedTimeout = min(descending[outlierCount]*11/10, longestRecent.duration*12/10)
 	}
 }

@@ -23,5 +23,5 @@ func TestLearnedTimeoutForgetsAnEpisodeOfLongSilences(t *testing.T) {
 	require.Equal(t, 660*time.Millisecond, estimate.learnedTimeout)
 
 	addSilences(1, 300*time.Millisecond)
-	require.Equal(t, 330*time.Millisecond, estimate.learnedTimeout)
+	require.Equal(t, 360*time.Millisecond, estimate.learnedTimeout)
 }
