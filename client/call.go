@@ -20,7 +20,7 @@ func callNode[Request, Response any](
 ) (*Response, error) {
 	e := c.startExchange(ctx, address, c.endpoints.getSilenceTimeout())
 	go func() {
-		for sleep(e.ctx, wire.KeepaliveInterval) {
+		for sleepUnlessCanceled(e.ctx, wire.KeepaliveInterval) {
 			// The exchange sees the response, or its absence.
 			_, _ = e.callDiscover(0)
 		}

@@ -50,8 +50,8 @@ func (e *exchange) cancelOnSilence(timeout time.Duration) {
 	// The last part of the timeout is a separate sleep. If this process was paused or starved, responses that wait in
 	// its socket buffer are read during that time.
 	const confirmation = 50 * time.Millisecond
-	for sleep(e.ctx, timeout-confirmation-e.lastHeard.getElapsed()) {
-		if e.lastHeard.getElapsed() >= timeout-confirmation && sleep(e.ctx, confirmation) && e.lastHeard.getElapsed() >= timeout {
+	for sleepUnlessCanceled(e.ctx, timeout-confirmation-e.lastHeard.getElapsed()) {
+		if e.lastHeard.getElapsed() >= timeout-confirmation && sleepUnlessCanceled(e.ctx, confirmation) && e.lastHeard.getElapsed() >= timeout {
 			e.cancel(fmt.Errorf("%w for %v", errSilent, timeout.Round(time.Millisecond)))
 		}
 	}

@@ -89,7 +89,7 @@ func (c *Client) learnRevocations(names ...string) {
 
 // refreshRevocations runs until the exchange ends. A stream can last for days without any other request.
 func (e *exchange) refreshRevocations() {
-	for sleep(e.ctx, revocationInterval) {
+	for sleepUnlessCanceled(e.ctx, revocationInterval) {
 		if e.client.revocations.claimRefresh() {
 			_, _ = e.callDiscover(0) // The stream detects a failed node.
 		}

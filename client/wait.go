@@ -13,8 +13,8 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 )
 
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
+// sleepUnlessCanceled reports whether duration passed before ctx ended.
+func sleepUnlessCanceled(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():
@@ -36,7 +36,7 @@ func (b *backoff) waitForRetry(ctx context.Context, cause error) error {
 	if onRetry := b.client.config.OnRetry; onRetry != nil && ctx.Err() == nil {
 		onRetry(cause)
 	}
-	if !sleep(ctx, b.delay/2+rand.N(b.delay/2+1)) {
+	if !sleepUnlessCanceled(ctx, b.delay/2+rand.N(b.delay/2+1)) {
 		return explainCancellation(ctx, cause)
 	}
 	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)

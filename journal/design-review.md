@@ -58,4 +58,4 @@ failover path. They are now `ScheduleHandshake`, `EnsureSession` and `HasSession
 - A `read` token can move every consumer's cursor, and a `publish` token can use every producer's name.
 - Tasks run as the node's user, and can read its credentials.
 - The authority has no name constraints, so a browser that trusts `ca.pem` trusts its key for every site.
-- Many unexported methods are a bare verb whose noun is the receiver, such as `log.advance`.
+- Some unexported methods are a bare verb whose noun is the receiver, such as `queue.push`. About 100 in the protocol code were renamed later.

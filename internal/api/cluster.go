@@ -48,7 +48,7 @@ func (s *server) Discover(
 func (s *server) Bootstrap(
 	ctx context.Context, _ *connect.Request[furrowv1.BootstrapRequest],
 ) (*connect.Response[furrowv1.BootstrapResponse], error) {
-	return respond(&furrowv1.BootstrapResponse{}, s.awaitCompletion(ctx, func(done func(error)) func() {
+	return buildResponse(&furrowv1.BootstrapResponse{}, s.awaitCompletion(ctx, func(done func(error)) func() {
 		s.node.Control.Bootstrap(done)
 		return nil
 	}))
@@ -61,7 +61,7 @@ func (s *server) RecoverCluster(
 		s.node.Control.ForceRecovery(request.Msg.GetIsDryRun(), done)
 		return nil
 	})
-	return respond(&furrowv1.RecoverClusterResponse{
+	return buildResponse(&furrowv1.RecoverClusterResponse{
 		Generation:     report.Generation,
 		ReachableNodes: report.ReachableNodes,
 		MissingNodes:   report.MissingNodes,
@@ -78,7 +78,7 @@ func (s *server) ListNodes(
 	if err == nil && !request.Msg.GetSkipUsage() {
 		err = s.addDiskUsage(ctx, nodes)
 	}
-	return respond(&furrowv1.ListNodesResponse{Nodes: nodes}, err)
+	return buildResponse(&furrowv1.ListNodesResponse{Nodes: nodes}, err)
 }
 
 func (s *server) addDiskUsage(ctx context.Context, nodes []*furrowv1.Node) error {

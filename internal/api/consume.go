@@ -71,7 +71,7 @@ func (s *server) Fetch(
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
 		f.partitions = append(f.partitions, fetchedPartition{queue, cursor})
 	}
-	return respond(f.response, f.waitForResults(ctx, changed, wait))
+	return buildResponse(f.response, f.waitForResults(ctx, changed, wait))
 }
 
 // waitForResults returns when the response is full, or holds all committed results. It waits for wait if there are none.
@@ -139,7 +139,7 @@ func (s *server) Acknowledge(
 	err = s.awaitTasks(ctx, slices.Collect(maps.Keys(sequences)), func(task ident.TaskID, done func(error)) func() {
 		return s.node.Gateway.Acknowledge(task, selectOutput(deadLetters), consumer, sequences[task], done)
 	})
-	return respond(&furrowv1.AcknowledgeResponse{}, err)
+	return buildResponse(&furrowv1.AcknowledgeResponse{}, err)
 }
 
 func (s *server) DeleteConsumer(
@@ -156,7 +156,7 @@ func (s *server) DeleteConsumer(
 	err = s.awaitTasks(ctx, tasks, func(task ident.TaskID, done func(error)) func() {
 		return s.node.Gateway.DeleteConsumer(task, selectOutput(deadLetters), consumer, done)
 	})
-	return respond(&furrowv1.DeleteConsumerResponse{}, err)
+	return buildResponse(&furrowv1.DeleteConsumerResponse{}, err)
 }
 
 // awaitTasks runs one operation per task, concurrently, and returns the first error.

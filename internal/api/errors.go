@@ -49,7 +49,7 @@ func (e notMemberError) withCode(code errcode.Code) error {
 	return errcode.New(code, "node %q is not a member yet: it has reached no cluster with a quorum", e.node)
 }
 
-func respond[Response any](response *Response, err error) (*connect.Response[Response], error) {
+func buildResponse[Response any](response *Response, err error) (*connect.Response[Response], error) {
 	if err != nil {
 		return nil, err
 	}
@@ -61,5 +61,5 @@ func respondToMutation[Response any](response *Response, err error) (*connect.Re
 	if refusal, found := errors.AsType[notMemberError](err); found {
 		err = refusal.withCode(errcode.NoQuorum)
 	}
-	return respond(response, err)
+	return buildResponse(response, err)
 }

@@ -137,7 +137,7 @@ func (s *server) ListPipelines(
 		response.Pipelines = append(response.Pipelines, describePipeline(pipeline))
 	}
 	slices.SortFunc(response.Pipelines, func(a, b *furrowv1.Pipeline) int { return cmp.Compare(a.GetName(), b.GetName()) })
-	return respond(response, err)
+	return buildResponse(response, err)
 }
 
 func (s *server) SetPipelinePaused(

@@ -59,7 +59,7 @@ func (s *server) Publish(
 			})
 		})
 	}
-	return respond(&furrowv1.PublishResponse{AcknowledgedCount: uint32(len(messages))}, group.Wait())
+	return buildResponse(&furrowv1.PublishResponse{AcknowledgedCount: uint32(len(messages))}, group.Wait())
 }
 
 // getKnownPreviousHash returns the running hash before firstSequence, which a node knows only for the first message.
@@ -128,7 +128,7 @@ func (s *server) GetProducer(
 			return err
 		})
 	}
-	return respond(&furrowv1.GetProducerResponse{Positions: positions}, group.Wait())
+	return buildResponse(&furrowv1.GetProducerResponse{Positions: positions}, group.Wait())
 }
 
 func (s *server) ForgetProducer(
@@ -142,7 +142,7 @@ func (s *server) ForgetProducer(
 	tasks = slices.DeleteFunc(tasks, func(id ident.TaskID) bool {
 		return !slices.Contains(request.Msg.GetPartitions(), uint32(id.Partition()))
 	})
-	return respond(&furrowv1.ForgetProducerResponse{}, s.loop.Call(ctx, func() {
+	return buildResponse(&furrowv1.ForgetProducerResponse{}, s.loop.Call(ctx, func() {
 		for _, id := range tasks {
 			s.node.Gateway.ForgetProducer(id, producer)
 		}

@@ -34,7 +34,7 @@ func (s *server) GetPipelineStatus(
 		return nil, err
 	}
 	tasks, err := s.describeTasks(ctx, []*controlstate.Pipeline{pipeline}, &querypb.Request{Pipeline: uint64(pipeline.ID)})
-	return respond(&furrowv1.PipelineStatus{
+	return buildResponse(&furrowv1.PipelineStatus{
 		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Tasks: tasks,
 	}, err)
 }
@@ -59,14 +59,14 @@ func (s *server) GetClusterStatus(
 	if !request.Msg.GetSkipTasks() {
 		group.Go(func() error { return s.addUnhealthyTasks(ctx, status, pipelines) })
 	}
-	return respond(status, group.Wait())
+	return buildResponse(status, group.Wait())
 }
 
 // GetOverview also answers on a node that is not a member.
 func (s *server) GetOverview(
 	ctx context.Context, request *connect.Request[furrowv1.GetOverviewRequest],
 ) (*connect.Response[furrowv1.Overview], error) {
-	return respond(awaitResult(ctx, s, func(done func(*furrowv1.Overview, error)) func() {
+	return buildResponse(awaitResult(ctx, s, func(done func(*furrowv1.Overview, error)) func() {
 		s.node.Overview.DescribeCluster(request.Msg, func(result *furrowv1.Overview) { done(result, nil) })
 		return nil
 	}))

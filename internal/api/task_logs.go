@@ -30,7 +30,7 @@ func (s *server) GetTaskLogs(
 		return nil, err
 	}
 	query := &querypb.Request{LogTask: new(uint64(task)), LogCursor: request.Msg.GetCursor()}
-	return respond(awaitResult(ctx, s, func(done func(*furrowv1.TaskLogs, error)) func() {
+	return buildResponse(awaitResult(ctx, s, func(done func(*furrowv1.TaskLogs, error)) func() {
 		s.node.Query.CollectReports([]string{node}, query, func(reports map[string]*querypb.Report) {
 			if logs := reports[node].GetLogs(); logs != nil {
 				done(logs, nil)

@@ -39,7 +39,7 @@ func (s *Service) collectCopies() {
 	if !s.control.IsConnected() {
 		return
 	}
-	s.reconcile()
+	s.reconcileArtifacts()
 	for _, hash := range slices.Sorted(maps.Keys(s.copies)) {
 		s.getReplication(hash).retryExcludedPeers()
 		s.collectCopy(s.copies[hash])

@@ -63,7 +63,7 @@ func (d *download) querySources() {
 	}
 	batch := d.unqueried[:min(d.queryBatchSize, len(d.unqueried))]
 	for _, name := range batch {
-		d.service.send(name, &artifactpb.Envelope{Hash: d.hash, Body: &artifactpb.Envelope_Query{Query: true}})
+		d.service.sendMessage(name, &artifactpb.Envelope{Hash: d.hash, Body: &artifactpb.Envelope_Query{Query: true}})
 	}
 	d.unqueried, d.queryBatchSize = d.unqueried[len(batch):], min(2*d.queryBatchSize, maxQueryBatchSize)
 	if len(d.unqueried) > 0 {
@@ -97,7 +97,7 @@ func (d *download) resetContent(sizeBytes int64) {
 func (d *download) requestChunks() {
 	for d.requestedCount < min(d.hashedCount+windowChunks, d.countChunks()) {
 		if d.requestedCount++; d.readChunk(d.requestedCount) == nil {
-			d.service.send(d.source, &artifactpb.Envelope{Hash: d.hash, Body: &artifactpb.Envelope_ChunkRequest{ChunkRequest: d.requestedCount}})
+			d.service.sendMessage(d.source, &artifactpb.Envelope{Hash: d.hash, Body: &artifactpb.Envelope_ChunkRequest{ChunkRequest: d.requestedCount}})
 		}
 	}
 	d.alarm.Reset(responseTimeout)

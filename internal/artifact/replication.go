@@ -75,7 +75,7 @@ func (r *replication) sendOffers() {
 	for _, holder := range r.holders {
 		if r.isUnconfirmed(holder) {
 			r.peers[holder] = peerState{unansweredCount: r.peers[holder].unansweredCount + 1}
-			s.send(holder.Name, offer)
+			s.sendMessage(holder.Name, offer)
 			r.alarm.FireWithin(offerInterval)
 		}
 	}

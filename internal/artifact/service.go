@@ -49,7 +49,7 @@ func New(env platform.Env, control Control) *Service {
 	s := &Service{
 		env: env, control: control, copies: map[string]*localCopy{}, downloads: map[string]*download{}, replications: map[string]*replication{},
 	}
-	s.reconcileAlarm = platform.NewAlarm(env.Clock, s.reconcile)
+	s.reconcileAlarm = platform.NewAlarm(env.Clock, s.reconcileArtifacts)
 	s.collectAlarm = platform.NewAlarm(env.Clock, s.collectCopies)
 	for _, loaded := range loadCopies(env.Store) {
 		s.copies[loaded.hash] = loaded
@@ -112,8 +112,8 @@ func (s *Service) hasArtifacts(id ident.PipelineID) bool {
 	return found && len(ListHashes(pipeline.Spec)) > 0
 }
 
-// reconcile starts the downloads and offers that the view calls for.
-func (s *Service) reconcile() {
+// reconcileArtifacts starts the downloads and offers that the view calls for.
+func (s *Service) reconcileArtifacts() {
 	state := s.control.State()
 	if s.hasNewPipelines {
 		s.hasNewPipelines, s.references = false, map[string]ident.PipelineID{}
@@ -146,7 +146,7 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *artifactpb.Envelop
 	switch body := envelope.GetBody().(type) {
 	case *artifactpb.Envelope_Query:
 		if existing := s.copies[hash]; existing != nil {
-			s.send(from.Name, &artifactpb.Envelope{Hash: hash, Body: &artifactpb.Envelope_AvailableBytes{AvailableBytes: existing.sizeBytes}})
+			s.sendMessage(from.Name, &artifactpb.Envelope{Hash: hash, Body: &artifactpb.Envelope_AvailableBytes{AvailableBytes: existing.sizeBytes}})
 		}
 	case *artifactpb.Envelope_AvailableBytes:
 		if current := s.downloads[hash]; current != nil && isValidSize(body.AvailableBytes) {
@@ -171,7 +171,7 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *artifactpb.Envelop
 
 func (s *Service) handleOffer(from, hash string, sizeBytes int64) {
 	reply := func(status artifactpb.Status) {
-		s.send(from, &artifactpb.Envelope{Hash: hash, Body: &artifactpb.Envelope_Status{Status: status}})
+		s.sendMessage(from, &artifactpb.Envelope{Hash: hash, Body: &artifactpb.Envelope_Status{Status: status}})
 	}
 	if existing := s.copies[hash]; existing != nil {
 		existing.setUnusedCount(0)
@@ -196,7 +196,7 @@ func (s *Service) sendChunk(to, hash string, index uint64) {
 	}
 }
 
-func (s *Service) send(to string, envelope *artifactpb.Envelope) {
+func (s *Service) sendMessage(to string, envelope *artifactpb.Envelope) {
 	s.env.Network.Send(to, platform.ServiceArtifact, platform.ClassData, envelope)
 }
 

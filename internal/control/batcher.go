@@ -56,7 +56,7 @@ type commandInFlight struct {
 
 func newBatcher(shared local, group *epaxos.Group, pusher *pusher) *batcher {
 	b := &batcher{local: shared, group: group, pusher: pusher, requestIDs: map[uint64]bool{}}
-	b.flushAlarm = platform.NewAlarm(shared.env.Clock, b.flush)
+	b.flushAlarm = platform.NewAlarm(shared.env.Clock, b.flushRequests)
 	return b
 }
 
@@ -71,10 +71,10 @@ func (b *batcher) handleForward(from string, forward *controlpb.Forward) {
 		b.env.Logger.Warn("malformed control request", "from", from, "request_id", request.ID, "error", err)
 		return
 	}
-	b.enqueue(newProposal(request))
+	b.enqueueRequest(newProposal(request))
 }
 
-func (b *batcher) enqueue(request proposal) {
+func (b *batcher) enqueueRequest(request proposal) {
 	if !b.canPropose() || b.requestIDs[request.ID] || b.state.HasExecuted(request.ID) || request.byteCount > maxRequestBytes {
 		return
 	}
@@ -89,7 +89,7 @@ func (b *batcher) enqueue(request proposal) {
 	b.flushAlarm.FireWithin(0)
 }
 
-func (b *batcher) flush() {
+func (b *batcher) flushRequests() {
 	now := b.env.Clock.Now()
 	isStalled := len(b.inFlight) > 0 && now >= b.inFlight[0].deadline
 	for _, queue := range []*requestQueue{&b.failovers, &b.others} {
@@ -147,11 +147,11 @@ func (b *batcher) limitEpoch() {
 		float64(b.group.LogBytes())/maxEpochBytes,
 	)
 	if usage >= 1+float64(b.findVoterIndex())/8 {
-		b.reconfigure(b.state.Voters())
+		b.reconfigureVoters(b.state.Voters())
 	}
 }
 
-func (b *batcher) reconfigure(voters []ident.Member) {
+func (b *batcher) reconfigureVoters(voters []ident.Member) {
 	epoch := b.state.ConfigEpoch()
 	if !b.canPropose() || b.group.Config().Epoch != epoch || b.pendingEpoch == epoch {
 		return

@@ -59,7 +59,7 @@ func (j *joiner) proposeJoin(joinCount uint64) {
 	j.pendingJoinCount = joinCount
 	join := controlstate.Join{Node: j.node}
 	join.Node.JoinCount = joinCount
-	j.requester.start(controlstate.Request{Operations: []controlstate.Operation{join}}, joinTimeout, func([]error, error) {
+	j.requester.startRequest(controlstate.Request{Operations: []controlstate.Operation{join}}, joinTimeout, func([]error, error) {
 		// The delay keeps an immediate refusal from becoming a busy loop.
 		j.env.Clock.AfterFunc(j.getReplyTimeout(), func() {
 			if j.pendingJoinCount == joinCount {

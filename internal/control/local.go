@@ -20,7 +20,7 @@ type local struct {
 	state *controlstate.State
 }
 
-func (l local) send(to string, class platform.Class, envelope *controlpb.Envelope) {
+func (l local) sendMessage(to string, class platform.Class, envelope *controlpb.Envelope) {
 	envelope.ClusterId = l.state.ClusterID()
 	if class == platform.ClassHeartbeat && envelope.SizeVT() > platform.MaxHeartbeatBytes {
 		class = platform.ClassUrgent
@@ -29,7 +29,7 @@ func (l local) send(to string, class platform.Class, envelope *controlpb.Envelop
 }
 
 func (l local) sendUrgent(to string, envelope *controlpb.Envelope) {
-	l.send(to, platform.ClassUrgent, envelope)
+	l.sendMessage(to, platform.ClassUrgent, envelope)
 }
 
 func (l local) sendToAddress(address string, envelope *controlpb.Envelope) {

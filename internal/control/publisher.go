@@ -80,7 +80,7 @@ func (p *publisher) broadcast() {
 
 // sendEntries uses ClassData, which is ordered, and keeps a burst of commands from delaying consensus on a voter.
 func (p *publisher) sendEntries(to string, entries *controlpb.Entries) {
-	p.send(to, platform.ClassData, &controlpb.Envelope{Body: &controlpb.Envelope_Entries{Entries: entries}})
+	p.sendMessage(to, platform.ClassData, &controlpb.Envelope{Body: &controlpb.Envelope_Entries{Entries: entries}})
 }
 
 func (p *publisher) handleFetch(from string, fetch *controlpb.Fetch) {
@@ -136,5 +136,5 @@ func (p *publisher) sendChunk(to string, snapshot *offeredSnapshot, offset int) 
 	chunk := &controlpb.Chunk{
 		SnapshotId: snapshot.id, Offset: uint64(offset), Data: snapshot.data[offset:end], IsLast: end == len(snapshot.data),
 	}
-	p.send(to, platform.ClassBulk, &controlpb.Envelope{Body: &controlpb.Envelope_Chunk{Chunk: chunk}})
+	p.sendMessage(to, platform.ClassBulk, &controlpb.Envelope{Body: &controlpb.Envelope_Chunk{Chunk: chunk}})
 }

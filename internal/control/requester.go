@@ -64,7 +64,7 @@ func newRequester(shared local, group *epaxos.Group, batcher *batcher, prober *p
 	return &requester{local: shared, group: group, batcher: batcher, prober: prober}
 }
 
-func (r *requester) start(request controlstate.Request, timeout time.Duration, done func([]error, error)) {
+func (r *requester) startRequest(request controlstate.Request, timeout time.Duration, done func([]error, error)) {
 	for request.ID == 0 {
 		request.ID = r.env.Random.Uint64()
 	}
@@ -74,20 +74,20 @@ func (r *requester) start(request controlstate.Request, timeout time.Duration, d
 	r.env.Clock.AfterFunc(0, func() {
 		r.calls = append(r.calls, started)
 		r.byteCount += started.byteCount
-		r.admit(started, min(timeout, quorumTimeout))
+		r.admitRequest(started, min(timeout, quorumTimeout))
 	})
 }
 
-func (r *requester) admit(c *call, checkTimeout time.Duration) {
+func (r *requester) admitRequest(c *call, checkTimeout time.Duration) {
 	switch {
 	case r.state.HasExecuted(c.ID):
-		r.complete(c)
+		r.completeRequest(c)
 	case c.byteCount > maxRequestBytes:
-		r.refuse(c, errcode.New(errcode.TooLarge, "the encoded request has %d bytes; the limit is %d", c.byteCount, maxRequestBytes))
+		r.refuseRequest(c, errcode.New(errcode.TooLarge, "the encoded request has %d bytes; the limit is %d", c.byteCount, maxRequestBytes))
 	case r.byteCount > maxQueueBytes:
-		r.refuse(c, errcode.New(errcode.Backpressure, "node %q has more than %d bytes of pending requests", r.env.Self.Name, maxQueueBytes))
+		r.refuseRequest(c, errcode.New(errcode.Backpressure, "node %q has more than %d bytes of pending requests", r.env.Self.Name, maxQueueBytes))
 	case !r.view.HasCluster():
-		r.refuse(c, errcode.New(errcode.NoQuorum,
+		r.refuseRequest(c, errcode.New(errcode.NoQuorum,
 			"node %q knows no cluster: check its join addresses, or bootstrap a new cluster", r.env.Self.Name))
 	case c.IsSubmission:
 		nodeCount := max(len(r.listMembers(requiredCopyCount)), len(r.group.Config().Voters))
@@ -104,12 +104,12 @@ func (r *requester) admit(c *call, checkTimeout time.Duration) {
 func (r *requester) admitSubmission(c *call, responderCount int, hasQuorum bool, checkTimeout time.Duration) {
 	switch {
 	case r.state.HasExecuted(c.ID):
-		r.complete(c)
+		r.completeRequest(c)
 	case !hasQuorum:
-		r.refuse(c, errcode.New(errcode.NoQuorum, "no majority of the voters %v answered within %s",
+		r.refuseRequest(c, errcode.New(errcode.NoQuorum, "no majority of the voters %v answered within %s",
 			listNames(r.state.Voters()), checkTimeout))
 	case responderCount < requiredCopyCount:
-		r.refuse(c, r.newMissingVotersError(responderCount))
+		r.refuseRequest(c, r.newMissingVotersError(responderCount))
 	default:
 		r.sendRequest(c)
 	}
@@ -140,27 +140,27 @@ func (r *requester) listMembers(limit int) []string {
 	return names
 }
 
-// refuse ends a call that has sent nothing. The refusal is definite only if no other call has sent the same request.
-func (r *requester) refuse(c *call, cause error) {
+// refuseRequest ends a call that has sent nothing. The refusal is definite only if no other call has sent the same request.
+func (r *requester) refuseRequest(c *call, cause error) {
 	hasSent := func(other *call) bool { return other.ID == c.ID && other.phase != phaseChecking }
 	if slices.Contains(r.unresolvedIDs, c.ID) || slices.ContainsFunc(r.calls, hasSent) {
 		cause = errcode.New(errcode.OutcomeUnknown,
 			"an earlier attempt of request %x may still take effect, and the cluster cannot accept a retry now", c.ID)
 	}
-	r.finish(c, nil, cause)
+	r.finishRequest(c, nil, cause)
 }
 
 func (r *requester) sendRequest(c *call) {
 	remaining := c.deadline - r.env.Clock.Now()
 	if c.phase == phaseProposing && remaining <= 0 {
-		r.abandon(c, "was proposed, but not executed before its timeout")
+		r.abandonRequest(c, "was proposed, but not executed before its timeout")
 		return
 	}
 	c.phase = phaseProposing
 	c.alarm.Reset(min(remaining, 3*r.getReplyTimeout()))
 	if r.batcher.canPropose() {
 		c.voter = r.env.Self.Name
-		r.batcher.enqueue(c.proposal)
+		r.batcher.enqueueRequest(c.proposal)
 		return
 	}
 	for _, c.voter = range c.voterRotation.takeNext(r.listUsableVoters(), 1) {
@@ -190,17 +190,17 @@ func (r *requester) redirectCalls() {
 func (r *requester) completeExecutedCalls() {
 	for _, c := range slices.Clone(r.calls) {
 		if c.phase == phaseProposing && r.state.HasExecuted(c.ID) {
-			r.complete(c)
+			r.completeRequest(c)
 		}
 	}
 }
 
-// complete reports the results of an executed request. A submission also waits for three views, from any of which
+// completeRequest reports the results of an executed request. A submission also waits for three views, from any of which
 // a forced recovery can continue.
-func (r *requester) complete(c *call) {
+func (r *requester) completeRequest(c *call) {
 	results, _ := r.state.FindResults(c.Request)
 	if !c.IsSubmission {
-		r.finish(c, results, nil)
+		r.finishRequest(c, results, nil)
 		return
 	}
 	c.phase = phaseStoring
@@ -213,22 +213,22 @@ func (r *requester) complete(c *call) {
 		deadline:      c.deadline,
 		done: func(replies map[string]surveyReply) {
 			if len(replies) >= requiredCopyCount {
-				r.finish(c, results, nil)
+				r.finishRequest(c, results, nil)
 			} else {
-				r.abandon(c, "was executed, but fewer than three nodes stored it before its timeout")
+				r.abandonRequest(c, "was executed, but fewer than three nodes stored it before its timeout")
 			}
 		},
 	})
 }
 
-func (r *requester) abandon(c *call, reason string) {
+func (r *requester) abandonRequest(c *call, reason string) {
 	if c.IsSubmission && !slices.Contains(r.unresolvedIDs, c.ID) {
 		r.unresolvedIDs = append(r.unresolvedIDs[max(0, len(r.unresolvedIDs)+1-maxUnresolvedCount):], c.ID)
 	}
-	r.finish(c, nil, errcode.New(errcode.OutcomeUnknown, "request %x %s; a retry with the same request id is safe", c.ID, reason))
+	r.finishRequest(c, nil, errcode.New(errcode.OutcomeUnknown, "request %x %s; a retry with the same request id is safe", c.ID, reason))
 }
 
-func (r *requester) finish(c *call, results []error, err error) {
+func (r *requester) finishRequest(c *call, results []error, err error) {
 	c.phase = phaseDone
 	c.alarm.Stop()
 	r.calls = slices.DeleteFunc(r.calls, func(other *call) bool { return other == c })

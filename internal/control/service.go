@@ -76,7 +76,7 @@ func New(env platform.Env, config Config) *Service {
 	s.isStarted = true
 	env.Clock.AfterFunc(0, func() {
 		s.announceChange()
-		s.uplink.tick()
+		s.uplink.handleTick()
 	})
 	return s
 }
@@ -105,19 +105,21 @@ func (s *Service) IsConnected() bool { return s.IsMember() && s.uplink.isConnect
 // nil, runs when the view reflects them, with the result of each. Otherwise err is OUTCOME_UNKNOWN if they may still
 // take effect; any other code means that this node has never sent a request with this id.
 func (s *Service) Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error)) {
-	s.requester.start(controlstate.Request{ID: requestID, Operations: slices.Clone(operations)}, timeout, done)
+	s.requester.startRequest(controlstate.Request{ID: requestID, Operations: slices.Clone(operations)}, timeout, done)
 }
 
 // Submit is Propose for a user's request. It first confirms a quorum and three members, so that their absence is a
 // definite NO_QUORUM or INSUFFICIENT_REPLICAS, and it reports results only when three nodes have fsynced them.
 func (s *Service) Submit(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error)) {
 	request := controlstate.Request{ID: requestID, IsSubmission: true, Operations: slices.Clone(operations)}
-	s.requester.start(request, timeout, done)
+	s.requester.startRequest(request, timeout, done)
 }
 
 // Reconfigure proposes to replace the voters of the current configuration. It has no effect on a non-voter, or if
 // another Reconfigure precedes it; the caller watches Change.Voters and decides again.
-func (s *Service) Reconfigure(voters []ident.Member) { s.batcher.reconfigure(slices.Clone(voters)) }
+func (s *Service) Reconfigure(voters []ident.Member) {
+	s.batcher.reconfigureVoters(slices.Clone(voters))
+}
 
 // CheckQuorum reports whether a quorum of voters answers within two seconds.
 func (s *Service) CheckQuorum(done func(hasQuorum bool)) { s.group.CheckQuorum(quorumTimeout, done) }

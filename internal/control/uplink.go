@@ -65,8 +65,8 @@ func newUplink(shared local, addresses *addressBook, fetcher *fetcher, publisher
 	}
 }
 
-func (u *uplink) tick() {
-	u.env.Clock.AfterFunc(u.getReplyTimeout(), u.tick)
+func (u *uplink) handleTick() {
+	u.env.Clock.AfterFunc(u.getReplyTimeout(), u.handleTick)
 	maps.DeleteFunc(u.voterTicks, func(_ ident.Member, tick int) bool { return u.tickCount-tick >= silenceTicks })
 	if u.tickCount-u.parentTick >= silenceTicks {
 		u.parentQuality = linkSilent
@@ -76,7 +76,7 @@ func (u *uplink) tick() {
 	} else if !u.parent.IsZero() && u.tickCount-u.parentTick >= pollTicks {
 		u.pollPeer(u.parent.Name)
 	}
-	u.search()
+	u.searchParent()
 	u.tickCount++
 }
 
@@ -96,8 +96,8 @@ func (u *uplink) pollVoters() {
 	}
 }
 
-// search polls voters often, because every node holds keys for them. Any other candidate may cost a handshake.
-func (u *uplink) search() {
+// searchParent polls voters often, because every node holds keys for them. Any other candidate may cost a handshake.
+func (u *uplink) searchParent() {
 	quality, isLearner := u.getQuality(), u.findVoterIndex() < 0
 	voterInterval, handshakeInterval := pollTicks, slowSearchTicks
 	if quality == linkSilent {
@@ -145,7 +145,7 @@ func (u *uplink) measureHeight(member ident.Member) int {
 // pollPeer polls a voter's fellow voter or a learner's parent.
 func (u *uplink) pollPeer(name string) {
 	u.env.Network.EnsureSession(name)
-	u.send(name, platform.ClassHeartbeat, u.wrapPoll(&controlpb.Poll{IsChild: u.findVoterIndex() < 0}))
+	u.sendMessage(name, platform.ClassHeartbeat, u.wrapPoll(&controlpb.Poll{IsChild: u.findVoterIndex() < 0}))
 }
 
 func (u *uplink) pollCandidates(names []string) {
@@ -185,7 +185,7 @@ func (u *uplink) handlePoll(from ident.Member, poll *controlpb.Poll) {
 	if poll.GetIsSearch() {
 		class, reply.MovedVoters = platform.ClassUrgent, u.addresses.listMovedVoters()
 	}
-	u.send(from.Name, class, &controlpb.Envelope{Body: &controlpb.Envelope_PollReply{PollReply: reply}})
+	u.sendMessage(from.Name, class, &controlpb.Envelope{Body: &controlpb.Envelope_PollReply{PollReply: reply}})
 }
 
 func (u *uplink) handlePollReply(from ident.Member, reply *controlpb.PollReply) {

@@ -35,7 +35,7 @@ type recorder struct {
 
 func newRecorder(env platform.Env, state *controlstate.State) *recorder {
 	r := &recorder{env: env, state: state}
-	r.alarm = platform.NewAlarm(env.Clock, r.advance)
+	r.alarm = platform.NewAlarm(env.Clock, r.advanceMark)
 	if marks := loadHistory(env.Store, env.Self.Disk).Marks; len(marks) > 0 {
 		r.observers = ident.DecodeMembers(marks[len(marks)-1].Observers)
 	}
@@ -51,7 +51,7 @@ func (r *recorder) NoteWrite() {
 	}
 }
 
-func (r *recorder) advance() {
+func (r *recorder) advanceMark() {
 	receivers := slices.DeleteFunc(slices.Clone(r.unacknowledged), r.isUnusable)
 	if r.hasUnmarkedWrites {
 		// A copy of this disk from before the mark names the previous observers, so they receive the mark too.

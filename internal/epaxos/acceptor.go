@@ -6,17 +6,17 @@ import "furrow.example/furrow/internal/epaxos/epaxospb"
 func (r *replica) handleRequest(from voter, target *instance, request *epaxospb.InstanceMessage) {
 	switch {
 	case target.isCommitted():
-		r.send(from.index, target.newCommitMessage())
+		r.sendMessage(from.index, target.newCommitMessage())
 	case request.GetKind() == epaxospb.Kind_KIND_INQUIRE:
 		if target.attempt != nil {
-			r.send(from.index, target.newMessage(epaxospb.Kind_KIND_IN_PROGRESS))
+			r.sendMessage(from.index, target.newMessage(epaxospb.Kind_KIND_IN_PROGRESS))
 		}
 	case request.GetKind() == epaxospb.Kind_KIND_WAITING:
 		target.hasWaitingRecovery = true
 		r.reviewWaitingRecoveries()
 	case !r.isVoting:
 	case target.promisedBallot.exceeds(decodeBallot(request.GetBallot())):
-		r.send(from.index, target.newMessage(epaxospb.Kind_KIND_REJECT))
+		r.sendMessage(from.index, target.newMessage(epaxospb.Kind_KIND_REJECT))
 	default:
 		r.castVote(from, target, request)
 	}
@@ -25,7 +25,7 @@ func (r *replica) handleRequest(from voter, target *instance, request *epaxospb.
 // castVote applies a request whose ballot is not below the promised one, and replies once the result is durable.
 // Every request is idempotent, so a retransmission gets an equivalent reply.
 func (r *replica) castVote(from voter, target *instance, request *epaxospb.InstanceMessage) {
-	r.promise(target, decodeBallot(request.GetBallot()))
+	r.promiseBallot(target, decodeBallot(request.GetBallot()))
 	r.log.saveCommand(target, request.GetCommand())
 	proposed := decodeValue(request.GetValue())
 
@@ -38,20 +38,20 @@ func (r *replica) castVote(from voter, target *instance, request *epaxospb.Insta
 	case kind == epaxospb.Kind_KIND_PRE_ACCEPT:
 		reply = r.preAccept(from, target, proposed.dependencies)
 	case kind == epaxospb.Kind_KIND_ACCEPT:
-		reply = r.accept(target, proposed)
+		reply = r.acceptValue(target, proposed)
 	default:
-		reply = r.validate(target, proposed.dependencies)
+		reply = r.validateValue(target, proposed.dependencies)
 	}
 	r.monitor.postponeRecovery(target)
 	r.env.Store.Sync(func() {
 		if !r.isClosed {
-			r.send(from.index, reply)
+			r.sendMessage(from.index, reply)
 		}
 	})
 }
 
-// promise refuses all ballots below promised from now on, which ends this voter's own attempt at a lower one.
-func (r *replica) promise(target *instance, promised ballot) {
+// promiseBallot refuses all ballots below promised from now on, which ends this voter's own attempt at a lower one.
+func (r *replica) promiseBallot(target *instance, promised ballot) {
 	if target.isCommitted() || !promised.exceeds(target.promisedBallot) {
 		return
 	}
@@ -76,7 +76,7 @@ func (r *replica) preAccept(coordinator voter, target *instance, initial prefixS
 	return reply
 }
 
-func (r *replica) accept(target *instance, proposed value) *epaxospb.InstanceMessage {
+func (r *replica) acceptValue(target *instance, proposed value) *epaxospb.InstanceMessage {
 	if target.phase != epaxospb.Phase_PHASE_ACCEPTED || target.acceptedBallot != target.promisedBallot {
 		target.phase = epaxospb.Phase_PHASE_ACCEPTED
 		target.acceptedBallot = target.promisedBallot
@@ -95,10 +95,10 @@ func reportRecord(target *instance) *epaxospb.InstanceMessage {
 	return reply
 }
 
-// validate reports the instances that may have no dependency edge with target if it commits with its initial
+// validateValue reports the instances that may have no dependency edge with target if it commits with its initial
 // dependencies. It records the proposal without voting for it, so that every later conflicting command either
 // depends on target or finds it in its own validation.
-func (r *replica) validate(target *instance, initial prefixSet) *epaxospb.InstanceMessage {
+func (r *replica) validateValue(target *instance, initial prefixSet) *epaxospb.InstanceMessage {
 	if target.initialDependencies == nil {
 		target.initialDependencies = initial
 		r.log.saveRecord(target)

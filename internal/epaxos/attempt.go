@@ -73,10 +73,10 @@ func (r *replica) beginStage(target *instance, stage epaxospb.Kind, proposed val
 	current.retransmission.Reset(computeRetryInterval(r.env, 0))
 	for index := range r.config.Voters {
 		if index != r.self.index {
-			r.send(index, target.newRequest(!current.commandHolders.contains(index)))
+			r.sendMessage(index, target.newRequest(!current.commandHolders.contains(index)))
 		}
 	}
-	r.send(r.self.index, target.newRequest(false))
+	r.sendMessage(r.self.index, target.newRequest(false))
 }
 
 func (i *instance) newRequest(includesCommand bool) *epaxospb.InstanceMessage {
@@ -98,7 +98,7 @@ func (r *replica) retransmitRequest(target *instance, to int) {
 		return
 	}
 	r.counters.Retransmissions++
-	r.send(to, request)
+	r.sendMessage(to, request)
 }
 
 // handleReply passes a reply to the attempt that asked for it, if that attempt still needs it.

@@ -20,8 +20,8 @@ func (r *replica) canPropose() bool {
 	return r.isVoting && !r.log.hasBarrier() && r.log.known[r.self.index] < r.log.executed[r.self.index]+proposalWindow
 }
 
-// propose starts this voter's next instance, and returns its index. It executes nothing before it returns.
-func (r *replica) propose(command Command) uint64 {
+// proposeCommand starts this voter's next instance, and returns its index. It executes nothing before it returns.
+func (r *replica) proposeCommand(command Command) uint64 {
 	r.counters.Proposals++
 	target := r.log.getOrCreate(InstanceID{r.self.index, r.log.known[r.self.index] + 1})
 	r.log.saveCommand(target, command.encode())
@@ -44,7 +44,7 @@ func (r *replica) handlePreAcceptReply(from voter, target *instance, vote record
 	case !r.quorums.isQuorum(current.replies):
 	case path.fastVotes.count() >= r.quorums.fast:
 		r.counters.FastCommits++
-		r.decide(target)
+		r.decideValue(target)
 	case current.replies.all.count()-path.fastVotes.count() > r.quorums.fastSlack:
 		r.beginSlowPath(target)
 	case !path.hasDeadline:
@@ -72,17 +72,17 @@ func (r *replica) handleAcceptReply(from voter, target *instance) {
 	if target.promisedBallot.isInitial() {
 		r.counters.SlowCommits++
 	}
-	r.decide(target)
+	r.decideValue(target)
 }
 
-// decide commits the value of the current attempt. The Commit omits the command, which every voter has been sent.
-func (r *replica) decide(target *instance) {
-	r.commit(target, target.attempt.value)
+// decideValue commits the value of the current attempt. The Commit omits the command, which every voter has been sent.
+func (r *replica) decideValue(target *instance) {
+	r.commitValue(target, target.attempt.value)
 	message := target.newCommitMessage()
 	message.Command = nil
 	for index := range r.config.Voters {
 		if index != r.self.index {
-			r.send(index, message)
+			r.sendMessage(index, message)
 		}
 	}
 	r.processCommits()

@@ -84,7 +84,7 @@ func (d *download) requestNextChunk() {
 		// Chunk 0 is always requested: every source has it, so it reveals a snapshot with another digest.
 		if _, found := d.readChunk(d.nextIndex); !found || d.nextIndex == 0 {
 			body := &epaxospb.Envelope_ChunkRequest{ChunkRequest: &epaxospb.ChunkRequest{Index: d.nextIndex}}
-			d.group.send(d.source, platform.ClassUrgent, &epaxospb.Envelope{Epoch: d.group.config.Epoch, Body: body})
+			d.group.sendMessage(d.source, platform.ClassUrgent, &epaxospb.Envelope{Epoch: d.group.config.Epoch, Body: body})
 			d.nextIndex++
 			return
 		}
@@ -147,6 +147,6 @@ func (g *Group) serveChunk(to string, epoch uint64, index uint32) {
 	}
 	if data, found := g.storage.readChunk(index); found {
 		chunk := &epaxospb.Chunk{Digest: g.storage.header.GetSnapshot(), Index: index, Data: data}
-		g.send(to, platform.ClassBulk, &epaxospb.Envelope{Epoch: epoch, Body: &epaxospb.Envelope_Chunk{Chunk: chunk}})
+		g.sendMessage(to, platform.ClassBulk, &epaxospb.Envelope{Epoch: epoch, Body: &epaxospb.Envelope_Chunk{Chunk: chunk}})
 	}
 }

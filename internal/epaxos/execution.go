@@ -31,7 +31,7 @@ type componentSearch struct {
 }
 
 func (s *componentSearch) visitRoot(root *instance) {
-	s.visit(root)
+	s.visitInstance(root)
 	// Whatever remains on the stack has a path to the instance at which the search stopped.
 	for _, remaining := range s.stack {
 		s.blocked[remaining] = true
@@ -40,9 +40,9 @@ func (s *componentSearch) visitRoot(root *instance) {
 	clear(s.stackIndexes)
 }
 
-// visit returns the lowest stack index that current reaches. It stops at the first uncommitted dependency, which
+// visitInstance returns the lowest stack index that current reaches. It stops at the first uncommitted dependency, which
 // is passed as nil.
-func (s *componentSearch) visit(current *instance) (lowLink int, isExecutable bool) {
+func (s *componentSearch) visitInstance(current *instance) (lowLink int, isExecutable bool) {
 	if current == nil || s.blocked[current] {
 		return 0, false
 	}
@@ -59,7 +59,7 @@ func (s *componentSearch) visit(current *instance) (lowLink int, isExecutable bo
 	lowLink = stackIndex
 	for coordinator, last := range current.value.dependencies {
 		for index := s.log.executed[coordinator] + 1; index <= last; index++ {
-			link, isExecutable := s.visit(s.log.findCommitted(InstanceID{coordinator, index}))
+			link, isExecutable := s.visitInstance(s.log.findCommitted(InstanceID{coordinator, index}))
 			if !isExecutable {
 				return 0, false
 			}

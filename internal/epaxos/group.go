@@ -167,6 +167,6 @@ func (g *Group) replayEarlyMessages() {
 	}
 }
 
-func (g *Group) send(to string, class platform.Class, envelope *epaxospb.Envelope) {
+func (g *Group) sendMessage(to string, class platform.Class, envelope *epaxospb.Envelope) {
 	g.env.Network.Send(to, platform.ServiceConsensus, class, envelope)
 }

@@ -15,7 +15,7 @@ func (g *Group) sendAnnouncement(to string, isRequest bool) {
 		IsRequest:   isRequest,
 	}
 	body := &epaxospb.Envelope_Announcement{Announcement: announcement}
-	g.send(to, platform.ClassUrgent, &epaxospb.Envelope{Epoch: g.config.Epoch, Body: body})
+	g.sendMessage(to, platform.ClassUrgent, &epaxospb.Envelope{Epoch: g.config.Epoch, Body: body})
 }
 
 func (g *Group) handleAnnouncement(from ident.Member, epoch uint64, announcement *epaxospb.Announcement) {

@@ -89,7 +89,7 @@ func (m *monitor) checkInstance(target *instance, round time.Duration, isBlocked
 	switch timing := target.stall; {
 	case timing.recoverAt == 0 && now >= timing.heardAt+timing.backoff+round*time.Duration(1+rank):
 		timing.recoverAt = now + estimateRoundTo(r.env, r.config.Voters[owner].Name)*3/2
-		r.send(owner, target.newMessage(epaxospb.Kind_KIND_INQUIRE))
+		r.sendMessage(owner, target.newMessage(epaxospb.Kind_KIND_INQUIRE))
 	case timing.recoverAt != 0 && now >= timing.recoverAt:
 		r.beginRecovery(target)
 	}

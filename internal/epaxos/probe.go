@@ -66,7 +66,7 @@ func (g *Group) beginProbe(
 	broadcast := func() {
 		config, body := getConfig(), &epaxospb.Envelope_Probe{Probe: &epaxospb.Probe{Nonce: nonce}}
 		for _, member := range config.Voters {
-			g.send(member.Name, platform.ClassUrgent, &epaxospb.Envelope{Epoch: config.Epoch, Body: body})
+			g.sendMessage(member.Name, platform.ClassUrgent, &epaxospb.Envelope{Epoch: config.Epoch, Body: body})
 		}
 		started.retransmission.Reset(computeRetryInterval(g.env, retryCount))
 		retryCount++
@@ -90,7 +90,7 @@ func (g *Group) answerProbe(to string, request *epaxospb.Probe) {
 	log := g.replica.log
 	reply := &epaxospb.ProbeReply{Nonce: request.GetNonce(), Committed: slices.Clone(log.committed), Known: slices.Clone(log.known)}
 	envelope := &epaxospb.Envelope{Epoch: log.epoch, Body: &epaxospb.Envelope_ProbeReply{ProbeReply: reply}}
-	g.env.Store.Sync(func() { g.send(to, platform.ClassUrgent, envelope) })
+	g.env.Store.Sync(func() { g.sendMessage(to, platform.ClassUrgent, envelope) })
 }
 
 func (g *Group) handleProbeReply(sender ident.Member, epoch uint64, reply *epaxospb.ProbeReply) {

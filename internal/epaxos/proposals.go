@@ -50,7 +50,7 @@ func (g *Group) submitProposals() {
 		case !g.IsVoter() || (next.command.IsReconfigure() && next.epoch != g.config.Epoch):
 			g.abandonProposal(next)
 		case g.hasCurrentReplica() && g.replica.canPropose():
-			queue.inFlight[g.replica.propose(next.command)] = next
+			queue.inFlight[g.replica.proposeCommand(next.command)] = next
 		default:
 			return
 		}

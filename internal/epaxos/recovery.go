@@ -30,7 +30,7 @@ type recovery struct {
 func (r *replica) beginRecovery(target *instance) {
 	r.counters.Recoveries++
 	r.env.Logger.Debug("recovering instance", "epoch", r.config.Epoch, "instance", target.id)
-	r.promise(target, ballot{target.promisedBallot.counter + 1, r.self.index, r.env.Self.Incarnation})
+	r.promiseBallot(target, ballot{target.promisedBallot.counter + 1, r.self.index, r.env.Self.Incarnation})
 	r.beginAttempt(target).recovery = &recovery{}
 	r.beginStage(target, epaxospb.Kind_KIND_RECOVER, value{})
 }

@@ -101,7 +101,7 @@ func (r *replica) handleMessage(from voter, message *epaxospb.InstanceMessage) {
 			r.processCommits()
 		}
 	case epaxospb.Kind_KIND_REJECT:
-		r.promise(target, decodeBallot(message.GetBallot()))
+		r.promiseBallot(target, decodeBallot(message.GetBallot()))
 	case epaxospb.Kind_KIND_IN_PROGRESS:
 		r.monitor.postponeRecovery(target)
 	default:
@@ -117,17 +117,17 @@ func (r *replica) learnCommit(from voter, target *instance, message *epaxospb.In
 	r.log.saveCommand(target, message.GetCommand())
 	decided := decodeValue(message.GetValue())
 	if target.command == nil && !decided.isNop {
-		r.send(from.index, target.newMessage(epaxospb.Kind_KIND_INQUIRE))
+		r.sendMessage(from.index, target.newMessage(epaxospb.Kind_KIND_INQUIRE))
 		return false
 	}
 	if target.isInStage(epaxospb.Kind_KIND_RECOVER) {
 		r.counters.RecoveryRules.FoundCommitted++
 	}
-	r.commit(target, decided)
+	r.commitValue(target, decided)
 	return true
 }
 
-func (r *replica) commit(target *instance, decided value) {
+func (r *replica) commitValue(target *instance, decided value) {
 	target.endAttempt()
 	target.phase, target.value = epaxospb.Phase_PHASE_COMMITTED, decided
 	r.log.saveRecord(target)
@@ -169,8 +169,8 @@ func (r *replica) handleReconnect(name string) {
 	}
 }
 
-// send delivers message to a voter; to this one, before it returns.
-func (r *replica) send(to int, message *epaxospb.InstanceMessage) {
+// sendMessage delivers message to a voter; to this one, before it returns.
+func (r *replica) sendMessage(to int, message *epaxospb.InstanceMessage) {
 	if to == r.self.index {
 		r.handleMessage(r.self, message)
 		return

@@ -126,7 +126,7 @@ func (s *restart) skipUsedIndexes() {
 
 func (s *restart) submitReconfigure() {
 	if s.nextVoters != nil && s.replica.canPropose() {
-		s.replica.propose(Command{Voters: s.nextVoters})
+		s.replica.proposeCommand(Command{Voters: s.nextVoters})
 		s.nextVoters = nil
 	}
 }

@@ -24,11 +24,11 @@ func (g *Group) reportWipedDisk(prober ident.Member, epoch uint64) {
 	isFormerDisk := func(member ident.Member) bool { return member.Name == self.Name && !member.HasSameDisk(self) }
 	switch {
 	case g.config.followsEpoch(epoch) && !g.storage.mayHaveStored(epoch):
-		g.send(prober.Name, platform.ClassUrgent, reply)
+		g.sendMessage(prober.Name, platform.ClassUrgent, reply)
 	case epoch != g.config.Epoch || !slices.ContainsFunc(g.config.Voters, isFormerDisk):
 	case from.isRestarted || sizes.regular > sizes.majority:
 		for _, member := range g.config.Voters { // Each counts its own quorums.
-			g.send(member.Name, platform.ClassUrgent, reply)
+			g.sendMessage(member.Name, platform.ClassUrgent, reply)
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (g *Gateway) Consume(task ident.TaskID, output Output, consumer string, aft
 		}
 		start := steplog.DecodePosition(reply.Position)
 		s.endSequence = reply.EndSequence
-		s.stream = g.proxy.Subscribe(proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: subscriptionBytes, Receive: s.receive})
+		s.stream = g.proxy.Subscribe(proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: subscriptionBytes, Receive: s.receiveBatch})
 		if start.Sequence == s.endSequence {
 			deliver(nil, s.endSequence, nil)
 		}
@@ -92,7 +92,7 @@ func (s *Subscription) Close() {
 	}
 }
 
-func (s *Subscription) receive(batch proxy.Batch) {
+func (s *Subscription) receiveBatch(batch proxy.Batch) {
 	switch {
 	case batch.Err != nil:
 		s.fail(batch.Err)

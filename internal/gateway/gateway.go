@@ -104,7 +104,7 @@ func (g *Gateway) SelectProducerNodes(task ident.TaskID) (preferred, fallback st
 func (g *Gateway) sendRequest(task ident.TaskID, content *proxypb.Request, done func(*proxypb.Reply, error)) (cancel func()) {
 	queue := g.newRequestQueue(task, "")
 	queued := queue.add(content, done)
-	queue.advance()
+	queue.advanceRequests()
 	return queued.cancel
 }
 
@@ -122,7 +122,7 @@ func (g *Gateway) handleMessage(_ ident.Member, envelope *proxypb.Envelope) {
 
 func (g *Gateway) handleMove(task ident.TaskID) {
 	for _, queue := range slices.Clone(g.queues[task]) {
-		queue.advance()
+		queue.advanceRequests()
 	}
 }
 

@@ -65,7 +65,7 @@ func (g *Gateway) Publish(id ident.TaskID, producer string, firstSequence uint64
 			}
 		}))
 	}
-	queue.advance()
+	queue.advanceRequests()
 	return cancel
 }
 

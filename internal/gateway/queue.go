@@ -54,7 +54,7 @@ func (r *request) cancel() {
 	for len(q.requests) > 0 && q.requests[len(q.requests)-1].done == nil {
 		q.remove(len(q.requests) - 1)
 	}
-	q.advance()
+	q.advanceRequests()
 }
 
 // requestQueue sends requests to one task in order, and reports their outcomes in order. After a timeout it only asks
@@ -115,8 +115,8 @@ func (q *requestQueue) markUnsent(r *request) {
 	}
 }
 
-// advance sends what the window allows, starting again from the oldest request if the owner lacks it.
-func (q *requestQueue) advance() {
+// advanceRequests sends what the window allows, starting again from the oldest request if the owner lacks it.
+func (q *requestQueue) advanceRequests() {
 	if len(q.requests) == 0 {
 		if q.producer == "" {
 			q.close()
@@ -137,15 +137,15 @@ func (q *requestQueue) advance() {
 		if q.sentCount > 0 && max(q.requests[q.sentCount-1].bytes, q.requests[q.sentCount].bytes) > maxOrderedBytes {
 			break
 		}
-		q.send(q.requests[q.sentCount])
+		q.sendRequest(q.requests[q.sentCount])
 	}
 	if !q.alarm.IsPending() {
 		q.alarm.Reset(q.getPollTimeout())
 	}
 }
 
-// send gives each transmission its own id, so that a late reply to an earlier one causes no further resend.
-func (q *requestQueue) send(r *request) {
+// sendRequest gives each transmission its own id, so that a late reply to an earlier one causes no further resend.
+func (q *requestQueue) sendRequest(r *request) {
 	if publish := r.content.GetPublish(); publish != nil {
 		publish.IsOldest, publish.AcknowledgedSequence = q.sentCount == 0, q.acknowledgedSequence
 	}
@@ -185,7 +185,7 @@ func (q *requestQueue) handleTimeout() {
 	}
 	q.pollCount++
 	q.sendToOwner(&proxypb.Request{Id: q.requests[0].content.Id})
-	q.advance()
+	q.advanceRequests()
 }
 
 // checkPlacement returns an error if the task does not exist, or has had no live owner for too long.
@@ -240,7 +240,7 @@ func (q *requestQueue) handleReply(answered *request, reply *proxypb.Reply) {
 			completed.done(completed.reply, nil)
 		}
 	}
-	q.advance()
+	q.advanceRequests()
 }
 
 // failAll ends the oldest request with err, and all later ones, which cannot be accepted without it.
@@ -250,7 +250,7 @@ func (q *requestQueue) failAll(err error) {
 		failed = append(failed, q.remove(0))
 	}
 	q.pollCount = 0
-	q.advance()
+	q.advanceRequests()
 	for _, r := range failed {
 		if r.done != nil {
 			r.done(nil, err)

@@ -85,8 +85,8 @@ func (b *messageBuffer) clear() (memoryBytes int) {
 	return memoryBytes
 }
 
-// spill moves messages from memory to disk, and returns their size. It stops at one that exceeds a stored value.
-func (b *messageBuffer) spill() (memoryBytes int) {
+// spillToDisk moves messages from memory to disk, and returns their size. It stops at one that exceeds a stored value.
+func (b *messageBuffer) spillToDisk() (memoryBytes int) {
 	count := 0
 	for ; count < len(b.memory) && HasCacheRoom(b.store); count++ {
 		part := encodePart(b.memory[count])

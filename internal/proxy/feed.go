@@ -41,8 +41,8 @@ func newFeed(outbox *Outbox, edge *outgoingEdge, after steplog.Position, onRead 
 
 func (f *feed) hasMore() bool { return len(f.queue) > 0 || f.sequence < f.edge.end.Sequence }
 
-// offer queues a message that has just committed, if it is the next one and credit is left for it.
-func (f *feed) offer(message steplog.Message, credit uint64) {
+// offerMessage queues a message that has just committed, if it is the next one and credit is left for it.
+func (f *feed) offerMessage(message steplog.Message, credit uint64) {
 	if !f.isVerified || f.isReading || message.Sequence != f.sequence+1 {
 		return
 	}
@@ -59,7 +59,7 @@ func (f *feed) push(message steplog.Message) {
 	f.queue = append(f.queue, message)
 	f.queuedBytes += uint64(message.Size())
 	f.sequence = message.Sequence
-	if f.sampler.selects(message) {
+	if f.sampler.selectsMessage(message) {
 		f.edge.addSample(message.Position)
 	}
 }
@@ -70,8 +70,8 @@ func (f *feed) pop() {
 	f.queue = f.queue[1:]
 }
 
-// fill starts a read of the log, if one is needed to verify the position or to use credit.
-func (f *feed) fill(credit uint64) {
+// fillQueue starts a read of the log, if one is needed to verify the position or to use credit.
+func (f *feed) fillQueue(credit uint64) {
 	if f.isReading || f.err != nil || len(f.queue) > 0 {
 		return
 	}

@@ -95,7 +95,7 @@ func (b *Inbox) EnableCache() {
 	b.isCaching = true
 	for _, in := range b.inputs {
 		if in.subscription != nil {
-			in.subscription.GrantCredit(in.buffer.spill())
+			in.subscription.GrantCredit(in.buffer.spillToDisk())
 		}
 	}
 }
@@ -117,7 +117,7 @@ func (b *Inbox) Seek(positions steplog.InputPositions) {
 				WindowBytes:   b.windowBytes,
 				ConsumerEpoch: b.epoch,
 				Released:      in.released,
-				Receive:       func(batch Batch) { b.receive(in, batch) },
+				Receive:       func(batch Batch) { b.receiveBatch(in, batch) },
 			})
 		}
 		in.position, in.hasGap = target, false
@@ -245,7 +245,7 @@ func (b *Inbox) Close() {
 	}
 }
 
-func (b *Inbox) receive(in *input, batch Batch) {
+func (b *Inbox) receiveBatch(in *input, batch Batch) {
 	in.refusal = batch.Err
 	if batch.Retention != nil {
 		in.retention = batch.Retention
@@ -256,7 +256,7 @@ func (b *Inbox) receive(in *input, batch Batch) {
 	}
 	in.buffer.push(batch.Messages)
 	if b.isCaching {
-		in.subscription.GrantCredit(in.buffer.spill())
+		in.subscription.GrantCredit(in.buffer.spillToDisk())
 	}
 	b.markReady(in)
 	b.onChange()

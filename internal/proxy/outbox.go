@@ -49,7 +49,7 @@ type Outbox struct {
 // NewOutbox returns an Outbox that collects subscriptions until Open.
 func (p *Proxy) NewOutbox(task ident.TaskID, epoch uint64, log Log, onDataLoss func(error)) *Outbox {
 	o := &Outbox{proxy: p, task: task, epoch: epoch, log: log, onDataLoss: onDataLoss, edges: map[steplog.Edge]*outgoingEdge{}}
-	o.flushAlarm = platform.NewAlarm(p.env.Clock, o.flush)
+	o.flushAlarm = platform.NewAlarm(p.env.Clock, o.flushSessions)
 	return o
 }
 
@@ -71,8 +71,8 @@ func (o *Outbox) AddRecord(record steplog.Record) {
 		}
 		edge.end = message.Position
 		for _, session := range edge.sessions {
-			session.feed.offer(message, session.getCredit())
-			o.schedule(session)
+			session.feed.offerMessage(message, session.getCredit())
+			o.scheduleSession(session)
 		}
 	}
 }
@@ -85,7 +85,7 @@ func (o *Outbox) FinishCommit() {
 		o.scheduleAll()
 	}
 	o.RequestRelease(false)
-	o.flush()
+	o.flushSessions()
 }
 
 // HandleMessage processes a Subscribe, Progress or Unsubscribe message.
@@ -110,7 +110,7 @@ func (o *Outbox) ProbeNode(name string) {
 		if session.subscriber.Name == name && session.probeAlarm.IsPending() {
 			session.resume()
 			session.needsProgress = true
-			o.schedule(session)
+			o.scheduleSession(session)
 		}
 	}
 }
@@ -181,11 +181,11 @@ func (o *Outbox) removeReplacedSessions(edge *outgoingEdge, consumerEpoch uint64
 
 func (o *Outbox) scheduleAll() {
 	for _, session := range o.sessions {
-		o.schedule(session)
+		o.scheduleSession(session)
 	}
 }
 
-func (o *Outbox) schedule(session *session) {
+func (o *Outbox) scheduleSession(session *session) {
 	if !session.isScheduled && !session.isClosed {
 		session.isScheduled = true
 		o.scheduled = append(o.scheduled, session)
@@ -193,14 +193,14 @@ func (o *Outbox) schedule(session *session) {
 	}
 }
 
-func (o *Outbox) flush() {
+func (o *Outbox) flushSessions() {
 	o.flushAlarm.Stop()
 	scheduled := o.scheduled
 	o.scheduled = nil
 	for _, session := range scheduled {
 		session.isScheduled = false
 		if o.state != nil && !session.isClosed {
-			session.advance()
+			session.advanceDelivery()
 		}
 	}
 }

@@ -58,7 +58,7 @@ type positionSampler struct {
 	skippedBytes int
 }
 
-func (s *positionSampler) selects(message steplog.Message) bool {
+func (s *positionSampler) selectsMessage(message steplog.Message) bool {
 	isSelected := s.skippedBytes >= sampleBytes || message.Index >= s.lastIndex+sampleEntries
 	if isSelected {
 		*s = positionSampler{lastIndex: message.Index}
@@ -94,13 +94,13 @@ func (o *Outbox) Release(id steplog.Edge, position steplog.Position) {
 	edge.releasedSequence = position.Sequence
 	edge.retainIndex = max(edge.retainIndex, o.FindPosition(id, position.Sequence, position).Index)
 	edge.samples = edge.samples[max(0, edge.countSamples(position.Sequence)-1):]
-	o.trim()
+	o.trimLog()
 }
 
 // SetCheckpointIndex records that the checkpoint which starts at index has committed.
 func (o *Outbox) SetCheckpointIndex(index uint64) {
 	o.checkpointIndex = index
-	o.trim()
+	o.trimLog()
 }
 
 // NeedsCheckpointToTrim reports whether the task's own checkpoint, and no consumer, limits the trim of its log.
@@ -129,7 +129,7 @@ func (o *Outbox) RequestRelease(isBlocked bool) {
 	for _, session := range o.sessions {
 		if session.consumerEpoch != 0 && session.edge.hasUnreleased() && (isBlocked || session.edge.retainIndex <= middleIndex) {
 			session.retention, session.needsProgress = retention, true
-			o.schedule(session)
+			o.scheduleSession(session)
 		}
 	}
 }
@@ -162,7 +162,7 @@ func (o *Outbox) findRetainIndex() uint64 {
 	return math.MaxUint64
 }
 
-func (o *Outbox) trim() {
+func (o *Outbox) trimLog() {
 	if index := min(o.checkpointIndex, o.findRetainIndex()); index > o.log.FirstIndex() {
 		o.log.Trim(index)
 	}

@@ -62,8 +62,8 @@ func newSession(outbox *Outbox, subscriber ident.Member, subscribe *proxypb.Subs
 		generation:   subscribe.Progress.Generation,
 		payloadIndex: subscribe.PayloadIndex,
 	}
-	s.feed = newFeed(outbox, s.edge, steplog.DecodePosition(subscribe.After), func() { outbox.schedule(s) })
-	s.probeAlarm = platform.NewAlarm(outbox.proxy.env.Clock, s.probe)
+	s.feed = newFeed(outbox, s.edge, steplog.DecodePosition(subscribe.After), func() { outbox.scheduleSession(s) })
+	s.probeAlarm = platform.NewAlarm(outbox.proxy.env.Clock, s.probeSubscriber)
 	return s
 }
 
@@ -102,17 +102,17 @@ func (s *session) handleProgress(progress *proxypb.Progress) {
 		s.consumerEpoch = progress.ConsumerEpoch
 		s.outbox.removeReplacedSessions(s.edge, s.consumerEpoch)
 	}
-	s.outbox.schedule(s)
+	s.outbox.scheduleSession(s)
 }
 
-// advance sends what the credit allows, and reads the log for more.
-func (s *session) advance() {
+// advanceDelivery sends what the credit allows, and reads the log for more.
+func (s *session) advanceDelivery() {
 	if s.isSuspended {
 		return
 	}
-	s.feed.fill(s.getCredit())
+	s.feed.fillQueue(s.getCredit())
 	if s.feed.err != nil {
-		s.send(&proxypb.Delivery{Error: EncodeError(s.feed.err)})
+		s.sendDelivery(&proxypb.Delivery{Error: EncodeError(s.feed.err)})
 		s.outbox.removeSession(s)
 		s.outbox.onDataLoss(s.feed.err)
 		return
@@ -126,8 +126,8 @@ func (s *session) advance() {
 
 	previousCount := s.deliveryCount
 	for s.hasSendableMessage() || s.needsConfirmation || s.needsProgress || s.feed.trimmedSequence != 0 {
-		s.send(s.buildDelivery())
-		s.feed.fill(s.getCredit())
+		s.sendDelivery(s.buildDelivery())
+		s.feed.fillQueue(s.getCredit())
 	}
 
 	// A session without credit is probed too, because the message that grants more may have been lost.
@@ -140,7 +140,7 @@ func (s *session) advance() {
 	}
 }
 
-func (s *session) probe() {
+func (s *session) probeSubscriber() {
 	s.probeCount++
 	switch {
 	case s.isSuspended:
@@ -150,7 +150,7 @@ func (s *session) probe() {
 		s.probeAlarm.Reset(suspensionTimeout)
 	default:
 		s.needsProgress = true
-		s.advance()
+		s.advanceDelivery()
 	}
 }
 
@@ -199,7 +199,7 @@ func (s *session) takePart() *proxypb.Part {
 	return part
 }
 
-func (s *session) send(delivery *proxypb.Delivery) {
+func (s *session) sendDelivery(delivery *proxypb.Delivery) {
 	delivery.Subscription, delivery.Generation, delivery.Ordinal = s.id, s.generation, s.deliveryCount
 	s.deliveryCount++
 	s.outbox.proxy.env.Network.Send(s.subscriber.Name, SelectService(s.edge.id), platform.ClassData, &proxypb.Envelope{

@@ -140,7 +140,7 @@ func (l *Log) IsDiskPressured() bool {
 func (l *Log) noteBlocked(isBlocked *bool, hasCapacity bool) {
 	if !hasCapacity && !*isBlocked {
 		*isBlocked = true
-		l.schedule()
+		l.scheduleAdvance()
 	}
 }
 
@@ -213,7 +213,7 @@ func (l *Log) pollDisk(name string) {
 	}
 	observed := l.peers.get(name)
 	if l.env.Clock.Now()-max(observed.usageTime, observed.probeTime) >= diskPollInterval/2 {
-		l.peers.probe(name)
+		l.peers.sendProbe(name)
 	}
 	l.service.reviewAlarm.FireWithin(maxRetryDelay)
 }

@@ -49,7 +49,7 @@ func newCollector(env platform.Env, control Control, outbox *outbox, replicas *r
 		isConfirming:  map[ident.PipelineID]bool{},
 		deletionTimes: map[ident.PipelineID]time.Duration{},
 	}
-	c.alarm = platform.NewAlarm(env.Clock, c.sweep)
+	c.alarm = platform.NewAlarm(env.Clock, c.sweepRecords)
 	c.alarm.Reset(reviewDelay)
 	control.Watch(c.handleControlChange)
 	return c
@@ -71,7 +71,7 @@ func (c *collector) handleControlChange(change controlstate.Change) {
 	}
 }
 
-func (c *collector) sweep() {
+func (c *collector) sweepRecords() {
 	c.alarm.Reset(sweepInterval)
 	if !c.control.IsMember() {
 		return
@@ -115,7 +115,7 @@ func (c *collector) contactOwners(isFullSweep bool) {
 		case !c.control.State().IsLive(task.Owner):
 		case isFullSweep || !c.appearsCurrent(task):
 			inquiry := &replogpb.Message_Inquiry{Inquiry: &replogpb.Inquiry{}}
-			c.outbox.send(task.Owner.Name, platform.ClassData, &replogpb.Message{Task: uint64(id), Body: inquiry})
+			c.outbox.queueMessage(task.Owner.Name, platform.ClassData, &replogpb.Message{Task: uint64(id), Body: inquiry})
 		case isFilling:
 			c.outbox.sendUsage(task.Owner.Name)
 		}

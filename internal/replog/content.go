@@ -35,8 +35,8 @@ func (c *content) appendEntry(epoch uint64, data []byte) {
 	c.uncommittedBytes += int64(replica.MeasureEntry(data))
 }
 
-// commit raises the commit index within the appended entries, and returns the size of those that it passed.
-func (c *content) commit(commitIndex uint64) (byteCount int64) {
+// markCommitted raises the commit index within the appended entries, and returns the size of those that it passed.
+func (c *content) markCommitted(commitIndex uint64) (byteCount int64) {
 	committed := c.uncommitted[:commitIndex-c.commitIndex]
 	for _, data := range committed {
 		byteCount += int64(replica.MeasureEntry(data))
@@ -49,14 +49,14 @@ func (c *content) commit(commitIndex uint64) (byteCount int64) {
 	return byteCount
 }
 
-func (c *content) trim(firstIndex uint64) {
+func (c *content) trimEntries(firstIndex uint64) {
 	c.firstIndex = max(c.firstIndex, firstIndex)
 	c.local.Trim(c.firstIndex)
 }
 
 // raiseBounds takes a first index and a commit index of an earlier owner. Both hold for every later epoch.
 func (c *content) raiseBounds(firstIndex, commitIndex uint64) {
-	c.trim(firstIndex)
+	c.trimEntries(firstIndex)
 	c.commitIndex = max(c.commitIndex, commitIndex, c.firstIndex-1)
 	c.lastIndex = max(c.lastIndex, c.commitIndex)
 }

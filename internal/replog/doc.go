@@ -13,7 +13,7 @@
 //     other nodes, and capacity.go applies backpressure.
 //   - Standby: standby.go prepares a failover, and tentative.go starts it before the assignment has committed.
 //
-// Handlers only record what they learn and schedule the Log. Once per loop iteration, Log.advance derives every action
+// Handlers only record what they learn and schedule the Log. Once per loop iteration, Log.advanceProtocol derives every action
 // from the recorded state, and the outbox sends one batch per peer and class. Nothing runs for a log that has no
 // request outstanding.
 package replog

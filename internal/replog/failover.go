@@ -39,7 +39,7 @@ type fencedReplica struct {
 // content, and every later step judges what the candidates hold by the manifest that the witnesses report.
 func (l *Log) startFailover() {
 	l.needsSync = true
-	if !l.witnesses.exist() {
+	if !l.witnesses.hasMembers() {
 		l.failover.isCreation = true
 		l.layout = manifest.NewEmpty()
 		return
@@ -76,14 +76,14 @@ func (l *Log) advanceFailover() {
 
 func (l *Log) finishFencing() {
 	if l.failover.isCreation {
-		l.adopt()
+		l.adoptEntries()
 		return
 	}
 	highest := l.witnesses.finishFence()
 	if highest == nil {
 		return
 	}
-	l.trace("log fenced")
+	l.logEvent("log fenced")
 	l.phase = phaseAdopting
 	l.assumeManifest(highest, l.local.Holdings().CommitIndex)
 	for _, segment := range highest.Segments {
@@ -120,12 +120,12 @@ func (l *Log) finishAdopting() {
 	l.lastIndex = l.findEnd(l.localExtents())
 	requiredIndex, isKnown := l.findRequiredIndex()
 	if isKnown && l.lastIndex >= requiredIndex {
-		l.adopt()
+		l.adoptEntries()
 		return
 	}
 	if isKnown && !l.fetcher.isFetching(l.lastIndex+1) {
 		l.fetcher.cancelAll()
-		l.fetcher.start(&fetch{index: l.lastIndex + 1, lastIndex: requiredIndex, maxBytes: maxFetchBytes})
+		l.fetcher.startFetch(&fetch{index: l.lastIndex + 1, lastIndex: requiredIndex, maxBytes: maxFetchBytes})
 	}
 	// Replicas that have replied are asked again: one may have restarted and lost the entries that it reported.
 	if l.startAttempt(&l.failover.fenceRequest) {
@@ -134,7 +134,7 @@ func (l *Log) finishAdopting() {
 		}
 		for _, named := range l.layout.LastSegment().Replicas {
 			request := &replogpb.Message_FenceReplica{FenceReplica: &replogpb.FenceReplica{}}
-			l.send(named.Name, platform.ClassUrgent, &replogpb.Message{Body: request})
+			l.sendMessage(named.Name, platform.ClassUrgent, &replogpb.Message{Body: request})
 		}
 	}
 }
@@ -191,7 +191,7 @@ func (l *Log) canTrustRestarted() bool {
 	return hasIntact || hasUnverified && areOthersLost && request.isOverdue()
 }
 
-func (l *Log) adopt() {
+func (l *Log) adoptEntries() {
 	l.phase = phaseCopying
 	l.failover.adoptedIndex = l.lastIndex
 	// The tentative failover of another node in this epoch may have written entries to the local replica.
@@ -212,7 +212,7 @@ func (l *Log) finishCopying() {
 	if len(complete) >= followerCount && l.findEnd(l.synced) >= adoptedIndex {
 		l.phase = phasePublishing
 		l.openSegment(complete[:followerCount])
-		if !l.witnesses.exist() {
+		if !l.witnesses.hasMembers() {
 			l.witnesses.moveTo(l.service.placement.ChooseWitnesses())
 		}
 	}
@@ -224,7 +224,7 @@ func (l *Log) finishPublishing() {
 	}
 	l.phase, l.isSalvaging = phaseOpen, false
 	l.commitIndex = l.failover.adoptedIndex
-	l.trace("log opened")
+	l.logEvent("log opened")
 	l.service.reviewAlarm.FireWithin(reviewDelay)
 	l.commitEntries(l.findCommittableIndex())
 }

@@ -46,7 +46,7 @@ type fetch struct {
 	transferDeadline time.Duration
 }
 
-func (f *fetcher) start(started *fetch) { f.fetches = append(f.fetches, started) }
+func (f *fetcher) startFetch(started *fetch) { f.fetches = append(f.fetches, started) }
 
 // startRead starts the fetches for Log.Read. If maxBytes exceeds one reply, done gets the first entry alone, and the
 // missing entries after it are fetched in concurrent parts for the next calls.
@@ -60,13 +60,13 @@ func (f *fetcher) startRead(from uint64, maxBytes int, done func([]Entry)) {
 		}
 	}
 	if maxBytes <= maxFetchBytes || partCount <= 0 || isRequested || !admitsBytes(f.env.Store.Usage(), platform.ClassBulk, maxBytes) {
-		f.start(&fetch{index: from, lastIndex: lastIndex, maxBytes: maxBytes, done: done})
+		f.startFetch(&fetch{index: from, lastIndex: lastIndex, maxBytes: maxBytes, done: done})
 		return
 	}
-	f.start(&fetch{index: from, lastIndex: from, done: done})
+	f.startFetch(&fetch{index: from, lastIndex: from, done: done})
 	for index := from + 1; index <= lastIndex; partCount-- {
 		partEnd := index + (lastIndex-index)/uint64(partCount)
-		f.start(&fetch{index: index, lastIndex: partEnd, maxBytes: maxFetchBytes, prefersSecondSource: partCount%2 == 1})
+		f.startFetch(&fetch{index: index, lastIndex: partEnd, maxBytes: maxFetchBytes, prefersSecondSource: partCount%2 == 1})
 		index = partEnd + 1
 	}
 }
@@ -121,7 +121,7 @@ func (f *fetcher) sendRequests() {
 			if !pending.isRepair {
 				timeout = 2 * computeReplyTimeout(f.env, pending.source)
 				pending.transferDeadline = f.env.Clock.Now() + maxTransferAllowance
-				f.peers.probe(pending.source)
+				f.peers.sendProbe(pending.source)
 			}
 		}
 		f.recordAttempt(&pending.request, timeout)
@@ -135,7 +135,7 @@ func (f *fetcher) sendRequests() {
 			IsBulk:     pending.isRepair,
 		}}}
 		for _, source := range sources {
-			f.send(source, platform.ClassUrgent, message)
+			f.sendMessage(source, platform.ClassUrgent, message)
 		}
 	}
 }
@@ -146,7 +146,7 @@ func (f *fetcher) extendDeadline(pending *fetch) bool {
 	if source := f.peers.get(pending.source); now >= pending.transferDeadline || source.answerTime < min(source.probeTime, now-timeout) {
 		return false
 	}
-	f.peers.probe(pending.source)
+	f.peers.sendProbe(pending.source)
 	pending.request.deadline = now + timeout
 	f.alarm.FireWithin(timeout)
 	return true
@@ -173,7 +173,7 @@ func (f *fetcher) handleReply(from string, entries *replogpb.Entries) {
 		storeEntries(f.local, entries)
 		f.needsSync = true
 	default:
-		f.take(position).done(decodeEntries(entries))
+		f.takeFetch(position).done(decodeEntries(entries))
 	}
 }
 
@@ -187,7 +187,7 @@ func (f *fetcher) finishNext() (found bool) {
 			}
 		}
 		if pending.index > pending.lastIndex || f.isStoredLocally(pending.index) {
-			if f.take(position).done != nil {
+			if f.takeFetch(position).done != nil {
 				pending.done(f.readLocal(pending.index, pending.maxBytes))
 			}
 			return true
@@ -196,7 +196,7 @@ func (f *fetcher) finishNext() (found bool) {
 	return false
 }
 
-func (f *fetcher) take(position int) *fetch {
+func (f *fetcher) takeFetch(position int) *fetch {
 	taken := f.fetches[position]
 	f.fetches = slices.Delete(f.fetches, position, position+1)
 	return taken

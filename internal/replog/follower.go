@@ -68,8 +68,8 @@ func (f *follower) isAwaited() bool {
 // keeps a pause of the owner from counting against the follower.
 func (f *follower) hasTimedOut() bool { return f.stall.attemptCount > 1 }
 
-// acknowledge records a reply.
-func (f *follower) acknowledge(holdings manifest.Holdings, manifestCounter uint64, isRefused bool, now time.Duration) {
+// recordReply records a reply.
+func (f *follower) recordReply(holdings manifest.Holdings, manifestCounter uint64, isRefused bool, now time.Duration) {
 	previous := f.acknowledgedNotice
 	f.acknowledgedNotice = notice{
 		manifestCounter: max(previous.manifestCounter, manifestCounter),
@@ -82,14 +82,14 @@ func (f *follower) acknowledge(holdings manifest.Holdings, manifestCounter uint6
 	}
 	if previousBytes := f.repair.byteCount; previousBytes > 0 {
 		latency := now - f.repair.writes[0].sendTime
-		if f.repair.acknowledge(f.held, firstIndex, now) {
+		if f.repair.removeHeldWrites(f.held, firstIndex, now) {
 			f.repairWindow.recordReply(previousBytes-f.repair.byteCount, latency)
 		}
 	}
 	if len(f.tail.writes) > 0 && f.held.Covers(f.tail.writes[0].extent) {
 		f.repairWindow.recordLatency(now - f.tail.writes[0].sendTime)
 	}
-	hasProgressed := f.tail.acknowledge(f.held, firstIndex, now) || len(f.tail.writes) == 0 && f.acknowledgedNotice != previous
+	hasProgressed := f.tail.removeHeldWrites(f.held, firstIndex, now) || len(f.tail.writes) == 0 && f.acknowledgedNotice != previous
 
 	// A reply without progress after a stall follows the writes in flight, so those are lost.
 	isLost := f.stall.attemptCount > 0 && !hasProgressed
@@ -97,7 +97,7 @@ func (f *follower) acknowledge(holdings manifest.Holdings, manifestCounter uint6
 		f.lossTime = now
 	}
 	if isLost || isRefused {
-		f.rewind()
+		f.rewindWrites()
 	}
 	if isLost || hasProgressed {
 		f.progressTime = now
@@ -105,8 +105,8 @@ func (f *follower) acknowledge(holdings manifest.Holdings, manifestCounter uint6
 	f.hasAnswered, f.awaitsReply, f.needsWrite, f.stall = true, false, false, retry{}
 }
 
-// rewind treats everything in flight as lost.
-func (f *follower) rewind() {
+// rewindWrites treats everything in flight as lost.
+func (f *follower) rewindWrites() {
 	f.sent, f.sentNotice = slices.Clone(f.held), f.acknowledgedNotice
 	f.tail, f.repair, f.lastForwardedIndex = transfer{}, transfer{}, 0
 	f.needsWrite = f.needsWrite || f.awaitsReply
@@ -134,8 +134,8 @@ func (t *transfer) add(extent manifest.Extent, byteCount int, now time.Duration)
 	t.byteCount += byteCount
 }
 
-// acknowledge removes the oldest writes whose entries are all held or before firstIndex.
-func (t *transfer) acknowledge(held manifest.Extents, firstIndex uint64, now time.Duration) (hasProgressed bool) {
+// removeHeldWrites removes the oldest writes whose entries are all held or before firstIndex.
+func (t *transfer) removeHeldWrites(held manifest.Extents, firstIndex uint64, now time.Duration) (hasProgressed bool) {
 	count := 0
 	for _, write := range t.writes {
 		write.extent.First = max(write.extent.First, firstIndex)

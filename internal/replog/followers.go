@@ -187,7 +187,7 @@ func (l *Log) reviewFollowers() {
 			l.review = reviewProbing
 			l.service.reviewAlarm.FireWithin(reviewRetryDelay)
 			if mayProbe {
-				l.peers.probe(candidate.Name)
+				l.peers.sendProbe(candidate.Name)
 			}
 		}
 	}
@@ -252,7 +252,7 @@ func (l *Log) watchProgress(f *follower) {
 	if !l.hasPassed(deadline) {
 		return
 	}
-	l.peers.probe(f.member.Name)
+	l.peers.sendProbe(f.member.Name)
 	if !l.hasPassed(deadline+allowance) || !l.startAttempt(&f.stall) {
 		return
 	}
@@ -262,14 +262,14 @@ func (l *Log) watchProgress(f *follower) {
 	if successor, found := l.findCandidate(others, func(candidate ident.Member) bool {
 		return isFollower(candidate) || l.isDoubtful(candidate.Name)
 	}); found {
-		l.peers.probe(successor.Name)
+		l.peers.sendProbe(successor.Name)
 	}
 	for _, member := range l.witnesses.current.Members {
-		l.peers.probe(member.Name)
+		l.peers.sendProbe(member.Name)
 	}
 	if f.hasTimedOut() {
 		l.peers.noteTimeout(f.member.Name)
-		l.schedule()
+		l.scheduleAdvance()
 	}
 }
 
@@ -283,16 +283,16 @@ func (l *Log) computeTransferAllowance(f *follower) time.Duration {
 func (l *Log) openSegment(followers []*follower) {
 	l.followers = followers
 	l.rewindForwardedWrites()
-	l.publish(l.layout.WithSegment(l.commitIndex, manifest.ReplicaSet{l.env.Self, followers[0].member, followers[1].member}))
+	l.publishManifest(l.layout.WithSegment(l.commitIndex, manifest.ReplicaSet{l.env.Self, followers[0].member, followers[1].member}))
 	l.segmentVersion, l.isRepairReported = l.layout.Version, false
 	l.repairStartTime = l.env.Clock.Now() + repairDelayRoundTrips*l.env.Network.RoundTripTime("")
-	l.trace("replicas changed", "replicas", l.listReplicaNames())
+	l.logEvent("replicas changed", "replicas", l.listReplicaNames())
 }
 
-func (l *Log) publish(changed *manifest.Manifest) {
+func (l *Log) publishManifest(changed *manifest.Manifest) {
 	l.layout = changed.WithVersion(l.nextVersion(), l.firstIndex, l.commitIndex)
 	l.local.NoteManifest(l.layout)
-	l.witnesses.publish(l.layout)
+	l.witnesses.publishManifest(l.layout)
 }
 
 func (l *Log) addFollower(candidate ident.Member) *follower {

@@ -57,7 +57,7 @@ func (l *Log) recordForwardedWrite(target *follower, extent manifest.Extent, byt
 func (l *Log) rewindForwardedWrites() {
 	for _, f := range l.followers {
 		if f.lastForwardedIndex > l.findEnd(f.held) {
-			f.rewind()
+			f.rewindWrites()
 		}
 	}
 }
@@ -75,5 +75,5 @@ func (s *server) forwardWrite(origin request, write *replogpb.Write) {
 		BacklogWeight: write.BacklogWeight,
 	}
 	message := &replogpb.Message{Task: uint64(origin.task), Epoch: origin.epoch, Body: &replogpb.Message_Write{Write: forwarded}}
-	s.outbox.send(write.ForwardTo.Name, platform.ClassData, message)
+	s.outbox.queueMessage(write.ForwardTo.Name, platform.ClassData, message)
 }

@@ -77,7 +77,7 @@ func newLog(service *Service, task *controlstate.Task, observer Observer) *Log {
 		observer: observer,
 	}
 	l.isSalvaging = isSalvage(task)
-	l.alarm = platform.NewAlarm(l.env.Clock, l.schedule)
+	l.alarm = platform.NewAlarm(l.env.Clock, l.scheduleAdvance)
 	l.witnesses = newWitnessClient(&l.session, task.Witnesses, service.proposer)
 	l.fetcher = &fetcher{session: &l.session, content: &l.content, listSources: l.listSources}
 	return l
@@ -91,7 +91,7 @@ func (l *Log) Append(data []byte) (index uint64) {
 	}
 	l.appendEntry(l.epoch, data)
 	l.service.uncommittedBytes += int64(replica.MeasureEntry(data))
-	l.schedule()
+	l.scheduleAdvance()
 	return l.lastIndex
 }
 
@@ -111,7 +111,7 @@ func (l *Log) Read(from uint64, maxBytes int, done func([]Entry)) {
 		return
 	}
 	l.fetcher.startRead(from, maxBytes, done)
-	l.schedule()
+	l.scheduleAdvance()
 }
 
 // Trim deletes the entries before firstIndex on all replicas. They, and whatever makes them obsolete, must be committed.
@@ -123,9 +123,9 @@ func (l *Log) Trim(firstIndex uint64) {
 		panic(fmt.Sprintf("trim the log of task %v: firstIndex %d exceeds commitIndex %d + 1", l.task, firstIndex, l.CommitIndex()))
 	}
 	l.capacity.isPressured = false
-	l.trim(firstIndex)
+	l.trimEntries(firstIndex)
 	l.env.Logger.Debug("log trimmed", "task", l.task, "first_index", firstIndex)
-	l.schedule()
+	l.scheduleAdvance()
 }
 
 // FirstIndex returns the first index that is not trimmed. It also grows when a trim of an earlier owner is discovered.
@@ -175,8 +175,8 @@ func (l *Log) Close() {
 	}
 }
 
-// schedule makes advance run in this loop iteration.
-func (l *Log) schedule() {
+// scheduleAdvance makes advanceProtocol run in this loop iteration.
+func (l *Log) scheduleAdvance() {
 	if !l.isScheduled && l.phase != phaseClosed {
 		l.isScheduled = true
 		l.service.scheduled = append(l.service.scheduled, l)
@@ -184,9 +184,9 @@ func (l *Log) schedule() {
 	}
 }
 
-// advance takes every step that the recorded state allows. The steps that call the observer come first, so that what
+// advanceProtocol takes every step that the recorded state allows. The steps that call the observer come first, so that what
 // it appends, trims or reads is sent by the same call. The observer may close the Log in any of them.
-func (l *Log) advance() {
+func (l *Log) advanceProtocol() {
 	for _, step := range [...]func(*Log){
 		(*Log).reportFence, (*Log).advanceFailover, (*Log).advanceCommit, (*Log).finishFetches, (*Log).reportCapacity,
 	} {
@@ -201,14 +201,14 @@ func (l *Log) advance() {
 	if l.layout != nil {
 		l.maintainFollowers()
 		l.advanceRepair()
-		l.replicate()
+		l.replicateTail()
 		l.fetcher.sendRequests()
 	}
 	l.witnesses.sendRequests()
 }
 
 func (l *Log) handleReply(from ident.Member, message *replogpb.Message) {
-	l.schedule()
+	l.scheduleAdvance()
 	switch body := message.GetBody().(type) {
 	case *replogpb.Message_WriteReply:
 		l.handleWriteReply(from, body.WriteReply)
@@ -234,7 +234,7 @@ func (l *Log) applyRecord() {
 		l.markFenced()
 	case record.Epoch == l.epoch:
 		l.witnesses.noteCommitted(record.Witnesses.Generation)
-		l.schedule()
+		l.scheduleAdvance()
 	}
 }
 
@@ -242,7 +242,7 @@ func (l *Log) markFenced() {
 	l.isFenced = true
 	// The alarm also works from within a callback of this Log, where schedule has no effect.
 	l.alarm.Reset(0)
-	l.schedule()
+	l.scheduleAdvance()
 }
 
 func (l *Log) reportFence() {

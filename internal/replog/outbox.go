@@ -42,8 +42,8 @@ func newOutbox(env platform.Env, flushAlarm *platform.Alarm, newBatch func([]*re
 	return &outbox{env: env, flushAlarm: flushAlarm, newBatch: newBatch, positions: map[route]int{}}
 }
 
-// send queues message, which is encoded at the latest by finishFlush.
-func (o *outbox) send(to string, class platform.Class, message *replogpb.Message) {
+// queueMessage queues message, which is encoded at the latest by finishFlush.
+func (o *outbox) queueMessage(to string, class platform.Class, message *replogpb.Message) {
 	limit := maxBatchBytes
 	if class == platform.ClassUrgent {
 		limit = maxUrgentBatchBytes
@@ -51,7 +51,7 @@ func (o *outbox) send(to string, class platform.Class, message *replogpb.Message
 	batch, byteCount := o.getBatch(route{to, class}), message.SizeVT()+messageFramingBytes
 	// A batch arrives as a whole, so a large reply to a read would delay the messages before it.
 	if len(batch.messages) > 0 && (batch.byteCount+byteCount > limit || message.GetReadReply() != nil) {
-		o.transmit(batch)
+		o.transmitBatch(batch)
 	}
 	batch.messages = append(batch.messages, message)
 	batch.byteCount += byteCount
@@ -78,13 +78,13 @@ func (o *outbox) startFlush() { o.isFlushing = true }
 
 func (o *outbox) finishFlush() {
 	for position := range o.batches {
-		o.transmit(&o.batches[position])
+		o.transmitBatch(&o.batches[position])
 	}
 	o.batches, o.isFlushing = o.batches[:0], false
 	clear(o.positions)
 }
 
-func (o *outbox) transmit(batch *pendingBatch) {
+func (o *outbox) transmitBatch(batch *pendingBatch) {
 	o.env.Network.Send(batch.route.to, platform.ServiceLog, batch.route.class, o.newBatch(batch.messages))
 	batch.messages, batch.byteCount = nil, 0
 }

@@ -77,9 +77,9 @@ func (t *peerTable) getOrCreate(name string) *peer {
 	return known
 }
 
-// observe records the sender of a batch and its load. It reports whether logs that got no message must react:
+// observeBatch records the sender of a batch and its load. It reports whether logs that got no message must react:
 // because the sender has restarted, or the level of its filling disk has changed.
-func (t *peerTable) observe(from ident.Member, batch *replogpb.Batch) (hasChanged bool) {
+func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch) (hasChanged bool) {
 	usage := platform.DiskUsage{
 		LiveBytes:     min(max(batch.LiveBytes, 0), maxDiskBytes),
 		CapacityBytes: min(max(batch.CapacityBytes, 0), maxDiskBytes),
@@ -133,11 +133,11 @@ func (t *peerTable) noteAnswer(name string) { t.getOrCreate(name).answerTime = t
 
 func (t *peerTable) noteTimeout(name string) { t.getOrCreate(name).timeoutTime = t.env.Clock.Now() }
 
-// probe asks the named node for an answer and its disk usage. Concurrent probes of all logs share one message.
-func (t *peerTable) probe(name string) {
+// sendProbe asks the named node for an answer and its disk usage. Concurrent probes of all logs share one message.
+func (t *peerTable) sendProbe(name string) {
 	now := t.env.Clock.Now()
 	if name != t.env.Self.Name && now-t.get(name).probeTime >= computeReplyTimeout(t.env, name) {
 		t.getOrCreate(name).probeTime = now
-		t.outbox.send(name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Probe{Probe: &replogpb.Probe{}}})
+		t.outbox.queueMessage(name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Probe{Probe: &replogpb.Probe{}}})
 	}
 }

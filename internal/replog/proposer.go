@@ -32,19 +32,19 @@ type witnessProposer struct {
 
 func newWitnessProposer(env platform.Env, control Control, listLogs func() []*Log) *witnessProposer {
 	p := &witnessProposer{env: env, control: control, listLogs: listLogs}
-	p.alarm = platform.NewAlarm(env.Clock, p.propose)
+	p.alarm = platform.NewAlarm(env.Clock, p.proposeChanges)
 	return p
 }
 
-// schedule announces that a log's next witness set has become proposable.
-func (p *witnessProposer) schedule() {
+// scheduleProposal announces that a log's next witness set has become proposable.
+func (p *witnessProposer) scheduleProposal() {
 	if p.deadline == 0 {
 		p.deadline = p.env.Clock.Now() + maxProposalDelay
 	}
 	p.alarm.FireWithin(0)
 }
 
-func (p *witnessProposer) propose() {
+func (p *witnessProposer) proposeChanges() {
 	if p.isProposing {
 		return
 	}

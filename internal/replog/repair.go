@@ -122,7 +122,7 @@ func (l *Log) advanceRepair() {
 	if l.witnesses.isLatestDurable() && !slices.ContainsFunc(l.followers, l.isBroken) {
 		l.holders = slices.DeleteFunc(l.holders, l.releaseIfUnused)
 		if repaired := l.layout.WithRepairs(l.isCopied); repaired != l.layout {
-			l.publish(repaired)
+			l.publishManifest(repaired)
 		}
 	}
 	if len(l.layout.Segments) > 1 {
@@ -136,7 +136,7 @@ func (l *Log) advanceRepair() {
 	l.service.repairs.remove(l)
 	if !l.isUnderReplicated() {
 		l.isRepairReported = true
-		l.trace("log repaired", "replicas", l.listReplicaNames())
+		l.logEvent("log repaired", "replicas", l.listReplicaNames())
 		l.service.reviewAlarm.FireWithin(reviewDelay)
 	}
 }
@@ -182,7 +182,7 @@ func (l *Log) sendRepair(budgetBytes int) {
 		if !admitsBytes(l.env.Store.Usage(), platform.ClassBulk, 0) {
 			l.pollDisk(l.env.Self.Name)
 		} else if !l.fetcher.isFetchingAny(index, segmentEnd) {
-			l.fetcher.start(&fetch{index: index, lastIndex: segmentEnd, maxBytes: maxWriteBytes, isRepair: true})
+			l.fetcher.startFetch(&fetch{index: index, lastIndex: segmentEnd, maxBytes: maxWriteBytes, isRepair: true})
 		}
 		index = l.layout.FindMissing(l.localExtents(), segmentEnd+1)
 	}
@@ -200,7 +200,7 @@ func (l *Log) expireRepairWrites() {
 			f.repair.progressTime = l.env.Clock.Now() // The writes wait for traffic of higher priority. Repeating them would add to it.
 		}
 		if len(f.repair.writes) > 0 && l.hasPassed(f.repair.progressTime+repairTimeout+l.computeTransferAllowance(f)) {
-			f.rewind()
+			f.rewindWrites()
 			f.needsWrite = true // An idle log has no other write to which the follower timeout applies.
 		}
 	}
@@ -223,7 +223,7 @@ func (l *Log) releaseIfUnused(name string) (isUnused bool) {
 	isUnused = l.phase == phaseOpen && l.witnesses.isLatestDurable() && !l.layout.NamesNode(name)
 	if isUnused && l.detector.Health(name) != detector.Failed {
 		release := &replogpb.Release{Counter: l.layout.Version.Counter}
-		l.send(name, platform.ClassData, &replogpb.Message{Body: &replogpb.Message_Release{Release: release}})
+		l.sendMessage(name, platform.ClassData, &replogpb.Message{Body: &replogpb.Message_Release{Release: release}})
 	}
 	return isUnused
 }

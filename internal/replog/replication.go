@@ -49,7 +49,7 @@ func (l *Log) findCommittableIndex() uint64 {
 }
 
 func (l *Log) commitEntries(commitIndex uint64) {
-	byteCount := l.commit(commitIndex)
+	byteCount := l.markCommitted(commitIndex)
 	l.service.uncommittedBytes -= byteCount
 	l.capacity.window.recordCommit(byteCount, l.env.Clock.Now())
 	l.local.NoteCommit(l.epoch, commitIndex)
@@ -63,20 +63,20 @@ func (l *Log) handleWriteReply(from ident.Member, reply *replogpb.WriteReply) {
 	}
 	l.peers.noteAnswer(from.Name)
 	if f := l.findFollower(from.Name); f != nil && f.member == from && reply.Counter >= f.joinCounter {
-		f.acknowledge(holdings, reply.ManifestCounter, reply.IsRefused, l.env.Clock.Now())
+		f.recordReply(holdings, reply.ManifestCounter, reply.IsRefused, l.env.Clock.Now())
 		l.noteTrim(holdings.FirstIndex)
 	}
 }
 
-// replicate fsyncs the local replica and, concurrently, sends each follower what it lacks of the last segment.
-func (l *Log) replicate() {
+// replicateTail fsyncs the local replica and, concurrently, sends each follower what it lacks of the last segment.
+func (l *Log) replicateTail() {
 	if l.needsSync {
 		l.needsSync = false
 		l.marks.NoteWrite()
 		stored := slices.Clone(l.localExtents())
 		l.env.Store.Sync(func() {
 			l.synced = stored
-			l.schedule()
+			l.scheduleAdvance()
 		})
 	}
 	for _, f := range l.followers {
@@ -192,7 +192,7 @@ func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write
 	if class == platform.ClassBulk && l.env.Clock.Now() >= l.repairStartTime+repairPromotionDelay {
 		class = platform.ClassData
 	}
-	l.send(f.member.Name, class, &replogpb.Message{Body: &replogpb.Message_Write{Write: write}})
+	l.sendMessage(f.member.Name, class, &replogpb.Message{Body: &replogpb.Message_Write{Write: write}})
 }
 
 func isCongested(env platform.Env, name string, class platform.Class) bool {

@@ -35,7 +35,7 @@ func (c *witnessClient) askReplicas(request *replogpb.Message) {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		c.send(name, platform.ClassUrgent, request)
+		c.sendMessage(name, platform.ClassUrgent, request)
 	}
 }
 

@@ -33,8 +33,8 @@ type request struct {
 	epoch uint64
 }
 
-// serve handles message and returns true, if it is a request of an owner.
-func (s *server) serve(from string, message *replogpb.Message) (isRequest bool) {
+// serveRequest handles message and returns true, if it is a request of an owner.
+func (s *server) serveRequest(from string, message *replogpb.Message) (isRequest bool) {
 	origin := request{from: from, task: ident.TaskID(message.GetTask()), epoch: message.GetEpoch()}
 	switch body := message.GetBody().(type) {
 	case *replogpb.Message_Write:
@@ -76,7 +76,7 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	}
 	target := s.replicas.GetOrCreate(origin.task)
 	if !target.Accept(manifest.Version{Epoch: origin.epoch, Counter: write.Counter}) {
-		s.reject(origin)
+		s.sendRejection(origin)
 		return
 	}
 
@@ -121,7 +121,7 @@ func (s *server) serveRead(origin request, read *replogpb.Read) {
 		reply.FirstIndex = source.Holdings().FirstIndex
 		reply.Entries.Data = source.Read(extent, int(min(read.MaxBytes, maxFetchBytes)))
 	}
-	s.reply(origin, class, &replogpb.Message{Body: &replogpb.Message_ReadReply{ReadReply: reply}})
+	s.sendReply(origin, class, &replogpb.Message{Body: &replogpb.Message_ReadReply{ReadReply: reply}})
 }
 
 // maxRecentReadCount exceeds the number of logs that one node's failure makes its successors read from this one.
@@ -150,11 +150,11 @@ func (s *server) serveFenceReplica(origin request) {
 	}
 	target := s.replicas.GetOrCreate(origin.task)
 	if !target.Fence(origin.epoch) {
-		s.reject(origin)
+		s.sendRejection(origin)
 		return
 	}
 	reply := &replogpb.Message_FenceReplicaReply{FenceReplicaReply: target.Holdings().Encode()}
-	s.reply(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
+	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
 
 func (s *server) serveFenceWitness(origin request, isSalvage bool) {
@@ -163,7 +163,7 @@ func (s *server) serveFenceWitness(origin request, isSalvage bool) {
 	}
 	stored, isAccepted := s.witnesses.Fence(origin.task, origin.epoch)
 	if !isAccepted {
-		s.reject(origin)
+		s.sendRejection(origin)
 		return
 	}
 	if local, found := s.replicas.Find(origin.task); found && isSalvage {
@@ -182,7 +182,7 @@ func (s *server) serveStoreManifest(origin request, store *replogpb.StoreManifes
 		return
 	}
 	if !s.witnesses.Put(origin.task, origin.epoch, store.Generation, written) {
-		s.reject(origin)
+		s.sendRejection(origin)
 		return
 	}
 	reply := &replogpb.Message_StoreManifestReply{
@@ -200,23 +200,23 @@ func (s *server) serveProbe(origin request) {
 func (s *server) rejectIfDeleted(origin request) (isRejected bool) {
 	isRejected = s.collector.isDeleted(origin.task.Pipeline())
 	if isRejected {
-		s.reject(origin)
+		s.sendRejection(origin)
 	}
 	return isRejected
 }
 
-func (s *server) reject(origin request) {
-	s.reply(origin, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Rejection{Rejection: &replogpb.Rejection{}}})
+func (s *server) sendRejection(origin request) {
+	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Rejection{Rejection: &replogpb.Rejection{}}})
 }
 
 func (s *server) replyAfterSync(origin request, class platform.Class, reply *replogpb.Message) {
 	s.marks.NoteWrite()
-	s.env.Store.Sync(func() { s.reply(origin, class, reply) })
+	s.env.Store.Sync(func() { s.sendReply(origin, class, reply) })
 }
 
-func (s *server) reply(origin request, class platform.Class, reply *replogpb.Message) {
+func (s *server) sendReply(origin request, class platform.Class, reply *replogpb.Message) {
 	reply.Task, reply.Epoch = uint64(origin.task), origin.epoch
-	s.outbox.send(origin.from, class, reply)
+	s.outbox.queueMessage(origin.from, class, reply)
 }
 
 // measureEntries returns the extent and the size of entries. No entries are valid and have the zero extent.

@@ -65,7 +65,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 
 		ownedBacklogs: newBacklogShares(),
 	}
-	s.flushAlarm = platform.NewAlarm(env.Clock, s.flush)
+	s.flushAlarm = platform.NewAlarm(env.Clock, s.advanceLogs)
 	s.reviewAlarm = platform.NewAlarm(env.Clock, s.reviewMembers)
 	s.witnessAlarm = platform.NewAlarm(env.Clock, s.reviewWitnesses)
 	s.sessionAlarm = platform.NewAlarm(env.Clock, s.checkSessions)
@@ -99,11 +99,11 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 // once: a second Log of the same epoch, like one of an older epoch, is fenced at once.
 func (s *Service) Open(task *controlstate.Task, observer Observer) *Log {
 	if log := s.logs[task.ID]; log != nil && log.isTentative() && log.epoch == task.Epoch {
-		log.confirm(task, observer)
+		log.confirmAssignment(task, observer)
 		return log
 	}
 	log := newLog(s, task, observer)
-	log.schedule()
+	log.scheduleAdvance()
 	if log.local.Accepted().Epoch >= task.Epoch || !log.local.Accept(log.nextVersion()) {
 		log.isFenced = true
 		return log
@@ -114,13 +114,13 @@ func (s *Service) Open(task *controlstate.Task, observer Observer) *Log {
 	return log
 }
 
-// flush runs once per loop iteration in which anything happened.
-func (s *Service) flush() {
+// advanceLogs runs once per loop iteration in which anything happened.
+func (s *Service) advanceLogs() {
 	s.outbox.startFlush()
 	// Observers may schedule further logs. Those wait for the next iteration, so that this one ends.
 	count := len(s.scheduled)
 	for position := range count {
-		s.scheduled[position].advance()
+		s.scheduled[position].advanceProtocol()
 	}
 	s.scheduled = slices.Delete(s.scheduled, 0, count)
 	s.repairs.sendRepairs()
@@ -140,7 +140,7 @@ func (s *Service) newBatch(messages []*replogpb.Message) *replogpb.Batch {
 }
 
 func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
-	if s.peers.observe(from, batch) {
+	if s.peers.observeBatch(from, batch) {
 		s.scheduleLogs()
 	}
 	for _, message := range batch.Messages {
@@ -152,7 +152,7 @@ func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
 			if log, found := s.logs[task]; found {
 				log.releaseIfUnused(from.Name)
 			}
-		case s.server.serve(from.Name, message):
+		case s.server.serveRequest(from.Name, message):
 			s.fenceOlderLog(task, message.Epoch)
 		default:
 			if log, found := s.logs[task]; found && log.epoch == message.GetEpoch() && !log.isFenced {
@@ -168,7 +168,7 @@ func (s *Service) handleProbeReply(from string) {
 		if log.review == reviewProbing {
 			log.review = reviewAnswered
 		}
-		log.schedule()
+		log.scheduleAdvance()
 	}
 }
 
@@ -198,8 +198,8 @@ func (s *Service) handleHealthChange(_ string, health detector.Health) {
 func (s *Service) handleReconnect(name string) {
 	for _, log := range s.listLogs() {
 		if reconnected := log.findFollower(name); reconnected != nil {
-			reconnected.rewind()
-			log.schedule()
+			reconnected.rewindWrites()
+			log.scheduleAdvance()
 		}
 	}
 }
@@ -208,7 +208,7 @@ func (s *Service) handleReconnect(name string) {
 func (s *Service) reviewMembers() {
 	for _, log := range s.listLogs() {
 		log.review = reviewDue
-		log.schedule()
+		log.scheduleAdvance()
 	}
 	if len(s.logs) > 0 && !s.witnessAlarm.IsPending() {
 		s.witnessAlarm.Reset(time.Duration(s.env.Random.IntN(len(s.control.State().Nodes())+1)) * witnessSpreadPerNode)
@@ -219,7 +219,7 @@ func (s *Service) reviewWitnesses() {
 	preferred := s.placement.ChooseWitnesses()
 	for _, log := range s.listLogs() {
 		log.witnesses.moveTo(preferred)
-		log.schedule()
+		log.scheduleAdvance()
 	}
 }
 
@@ -232,7 +232,7 @@ func (s *Service) fenceOlderLog(task ident.TaskID, epoch uint64) {
 
 func (s *Service) scheduleLogs() {
 	for _, log := range s.listLogs() {
-		log.schedule()
+		log.scheduleAdvance()
 	}
 }
 

@@ -29,16 +29,16 @@ type session struct {
 	peers    *peerTable
 	detector Detector
 	marks    DiskMarks
-	// alarm schedules the Log. Each Log.advance registers all deadlines that still matter.
+	// alarm schedules the Log. Each Log.advanceProtocol registers all deadlines that still matter.
 	alarm *platform.Alarm
 	// isSalvaging is set from the start of a failover after a forced recovery until the log is open.
 	isSalvaging bool
 }
 
-// send addresses message as a request of this owner.
-func (s *session) send(to string, class platform.Class, message *replogpb.Message) {
+// sendMessage addresses message as a request of this owner.
+func (s *session) sendMessage(to string, class platform.Class, message *replogpb.Message) {
 	message.Task, message.Epoch = uint64(s.task), s.epoch
-	s.outbox.send(to, class, message)
+	s.outbox.queueMessage(to, class, message)
 }
 
 // hasPassed reports whether deadline has passed. If not, the Log advances again when it does.
@@ -79,7 +79,7 @@ func (s *session) isAbsent(request *retry, member ident.Member) bool {
 	return s.isLost(request, member) || request.isOverdue() && s.peers.isDownFor(member.Name, absenceTimeout)
 }
 
-func (s *session) trace(event string, attributes ...any) {
+func (s *session) logEvent(event string, attributes ...any) {
 	s.env.Logger.Info(event, append([]any{"task", s.task.String(), "epoch", s.epoch}, attributes...)...)
 }
 

@@ -29,14 +29,14 @@ func TestRandomFaults(t *testing.T) {
 	for offset := range readSetting(t, "FURROW_SIM_SEEDS", 40) {
 		t.Run(fmt.Sprintf("seed=%d", firstSeed+offset), func(t *testing.T) {
 			t.Parallel()
-			simulate(t, firstSeed+offset)
+			simulateSeed(t, firstSeed+offset)
 		})
 	}
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
 	for seed := range uint64(3) {
-		require.Equal(t, simulate(t, seed), simulate(t, seed))
+		require.Equal(t, simulateSeed(t, seed), simulateSeed(t, seed))
 	}
 }
 
@@ -62,7 +62,7 @@ type messageSource struct {
 	bodyType reflect.Type
 }
 
-func simulate(t *testing.T, seed uint64) sim.Traffic {
+func simulateSeed(t *testing.T, seed uint64) sim.Traffic {
 	nodeCounts := []int{3, 4, 5, 5, 6, 8, 15}
 	s := &simulation{
 		cluster:      newCluster(t, seed, nodeCounts[seed%uint64(len(nodeCounts))], 2),
@@ -81,19 +81,19 @@ func simulate(t *testing.T, seed uint64) sim.Traffic {
 	return s.Traffic()
 }
 
-func pick[T any](s *simulation, values ...T) T { return values[s.Random.IntN(len(values))] }
+func drawValue[T any](s *simulation, values ...T) T { return values[s.Random.IntN(len(values))] }
 
 // runFaults enables a random subset of the faults, which reaches states that the full mix rarely does.
 func (s *simulation) runFaults() {
 	s.Link = sim.Link{
-		Delay:         pick(s, time.Millisecond, 20*time.Millisecond),
-		Jitter:        pick(s, 0, 10*time.Millisecond),
-		Loss:          pick(s, 0, 0.02, 0.2),
-		Duplication:   pick(s, 0, 0.1),
-		Reordering:    pick(s, 0, 0.05, 0.3),
-		RetransmitFor: pick(s, 0, 3*time.Second),
+		Delay:         drawValue(s, time.Millisecond, 20*time.Millisecond),
+		Jitter:        drawValue(s, 0, 10*time.Millisecond),
+		Loss:          drawValue(s, 0, 0.02, 0.2),
+		Duplication:   drawValue(s, 0, 0.1),
+		Reordering:    drawValue(s, 0, 0.05, 0.3),
+		RetransmitFor: drawValue(s, 0, 3*time.Second),
 	}
-	s.authority.CommitDelay = pick(s, 5*time.Millisecond, 60*time.Millisecond, 700*time.Millisecond)
+	s.authority.CommitDelay = drawValue(s, 5*time.Millisecond, 60*time.Millisecond, 700*time.Millisecond)
 	// Without rejections a replaced owner keeps trying, so that only the fences stop it.
 	deliversRejections := s.DrawChance(0.3)
 	s.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
@@ -109,11 +109,11 @@ func (s *simulation) runFaults() {
 			faults = append(faults, fault)
 		}
 	}
-	faultChance := pick(s, 0.03, 0.1, 0.3)
+	faultChance := drawValue(s, 0.03, 0.1, 0.3)
 	for end := s.Now() + faultRoundDuration; s.Now() < end; s.RunFor(s.DrawDuration(40 * time.Millisecond)) {
 		if s.DrawChance(faultChance) {
-			host := pick(s, s.Hosts()...)
-			pick(s, faults...)(host)
+			host := drawValue(s, s.Hosts()...)
+			drawValue(s, faults...)(host)
 			if s.DrawChance(0.7) {
 				s.After(min(s.DrawDuration(1500*time.Millisecond), end-s.Now()), func() { s.restoreHost(host) })
 			}
@@ -140,8 +140,8 @@ func (s *simulation) listFaults() []func(*sim.Host) {
 		func(host *sim.Host) { s.failNodes(host.Name) },
 		func(host *sim.Host) { s.markDown(host.Name) },
 		func(host *sim.Host) { s.Isolate(host.Name) },
-		func(host *sim.Host) { s.Block(host.Name, pick(s, s.Hosts()...).Name) },
-		func(host *sim.Host) { host.SyncDelay = pick(s, time.Millisecond, 200*time.Millisecond) },
+		func(host *sim.Host) { s.Block(host.Name, drawValue(s, s.Hosts()...).Name) },
+		func(host *sim.Host) { host.SyncDelay = drawValue(s, time.Millisecond, 200*time.Millisecond) },
 		func(*sim.Host) { s.authority.HasQuorum = !s.authority.HasQuorum },
 		func(*sim.Host) { s.partitionHosts() },
 		func(*sim.Host) { s.cutFleetPower() },
@@ -155,7 +155,7 @@ func (s *simulation) useLog(h *history) {
 			continue
 		}
 		if s.DrawChance(0.3) && owner.log.HasCapacity() {
-			owner.appendEntries(1+s.Random.IntN(3), pick(s, 10, 10, 10, 500, 30<<10))
+			owner.appendEntries(1+s.Random.IntN(3), drawValue(s, 10, 10, 10, 500, 30<<10))
 		}
 		if s.DrawChance(0.02) {
 			owner.trim(1 + owner.commitIndex - s.Random.Uint64N(min(owner.commitIndex, 20)+1))
@@ -164,7 +164,7 @@ func (s *simulation) useLog(h *history) {
 			owner.startRead(1+s.Random.Uint64N(owner.log.LastIndex()+1), s.Random.IntN(2000), func(uint64) {})
 		}
 	}
-	if host := pick(s, s.Hosts()...); host.IsRunning() {
+	if host := drawValue(s, s.Hosts()...); host.IsRunning() {
 		service := s.nodes[host.Name].service
 		for index, last := service.LocalCommitted(h.task); index <= last; index++ {
 			if entry, found := service.ReadLocalCommitted(h.task, index); !found || entry.Epoch != h.epochs[index-1] {
@@ -179,29 +179,29 @@ func (s *simulation) useLog(h *history) {
 
 // reassignTask replaces an owner, which often keeps running with a frozen view.
 func (s *simulation) reassignTask(host *sim.Host) {
-	h := pick(s, s.histories...)
+	h := drawValue(s, s.histories...)
 	if previous := h.getRecord().Owner.Name; previous != host.Name && s.DrawChance(0.6) {
 		s.nodes[previous].control.SetConnected(false)
 	}
-	h.assign(host.Name, pick(s, s.listOtherNodes(host.Name)...))
+	h.assign(host.Name, drawValue(s, s.listOtherNodes(host.Name)...))
 	s.nodes[host.Name].control.SetConnected(true)
 }
 
 func (s *simulation) changeStandby(host *sim.Host) {
-	record := pick(s, s.histories...).getRecord()
+	record := drawValue(s, s.histories...).getRecord()
 	s.authority.Apply(controlstate.SetStandby{Task: record.ID, Epoch: record.Epoch, Standby: host.Name})
 }
 
 func (s *simulation) changeWitnesses() {
 	names := s.listOtherNodes()
 	s.Random.Shuffle(len(names), reflect.Swapper(names))
-	s.preferWitnesses(pick(s, s.histories...).getRecord().Owner.Name, names[:min(len(names), pick(s, 3, 3, 5))]...)
+	s.preferWitnesses(drawValue(s, s.histories...).getRecord().Owner.Name, names[:min(len(names), drawValue(s, 3, 3, 5))]...)
 }
 
 // withholdMessages delays one step of the protocol on one node, while the other steps go on.
 func (s *simulation) withholdMessages(host *sim.Host) {
-	owner := pick(s, s.histories...).getRecord().Owner.Name
-	source := pick(s,
+	owner := drawValue(s, s.histories...).getRecord().Owner.Name
+	source := drawValue(s,
 		messageSource{owner, reflect.TypeFor[*replogpb.Message_StoreManifest]()},
 		messageSource{owner, reflect.TypeFor[*replogpb.Message_Write]()},
 		messageSource{owner, reflect.TypeFor[*replogpb.Message_Release]()},
@@ -216,9 +216,9 @@ func (s *simulation) damageHost(host *sim.Host) {
 	if len(s.damagedHosts) >= maxDamagedHostCount && !s.damagedHosts[host.Name] {
 		return
 	}
-	rollBack := func(*sim.Host) { host.RestoreDisk(pick(s, append(s.images[host.Name], host.CopyDisk())...)) }
+	rollBack := func(*sim.Host) { host.RestoreDisk(drawValue(s, append(s.images[host.Name], host.CopyDisk())...)) }
 	remove := func(*sim.Host) { s.removeNode(host.Name) }
-	s.damageDisk(host.Name, pick(s, (*sim.Host).WipeDisk, (*sim.Host).CorruptDisk, rollBack, rollBack, remove))
+	s.damageDisk(host.Name, drawValue(s, (*sim.Host).WipeDisk, (*sim.Host).CorruptDisk, rollBack, rollBack, remove))
 }
 
 func (s *simulation) partitionHosts() {
@@ -256,7 +256,7 @@ func (s *simulation) restoreHost(host *sim.Host) {
 	s.rejoinNode(host.Name)
 	for _, h := range s.histories {
 		if !s.authority.State().IsLive(h.getRecord().Owner) {
-			h.assign(host.Name, pick(s, s.listOtherNodes(host.Name)...))
+			h.assign(host.Name, drawValue(s, s.listOtherNodes(host.Name)...))
 		}
 	}
 }

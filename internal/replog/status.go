@@ -44,7 +44,7 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 	if round != nil && l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
 		return errcode.InsufficientReplicas, "the manifest cannot be written: " + describeRound(round)
 	}
-	if err := l.service.proposer.lastError; err != nil && !l.witnesses.exist() {
+	if err := l.service.proposer.lastError; err != nil && !l.witnesses.hasMembers() {
 		return errcode.NoQuorum, fmt.Sprintf("the first witness set cannot be committed: %v", err)
 	}
 	if name := l.findFollowerWithoutSpace(); name != "" {

@@ -26,11 +26,11 @@ func (s *Service) OpenTentatively(expected *controlstate.Task) {
 
 func (l *Log) isTentative() bool { return l.observer == nil }
 
-// confirm continues a tentative Log with the committed assignment. Its fence counts only for the assigned witnesses.
-func (l *Log) confirm(task *controlstate.Task, observer Observer) {
+// confirmAssignment continues a tentative Log with the committed assignment. Its fence counts only for the assigned witnesses.
+func (l *Log) confirmAssignment(task *controlstate.Task, observer Observer) {
 	l.observer = observer
 	if fenced := l.witnesses.current; fenced.Generation != task.Witnesses.Generation || !slices.Equal(fenced.Members, task.Witnesses.Members) {
 		l.witnesses = newWitnessClient(&l.session, task.Witnesses, l.service.proposer)
 	}
-	l.schedule()
+	l.scheduleAdvance()
 }

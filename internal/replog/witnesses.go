@@ -54,14 +54,14 @@ func (r *witnessRound) restart() {
 func newWitnessClient(session *session, committed controlstate.WitnessSet, proposer *witnessProposer) *witnessClient {
 	c := &witnessClient{session: session, proposer: proposer, current: newWitnessRound(committed)}
 	c.lastGeneration = max(committed.Generation, controlstate.TruncateToGeneration(session.epoch))
-	if c.exist() {
+	if c.hasMembers() {
 		c.fence = newWitnessRound(committed)
 	}
 	return c
 }
 
-// exist reports whether the log has a committed witness set. No manifest is durable without one.
-func (c *witnessClient) exist() bool { return c.current.Generation > 0 }
+// hasMembers reports whether the log has a committed witness set. No manifest is durable without one.
+func (c *witnessClient) hasMembers() bool { return c.current.Generation > 0 }
 
 func (c *witnessClient) handleFenceReply(from ident.Member, reply *replogpb.FenceWitnessReply) {
 	stored, isValid := manifest.Decode(reply.GetManifest())
@@ -89,8 +89,8 @@ func (c *witnessClient) finishFence() *manifest.Manifest {
 	return c.latest
 }
 
-// publish starts to write a manifest of this owner. Replies for earlier ones no longer count.
-func (c *witnessClient) publish(latest *manifest.Manifest) {
+// publishManifest starts to write a manifest of this owner. Replies for earlier ones no longer count.
+func (c *witnessClient) publishManifest(latest *manifest.Manifest) {
 	c.latest = latest
 	c.current.restart()
 	if c.next != nil {
@@ -175,14 +175,14 @@ func (c *witnessClient) sendRequests() {
 			c.askReplicas(request)
 		}
 	}
-	if c.isPublished() && c.exist() {
+	if c.isPublished() && c.hasMembers() {
 		c.sendManifest(c.current)
 	}
 	if c.next != nil {
 		c.sendManifest(c.next)
 		if c.next.hasQuorum && !c.next.isProposable {
 			c.next.isProposable = true
-			c.proposer.schedule()
+			c.proposer.scheduleProposal()
 		}
 	}
 }
@@ -196,7 +196,7 @@ func (c *witnessClient) sendManifest(round *witnessRound) {
 
 func (c *witnessClient) sendToRecipients(round *witnessRound, message *replogpb.Message) {
 	for _, member := range round.replies.ListRecipients() {
-		c.send(member.Name, platform.ClassUrgent, message)
+		c.sendMessage(member.Name, platform.ClassUrgent, message)
 	}
 }
 

@@ -121,8 +121,8 @@ func (c *checkpointer) isDue(replay backlog) bool {
 		demand.RetainedBytes >= retentionFactor*interval
 }
 
-// start appends the first record of a checkpoint. With a step, that record holds the whole snapshot.
-func (c *checkpointer) start(step *steplogpb.Step, snapshot []byte, hasSnapshot bool) steplog.Record {
+// startCheckpoint appends the first record of a checkpoint. With a step, that record holds the whole snapshot.
+func (c *checkpointer) startCheckpoint(step *steplogpb.Step, snapshot []byte, hasSnapshot bool) steplog.Record {
 	firstChunk := snapshot
 	if step == nil {
 		firstChunk = snapshot[:min(len(snapshot), chunkBytes)]

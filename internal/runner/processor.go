@@ -54,7 +54,7 @@ func newProcessor(task *ownedTask, instance *instance, replayed backlog) *proces
 
 func (p *processor) close() { p.inputs.timers.alarm.Stop() }
 
-func (p *processor) advance() {
+func (p *processor) advanceProcessing() {
 	if p.isBusy {
 		return
 	}
@@ -198,7 +198,7 @@ func (p *processor) takeSnapshot(done func(snapshot []byte)) {
 
 // appendCheckpoint starts a checkpoint. If step is not nil, snapshot follows it, and both commit together.
 func (p *processor) appendCheckpoint(step *steplogpb.Step, snapshot []byte) {
-	record := p.task.checkpointer.start(step, snapshot, !p.instance.traits.IsStateless)
+	record := p.task.checkpointer.startCheckpoint(step, snapshot, !p.instance.traits.IsStateless)
 	if step != nil {
 		p.inputs.markLogged(record)
 	}

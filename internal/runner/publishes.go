@@ -28,7 +28,7 @@ func newPublishQueue(task *ownedTask) *publishQueue {
 	return &publishQueue{task: task, newest: map[string]*queuedMessage{}}
 }
 
-func (q *publishQueue) accept(c *call, publish *proxypb.Publish) {
+func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 	if q.task.inbox.HasUpstream() || publish.Producer == "" || publish.FirstSequence == 0 {
 		c.fail(errcode.New(errcode.InvalidArgument, "publish to stage %q with producer %q and first sequence %d: "+
 			"expected a stage without inputs, a producer name and a sequence from 1", q.task.getStage().Name, publish.Producer, publish.FirstSequence))
@@ -98,8 +98,8 @@ func contradictsHash(publish *proxypb.Publish, last *steplogpb.Producer) bool {
 	return hash != last.GetHash()
 }
 
-// take returns the next message for the instance, or nil. The message stays queued until markLogged.
-func (q *publishQueue) take() *steplogpb.Published {
+// takeMessage returns the next message for the instance, or nil. The message stays queued until markLogged.
+func (q *publishQueue) takeMessage() *steplogpb.Published {
 	if q.takenCount == len(q.messages) {
 		return nil
 	}

@@ -38,8 +38,8 @@ func (r *replayer) setHistory(history *steplog.History, isFinal bool) bool {
 	return true
 }
 
-// advance continues the replay, and reports whether it is complete.
-func (r *replayer) advance() (isComplete bool) {
+// advanceReplay continues the replay, and reports whether it is complete.
+func (r *replayer) advanceReplay() (isComplete bool) {
 	if r.history == nil || r.isBusy {
 		return false
 	}
@@ -55,14 +55,14 @@ func (r *replayer) advance() (isComplete bool) {
 			r.restoreSnapshot()
 			return false
 		}
-		r.task.trace("task restored")
+		r.task.logEvent("task restored")
 	}
 	if r.backlog.stepCount < len(r.history.Steps) {
 		r.replayBatch()
 		return false
 	}
 	if r.isFinal {
-		r.task.trace("task replayed", "steps", r.backlog.stepCount)
+		r.task.logEvent("task replayed", "steps", r.backlog.stepCount)
 		r.task.inbox.Seek(r.task.writer.State().CopyInputs())
 	}
 	return r.isFinal
@@ -76,7 +76,7 @@ func (r *replayer) restoreSnapshot() {
 			r.task.supervisor.handleInstanceError("restore the checkpoint", err)
 			return
 		}
-		r.task.trace("task restored")
+		r.task.logEvent("task restored")
 		r.task.scheduleAdvance()
 	})
 }
@@ -162,13 +162,13 @@ func (r *replayer) checkResults(records []steplog.Record, results []executor.Res
 
 // reportStatelessCode halts the task, because the next checkpoint of a stateless instance would discard its state.
 func (r *replayer) reportStatelessCode() {
-	r.task.supervisor.halt(StateFailed, fmt.Sprintf(
+	r.task.supervisor.haltTask(StateFailed, fmt.Sprintf(
 		"the code of revision %d is stateless, but the task has state from earlier code; the state is kept: "+
 			"update the pipeline with stateful code to resume, or submit a new pipeline to run without it", r.instance.revision))
 }
 
 func (r *replayer) reportDivergence(record steplog.Record, difference string) {
-	r.task.supervisor.halt(StateReplayDiverged, fmt.Sprintf(
+	r.task.supervisor.haltTask(StateReplayDiverged, fmt.Sprintf(
 		"the replay of the step at log index %d %s; state must depend only on inputs, Now, Rand and Record, "+
 			"or update the stage with checkpoint: every_step", record.Index, difference))
 }

@@ -53,7 +53,7 @@ func (s *requestServer) start() {
 	releaseClientEdge(s.task, steplog.ResultEdge)
 	releaseClientEdge(s.task, steplog.DeadLetterEdge)
 	for _, early := range s.early {
-		s.execute(early)
+		s.executeCall(early)
 	}
 	s.early = nil
 }
@@ -78,7 +78,7 @@ func (s *requestServer) handleRequest(from ident.Member, request *proxypb.Reques
 	case s.task.writer == nil:
 		s.early = append(s.early, c)
 	default:
-		s.execute(c)
+		s.executeCall(c)
 	}
 }
 
@@ -92,11 +92,11 @@ func (s *requestServer) checkAdmission(pendingBytes int) error {
 	return nil
 }
 
-func (s *requestServer) execute(c *call) {
+func (s *requestServer) executeCall(c *call) {
 	writer := s.task.writer
 	switch operation := c.request.Operation.(type) {
 	case *proxypb.Request_Publish:
-		s.publishes.accept(c, operation.Publish)
+		s.publishes.acceptPublish(c, operation.Publish)
 	case *proxypb.Request_GetProducer:
 		producer := writer.State().Producer(operation.GetProducer)
 		writer.ConfirmOwnership(func() { c.complete(&proxypb.Reply{Producer: producer}) })

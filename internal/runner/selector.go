@@ -99,7 +99,7 @@ func (s *inputSelector) takeNext(isFirst bool) *pendingStep {
 		step := &steplogpb.Step{Input: &steplogpb.Step_Upstream{Upstream: reference}}
 		return &pendingStep{message: newUpstreamMessage(s.task.pipeline.Spec, input), step: step}
 	}
-	if published := s.task.requests.publishes.take(); published != nil {
+	if published := s.task.requests.publishes.takeMessage(); published != nil {
 		step := &steplogpb.Step{Input: &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: published.Producer}}}
 		return &pendingStep{message: newPublishedMessage(s.task.id, published), step: step}
 	}

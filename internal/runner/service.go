@@ -114,7 +114,7 @@ func (s *Service) reconcileTask(id ident.TaskID) {
 	}
 	if found && record.Owner == s.env.Self {
 		pipeline, _ := s.control.State().Pipeline(id.Pipeline())
-		s.tasks[id] = startTask(s.dependencies, record, pipeline, s.standbys.promote(id))
+		s.tasks[id] = startTask(s.dependencies, record, pipeline, s.standbys.promoteStandby(id))
 	}
 }
 

@@ -29,7 +29,7 @@ type standbySet struct {
 
 func newStandbySet(shared *dependencies, failures Detector) *standbySet {
 	s := &standbySet{dependencies: shared, detector: failures, standbys: map[ident.TaskID]*standby{}}
-	s.tickAlarm = platform.NewAlarm(s.env.Clock, s.tick)
+	s.tickAlarm = platform.NewAlarm(s.env.Clock, s.handleTick)
 	proxy.DeleteCache(s.env.Store)
 	failures.Watch(func(string, detector.Health) { s.checkOwners() })
 	// A restarted node may still be named in its stored control state.
@@ -41,8 +41,8 @@ func newStandbySet(shared *dependencies, failures Detector) *standbySet {
 	return s
 }
 
-// promote removes the standby of a task that this node now owns, and returns what it has prepared.
-func (s *standbySet) promote(id ident.TaskID) preparation {
+// promoteStandby removes the standby of a task that this node now owns, and returns what it has prepared.
+func (s *standbySet) promoteStandby(id ident.TaskID) preparation {
 	promoted := s.standbys[id]
 	if promoted == nil {
 		return preparation{}
@@ -110,7 +110,7 @@ func (s *standbySet) checkOwner(existing *standby) {
 	existing.setTakeoverLikely(!isHealthy)
 }
 
-func (s *standbySet) tick() {
+func (s *standbySet) handleTick() {
 	s.tickCount++
 	for _, existing := range s.listStandbys() {
 		if needsStart := existing.followCheckpoints(false); needsStart {

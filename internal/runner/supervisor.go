@@ -68,31 +68,31 @@ func (s *supervisor) provideHistory(history *steplog.History, isFinal bool) {
 	}
 }
 
-func (s *supervisor) advance() {
+func (s *supervisor) advanceInstance() {
 	task := s.task
 	switch {
 	case s.isHalted || s.restartAlarm.IsPending():
 	case s.instance == nil:
 		// A checkpoint in progress is completed first, so that the next instance starts from it.
 		if task.writer != nil && !task.checkpointer.hasUnsentChunks() {
-			s.restart()
+			s.restartInstance()
 		}
 	case s.instance.err != nil:
 		s.handleInstanceError("start the task", s.instance.err)
 	case !s.instance.isReady:
 	case s.processor != nil:
-		s.processor.advance()
-	case s.replayer.advance():
+		s.processor.advanceProcessing()
+	case s.replayer.advanceReplay():
 		if s.instance.traits.IsStateless {
 			s.statelessRevision = s.instance.revision
 		}
 		s.processor = newProcessor(task, s.instance, s.replayer.backlog)
 		s.replayer, s.state, s.reason = nil, "", ""
-		s.processor.advance()
+		s.processor.advanceProcessing()
 	}
 }
 
-func (s *supervisor) restart() {
+func (s *supervisor) restartInstance() {
 	s.startInstance(nil)
 	log := s.task.log
 	s.cancelLoad = steplog.LoadHistory(s.task.env.Clock, log, log.LastIndex(), nil, func(history *steplog.History, err error) {
@@ -140,14 +140,14 @@ func (s *supervisor) haltIfAttemptsExhausted() {
 	stage := s.task.getStage()
 	for _, failure := range s.task.writer.State().ListFailures(s.task.pipeline.Revision) {
 		if failure.AttemptCount >= stage.MaxAttempts && !stage.DeadLetter {
-			s.halt(StateFailed, fmt.Sprintf("message %s failed %d attempts: %s; update the pipeline with corrected code or with on_failure: dead_letter",
+			s.haltTask(StateFailed, fmt.Sprintf("message %s failed %d attempts: %s; update the pipeline with corrected code or with on_failure: dead_letter",
 				failure.MessageId, failure.AttemptCount, failure.Error))
 		}
 	}
 }
 
-// halt stops the task until a new revision, or, for StateDataUnavailable, for the rest of this epoch.
-func (s *supervisor) halt(state, reason string) {
+// haltTask stops the task until a new revision, or, for StateDataUnavailable, for the rest of this epoch.
+func (s *supervisor) haltTask(state, reason string) {
 	if s.state == StateDataUnavailable {
 		return
 	}

@@ -44,9 +44,9 @@ type ownedTask struct {
 // at once and runs beside it: neighbors are contacted, the instance starts, and the local entries are replayed.
 func startTask(shared *dependencies, record *controlstate.Task, pipeline *controlstate.Pipeline, prepared preparation) *ownedTask {
 	t := &ownedTask{dependencies: shared, id: record.ID, epoch: record.Epoch, pipeline: pipeline, inbox: prepared.inbox}
-	t.trace("task acquired", "pipeline", pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
+	t.logEvent("task acquired", "pipeline", pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
 	t.acquisitionTime = t.env.Clock.Now()
-	t.advanceAlarm = platform.NewAlarm(t.env.Clock, t.advance)
+	t.advanceAlarm = platform.NewAlarm(t.env.Clock, t.advanceTask)
 	t.log = t.logs.Open(record, t)
 	t.outbox = t.proxy.NewOutbox(t.id, t.epoch, t.log, t.reportDataLoss)
 	if t.inbox == nil {
@@ -154,7 +154,7 @@ func (t *ownedTask) OnCommit(commitIndex uint64) {
 func (t *ownedTask) deliverRecord(record steplog.Record) {
 	if !t.hasCommittedOutput && len(record.Step.GetOutputs()) > 0 {
 		t.hasCommittedOutput = true
-		t.trace("first output committed")
+		t.logEvent("first output committed")
 	}
 	t.outbox.AddRecord(record)
 }
@@ -184,9 +184,9 @@ func (t *ownedTask) scheduleAdvance() {
 	}
 }
 
-// advance starts whatever work is possible now.
-func (t *ownedTask) advance() {
-	t.supervisor.advance()
+// advanceTask starts whatever work is possible now.
+func (t *ownedTask) advanceTask() {
+	t.supervisor.advanceInstance()
 	if t.recoveryTime == 0 && t.isLogOpen && t.supervisor.processor != nil {
 		t.recoveryTime = max(time.Millisecond, t.env.Clock.Now()-t.acquisitionTime)
 	}
@@ -195,7 +195,9 @@ func (t *ownedTask) advance() {
 	}
 }
 
-func (t *ownedTask) reportDataLoss(err error) { t.supervisor.halt(StateDataUnavailable, err.Error()) }
+func (t *ownedTask) reportDataLoss(err error) {
+	t.supervisor.haltTask(StateDataUnavailable, err.Error())
+}
 
 func (t *ownedTask) close() {
 	if t.isClosed {
@@ -213,6 +215,6 @@ func (t *ownedTask) close() {
 
 func (t *ownedTask) getStage() *furrowv1.StageSpec { return t.pipeline.Spec.Stages[t.id.StageIndex()] }
 
-func (t *ownedTask) trace(event string, attributes ...any) {
+func (t *ownedTask) logEvent(event string, attributes ...any) {
 	t.env.Logger.Info(event, append([]any{"task", t.id.String(), "epoch", t.epoch}, attributes...)...)
 }

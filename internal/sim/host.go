@@ -105,8 +105,8 @@ type process struct {
 	heldEvents []func()
 }
 
-// dispatch runs event on the process's event loop.
-func (p *process) dispatch(event func()) {
+// dispatchEvent runs event on the process's event loop.
+func (p *process) dispatchEvent(event func()) {
 	switch {
 	case p.hasEnded:
 	case p.isPaused || len(p.heldEvents) > 0:
@@ -136,7 +136,7 @@ func (p *process) AfterFunc(delay time.Duration, callback func()) platform.Timer
 		delay = time.Duration(float64(delay)/p.clockRate) + time.Microsecond
 	}
 	timer := &processTimer{callback: callback}
-	timer.event = p.host.world.After(delay, func() { p.dispatch(timer.expire) })
+	timer.event = p.host.world.After(delay, func() { p.dispatchEvent(timer.expire) })
 	return timer
 }
 

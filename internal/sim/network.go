@@ -89,7 +89,7 @@ func (n *network) Send(to string, service platform.Service, class platform.Class
 		return
 	}
 	if to == packet.From.Name {
-		n.process.AfterFunc(0, func() { n.receive(packet) })
+		n.process.AfterFunc(0, func() { n.receivePacket(packet) })
 		return
 	}
 	world.traffic.MessageCount++
@@ -117,7 +117,7 @@ func (n *network) startTransmission(packet Packet, isLate bool) {
 	if isLate {
 		extraDelay = world.DrawDuration(lateDelayFactor * world.Link.Delay)
 	}
-	n.transmit(sent, extraDelay+n.reserveBandwidth(packet))
+	n.attemptTransmission(sent, extraDelay+n.reserveBandwidth(packet))
 }
 
 // reserveBandwidth returns the time until packet has left the sender.
@@ -135,48 +135,48 @@ func (n *network) reserveBandwidth(packet Packet) time.Duration {
 	return n.dataEndTime - now
 }
 
-// transmit makes one attempt. A link that is cut afterwards does not stop a message that is already on its way.
-func (n *network) transmit(sent *transmission, extraDelay time.Duration) {
+// attemptTransmission makes one attempt. A link that is cut afterwards does not stop a message that is already on its way.
+func (n *network) attemptTransmission(sent *transmission, extraDelay time.Duration) {
 	world, link := n.world, n.world.Link
 	isReachable := world.CanReach(sent.packet.From.Name, sent.packet.To) && !n.process.hasEnded
 	sent.isLost = !isReachable || world.DrawChance(link.Loss)
 	if sent.isLost && world.now < sent.deadline && !n.process.hasEnded {
-		world.After(n.RoundTripTime(""), func() { n.transmit(sent, 0) })
+		world.After(n.RoundTripTime(""), func() { n.attemptTransmission(sent, 0) })
 		return
 	}
 	if !isReachable && sent.packet.Class != platform.ClassHeartbeat {
 		n.getPeer(sent.packet.To).hasDropped = true
 	}
-	world.After(link.Delay+world.DrawDuration(link.Jitter)+extraDelay, func() { n.settle(sent) })
+	world.After(link.Delay+world.DrawDuration(link.Jitter)+extraDelay, func() { n.settleTransmission(sent) })
 }
 
-// settle ends a transmission, and delivers every message that no longer waits for an earlier one.
-func (n *network) settle(sent *transmission) {
+// settleTransmission ends a transmission, and delivers every message that no longer waits for an earlier one.
+func (n *network) settleTransmission(sent *transmission) {
 	sent.isSettled = true
 	if !sent.isOrdered {
-		n.deliver(sent)
+		n.deliverTransmission(sent)
 		return
 	}
 	queue := &n.getPeer(sent.packet.To).inFlight[sent.packet.Class]
 	for len(*queue) > 0 && (*queue)[0].isSettled {
 		next := (*queue)[0]
 		*queue = (*queue)[1:]
-		n.deliver(next)
+		n.deliverTransmission(next)
 	}
 }
 
-func (n *network) deliver(sent *transmission) {
+func (n *network) deliverTransmission(sent *transmission) {
 	switch receiver := n.world.hosts[sent.packet.To]; {
 	case sent.isLost:
 	case receiver != nil && receiver.IsRunning():
 		process := receiver.process
-		process.dispatch(func() { process.network.receive(sent.packet) })
+		process.dispatchEvent(func() { process.network.receivePacket(sent.packet) })
 	case sent.packet.Class != platform.ClassHeartbeat:
 		n.getPeer(sent.packet.To).hasDropped = true
 	}
 }
 
-func (n *network) receive(packet Packet) {
+func (n *network) receivePacket(packet Packet) {
 	sender := n.getPeer(packet.From.Name)
 	if sender.isRevoked {
 		return

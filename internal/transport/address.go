@@ -57,7 +57,7 @@ func (t *Transport) SendToAddress(address string, service platform.Service, mess
 
 func (t *Transport) runAddressLookup(address string, lookup *addressLookup) {
 	plan := dialPlan{addresses: slices.Repeat([]string{address}, 2), hedgeInterval: 3 * radioquic.HedgeInterval}
-	name, err := t.connect(t.ctx, "", plan)
+	name, err := t.connectPeer(t.ctx, "", plan)
 	lifetime := addressLookupLifetime
 	if errors.Is(err, errDialedSelf) {
 		name = t.self.Name

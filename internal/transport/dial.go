@@ -116,7 +116,7 @@ type dialPlan struct {
 // runDialLoop runs without the mutex.
 func (p *peer) runDialLoop(ctx context.Context) {
 	for plan, ok := p.planDial(ctx); ok; plan, ok = p.planDial(ctx) {
-		if _, err := p.transport.connect(ctx, p.name, plan); err != nil {
+		if _, err := p.transport.connectPeer(ctx, p.name, plan); err != nil {
 			select {
 			case <-time.After(p.recordDialFailure(ctx, plan, err)):
 			case <-ctx.Done():

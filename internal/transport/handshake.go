@@ -44,8 +44,8 @@ var (
 // hello is encoded as two big-endian integers.
 type hello struct{ Disk, Incarnation uint64 }
 
-// connect dials the node expectedName, or any node if that is empty, and returns its name after its hello.
-func (t *Transport) connect(ctx context.Context, expectedName string, plan dialPlan) (name string, err error) {
+// connectPeer dials the node expectedName, or any node if that is empty, and returns its name after its hello.
+func (t *Transport) connectPeer(ctx context.Context, expectedName string, plan dialPlan) (name string, err error) {
 	conn, err := t.endpoint.Dial(ctx, plan.addresses, plan.hedgeInterval, t.buildTLSConfig(expectedName))
 	if err != nil {
 		return "", err

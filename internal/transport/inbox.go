@@ -64,7 +64,7 @@ type inbox struct {
 
 func newInbox(post func(func())) *inbox {
 	b := &inbox{}
-	dispatch := b.dispatch
+	dispatch := b.dispatchMessages
 	b.postDispatch = func() { post(dispatch) }
 	return b
 }
@@ -102,8 +102,8 @@ func (b *inbox) push(d delivery, class platform.Class) {
 	}
 }
 
-// dispatch runs on the event loop.
-func (b *inbox) dispatch() {
+// dispatchMessages runs on the event loop.
+func (b *inbox) dispatchMessages() {
 	for budget := dispatchBytes; budget > 0; {
 		next, handle, ok := b.takeNext()
 		if !ok {

@@ -161,8 +161,8 @@ func (p *peer) selectLane(class platform.Class, size int) laneID {
 	}
 }
 
-// enqueue reports whether the lane for message had room for it.
-func (p *peer) enqueue(class platform.Class, message encodedMessage) bool {
+// enqueueMessage reports whether the lane for message had room for it.
+func (p *peer) enqueueMessage(class platform.Class, message encodedMessage) bool {
 	id := p.selectLane(class, len(message.payload))
 	limit := laneSettings[id].maxQueuedBytes
 	if p.transport.stats.QueuedBytes >= maxTotalQueuedBytes {

@@ -41,7 +41,7 @@ func (t *Transport) maintainPeers() {
 	var recentRTTs []time.Duration
 	var leastRecent *peer
 	for _, p := range t.peers {
-		p.maintain(now)
+		p.maintainSession(now)
 		p.deleteIfExpired(now)
 		if p.smoothedRTT > 0 && now.Sub(p.lastHeardTime) < 2*maintenanceInterval {
 			recentRTTs = append(recentRTTs, p.smoothedRTT)
@@ -59,7 +59,7 @@ func (t *Transport) maintainPeers() {
 	}
 }
 
-func (p *peer) maintain(now time.Time) {
+func (p *peer) maintainSession(now time.Time) {
 	if now.Sub(p.flight.progressTime) >= queueTimeout {
 		p.expireMessages(now)
 	}

@@ -75,7 +75,7 @@ func (t *Transport) handleSealedPacket(packet udpbatch.Packet, now time.Time) {
 		}
 		return
 	}
-	number, plaintext, ok := s.open(packet.Data)
+	number, plaintext, ok := s.openPacket(packet.Data)
 	if ok && !s.peer.received.isReplay(number) && t.content.decode(plaintext) {
 		if number >= s.peer.received.numbers.end() { // An older packet may come from an address that the peer has left.
 			s.address, s.isSuspect = packet.Source, false

@@ -82,17 +82,17 @@ func (s *session) appendHeader(buffer []byte, packetNumber uint64) []byte {
 	return binary.AppendUvarint(append(append(buffer, packetSealed), s.id[:]...), packetNumber)
 }
 
-// seal encrypts in place the plaintext that follows header in its array, and returns the packet.
+// sealPacket encrypts in place the plaintext that follows header in its array, and returns the packet.
 // The caller must never use packetNumber again.
-func (s *session) seal(header []byte, packetNumber uint64, plaintextBytes int) []byte {
+func (s *session) sealPacket(header []byte, packetNumber uint64, plaintextBytes int) []byte {
 	s.sentCount++
 	plaintext := header[len(header) : len(header)+plaintextBytes]
 	ciphertext := s.sealer.Seal(plaintext[:0], s.buildNonce(packetNumber), plaintext, header)
 	return header[:len(header)+len(ciphertext)]
 }
 
-// open decrypts packet in place. It fails if packet is forged or malformed.
-func (s *session) open(packet []byte) (packetNumber uint64, plaintext []byte, ok bool) {
+// openPacket decrypts packet in place. It fails if packet is forged or malformed.
+func (s *session) openPacket(packet []byte) (packetNumber uint64, plaintext []byte, ok bool) {
 	d := decoder{rest: packet[sessionIDEnd:]}
 	packetNumber = d.readUvarint(maxCounter)
 	header, ciphertext := packet[:len(packet)-len(d.rest)], d.rest

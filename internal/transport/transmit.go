@@ -206,7 +206,7 @@ func (w *trainWriter) requestAck() {
 // finishPacket seals the packet. If the same write cannot take another one, it flushes and reports false.
 func (w *trainWriter) finishPacket() (canContinue bool) {
 	p := w.peer
-	size := len(w.session.seal(w.header, p.nextPacketNumber, len(w.plaintext)))
+	size := len(w.session.sealPacket(w.header, p.nextPacketNumber, len(w.plaintext)))
 	p.nextPacketNumber++
 	p.transport.stats.PacketCount++
 	p.transport.scheduler.chargePacer(w.now, size, p.estimateRTT())

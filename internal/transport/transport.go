@@ -143,7 +143,7 @@ func (t *Transport) Send(to string, service platform.Service, class platform.Cla
 		return
 	case class == platform.ClassHeartbeat:
 		p.sendHeartbeat(encoded)
-	case p.enqueue(class, encoded):
+	case p.enqueueMessage(class, encoded):
 		p.dialIfNeeded()
 		p.activate()
 	default:

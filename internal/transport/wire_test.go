@@ -57,16 +57,16 @@ func TestReceivedPacketsAreReplaysAndNoOthersAreAcknowledged(t *testing.T) {
 func TestEveryBitOfASealedPacketIsAuthenticated(t *testing.T) {
 	dialer, acceptor := newSession(nil, netip.AddrPort{}, testSecret, true), newSession(nil, netip.AddrPort{}, testSecret, false)
 	header := dialer.appendHeader(make([]byte, 0, maxPacketBytes), maxCounter)
-	packet := dialer.seal(header, maxCounter, 1400)
+	packet := dialer.sealPacket(header, maxCounter, 1400)
 	for bitIndex := range 8 * len(packet) {
 		modified := bytes.Clone(packet)
 		modified[bitIndex/8] ^= 1 << (bitIndex % 8)
-		_, _, ok := acceptor.open(modified)
+		_, _, ok := acceptor.openPacket(modified)
 		require.False(t, ok, "bit %d", bitIndex)
 	}
-	_, _, ok := dialer.open(bytes.Clone(packet))
+	_, _, ok := dialer.openPacket(bytes.Clone(packet))
 	require.False(t, ok, "a reflected packet")
-	number, plaintext, ok := acceptor.open(packet)
+	number, plaintext, ok := acceptor.openPacket(packet)
 	require.True(t, ok)
 	require.Equal(t, uint64(maxCounter), number)
 	require.Equal(t, make([]byte, 1400), plaintext)

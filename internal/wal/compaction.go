@@ -23,9 +23,9 @@ func (s *Store) countFreeSegments() int64 {
 	return s.pool.usableFileCount.Load() - int64(len(s.segments))
 }
 
-// compact releases the oldest segments while that is worthwhile, copying at most about one segment per commit.
+// compactSegments releases the oldest segments while that is worthwhile, copying at most about one segment per commit.
 // Releasing strictly in order means that a deletion record never outlives its need: whatever it deleted is older.
-func (s *Store) compact() {
+func (s *Store) compactSegments() {
 	for limit := s.stats.CompactedBytes + s.pool.segmentBytes/2; s.stats.CompactedBytes < limit && s.isWorthCompacting(); {
 		s.releaseOldestSegment()
 	}

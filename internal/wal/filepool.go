@@ -68,7 +68,7 @@ func newFilePool(options Options, segmentBytes int64, usedCount int) *filePool {
 	return pool
 }
 
-func signal(channel chan struct{}) {
+func sendSignal(channel chan struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:
@@ -79,7 +79,7 @@ func signal(channel chan struct{}) {
 func (p *filePool) takeFile(ctx context.Context) (*segmentFile, error) {
 	for {
 		file := p.popSpare(0)
-		signal(p.wakeup)
+		sendSignal(p.wakeup)
 		if file != nil {
 			return file, nil
 		}
@@ -111,10 +111,10 @@ func (p *filePool) returnFile(file *segmentFile) {
 	isNeeded := int64(len(p.spares)) <= 2*reserveSegments+p.usedCount && p.usedCount+int64(len(p.spares)) < p.getMaxFileCount()
 	if isNeeded && file.size == p.segmentBytes {
 		p.spares = append(p.spares, file)
-		signal(p.hasSpare)
+		sendSignal(p.hasSpare)
 	} else {
 		p.obsolete = append(p.obsolete, file)
-		signal(p.wakeup)
+		sendSignal(p.wakeup)
 	}
 }
 
@@ -167,8 +167,8 @@ func (p *filePool) adjustFiles() error {
 	p.mutex.Lock()
 	p.spares = append(p.spares, file)
 	p.mutex.Unlock()
-	signal(p.hasSpare)
-	signal(p.wakeup)
+	sendSignal(p.hasSpare)
+	sendSignal(p.wakeup)
 	return nil
 }
 

@@ -36,7 +36,7 @@ func (p *filePool) adjustLimit(deltaBytes int64) (excess []*segmentFile, err err
 			excess, p.spares = append(excess, p.spares[0]), p.spares[1:]
 		}
 	}
-	signal(p.wakeup)
+	sendSignal(p.wakeup)
 	return excess, nil
 }
 

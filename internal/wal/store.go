@@ -176,7 +176,7 @@ func (s *Store) finishCommit() {
 	for _, done := range callbacks {
 		done()
 	}
-	s.compact()
+	s.compactSegments()
 	if len(s.open.callbacks) > 0 || len(s.open.data) >= unsyncedBytes {
 		s.commitAlarm.FireWithin(0)
 	} else if len(s.open.data) > 0 {

@@ -20,7 +20,7 @@ func (r *recorder) runProducer(ctx, loading context.Context, connection *client.
 	}
 	keys := rand.NewZipf(rand.New(rand.NewPCG(r.options.Seed, uint64(producerIndex))), zipfExponent, 1, keyCount-1)
 	start, interval := time.Now(), producerCount*time.Second/time.Duration(r.options.MessageRate)
-	for index := 0; sleep(loading, time.Until(start.Add(time.Duration(index)*interval))); index++ {
+	for index := 0; sleepUnlessCanceled(loading, time.Until(start.Add(time.Duration(index)*interval))); index++ {
 		message := client.Message{Key: fmt.Sprint("key-", keys.Uint64()), Payload: r.options.buildPayload(producerIndex, index)}
 		r.updateHistory(func(h *History) {
 			h.Publications[producerIndex] = append(h.Publications[producerIndex], Publication{Key: message.Key, SentAt: time.Now()})
@@ -66,7 +66,7 @@ func (r *recorder) runConsumer(ctx context.Context, connection *client.Client, i
 func (r *recorder) runSubmissions(ctx, loading context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for index := 0; sleep(loading, r.options.SubmissionInterval); index++ {
+	for index := 0; sleepUnlessCanceled(loading, r.options.SubmissionInterval); index++ {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, callTimeout)
 			defer cancel()
@@ -82,7 +82,7 @@ func (r *recorder) runSubmissions(ctx, loading context.Context) {
 }
 
 func (r *recorder) sampleTasks(ctx context.Context) {
-	for sleep(ctx, sampleInterval) {
+	for sleepUnlessCanceled(ctx, sampleInterval) {
 		requestedAt := time.Now()
 		status, err := r.admin.GetPipelineStatus(ctx, r.pipeline)
 		if ctx.Err() == nil {

@@ -84,9 +84,9 @@ func Record(ctx context.Context, options Options, whileLoaded func(pipeline stri
 	defer time.AfterFunc(options.DrainTimeout, stopRun).Stop()
 	writers.Wait()
 	for !r.isDrained() && running.Err() == nil {
-		sleep(running, sampleInterval)
+		sleepUnlessCanceled(running, sampleInterval)
 	}
-	sleep(running, time.Second) // A duplicate of the last results would arrive now.
+	sleepUnlessCanceled(running, time.Second) // A duplicate of the last results would arrive now.
 	stopRun()
 	readers.Wait()
 	r.recordError("list pipelines", r.recordFinalPipelines(ctx))
@@ -144,8 +144,8 @@ func (r *recorder) recordFinalPipelines(ctx context.Context) error {
 	return err
 }
 
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
+// sleepUnlessCanceled reports whether duration passed before ctx ended.
+func sleepUnlessCanceled(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 	case <-ctx.Done():

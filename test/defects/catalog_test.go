@@ -13,8 +13,8 @@ var catalog = []defect{
 	{
 		name:     "P1 acknowledge before fsync",
 		file:     "internal/replog/server.go",
-		original: "s.env.Store.Sync(func() { s.reply(origin, class, reply) })",
-		mutated:  "s.reply(origin, class, reply); s.env.Store.Sync(func() {})",
+		original: "s.env.Store.Sync(func() { s.sendReply(origin, class, reply) })",
+		mutated:  "s.sendReply(origin, class, reply); s.env.Store.Sync(func() {})",
 		check:    check{"internal/simulator", randomTrials, "P1: message .* was acknowledged with [12] synced copies"},
 	},
 	{

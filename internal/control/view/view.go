@@ -30,12 +30,12 @@ type View struct {
 func Load(env platform.Env) *View {
 	view := &View{logger: env.Logger, state: controlstate.NewState(), storage: newStorage(env)}
 	for snapshot, entries := range view.storage.readCheckpoints() {
-		if _, err := view.restore(snapshot); err != nil {
+		if _, err := view.restoreSnapshot(snapshot); err != nil {
 			env.Logger.Warn("ignoring stored control snapshot", "error", err)
 			continue
 		}
 		for _, entry := range entries {
-			view.execute(entry)
+			view.executeCommand(entry)
 		}
 	}
 	if view.HasCluster() {
@@ -62,12 +62,12 @@ func NewEntry(epoch uint64, id epaxos.InstanceID, command epaxos.Command) *contr
 
 // Apply executes entry, unless the view has it. The view must have everything that preceded it at its source.
 func (v *View) Apply(entry *controlpb.Entry) {
-	if v.execute(entry) && !v.storage.appendEntry(entry) {
+	if v.executeCommand(entry) && !v.storage.appendEntry(entry) {
 		v.storage.writeSnapshot(v.Snapshot())
 	}
 }
 
-func (v *View) execute(entry *controlpb.Entry) (isNew bool) {
+func (v *View) executeCommand(entry *controlpb.Entry) (isNew bool) {
 	if !v.HasCluster() || entry.GetEpoch() != v.position.epoch || v.position.hasEntry(entry) ||
 		len(entry.GetVoters()) > epaxos.MaxVoters {
 		return false
@@ -116,14 +116,14 @@ func (v *View) Snapshot() []byte { return encodeSnapshot(v.state, v.position) }
 
 // Install replaces the view with snapshot if that is strictly ahead, and otherwise leaves it unchanged.
 func (v *View) Install(snapshot []byte) error {
-	isAdopted, err := v.restore(snapshot)
+	isAdopted, err := v.restoreSnapshot(snapshot)
 	if isAdopted {
 		v.storage.writeSnapshot(snapshot)
 	}
 	return err
 }
 
-func (v *View) restore(snapshot []byte) (isAdopted bool, err error) {
+func (v *View) restoreSnapshot(snapshot []byte) (isAdopted bool, err error) {
 	state, position, err := decodeSnapshot(snapshot)
 	switch {
 	case err != nil:

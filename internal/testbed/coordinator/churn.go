@@ -29,7 +29,7 @@ func (i *injector) scheduleLeave(n *node, random *rand.Rand, upSince time.Durati
 			return
 		}
 		i.addNode(n.class, n.zone, n.machine, false, func(added *node) {
-			i.admit(added)
+			i.admitNodes(added)
 			i.scheduleLeave(added, random, i.now())
 		})
 	}
@@ -39,7 +39,7 @@ func (i *injector) scheduleLeave(n *node, random *rand.Rand, upSince time.Durati
 		copied = leave.nodes
 		i.runAt(leaveAt-staleDiskAge, func() {
 			changeRollbackCounts(copied, 1)
-			i.reconcile(i.now(), nil)
+			i.reconcileNodes(i.now(), nil)
 		})
 	}
 	i.runAt(leaveAt, func() {

@@ -38,8 +38,8 @@ func (c *clientControl) hasFault(pipeline int) bool {
 	return slices.ContainsFunc(c.faults, func(active *fault) bool { return slices.Contains(active.logged.Pipelines, pipeline) })
 }
 
-// reconcile makes the clients of pipelines match the active faults.
-func (c *clientControl) reconcile(at time.Duration, pipelines []int) {
+// reconcileClients makes the clients of pipelines match the active faults.
+func (c *clientControl) reconcileClients(at time.Duration, pipelines []int) {
 	changes := map[*machine][]worker.LoadConditions{}
 	for _, pipeline := range pipelines {
 		change := worker.LoadConditions{Pipeline: pipeline, At: at, RateFactor: 1}

@@ -110,8 +110,8 @@ func (s *session) applyOverrides() {
 
 func (s *session) now() time.Duration { return time.Since(s.origin) }
 
-// record adds an event of the coordinator to the history.
-func (s *session) record(at time.Duration, node string, event any) {
+// recordEvent adds an event of the coordinator to the history.
+func (s *session) recordEvent(at time.Duration, node string, event any) {
 	s.merger.Add(checker.Record{Time: at, Node: node, Event: event})
 }
 

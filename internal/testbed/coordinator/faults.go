@@ -63,7 +63,7 @@ func (i *injector) scheduleFaults(start time.Duration) {
 			i.runAt(start+definition.At-staleDiskAge, func() {
 				candidates = slices.Clone(i.nodes)
 				changeRollbackCounts(candidates, 1)
-				i.reconcile(i.now(), nil)
+				i.reconcileNodes(i.now(), nil)
 			})
 		}
 		i.runAt(start+definition.At, func() {
@@ -98,11 +98,11 @@ func (i *injector) startFault(started *fault) {
 	at := i.now()
 	i.active = append(i.active, started)
 	started.logged.Action, started.logged.Return = started.Action, started.Return
-	i.record(at, "", &measure.FaultStarted{Fault: started.logged})
+	i.recordEvent(at, "", &measure.FaultStarted{Fault: started.logged})
 	for _, n := range started.nodes {
 		started.logged.Nodes = append(started.logged.Nodes, n.name)
 		n.faults, n.hasLeft = append(n.faults, started), n.hasLeft && started.Action != scenario.Drain
-		i.record(at, n.name, &checker.Faulted{})
+		i.recordEvent(at, n.name, &checker.Faulted{})
 	}
 	if started.Return == scenario.StaleDisk {
 		changeRollbackCounts(started.nodes, 1)
@@ -110,8 +110,8 @@ func (i *injector) startFault(started *fault) {
 	if started.Action.TargetsPipelines() {
 		i.clients.faults = append(i.clients.faults, started)
 	}
-	i.clients.reconcile(at, started.logged.Pipelines)
-	i.reconcile(at, started)
+	i.clients.reconcileClients(at, started.logged.Pipelines)
+	i.reconcileNodes(at, started)
 
 	if started.Action == scenario.Drain {
 		started.cancelDrain = i.admin.requestDrains(started.logged.Nodes)
@@ -128,7 +128,7 @@ func (i *injector) pollDrain(drain *fault, deadline time.Duration) {
 			held := i.tasks.ListMatching(func(task *measure.Task) bool { return task.Owner == n.name || task.HasReplicaOn(n.name) })
 			if !n.isDrained && (n.hasLeft && len(held) == 0 && !i.isVoter(n) || i.now() > deadline) {
 				n.isDrained = true
-				i.reconcile(i.now(), drain)
+				i.reconcileNodes(i.now(), drain)
 			}
 		}
 		if slices.ContainsFunc(drain.nodes, func(n *node) bool { return !n.isDrained }) {
@@ -153,15 +153,15 @@ func (i *injector) endFault(ended *fault) {
 		for _, n := range ended.nodes {
 			n.isDrained = true
 		}
-		i.reconcile(at, ended)
+		i.reconcileNodes(at, ended)
 	}
 	isEnded := func(active *fault) bool { return active == ended }
 	i.active, i.clients.faults = slices.DeleteFunc(i.active, isEnded), slices.DeleteFunc(i.clients.faults, isEnded)
-	i.record(at, "", &measure.FaultEnded{Fault: ended.logged})
+	i.recordEvent(at, "", &measure.FaultEnded{Fault: ended.logged})
 	for _, n := range ended.nodes {
 		n.faults = slices.DeleteFunc(n.faults, isEnded)
 		n.isDrained = n.isDrained && ended.Action != scenario.Drain
-		i.record(at, n.name, &checker.Faulted{})
+		i.recordEvent(at, n.name, &checker.Faulted{})
 		switch ended.Return {
 		case scenario.StaleDisk:
 			n.nextDisk = ended.Return
@@ -172,8 +172,8 @@ func (i *injector) endFault(ended *fault) {
 			n.isRetired = true
 		}
 	}
-	i.clients.reconcile(at, ended.logged.Pipelines)
-	i.reconcile(at, ended)
+	i.clients.reconcileClients(at, ended.logged.Pipelines)
+	i.reconcileNodes(at, ended)
 	for _, n := range ended.nodes {
 		if n.isRetired {
 			i.enqueueCall(&n.calls, n.machine, "RetireNode", n.name)

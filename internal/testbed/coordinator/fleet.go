@@ -45,7 +45,7 @@ func (f *fleet) addNode(class *scenario.NodeClass, zone int, host *machine, isPr
 	definition := worker.NodeDefinition{
 		Zone: fmt.Sprintf("zone-%d", zone), Class: class.Class, DiskLimit: int64(class.DiskLimit), IsProfiled: isProfiled,
 	}
-	f.record(f.now(), name, &measure.NodeAdded{Zone: definition.Zone})
+	f.recordEvent(f.now(), name, &measure.NodeAdded{Zone: definition.Zone})
 	go func() {
 		credentials, err := f.authority.IssueCredentials(name)
 		if err == nil {
@@ -60,12 +60,12 @@ func (f *fleet) addNode(class *scenario.NodeClass, zone int, host *machine, isPr
 	}()
 }
 
-// admit makes nodes from addNode part of the fleet, and starts them.
-func (f *fleet) admit(nodes ...*node) {
+// admitNodes makes nodes from addNode part of the fleet, and starts them.
+func (f *fleet) admitNodes(nodes ...*node) {
 	for _, n := range nodes {
 		f.nodes, f.byName[n.name] = append(f.nodes, n), n
 	}
-	f.reconcile(f.now(), nil)
+	f.reconcileNodes(f.now(), nil)
 }
 
 // listNodes returns the nodes that satisfy matches, without the retired ones.
@@ -73,9 +73,9 @@ func (f *fleet) listNodes(matches func(*node) bool) []*node {
 	return slices.DeleteFunc(slices.Clone(f.nodes), func(n *node) bool { return n.isRetired || !matches(n) })
 }
 
-// reconcile applies the changes that the injector has made to the nodes at the time at, which precedes their effect.
+// reconcileNodes applies the changes that the injector has made to the nodes at the time at, which precedes their effect.
 // Nodes that are lost as a result are attributed to cause.
-func (f *fleet) reconcile(at time.Duration, cause *fault) {
+func (f *fleet) reconcileNodes(at time.Duration, cause *fault) {
 	for _, n := range f.nodes {
 		f.stopIfRequired(n)
 	}
@@ -106,7 +106,7 @@ func (f *fleet) stopIfRequired(n *node) {
 func (f *fleet) startNode(at time.Duration, n *node) {
 	if n.nextDisk != "" {
 		n.isDiskAltered, n.alteredInConfig = true, f.voters.ConfigEpoch
-		f.record(at, n.name, &checker.Faulted{IsDiskAltered: true})
+		f.recordEvent(at, n.name, &checker.Faulted{IsDiskAltered: true})
 		if disk, isVoter := f.voters.Disks[n.name]; isVoter && n.nextDisk != scenario.StaleDisk {
 			f.destroyedDisks[disk] = true
 		}
@@ -139,12 +139,12 @@ func (f *fleet) recordReachability(at time.Duration, cause *fault) {
 		if n.isSilent() || n.getSide() != mainSide {
 			lost = append(lost, n)
 		} else if n.isLost {
-			f.record(at, n.name, &measure.NodeReturned{IsDiskAltered: n.isDiskAltered})
+			f.recordEvent(at, n.name, &measure.NodeReturned{IsDiskAltered: n.isDiskAltered})
 			n.isLost, n.isDiskAltered, n.returnedAt = false, false, at
 		}
 	}
 	f.recordLosses(at, cause, lost)
-	f.record(at, "", &measure.FleetChanged{HasQuorum: f.hasQuorum})
+	f.recordEvent(at, "", &measure.FleetChanged{HasQuorum: f.hasQuorum})
 	f.recordUnaffectedPipelines(at)
 }
 
@@ -157,8 +157,8 @@ func (f *fleet) recordLosses(at time.Duration, cause *fault, nodes []*node) {
 		}
 		n.isLost = true
 		owned := f.tasks.ListOwnedBy(n.name)
-		f.record(at, n.name, &checker.Faulted{})
-		f.record(at, n.name, &measure.NodeLost{Cause: cause.logged, HasNotice: n.isDrained && len(owned) == 0, ProbedTasks: owned})
+		f.recordEvent(at, n.name, &checker.Faulted{})
+		f.recordEvent(at, n.name, &measure.NodeLost{Cause: cause.logged, HasNotice: n.isDrained && len(owned) == 0, ProbedTasks: owned})
 		changed := []*node{n}
 		if !n.isSilent() {
 			changed = cause.nodes

@@ -57,13 +57,13 @@ func (p *prober) submitThrough(n *node, side string) {
 	p.startedCount++
 	p.pendingCount++
 	go func() {
-		err := p.submit(n, name)
+		err := p.submitProbe(n, name)
 		submitted := &checker.Submitted{Pipeline: name, Outcome: classifySubmission(err), Detail: fmt.Sprint(err)}
 		p.loop.Post(func() {
 			p.pendingCount--
 			now := p.now()
 			submitted.Elapsed, submitted.LackedQuorum = now-startedAt, n.lacksQuorumSince <= startedAt-injectionMargin
-			p.record(now, n.name, submitted)
+			p.recordEvent(now, n.name, submitted)
 			if err == nil {
 				p.acceptedAt = max(p.acceptedAt, startedAt)
 			}
@@ -80,9 +80,9 @@ func (p *prober) submitThrough(n *node, side string) {
 	}()
 }
 
-// submit returns the first final or OUTCOME_UNKNOWN answer of the node. The client library itself turns the silence
+// submitProbe returns the first final or OUTCOME_UNKNOWN answer of the node. The client library itself turns the silence
 // of a node into OUTCOME_UNKNOWN at the deadline, which is no answer.
-func (p *prober) submit(n *node, name string) error {
+func (p *prober) submitProbe(n *node, name string) error {
 	deadline, cancel := context.WithTimeout(p.ctx, requestTimeout)
 	defer cancel()
 	ctx, stopRetries := context.WithCancelCause(deadline)

@@ -54,7 +54,7 @@ func (f *fleet) recordUnaffectedPipelines(at time.Duration) {
 	if f.hasQuorum {
 		if f.unaffectedPipelines != nil {
 			f.unaffectedPipelines = nil
-			f.record(at, "", &checker.Unaffected{})
+			f.recordEvent(at, "", &checker.Unaffected{})
 		}
 		return
 	}
@@ -70,7 +70,7 @@ func (f *fleet) recordUnaffectedPipelines(at time.Duration) {
 	f.unaffectedPipelines = slices.DeleteFunc(f.unaffectedPipelines, func(pipeline int) bool {
 		return f.clients.hasFault(pipeline) || slices.ContainsFunc(f.plan.Topology.ListPipelineTasks(pipeline), f.hasAffectedHolder)
 	})
-	f.record(at, "", &checker.Unaffected{Pipelines: slices.Clone(f.unaffectedPipelines)})
+	f.recordEvent(at, "", &checker.Unaffected{Pipelines: slices.Clone(f.unaffectedPipelines)})
 }
 
 func (f *fleet) hasAffectedHolder(id checker.EndpointID) bool {

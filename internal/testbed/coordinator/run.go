@@ -137,7 +137,7 @@ func (r *run) applyLoad() error {
 			r.printProgress("load and faults have ended; waiting for delivery")
 			r.injector.stop()
 			if destroyed := r.fleet.findDestroyedQuorum(); destroyed != nil {
-				r.record(r.now(), "", destroyed)
+				r.recordEvent(r.now(), "", destroyed)
 			}
 		})
 	})
@@ -146,7 +146,7 @@ func (r *run) applyLoad() error {
 
 func (r *run) startMeasurement() {
 	r.printProgress("measuring for %v", r.scenario.Duration)
-	r.record(r.now(), "", &measure.MeasurementStarted{})
+	r.recordEvent(r.now(), "", &measure.MeasurementStarted{})
 	r.setMeasured(true)
 	r.prober.submitPeriodically()
 	r.loop.AfterFunc(progressInterval, r.printStatusPeriodically)
@@ -154,8 +154,8 @@ func (r *run) startMeasurement() {
 
 func (r *run) setMeasured(isMeasured bool) {
 	r.fleet.isMeasured = isMeasured
-	r.fleet.reconcile(r.now(), nil)
-	r.record(r.now(), "", r.admin.dialer.SetMeasured(isMeasured))
+	r.fleet.reconcileNodes(r.now(), nil)
+	r.recordEvent(r.now(), "", r.admin.dialer.SetMeasured(isMeasured))
 	for _, m := range r.machines {
 		r.enqueueCall(&m.clientCalls, m, "SetMeasured", isMeasured)
 	}
@@ -180,7 +180,7 @@ func (r *run) waitForDelivery() error {
 		e.deliveryEnd, r.prober.isStopped = min(e.deliveryEnd, e.position), true
 		stopped = r.fleet.listStoppedTasks()
 		if stall := r.prober.findControlStall(faultsEnd); stall != nil {
-			r.record(r.now(), "", stall)
+			r.recordEvent(r.now(), "", stall)
 		}
 		r.result.MeasuredSeconds = (r.now() - r.measurementStart).Round(time.Millisecond).Seconds()
 		r.setMeasured(false)
@@ -213,7 +213,7 @@ func (r *run) waitForMoves(stopped []*checker.TaskStopped) error {
 }
 
 func (r *run) recordUnrecovered(stopped *checker.TaskStopped) {
-	r.record(r.now(), "", stopped)
+	r.recordEvent(r.now(), "", stopped)
 	if r.result.UnrecoveredTasks++; r.result.UnrecoveredTasks <= maxUnrecoveredDetails {
 		r.result.UnrecoveredDetails = append(r.result.UnrecoveredDetails, stopped.Detail)
 	}
@@ -240,7 +240,7 @@ func (r *run) closeHistory() error {
 	closedAt := never
 	r.loop.Post(func() {
 		closedAt = r.now()
-		r.record(closedAt, "", listed)
+		r.recordEvent(closedAt, "", listed)
 		if err != nil {
 			r.addNote("refused submissions were not checked, because the pipelines could not be listed: %v", err)
 		}

@@ -29,11 +29,11 @@ func (r *run) startCluster() error {
 	if err := r.waitUntil(startupTimeout, func() bool { return !slices.Contains(nodes, nil) }); err != nil {
 		return fmt.Errorf("add nodes: %w", err)
 	}
-	if err := r.bootstrap(nodes[0]); err != nil {
+	if err := r.bootstrapCluster(nodes[0]); err != nil {
 		return fmt.Errorf("bootstrap the cluster on %s: %w", nodes[0].name, err)
 	}
 	for batch := range slices.Chunk(nodes[1:], joinBatchSize) {
-		r.loop.Post(func() { r.fleet.admit(batch...) })
+		r.loop.Post(func() { r.fleet.admitNodes(batch...) })
 		if err := r.waitUntilJoined(batch...); err != nil {
 			return err
 		}
@@ -60,12 +60,12 @@ func (r *run) addInitialNodes(nodes []*node) {
 	}
 }
 
-func (r *run) bootstrap(founder *node) (err error) {
+func (r *run) bootstrapCluster(founder *node) (err error) {
 	access := r.admin.buildAccess(founder)
 	if r.admin.client, err = r.admin.dialer.Dial(r.ctx, access, r.scenario.Seed, client.Config{}); err != nil {
 		return err
 	}
-	r.loop.Post(func() { r.fleet.admit(founder) })
+	r.loop.Post(func() { r.fleet.admitNodes(founder) })
 	ctx, cancel := context.WithTimeout(r.ctx, startupTimeout)
 	defer cancel()
 	err = retryRequest(ctx, func(ctx context.Context) error {

@@ -31,8 +31,8 @@ type inboundPath struct {
 
 // The methods in this file, except handleTimer, need the radio's mutex.
 
-// propagate starts the path delay of each packet in a datagram that reached the underlying socket at receiveTime.
-func (r *Radio) propagate(destination *port, datagram udpbatch.Packet, receiveTime time.Duration) {
+// propagateDatagram starts the path delay of each packet in a datagram that reached the underlying socket at receiveTime.
+func (r *Radio) propagateDatagram(destination *port, datagram udpbatch.Packet, receiveTime time.Duration) {
 	var previous *packet
 	data := datagram.Data
 	for sender, ok := parseHeader(data); ok; sender, ok = parseHeader(data) {
@@ -152,7 +152,7 @@ func (r *Radio) handleTimer() {
 			continue
 		}
 		for datagram, receiveTime := port.poll(); datagram.Data != nil; datagram, receiveTime = port.poll() {
-			r.propagate(port, datagram, now-max(0, wallTime.Sub(receiveTime)))
+			r.propagateDatagram(port, datagram, now-max(0, wallTime.Sub(receiveTime)))
 		}
 	}
 	r.deliverDuePackets(now)

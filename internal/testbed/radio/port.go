@@ -63,7 +63,7 @@ func (p *port) readPackets(conn net.PacketConn) {
 		}
 		p.radio.mutex.Lock()
 		now := p.radio.now()
-		p.radio.propagate(p, udpbatch.Packet{Data: buffer[:length], Source: udpbatch.ConvertAddress(source)}, now)
+		p.radio.propagateDatagram(p, udpbatch.Packet{Data: buffer[:length], Source: udpbatch.ConvertAddress(source)}, now)
 		p.radio.deliverDuePackets(now)
 		p.radio.mutex.Unlock()
 	}
@@ -98,7 +98,7 @@ func (p *port) writeTrain(train []byte, segmentBytes int, address net.Addr) erro
 	defer datagramPool.Put(buffer)
 	datagram := buffer[:0]
 	for payload := range slices.Chunk(train, segmentBytes) {
-		if sent, ok := p.radio.transmit(len(payload), udpbatch.ConvertAddress(address)); ok {
+		if sent, ok := p.radio.transmitPacket(len(payload), udpbatch.ConvertAddress(address)); ok {
 			datagram = append(sent.appendTo(datagram), payload...)
 		}
 	}

@@ -117,8 +117,8 @@ func (r *Radio) Close() error {
 	return err
 }
 
-// transmit passes a packet through the uplink, and returns its header unless it is lost there.
-func (r *Radio) transmit(payloadSize int, destination netip.AddrPort) (sent header, ok bool) {
+// transmitPacket passes a packet through the uplink, and returns its header unless it is lost there.
+func (r *Radio) transmitPacket(payloadSize int, destination netip.AddrPort) (sent header, ok bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	size := computeWireSize(payloadSize, destination)
