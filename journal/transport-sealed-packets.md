@@ -79,3 +79,35 @@ A client that was short of CPU took slow handshakes for lost ones and started mo
 each. Delivery then stopped for 40-70 s. An attempt now needs one of the endpoint's slots (4 for a client, 32 for a node),
 and hedges back off while half are taken. A slot expires after 500 ms, so dead addresses cannot hold them all.
 Doubling the hedge interval unconditionally was tried first, and failed the test of a dial through a 280 ms fade.
+
+## Windows that collapsed without a queue
+
+`TestEveryNewSessionFillsALongPath` failed in CI with 1.6 Mbit/s, and then in 69 of 229 repetitions. A trace of every
+round showed two causes. The table has the first 4 s of 900 new sessions on the degraded link, with different radio seeds,
+in virtual time. Each row adds to the one above.
+
+| Version | Worst, Mbit/s | 1st percentile | 10th | Median |
+| --- | --- | --- | --- | --- |
+| Before | 0.7 | 1.2 | 5.0 | 10.9 |
+| Hold 128 early packets, and use their arrival times | 1.6 | 2.4 | 8.2 | 10.9 |
+| Limit a window to twice the delivered bytes only if the acks span half a round trip | 4.8 | 6.5 | 8.8 | 10.9 |
+
+- When a hello was lost, the receiver kept 64 of the 91 packets of the initial window, and their wait counted as round-trip
+  time. Loss behind delay means overflow, so the window fell from 128 KiB to the minimum.
+- The round after an idle period ends with its first ack. If jitter put that one sample above the target, the window
+  fell to twice that ack, about 10 KiB. Clients use the same code.
+- The slowest remaining sessions are those that wait for QUIC to retransmit a hello.
+
+With varied seeds, a third defect appeared. In 40 of 978 runs a flow was still below 10 Mbit/s from 8 to 13 s after its
+link became degraded, at worst at 0.2. The additive increase kept the window just above the minimum, so the 1 s rebase
+period never completed. The check for each option was 15 senders to one node, measured from 15 to 30 s.
+
+| Option | Degraded flow | Cost |
+| --- | --- | --- |
+| Sum the time at the minimum | 2 of 400 below 10 Mbit/s | Not kept, because it does not remove the failures. |
+| A minimal uplink window counts as the minimum | Not measured with varied seeds | The senders take the queue for the path: amplification 1.16 instead of 1.07. |
+| **The same, but only if the acks are also 25 ms late** | 0 of 899; worst 11.6 | None measured. |
+
+These options and their baseline also requested an ack per quarter of the smaller window, instead of the path's.
+That was not kept: it barely helped the 2 Mbit/s link, and raised the median amplification of 30 senders to one node from
+1.3 (21 runs) to 1.8 (147). That case remains a limit, at worst 1.9: 30 minimal windows exceed what the path holds.
