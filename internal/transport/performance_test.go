@@ -91,10 +91,14 @@ func TestFullDownlinkDoesNotSlowTheUplink(t *testing.T) {
 				f.from.deliverMessage(t, f.to, platform.ClassData, 1000)
 			}
 		}
-		inboundResult := make(chan saturationResult)
-		go func() { inboundResult <- saturateFlows(inbound, 8*time.Second) }()
-		for _, result := range []saturationResult{saturateFlows(outbound, 8*time.Second), <-inboundResult} {
-			require.Greater(t, result.megabitsPerSecond, 10.0)
+		saturateBothDirections := func(duration time.Duration) []saturationResult {
+			inboundResult := make(chan saturationResult)
+			go func() { inboundResult <- saturateFlows(inbound, duration) }()
+			return []saturationResult{saturateFlows(outbound, duration), <-inboundResult}
+		}
+		t.Log("first 3 s:", saturateBothDirections(3*time.Second))
+		for _, result := range saturateBothDirections(10 * time.Second) {
+			require.Greater(t, result.megabitsPerSecond, 11.0)
 		}
 	})
 }
