@@ -140,6 +140,7 @@ func (c *devCluster) waitUntilHealthy() {
 		c.waitForSuccess(func(ctx context.Context) error {
 			c.signalNodes(0, c.Nodes)
 			status, err := member.direct.GetClusterStatus(ctx)
+			c.signalNodes(0, c.Nodes) // A node that exits during its start makes the call last until the timeout.
 			problemCount := len(status.GetAbsentVoters()) + len(status.GetWaitingTasks()) + len(status.GetUnderReplicatedTasks())
 			if err == nil && (!status.GetIsMember() || !status.GetHasQuorum() || len(status.GetVoters()) != len(c.Nodes) || problemCount > 0) {
 				return fmt.Errorf("the cluster is not healthy: %v", status)
