@@ -195,7 +195,7 @@ func (l *Log) adoptEntries() {
 	l.phase = phaseCopying
 	l.failover.adoptedIndex = l.lastIndex
 	// The tentative failover of another node in this epoch may have written entries to the local replica.
-	l.needsSync = l.needsSync || l.findEnd(l.synced) < l.lastIndex
+	l.needsSync = l.needsSync || !slices.Equal(l.synced, l.localExtents())
 	clear(l.failover.replies[:])
 	l.fetcher.cancelAll()
 	l.layout = l.layout.WithRun(l.lastIndex+1, l.epoch)
