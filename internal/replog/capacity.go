@@ -194,9 +194,12 @@ func (l *Log) iterateDisks(yield func(string, platform.DiskUsage) bool) {
 // isFull reports whether the disk of f holds the log back, so that another follower would help.
 func (l *Log) isFull(f *follower) bool {
 	usage := l.peers.get(f.member.Name).usage
-	return f.isWaitingForDisk || l.isAlmostFull(usage) ||
-		l.lacksClosedEntries(f) && !admitsBytes(usage, platform.ClassBulk, MaxEntryBytes) ||
+	return f.isWaitingForDisk || l.isAlmostFull(usage) || l.refusesRepair(f) ||
 		l.exceedsQuota(usage) && l.isMuchFullerThanOwnDisk(usage)
+}
+
+func (l *Log) refusesRepair(f *follower) bool {
+	return l.lacksClosedEntries(f) && !admitsBytes(l.peers.get(f.member.Name).usage, platform.ClassBulk, MaxEntryBytes)
 }
 
 // isMuchFullerThanOwnDisk keeps a log from moving between disks that all fill alike.

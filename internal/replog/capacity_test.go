@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/platform"
 )
 
 const smallDiskBytes = 32 << 20
@@ -122,4 +123,26 @@ func TestLogsOfOneNodeShareASendWindow(t *testing.T) {
 		totalBytes += owner.log.UncommittedBytes()
 	}
 	require.Less(t, totalBytes, int64(nodeWindowBytes+logCount*(guaranteedWindowBytes+entryBytes)))
+}
+
+func TestRepairLeavesAFullFollowerForAnyDiskOnWhichItFits(t *testing.T) {
+	const ballastBytes = 6 << 20
+	for targetIndex := range 5 {
+		c, owner := startLog(t, 8, 0)
+		owner.commitEntries(50, 4096)
+		replicas := owner.listReplicas()
+		others := c.listOtherNodes(replicas...)
+		for _, name := range others {
+			for index := range uint64(ballastBytes / MaxEntryBytes) {
+				c.nodes[name].env.Store.Put(platform.Stream{Space: platform.SpaceCache}, index, make([]byte, MaxEntryBytes))
+			}
+			c.Host(name).DiskCapacity = ballastBytes * 100 / (repairPercent + 1)
+		}
+		c.Host(others[targetIndex]).DiskCapacity = ballastBytes * 100 / sharedPercent
+
+		c.failNodes(replicas[1])
+		c.RunFor(testRoundTrip)
+		owner.waitUntilRepaired(3 * time.Second)
+		require.Contains(t, owner.listReplicas(), others[targetIndex])
+	}
 }

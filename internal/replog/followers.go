@@ -149,7 +149,7 @@ func (l *Log) rankFollowers(chosen []*follower, isExcluded func(ident.Member) bo
 // reviewFollowers makes a planned change: to the followers that placement prefers, or away from a full disk. The
 // newcomer must first answer a probe, so that the change cannot stall a working log.
 func (l *Log) reviewFollowers() {
-	mayProbe := l.review == reviewDue
+	mayProbe := l.review == reviewDue || slices.ContainsFunc(l.followers, l.refusesRepair)
 	l.review = reviewDone
 	hasFullFollower := slices.ContainsFunc(l.followers, l.isFull)
 	if hasFullFollower {
@@ -162,7 +162,7 @@ func (l *Log) reviewFollowers() {
 			return l.isFull(existing)
 		}
 		isExcluded := l.isDoubtful(candidate.Name) || l.hasTimedOutRecently(candidate.Name) || l.isTooFullForPlannedCopy(candidate.Name)
-		if isExcluded && l.canUnblockCheckpoint(candidate.Name) {
+		if isExcluded && l.canUnblockLog(candidate.Name) {
 			return false
 		}
 		if isExcluded && l.detector.Health(candidate.Name) != detector.Failed {
@@ -204,12 +204,14 @@ func (l *Log) isDoubtful(name string) bool {
 		observed.usageTime > oldest && !hasRoom(observed.usage, l.RetainedBytes())
 }
 
-// canUnblockCheckpoint reports whether a follower's disk takes no checkpoint, and the named node's would. Half-written
-// checkpoints may be all that fills that disk, so the log must not wait for a node with ample space.
-func (l *Log) canUnblockCheckpoint(name string) bool {
-	isBlocking := func(f *follower) bool { return l.isAlmostFull(l.peers.get(f.member.Name).usage) }
-	return slices.ContainsFunc(l.followers, isBlocking) && l.detector.Health(name) == detector.Alive &&
-		computeFreeBytes(l.peers.get(name).usage, repairPercent) > l.RetainedBytes()
+// canUnblockLog reports whether a follower's disk takes no checkpoint or no repair, and the named node's would. The log
+// must then not wait for a node with ample space: half-written checkpoints may be all that fills that disk, and without
+// the repair, a further loss can destroy data.
+func (l *Log) canUnblockLog(name string) bool {
+	freeBytes := computeFreeBytes(l.peers.get(name).usage, repairPercent) - l.RetainedBytes()
+	return l.detector.Health(name) == detector.Alive && slices.ContainsFunc(l.followers, func(f *follower) bool {
+		return freeBytes > 0 && l.isAlmostFull(l.peers.get(f.member.Name).usage) || freeBytes > MaxEntryBytes && l.refusesRepair(f)
+	})
 }
 
 // hasTimedOutRecently keeps a congested follower, which still answers probes, from being replaced and taken back in turn.
