@@ -91,8 +91,9 @@ func (f *follower) recordReply(holdings manifest.Holdings, manifestCounter uint6
 	}
 	hasProgressed := f.tail.removeHeldWrites(f.held, firstIndex, now) || len(f.tail.writes) == 0 && f.acknowledgedNotice != previous
 
-	// A reply without progress after a stall follows the writes in flight, so those are lost.
-	isLost := f.stall.attemptCount > 0 && !hasProgressed
+	// A reply without progress after a stall follows the writes in flight, so those are lost. A first reply
+	// shows progress even then, if the replies before it were lost. At most two writes precede it.
+	isLost := f.stall.attemptCount > 0 && (!hasProgressed || !f.hasAnswered && len(f.tail.writes) > 0)
 	if isLost {
 		f.lossTime = now
 	}

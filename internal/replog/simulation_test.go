@@ -34,6 +34,13 @@ func TestRandomFaults(t *testing.T) {
 	}
 }
 
+// In these seeds, a new follower's first reply and its second write are both lost.
+func TestLostFirstReplyCostsOneTimeout(t *testing.T) {
+	for _, seed := range []uint64{910255, 910618, 910818} {
+		simulateSeed(t, seed)
+	}
+}
+
 func TestSimulationIsDeterministic(t *testing.T) {
 	for seed := range uint64(3) {
 		require.Equal(t, simulateSeed(t, seed), simulateSeed(t, seed))
