@@ -130,6 +130,22 @@ rates, and do not record the catch-up (`d65de02`).
 We expected this to pass the scenario. It changed the shares, and hardly the total. It may also cost some catch-up time on
 `field_peak` ([one pair of runs](failover-time.md#every-full-run): 2,976 to 3,259 ms).
 
+### 14. Repairs waited for a disk with ample space
+
+`small_disks` seed 504 lost acknowledged messages. Three disks of one log were destroyed within 21 s, while nearly all disks
+were filling. The task reported `data_unavailable`, but 21 s is two repair times, so the run counts as a violation. The logs show
+new followers that stayed for 9 and 15 s without completing their copy. By the code, a follower above 82% refuses a repair,
+and was replaced only by a node below 50%, of which one candidate was probed each second. The disk levels were not recorded;
+`TestRepairLeavesAFullFollowerForAnyDiskOnWhichItFits` reproduces that stall.
+
+Fix: such a follower is replaced by any node on which the copy fits, and candidates are probed without a pause.
+
+### 15. An idle log never counted its own copy
+
+Simulator seed 618009, one of 100,000. The new owner's replica held closed entries that its first fsync had not covered, and
+it repeated the fsync only for missing entries of the tail. With no further append, the log stayed under-replicated. No data was
+at risk, because the old holders were not released. Adoption now fsyncs whatever the replica has gained.
+
 ## Open
 
 - `small_disks` still missed its deadline by 4-7% of the results after these fixes, and on one 8-core host two of eight seeds
