@@ -96,3 +96,71 @@ binary and empty lines; 16 MiB and one byte more; a closed pipe and a full outpu
 | 60abcd6, rebalancing time | Follows the new warmup; the counts are unchanged. |
 | 60abcd6, placement | **Not as strict.** Median peers may be 45 instead of 13 (measured: 33), and the standby bounds were reversed. They describe a new design, which spreads failovers over more links. |
 | Degraded amplification of 1.25 | Stricter than the 1.4 that was committed before, looser than the first guess of 1.2. It rejects the old controller's 1.31-1.34; runs give 1.13-1.21. |
+
+# Second check: quorums of three, forwarding and backlog shares
+
+Another model, which wrote none of the changes since a1515d9, read them and repeated the audit. It wrote the fixes below.
+
+## Method
+
+The promises above still apply, and now cover two rollbacks in a cluster of three or four nodes. With `FURROW_AUDIT_SEEDS`
+set, the audit runs three more scenarios: three nodes, four nodes, and five nodes with one message of 300 KiB in 40. They
+add six faults (`scenarios_test.go`), among them rollbacks to the failure of an owner, and kills while a backlog drains.
+
+- An instrumented build forwarded 18,529 writes in one run with large messages.
+- Commit a1515d9 failed both runs of three nodes, at the fault that wipes one disk and rolls back another. It passed both
+  runs of four nodes, so only the simulator shows the bug of that size.
+
+## Runs
+
+The binary was built without cgo. Each seed ran all four scenarios, at a load average of 12 to 16 on 8 cores.
+
+| Commit | Seeds | Runs | Faults | Acknowledged messages | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1e30a29 | 201-203 | 12 | 159 | 123,939 | Passed. |
+| e3b1e91 | 301-303 | 12 | 159 | 131,123 | **One violation**, with three nodes and seed 303: finding 12. |
+| e3b1e91 and the fix of finding 12 | 303, 304 | 8 | 106 | 85,898 | Passed. |
+
+Every message arrived once and in order in all 32 runs. Seeds do not fix the timing, so `TestSubmissionOutcome` is the
+evidence for the last fix, and not the later pass of seed 303.
+
+## Findings
+
+8. **An upgrade took a task from epoch 102 back to 2.** Three nodes had restarted once on a1515d9. The new binary replayed
+   their assignments without the removed epoch skip, and the task stayed `recovering`. Such clusters now keep the skip (a9e2dd6).
+9. **One rollback still split a cluster.** A founder's disk that listed three members, but one voter, let the isolated
+   founder choose voters again under the same epoch. 10 of 12 seeds failed. Its restart now marks those members Down (0bffb10).
+10. **A sole voter could acknowledge a submission**, just after the third node had joined. Its rollback then left the
+    cluster stuck. Submissions now get `UNAVAILABLE`, which clients retry, until there are three voters (0bffb10).
+11. **A lost reply and a lost write cost a new follower two timeouts of 4.5 s.** 3 of 1,000 `replog` seeds missed their
+    limit, and none on a1515d9. The first guess was forwarding, because they passed without it, but their traces showed no
+    forwarded write in flight. The owner now resends after the first timeout (e3b1e91).
+12. **A refused pipeline existed.** It was submitted as a node was killed, and another node answered `INSUFFICIENT_REPLICAS`.
+    After an unanswered attempt, the Go client turned only `NO_QUORUM` into `OUTCOME_UNKNOWN`. `BACKPRESSURE` had the same gap.
+
+Forwarding and backlog shares showed no defect. 2,000 simulator seeds passed with the threshold for forwarding removed.
+
+Not solved:
+
+- Two new nodes that join a rolled-back founder form a second cluster. The founder cannot tell that from its first growth;
+  only an operator's confirmation after each of its restarts could.
+- Three or four voters need forced recovery if one is gone for good, and another restarts before it is replaced.
+  `docs/guarantees.md` now says so.
+
+## Changed tests
+
+| Change | Judgement |
+| --- | --- |
+| `TestClusterOutlivesAllOriginalNodes` | **Had lost its three voters.** It runs with three and four. With three, proposals have 7 s more, as the design requires. |
+| `TestSubmitNeedsThreeNodes` | **Had lost its three voters.** Restored: two of them commit, and the submission is not acknowledged. |
+| Epoch skip in `controlstate` | **Deleted too early** (finding 8). Restored. The one in `epaxos` has a stricter replacement. |
+| `TestLaggingVoter…`, `TestFaultCase07Removed…`, `TestFaultCase16…` | As strict: only the setup changed. |
+| Quorum sizes, `epaxos` simulation | Stricter: three voters take two rollbacks. |
+| `replog/backlog_test.go` | As strict: exact shares of a new formula. |
+| `testTokensAndRoles`, `TestDiskFormat1Opens`, `virtualtime.RunTest` | The assertions are unchanged. |
+| `TestProducerRetriesAfterBackpressure` | Stricter for each retry. The total may be about 140 messages instead of 120. |
+| `TestFullDownlinkDoesNotSlowTheUplink` | Stricter in the steady state, 11 Mbit/s instead of 10. The first 3 s are no longer checked. |
+| 5ea3f5d, `faultfs` | A true bug of the testbed. It reports only writes whose fsync had begun, and only at the cut, so an earlier acknowledgement still fails. |
+
+Finding 10 changed two tests that submitted to a sole voter: one case of `TestClusterRestartsAfterEveryNodeLosesPower`
+proposes instead, and `FuzzHandleEnvelope` records its seeds with three voters.
