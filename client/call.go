@@ -76,7 +76,7 @@ func callMutation[Request, Response any](
 		switch code := errcode.Of(err); {
 		case code == errcode.OutcomeUnknown:
 			unknownOutcome = err
-		case code == errcode.NoQuorum && unknownOutcome != nil:
+		case unknownOutcome != nil && (code == errcode.NoQuorum || code == errcode.InsufficientReplicas || code == errcode.Backpressure):
 			return nil, unknownOutcome
 		case code != errcode.Unavailable:
 			return response, err

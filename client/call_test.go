@@ -51,6 +51,12 @@ func TestSubmissionOutcome(t *testing.T) {
 		"slow refusal is definite":               {answer: noQuorum, expectedCode: errcode.NoQuorum, expectedCount: 1},
 		"refusal after a lost attempt is not":    {isFirstNodeLost: true, answer: noQuorum, expectedCode: errcode.OutcomeUnknown, expectedCount: 2},
 		"retry resolves the lost attempt result": {isFirstNodeLost: true, expectedCount: 2},
+		"too few replicas after a lost attempt": {
+			isFirstNodeLost: true, answer: errcode.New(errcode.InsufficientReplicas, "two nodes"), expectedCode: errcode.OutcomeUnknown, expectedCount: 2,
+		},
+		"full queue after a lost attempt": {
+			isFirstNodeLost: true, answer: errcode.New(errcode.Backpressure, "queue is full"), expectedCode: errcode.OutcomeUnknown, expectedCount: 2,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
