@@ -166,3 +166,16 @@ func TestFailoverSyncsEntriesFromTentativeFailoverOfAnotherNode(t *testing.T) {
 	c.nodes[name].service.server.serveWrite(request{from: "n1", task: h.task, epoch: owner.log.epoch}, write)
 	c.waitUntil(5*time.Second, "the log opens", func() bool { return owner.log.phase == phaseOpen })
 }
+
+func TestIdleLogCountsCommittedEntriesThatItsFirstFsyncMissed(t *testing.T) {
+	c, previous := startLog(t, 5, 10)
+	previous.commitEntries(1, maxUnannouncedBytes)
+	c.RunFor(2 * noticeDelay)
+	c.failNodes("n0")
+	owner := previous.history.startOn("n1", "n2")
+	c.waitUntil(time.Second, "the first fsync ends", func() bool { return len(owner.log.synced) > 0 })
+	require.False(t, owner.isAdopted)
+
+	owner.log.synced = nil // The state of a replica that received its entries after that fsync.
+	owner.waitUntilRepaired(5 * time.Second)
+}
