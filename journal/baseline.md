@@ -34,3 +34,20 @@ because two fixes that `make test` needed were written after speed work had begu
 | `3129ad9` 3 | 643 / 920 / 1,394 | 1,047 / 2,162 | 4,425 | 0 | 1,777 |
 
 Repair is slower; it now waits for the failover. The latency of 8,765 ms was not traced.
+
+## The same comparison at `1e30a29`
+
+Each commit ran its own `furrow-testbed run scenarios/field_half.yaml --reduce-wakeups`. No run broke a promise, had a
+false failover, or left a task unavailable. Each had 58 node losses and 503 to 522 failovers.
+
+| Run | Failover p50 / p99 / max, ms | Latency p99 / max | Catch-up p99 / max | Repair p99 | RSS; disk, MiB | CPU s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Baseline 1 | 777 / 1,310 / 1,580 | 1,232 / 2,756 | 3,968 / 40,261 | 3,137 | 89; 68 | 2,578 |
+| `1e30a29` 1 | 643 / 826 / 935 | 1,004 / 1,796 | 2,747 / 5,020 | 3,511 | 60; 88 | 1,744 |
+| Baseline 2 | 798 / 1,594 / 2,251 | 1,349 / 3,357 | 4,272 / 6,320 | 3,460 | 84; 76 | 2,612 |
+| `1e30a29` 2 | 636 / 923 / 1,281 | 1,006 / 2,396 | 2,900 / 7,900 | 3,691 | 58; 84 | 1,762 |
+| Baseline 3 | 790 / 1,219 / 1,992 | 1,213 / 2,482 | 3,844 / 28,731 | 3,270 | 84; 64 | 2,429 |
+| `1e30a29` 3 | 642 / 950 / 2,067 | 1,016 / 2,195 | 2,955 / 9,078 | 3,857 | 58; 88 | 1,848 |
+
+The median failover p99 is that of `3129ad9`. Repair is still 13% slower than the baseline's, and the fullest disk holds
+about 20 MiB more. The failover of 2,067 ms was not traced.

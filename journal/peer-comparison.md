@@ -5,7 +5,7 @@
 The target is a failover twice as fast as any tuned peer. The starting figures (Flink 1.5 s, JetStream 4.6 s) could not
 support a ratio: they had 7 to 18 samples, JetStream's came from two faults, and each had its own load and end point.
 Furrow's testbed emulates the radio inside the process, which no peer can use. `benchmarks/README.md` has the method
-that replaced them. The figures here are from validation runs of one to three samples on 8 shared cores, not results.
+that replaced them. The figures before "Outcome" are from validation runs of one to three samples on 8 shared cores.
 
 ## Decisions
 
@@ -43,7 +43,33 @@ One 2 s run each. No window was best in both columns, so the default is 2,048 me
 
 ## Outcome
 
-The [results](../docs/performance.md#peers) meet the target on the link with fades, and miss it without them. Flink with
+The results at `61b9556` meet the target on the link with fades, and miss it without them. Flink with
 a timeout of 500 ms is the reason: it is a third faster than its starting figure. It also restarted 3 and 6 times without a
 fault in about six minutes, and it still counts as the best peer. The comparison ran on four 8-core machines, each with
 all systems and 26 faults per measurement; the samples were pooled.
+
+| Failover p50 / p99, ms (false failovers) | Furrow | Flink, 500 ms | Flink, 1 s | JetStream |
+| --- | --- | --- | --- | --- |
+| With fades | 601 / 731 (0) | 1,059 / 2,554 (6) | 1,570 / 1,985 (1) | 5,997 / 9,232 (4) |
+| Without fades | 540 / 644 (0) | 946 / 1,172 (3) | 1,433 / 1,603 (0) | 5,904 / 10,404 (0) |
+
+## Three runs on 32 cores
+
+`compare -run '^failover' -samples 100 -failover-timeout 9m` ran three times at `1e30a29`, for about 390 s each. CPU use
+had a median of 35% and a maximum of 79%. The [results](../docs/performance.md#peers) pool the samples.
+
+| Failover p50 / p99 / max, ms (false failovers) | Furrow | Flink, 500 ms | Flink, 1 s | JetStream | Ratio of p99 to the better Flink |
+| --- | --- | --- | --- | --- | --- |
+| With fades, run 1 | 594 / 893 / 1,234 (0) | 1,060 / 2,037 / 2,530 (9) | 1,562 / 2,063 / 2,126 (0) | 5,560 / 11,900 / 12,414 (1) | 2.28 |
+| Run 2 | 600 / 789 / 847 (0) | 1,060 / 1,351 / 1,483 (6) | 1,576 / 2,038 / 2,378 (1) | 5,475 / 12,270 / 14,926 (0) | 1.71 |
+| Run 3 | 598 / 700 / 707 (0) | 1,077 / 3,042 / 3,348 (7) | 1,573 / 2,140 / 2,338 (0) | 5,968 / 9,419 / 9,567 (3) | 3.06 |
+| Without fades, run 1 | 541 / 625 / 638 (0) | 926 / 1,096 / 1,135 (0) | 1,428 / 1,613 / 1,636 (0) | 5,950 / 10,279 / 12,884 (0) | 1.75 |
+| Run 2 | 539 / 629 / 685 (0) | 927 / 1,119 / 1,143 (1) | 1,429 / 1,662 / 1,965 (0) | 5,735 / 10,834 / 12,923 (0) | 1.78 |
+| Run 3 | 538 / 661 / 943 (0) | 932 / 1,115 / 1,246 (1) | 1,429 / 1,570 / 1,683 (0) | 5,930 / 9,517 / 9,785 (0) | 1.69 |
+
+- **With fades, 100 samples do not decide the target.** The p99 is then the second slowest sample, and the ratio ranged
+  from 1.7 to 3.1. The ratio of the medians to the faster Flink is stable, at 1.8 with fades and 1.7 without.
+- Furrow's medians did not change. Its pooled p99 with fades is 867 ms, against 731 at `61b9556`. That earlier value lies
+  within the range of these runs, so they neither show nor exclude a regression.
+- Three JetStream clusters timed out with `output 0 is missing` before their fault, so runs 1 and 3 exited with status 1.
+  New clusters supplied those samples. The cause was not traced. Furrow and Flink had no error.

@@ -39,3 +39,16 @@ Offload replaced larger packets, because it also works on real networks.
 The goal would take 13 cores at this cost. It is also at the limit of the disk, which writes 1.4 GB/s: three replicas
 write 740 MB/s, and prewriting doubles that while nothing consumes the results and the WAL grows. Of the samples, the client
 has over 20%, the event loops 20%, prewriting 12%, receiving from nodes 11% and commits 7%.
+
+## On 32 cores, before and after forwarding
+
+Between `a1515d9` and `1e30a29`, a busy owner's follower began to forward writes, and batches became smaller. Both
+changes were made for the radio, so we checked their cost on loopback. The commits alternated on an otherwise idle
+machine, each with `compare -run '^throughput' -repeats 1`. No run had an error.
+
+| Pipelines | Commit | Furrow, messages/s in run order | Median | JetStream in the same runs | Ratio of medians |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `a1515d9` | 24,258; 30,612; 31,572; 31,238 | 30,925 | 19,942; 18,845; 18,319; 18,423 | 1.66 |
+| 1 | `1e30a29` | 28,894; 30,790; 31,411; 33,557 | 31,101 | 18,005; 16,976; 20,346; 20,402 | 1.62 |
+| 6 | `a1515d9` | 40,179; 49,636; 46,847; 49,025 | 47,936 | 45,785; 45,196; 44,576; 48,770 | 1.05 |
+| 6 | `1e30a29` | 40,223; 41,879; 44,029; 45,816 | 42,954 | 46,244; 44,866; 47,381; 46,608 | 0.93 |
