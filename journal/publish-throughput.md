@@ -52,3 +52,15 @@ machine, each with `compare -run '^throughput' -repeats 1`. No run had an error.
 | 1 | `1e30a29` | 28,894; 30,790; 31,411; 33,557 | 31,101 | 18,005; 16,976; 20,346; 20,402 | 1.62 |
 | 6 | `a1515d9` | 40,179; 49,636; 46,847; 49,025 | 47,936 | 45,785; 45,196; 44,576; 48,770 | 1.05 |
 | 6 | `1e30a29` | 40,223; 41,879; 44,029; 45,816 | 42,954 | 46,244; 44,866; 47,381; 46,608 | 0.93 |
+
+The ranges for six pipelines overlap, so a second series on a fresh machine measured only `throughput/6/furrow`:
+
+| Commit | Messages/s in run order | Median | Median CPU s per run |
+| --- | --- | --- | --- |
+| `a1515d9` | 36,954; 52,778; 49,584; 48,129; 43,388; 45,117 | 46,623 | 63.8 |
+| `1e30a29` | 46,022; 46,686; 38,861; 38,669; 41,137; 40,434 | 40,786 | 56.9 |
+
+One pipeline is unchanged. **Six pipelines probably lost 10-13%.** Both medians lie within the range of `a1515d9`, but
+only because of the first run on each machine; `1e30a29` was slower in all eight later pairs. CPU time fell with the
+rate, which suggests more waiting and no higher cost per message. The cause was not traced, and the changes between the
+two commits were not measured separately.
