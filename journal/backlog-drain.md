@@ -56,5 +56,5 @@ ran alone, at the 100 to 200 messages a second of its own links. A trace of each
 
 ## Left
 
-The margin is 15% on unsaturated hosts. On filling disks, about 90% of the third stage's bytes have no replica on their consumer,
+The margin is usually 10-15% on unsaturated hosts, and was 2% for one later seed. On filling disks, about 90% of the third stage's bytes have no replica on their consumer,
 so they cross the radio a third time. Not tried: a longer checkpoint interval during a catch-up, which would save about 4%.

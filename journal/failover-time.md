@@ -63,8 +63,27 @@ abandoned with the tighter balancing of [Radio load](radio-load.md), and one whe
 | `d65de02` | 32 | 671 / 934 | 3,318 | 3 | 67 | 57 |
 | `d65de02` | 33 | 688 / 1,107 | 4,970 | 5 | 59 | 55 |
 | `c7e6aba`, with extra logging | 33 | 686 / 978 | 3,540 | 4 | 59 | 54 |
+| `3890b7c` | 33 | 736 / 1,054 | 3,169 | 0 | 60 | 52 |
+| `55b284b` | 3 | 666 / 993 | 3,194 | 2 | 61 | 53 |
+| `55b284b` | 33 | 705 / 1,050 | 2,743 | 4 | 59 | 54 |
+| `55b284b` | 34 | 674 / 1,026 | 4,538 | 32 | 62 | 53 |
+| `55b284b` | 32 | 744 / 1,163 | 3,267 | 0 | 60 | 53 |
 
 Until `d65de02`, all tuning used seed 3, and it has the best figures.
+
+## Late verdicts
+
+Open. The slowest failovers fell from 3.0-4.3 s to 1.4-2.4 s without a stalled host, but the p99 of seeds 3 and 32 rose. Three of the
+last five runs had late verdicts: a median of 420 to 448 ms instead of 390, and a p99 of 641 to 804 instead of under 500.
+
+We first blamed stalls at the start, which the detector had learned, and made it [forget them sooner](failure-detection.md). That
+did not end it. In seed 32, late verdicts occur throughout the run, no node was falsely declared failed, and no host passed 84% CPU.
+From suspicion to verdict, most voters took 130 to 400 ms. Three that decided only 4 to 8 cases each, and so probably voted only
+briefly, always took 350 to 500 ms. That suggests that a new voter has too long a timeout, which its probes may then advertise to the
+others. The next step is to log each term of the timeout with each verdict.
+
+Not excluded: `8e9a598`, which tells all voters of each suspicion; and the VMs, which lost 100 to 400 CPU seconds each to other
+tenants within 15 minutes.
 
 ## Takeovers without a replica
 

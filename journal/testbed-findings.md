@@ -154,6 +154,13 @@ at risk, because the old holders were not released. Adoption now fsyncs whatever
   with other seeds on three workers passed.
 - `degraded_radio` misses its failover target. Most slow samples are tasks with 256 KiB of state, while three to five of the
   twelve masts are absent.
+- Repair is still slow while nearly all disks are full. In two runs of `small_disks` after fix 14, its p99 was 11 and 15 s, and its
+  maximum 106 and 129 s. Those maxima were not traced.
+- After fix 14, seed 504 first missed its deadline by 19,000 results, with no task unavailable. Its VM reported 2,085 s of stolen
+  CPU time beside 5,154 s of its own. On two new VMs the seed drained in 173 s. Seeds 505 to 509 took 160 to 187 s.
+- `quorum_loss` resumed delivery in 9.7 to 15.1 s on three workers before [backlogs were weighted](backlog-drain.md), and in 9.5 to
+  35 s on two busier ones afterwards. Hosts and weights were not separated. Starting the weights after 10 s instead of 3 s was
+  worse: 12 to 42 s against 9.5 to 18 s, on four seeds.
 
 ## Audit of the testbed
 
