@@ -46,9 +46,10 @@ func (d *decider) isVoter() bool { return slices.Contains(d.state.Voters(), d.en
 
 func (d *decider) getThresholds() thresholds {
 	return thresholds{
-		timeout:        d.timing.getTimeout(),
-		roundTripTime:  d.timing.getRoundTripTime(),
-		reportLifetime: 2*reportInterval + probeInterval + d.timing.getJitterAllowance(),
+		timeout:          d.timing.getTimeout(),
+		suspicionTimeout: min(d.timing.getBaseline(), d.timing.getTimeout()) / 2,
+		roundTripTime:    d.timing.getRoundTripTime(),
+		reportLifetime:   2*reportInterval + probeInterval + d.timing.getJitterAllowance(),
 	}
 }
 

@@ -115,7 +115,8 @@ func (d *Detector) handleMessage(from ident.Member, envelope *detectorpb.Envelop
 	case *detectorpb.Envelope_Refutation:
 		d.decider.handleRefutation(ident.DecodeMember(message.Refutation.GetSuspect()))
 	case *detectorpb.Envelope_Probe:
-		d.timing.recordAdvertisedTimeout(decodeMilliseconds(message.Probe.GetLearnedTimeoutMs()))
+		timeout := decodeMilliseconds(message.Probe.GetLearnedTimeoutMs())
+		d.timing.recordAdvertisement(advertisement{voter: from.Name, timeout: timeout, receivedAt: d.env.Clock.Now()})
 		sendDatagram(d.env, newProbeReply(message.Probe), from.Name)
 	case *detectorpb.Envelope_ProbeReply:
 		d.decider.handleProbeReply(from, message.ProbeReply)

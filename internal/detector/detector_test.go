@@ -280,3 +280,38 @@ func TestSameSeedGivesSameTraffic(t *testing.T) {
 	}
 	require.Equal(t, computeDigest(), computeDigest())
 }
+
+func TestTimeoutReturnsToBaselineAfterAnEpisodeOfStalls(t *testing.T) {
+	fleet := startFieldFleet(t)
+	disconnectFor := func(duration time.Duration) {
+		names := fleet.DrawNames(1)
+		fleet.Disconnect(names...)
+		fleet.RunFor(duration)
+		fleet.Reconnect(names...)
+		fleet.RunFor(500 * time.Millisecond)
+	}
+	for index := range 60 {
+		disconnectFor(500*time.Millisecond + time.Duration(index)*5*time.Millisecond)
+	}
+	require.Greater(t, fleet.getLongestTimeout(), 800*time.Millisecond)
+
+	for range 400 {
+		disconnectFor(250 * time.Millisecond)
+	}
+	require.Less(t, fleet.getLongestTimeout(), 400*time.Millisecond)
+}
+
+func TestMinorityOfVotersDoesNotRaiseTheTimeoutOfTheOthers(t *testing.T) {
+	fleet := startFieldFleet(t)
+	for index := range 3 {
+		timing := fleet.detectors[fleettest.FormatName(index)].timing
+		for _, name := range []string{"n010", "n011"} {
+			timing.samples = append(timing.samples, silenceSample{name: name, duration: time.Second, endedAt: fleet.Now()})
+		}
+	}
+	for range 100 {
+		fleet.RunFor(100 * time.Millisecond)
+		require.Less(t, fleet.detectors["n008"].timing.getTimeout(), 350*time.Millisecond)
+	}
+	require.Equal(t, 1100*time.Millisecond, fleet.detectors["n000"].timing.getTimeout())
+}

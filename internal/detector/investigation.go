@@ -51,8 +51,11 @@ type investigation struct {
 
 // thresholds are the durations against which evidence is compared.
 type thresholds struct {
-	timeout       time.Duration
-	roundTripTime time.Duration
+	timeout time.Duration
+	// suspicionTimeout does not depend on the learned timeout. Only suspected silences become samples, so a long
+	// learned timeout would otherwise exclude the short samples that lower it.
+	suspicionTimeout time.Duration
+	roundTripTime    time.Duration
 	// reportLifetime is how long a report counts. It outlasts the loss of the next one.
 	reportLifetime time.Duration
 }
@@ -105,10 +108,10 @@ func (i *investigation) getSilence(now time.Duration) time.Duration {
 	return now - heardAt - time.Duration(1+unreportedCount)*heartbeatInterval
 }
 
-// supportsSuspicion reports whether the silence has lasted half the timeout on more than one link.
+// supportsSuspicion reports whether the silence has lasted suspicionTimeout on more than one link.
 func (i *investigation) supportsSuspicion(now time.Duration, limits thresholds) bool {
 	isCorroborated := i.countAccusers(now, limits) > 1 || now-i.accusedSince > 2*limits.roundTripTime+reportInterval
-	return i.isAccusedNow(now, limits) && isCorroborated && i.getSilence(now) >= limits.timeout/2
+	return i.isAccusedNow(now, limits) && isCorroborated && i.getSilence(now) >= limits.suspicionTimeout
 }
 
 // supportsVerdict reports whether the silence has outlasted the timeout, and is still being reported.

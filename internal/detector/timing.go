@@ -27,9 +27,11 @@ const (
 	maxMarginProbeCount = 16
 
 	// Moving averages give a new sample the inverse of these weights.
-	jitterSmoothing     = 64
-	lossSmoothing       = 1024
-	advertisedSmoothing = 4
+	jitterSmoothing = 64
+	lossSmoothing   = 1024
+
+	// maxAdvertisementAge outlasts a lost probe of the audit.
+	maxAdvertisementAge = 3 * auditInterval
 
 	maxSampleCount = 128
 	maxSampleAge   = 10 * time.Minute
@@ -38,7 +40,7 @@ const (
 )
 
 // timing derives the timeout from what this node measures: it is the longest of a baseline from round-trip time,
-// jitter and loss, of the timeout learned from silences that ended, and of the timeouts that voters advertise.
+// jitter and loss, of the timeout learned from silences that ended, and of the median that voters advertise.
 type timing struct {
 	network platform.Network
 	// lowerBound and upperBound limit the timeout.
@@ -49,7 +51,15 @@ type timing struct {
 
 	samples           []silenceSample
 	learnedTimeout    time.Duration
+	advertisements    []advertisement
 	advertisedTimeout time.Duration
+}
+
+// advertisement is the learned timeout in a voter's latest probe.
+type advertisement struct {
+	voter      string
+	timeout    time.Duration
+	receivedAt time.Duration
 }
 
 // silenceSample is a silence that ended, as this node measured it as a decider.
@@ -94,10 +104,14 @@ func (t *timing) recordHeartbeatGap(gap, period time.Duration) {
 	}
 }
 
-// recordAdvertisedTimeout lets a node that measures few silences or none benefit from those that the voters do.
+// recordAdvertisement lets a node that measures few silences or none benefit from those that the voters do.
 // Voters advertise only what they learned themselves, so a value cannot outlive its samples by circulating.
-func (t *timing) recordAdvertisedTimeout(timeout time.Duration) {
-	t.advertisedTimeout += (min(timeout, maxTimeout) - t.advertisedTimeout) / advertisedSmoothing
+func (t *timing) recordAdvertisement(added advertisement) {
+	t.advertisements = append(slices.DeleteFunc(t.advertisements, func(other advertisement) bool {
+		return other.voter == added.voter || added.receivedAt-other.receivedAt > maxAdvertisementAge
+	}), added)
+	slices.SortFunc(t.advertisements, func(a, b advertisement) int { return cmp.Compare(a.timeout, b.timeout) })
+	t.advertisedTimeout = t.advertisements[len(t.advertisements)/2].timeout
 }
 
 // recordSilence learns from a silence that ended. One far beyond the timeout was an outage, and is ignored. Silences
