@@ -51,6 +51,8 @@ type fakeCluster struct {
 	cursors       [partitionCount]uint64
 	sentCount     int
 	trimmedCount  int
+	// subscribeDelay is the time from the start of a consumer's stream to its first result.
+	subscribeDelay time.Duration
 }
 
 type fakeNode struct {
@@ -216,8 +218,12 @@ func (n *fakeNode) ConsumeStream(
 		n.runLocked(func() { n.trimmedCount++ })
 		return wire.EncodeError(errcode.New(errcode.Conflict, "the results up to sequence %d are trimmed", sent))
 	}
+	startTime := time.Now()
 	return serveFakeStream(ctx, n, stream, handleRequest, func(route *furrowv1.Route) *furrowv1.ConsumeStreamResponse {
 		response := &furrowv1.ConsumeStreamResponse{Route: route, AcknowledgedSequence: acknowledged}
+		if time.Since(startTime) < n.subscribeDelay {
+			return response
+		}
 		results := n.results[partition]
 		for ; creditBytes > 0 && int(sent) < len(results); sent++ {
 			response.Results = append(response.Results, results[sent])

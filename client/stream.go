@@ -14,8 +14,8 @@ import (
 
 // streamSupervisor keeps one stream to one task open, through the best live node.
 //
-// To follow a route it opens a second stream, and closes the first only when the second has answered. Publishing and
-// consuming are idempotent by sequence number, so the overlap is harmless and delivery does not pause.
+// To follow a route it opens a second stream, and closes the first only some time after the second has answered.
+// Publishing and consuming are idempotent by sequence number, so the overlap is harmless and delivery does not pause.
 type streamSupervisor struct {
 	client *Client
 	// runAttempt runs one stream until it fails.
@@ -129,11 +129,21 @@ func (s *streamSupervisor) handleEvent(event streamEvent) error {
 			// The two nodes refer to each other until the view of one catches up.
 			s.client.endpoints.recordFailure(s.current.endpoint)
 		}
-		s.current.cancel(nil)
+		s.drainStream(s.current)
 		s.current, s.candidate = s.candidate, nil
 		s.setRoute(event.route)
 	}
 	return nil
+}
+
+// drainStream stops the requests of a replaced stream, and reads its responses for one more silence timeout. The next
+// node delivers nothing until it has located the task's owner and subscribed there.
+func (s *streamSupervisor) drainStream(replaced *streamAttempt) {
+	replaced.gate.setOpen(false)
+	s.attempts.Go(func() {
+		sleepUnlessCanceled(replaced.ctx, s.client.endpoints.getSilenceTimeout())
+		replaced.cancel(nil)
+	})
 }
 
 // findBetterAddress returns "" if the stream should stay where it is.
@@ -212,7 +222,9 @@ func runStream[Request, Response any, ResponsePointer interface {
 	sender.Go(func() {
 		// Receive reports the cause of a failed Send.
 		for request := first; request != nil && stream.Send(request) == nil && attempt.gate.waitUntilOpen(ctx); {
-			request = nextRequest(ctx)
+			if request = nextRequest(ctx); !attempt.gate.waitUntilOpen(ctx) {
+				break
+			}
 		}
 		_ = stream.CloseRequest()
 	})

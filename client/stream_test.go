@@ -115,6 +115,15 @@ func TestStreamsFollowRouteWithoutPause(t *testing.T) {
 	})
 }
 
+func TestConsumerReadsPreviousStreamUntilNextNodeHasSubscribed(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		pause := measureLongestPause(t, cluster, func() {
+			cluster.runLocked(func() { cluster.preferredNode, cluster.subscribeDelay = 1, 400*time.Millisecond })
+		})
+		require.Less(t, pause, roundTripTime)
+	})
+}
+
 func TestProducerSendsToFallbackNodeThatPrefersItself(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		producer, err := cluster.newClient().NewProducer(cluster.ctx, client.ProducerConfig{})

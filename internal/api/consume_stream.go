@@ -50,7 +50,7 @@ func (s *server) ConsumeStream(
 		return err
 	}
 	c := &consumeSession{
-		session: s.newSession(ctx, task, delayDeparture(s.node.Env.Self.Name, s.node.Gateway.SelectConsumerNodes)), consumer: first.GetConsumer(),
+		session: s.newSession(ctx, task, s.node.Gateway.SelectConsumerNodes), consumer: first.GetConsumer(),
 		output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(),
 	}
 	c.results = s.subscribe(task, c.output, c.consumer, first.AfterSequence, c.changed, c.fail)

@@ -16,24 +16,6 @@ import (
 // nodeSelector returns the names of the nodes that a stream to task should use. It runs on the event loop.
 type nodeSelector func(task ident.TaskID) (preferred, fallback string)
 
-// consumerMoveDelay is how long a consumer stays on a node that has stopped being the preferred one.
-const consumerMoveDelay = 4 * time.Second
-
-// delayDeparture returns selectNodes for one stream, except that it names self for consumerMoveDelay longer. After a
-// failover, a move would interrupt the first results, and lead to a standby that does not have the log yet.
-func delayDeparture(self string, selectNodes nodeSelector) nodeSelector {
-	var preferredTime time.Time
-	return func(task ident.TaskID) (preferred, fallback string) {
-		switch preferred, fallback = selectNodes(task); {
-		case preferred == self:
-			preferredTime = time.Now()
-		case time.Since(preferredTime) < consumerMoveDelay:
-			return self, preferred
-		}
-		return preferred, fallback
-	}
-}
-
 // routeTracker tells a stream's client about changes of the task's route.
 type routeTracker struct {
 	session     *session
