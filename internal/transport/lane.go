@@ -23,6 +23,8 @@ const (
 
 const (
 	maxExpressBytes = 5600
+	// shortLaneBytes bounds the express lane, and an urgent lane that is exempt from congestion control.
+	shortLaneBytes  = 32 << 10
 	maxOrderedBytes = 512 << 10
 	// laneWindowBytes bounds what a receiver holds for reassembly: a lane starts no message while its started
 	// messages have this size.
@@ -39,7 +41,7 @@ var laneSettings = [laneCount]struct {
 	class                           platform.Class
 	maxMessageBytes, maxQueuedBytes int
 }{
-	laneExpress: {platform.ClassUrgent, maxExpressBytes, 32 << 10},
+	laneExpress: {platform.ClassUrgent, maxExpressBytes, shortLaneBytes},
 	laneUrgent:  {platform.ClassUrgent, maxOrderedBytes, 4 << 20},
 	laneData:    {platform.ClassData, maxOrderedBytes, 16 << 20},
 	laneBulk:    {platform.ClassBulk, maxOrderedBytes, 16 << 20},
@@ -160,6 +162,10 @@ func (p *peer) selectLane(class platform.Class, size int) laneID {
 		return laneUrgent
 	}
 }
+
+// hasShortUrgentLane reports whether the urgent lane ignores the congestion windows and is repeated in probes. After a
+// fade, the backlog of other lanes fills the windows for several round trips.
+func (p *peer) hasShortUrgentLane() bool { return p.lanes[laneUrgent].queuedBytes <= shortLaneBytes }
 
 // enqueueMessage reports whether the lane for message had room for it.
 func (p *peer) enqueueMessage(class platform.Class, message encodedMessage) bool {

@@ -145,6 +145,16 @@ func TestDeliveryResumesRightAfterAFade(t *testing.T) {
 	})
 }
 
+func TestBacklogOfAFadeDoesNotDelayUrgentMessages(t *testing.T) {
+	runInVirtualTime(t, fieldLink, func(t *testing.T, cluster *testCluster) {
+		result := measureFadesUnderLoad(cluster, 16, 12<<10)
+		t.Log("sent during the fade:", result.during, "after it:", result.after, "p98 of data:", result.data.computeQuantile(0.98))
+		require.Less(t, result.during.computeQuantile(0.5), 90*time.Millisecond)
+		require.Less(t, result.after.computeQuantile(0.5), 90*time.Millisecond)
+		require.Less(t, result.data.computeQuantile(0.98), 405*time.Millisecond)
+	})
+}
+
 func TestSilentPeersDoNotSlowTheOthers(t *testing.T) {
 	runInVirtualTime(t, fieldLink, func(t *testing.T, cluster *testCluster) {
 		flows := cluster.startStar(8, false)

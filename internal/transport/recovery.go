@@ -45,6 +45,7 @@ type flight struct {
 	// progressTime is the time of the last ack of anything new, or of the first message after an idle period.
 	progressTime  time.Time
 	lastProbeTime time.Time
+	backlog       backlogPacer
 	// isPaused and isBulkThrottled are the flags of the last ack.
 	isPaused, isBulkThrottled bool
 }
@@ -84,6 +85,9 @@ func (p *peer) handleAck(received ack, flags byte, now time.Time) {
 	p.detectLosses(now)
 	if !hasProgress {
 		return
+	}
+	if silence := now.Sub(f.progressTime); p.path.IsStalled() && silence > 3*p.estimateRTT() {
+		f.backlog = newBacklogPacer(now, silence, p.queuedBytes)
 	}
 	f.progressTime = now
 	p.path.SetStalled(false)
@@ -174,7 +178,7 @@ func (p *peer) computeProbeTime() time.Time {
 
 // computeRecoveryTime returns when runRecovery next has work, or zero.
 func (p *peer) computeRecoveryTime() time.Time {
-	f, deadline := &p.flight, p.computeProbeTime()
+	f, deadline := &p.flight, selectEarlier(p.computeProbeTime(), p.flight.backlog.nextBurstTime)
 	if len(f.uncopied) > 0 {
 		deadline = selectEarlier(deadline, f.uncopied[0].sendTime.Add(secondCopyDelay))
 	}
@@ -187,12 +191,13 @@ func (p *peer) computeRecoveryTime() time.Time {
 // runRecovery queues the retransmissions and copies that are due, and probes the peer if its ack is overdue.
 func (p *peer) runRecovery(now time.Time) {
 	f := &p.flight
+	f.backlog.advance(now)
 	for ; len(f.uncopied) > 0 && now.Sub(f.uncopied[0].sendTime) >= secondCopyDelay; f.uncopied = dropPrefix(f.uncopied, 1) {
 		p.repeatSpan(f.uncopied[0].span, true)
 	}
 	p.detectLosses(now)
 	if probeTime := p.computeProbeTime(); !probeTime.IsZero() && !now.Before(probeTime) {
-		p.sendProbe(p.selectProbeSpans(now), now)
+		p.sendProbe(append(p.selectProbeSpans(now), p.selectUrgentProbeSpans(now)...), now)
 		p.path.SetStalled(true)
 		f.lastProbeTime = now
 	}
@@ -217,6 +222,22 @@ func (p *peer) selectProbeSpans(now time.Time) (copies []span) {
 		probeBytes += size
 		sent.isCopy = true
 		copies = append(copies, sent.span)
+	}
+	return copies
+}
+
+// selectUrgentProbeSpans returns all or none of the urgent lane, because a part of a message is of no use. Its budget is
+// separate, so that it cannot displace express messages.
+func (p *peer) selectUrgentProbeSpans(now time.Time) (copies []span) {
+	urgent := &p.lanes[laneUrgent]
+	if !p.path.IsStalled() || !p.hasShortUrgentLane() || !p.transport.urgentProbeBudget.take(now, urgent.sentBytes) {
+		return nil
+	}
+	for _, sent := range p.flight.spans {
+		if sent.isOriginal() && sent.message.lane == laneUrgent {
+			sent.isCopy = true
+			copies = append(copies, sent.span)
+		}
 	}
 	return copies
 }

@@ -41,11 +41,11 @@ func (p *peer) findSendableLane(maxClass platform.Class, now time.Time) (id lane
 	switch {
 	case !found || class > maxClass:
 		return 0, false
-	case id == laneExpress:
+	case id == laneExpress, id == laneUrgent && p.hasShortUrgentLane():
 		return id, true
 	case id == laneBulk && p.flight.isBulkThrottled && p.path.BytesInFlight() > 0:
 		return 0, false
-	case p.flight.isPaused && class != platform.ClassUrgent, !p.path.CanSend(class == platform.ClassBulk):
+	case (p.flight.isPaused || p.flight.backlog.isWaiting()) && class != platform.ClassUrgent, !p.path.CanSend(class == platform.ClassBulk):
 		return 0, false
 	default:
 		isUnpaced := p.path.BytesInFlight() == 0 || p.path.IsLight() && class != platform.ClassBulk
@@ -70,6 +70,7 @@ func (p *peer) sendTrain(maxClass platform.Class, now time.Time) bool {
 				p.prefersLargeLane = id == laneBulk
 			}
 		}
+		p.flight.backlog.recordSent(now, len(w.plaintext))
 		p.unrequestedBytes = min(p.unrequestedBytes+len(w.plaintext), p.path.BytesInFlight())
 		if p.unrequestedBytes >= min(ackRequestBytes, p.path.WindowBytes()/4) {
 			p.unrequestedBytes = 0

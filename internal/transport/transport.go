@@ -53,6 +53,7 @@ type Transport struct {
 	addressLookups     map[string]*addressLookup
 	reconnectListeners []func(name string)
 	typicalRTT         time.Duration
+	urgentProbeBudget  tokenBucket
 	probeBudget        tokenBucket
 	stats              Stats
 	scheduler          scheduler

@@ -136,3 +136,42 @@ func (r saturationResult) String() string {
 	return fmt.Sprintf("%.1f Mbit/s, amplification %.2f, heartbeat loss %.3f, heartbeats %v, small messages %v",
 		r.megabitsPerSecond, r.amplification, r.heartbeatLoss, r.heartbeats, r.small)
 }
+
+type fadeResult struct {
+	// during holds the times from the end of a fade to the delivery of an urgent message that was sent during it.
+	// after holds the latencies of those that were sent just after it.
+	during, after, data latencies
+}
+
+// measureFadesUnderLoad fades a hub that exchanges 6 Mbit/s of data with its leaves. Urgent messages of urgentBytes
+// travel between the hub and one leaf, in alternating directions.
+func measureFadesUnderLoad(cluster *testCluster, fadeCount, urgentBytes int) (result fadeResult) {
+	const step, leafCount, fadeStart, fadeEnd, stepCount = 5 * time.Millisecond, 22, 40, 96, 200
+	flows := cluster.startStar(leafCount, false)
+	hub, leaf := flows[0].from, flows[0].to
+	for _, f := range flows {
+		f.to.learnAddress(hub)
+		hub.deliverMessage(cluster.t, f.to, platform.ClassData, 100)
+	}
+	for fadeIndex := range fadeCount {
+		urgent := []flow{{hub, leaf}, {leaf, hub}}[fadeIndex%2]
+		var indexes []int
+		for stepIndex := range stepCount {
+			hub.radio.SetConnected(stepIndex < fadeStart || stepIndex >= fadeEnd)
+			next := flows[stepIndex%leafCount].to
+			hub.sendMessage(next.self.Name, platform.ClassData, 4096)
+			next.sendMessage(hub.self.Name, platform.ClassData, 4096)
+			if stepIndex == fadeStart || stepIndex == fadeEnd+16 {
+				indexes = append(indexes, urgent.from.sendMessage(urgent.to.self.Name, platform.ClassUrgent, urgentBytes))
+			}
+			time.Sleep(step)
+		}
+		result.during = append(result.during, urgent.to.waitForMessage(cluster.t, urgent.from, indexes[0]).latency-(fadeEnd-fadeStart)*step)
+		result.after = append(result.after, urgent.to.waitForMessage(cluster.t, urgent.from, indexes[1]).latency)
+		result.data.addReceipts(hub.takeReceipts(), platform.ClassData)
+		for _, f := range flows {
+			result.data.addReceipts(f.to.takeReceipts(), platform.ClassData)
+		}
+	}
+	return result
+}
