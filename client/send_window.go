@@ -1,28 +1,26 @@
 package client
 
 import (
-	"math"
 	"time"
+
+	"furrow.example/furrow/internal/decay"
 )
 
-const (
-	// minSendWindowBytes lets several producers of one node start at once without overflowing its radio's queue.
-	minSendWindowBytes = 48 << 10
-	// sendWindowTime is how long a stream's backlog beyond minSendWindowBytes may wait in the cluster.
-	sendWindowTime = time.Second
-)
+// minSendWindowBytes lets several producers of one node start at once without overflowing its radio's queue.
+const minSendWindowBytes = 48 << 10
 
-// sendWindow bounds the unacknowledged bytes on a stream by the rate at which the task commits them. The rest of a
+// sendWindow bounds the unacknowledged bytes on a stream by what the task commits in decay.TimeConstant. The rest of a
 // backlog stays in the client, where it occupies no node's link or memory, and is not sent again with each new stream.
 type sendWindow struct {
-	// recentBytes is the sum of the acknowledged bytes, each decayed by its age at updateTime.
-	recentBytes float64
-	updateTime  time.Time
+	acknowledgedBytes        decay.Sum
+	firstAcknowledgementTime time.Time
 }
 
 func (w *sendWindow) recordAcknowledgement(byteCount int, now time.Time) {
-	decay := math.Exp(-now.Sub(w.updateTime).Seconds() / sendWindowTime.Seconds())
-	w.recentBytes, w.updateTime = w.recentBytes*decay+float64(byteCount), now
+	if w.firstAcknowledgementTime.IsZero() {
+		w.firstAcknowledgementTime = now
+	}
+	w.acknowledgedBytes.Add(int64(byteCount), now.Sub(w.firstAcknowledgementTime))
 }
 
-func (w *sendWindow) getLimitBytes() int64 { return minSendWindowBytes + int64(w.recentBytes) }
+func (w *sendWindow) getLimitBytes() int64 { return minSendWindowBytes + w.acknowledgedBytes.Value() }

@@ -3,6 +3,7 @@ package replog
 import (
 	"time"
 
+	"furrow.example/furrow/internal/decay"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -22,9 +23,6 @@ const (
 	quotaRateSeconds = 8
 	// windowInterval is the queueing delay that a log may cause beyond that of minWindowBytes.
 	windowInterval = 100 * time.Millisecond
-	// commitRateTime is the time over which the commit rate is averaged. On a full link, a whole window commits at once,
-	// which must not count as the rate of one windowInterval.
-	commitRateTime = time.Second
 	// diskPollInterval is how often a blocked log asks for the usage of the disk that blocks it.
 	diskPollInterval = 500 * time.Millisecond
 )
@@ -40,21 +38,20 @@ type capacityState struct {
 // sendWindow bounds the uncommitted bytes of a log by what it commits in one windowInterval. A fast link then stays
 // busy, and on a slow one neither the queue nor the tail that a failover must copy grows long.
 type sendWindow struct {
-	// recentBytes is the sum of the committed bytes, each decayed by its age at updateTime.
-	recentBytes float64
-	updateTime  time.Duration
+	// committedBytes spans several intervals. On a full link, a whole window commits at once, which must not count as the
+	// rate of one windowInterval.
+	committedBytes decay.Sum
 }
 
 func (w *sendWindow) recordCommit(byteCount int64, now time.Duration) {
-	decay := max(0, 1-float64(now-w.updateTime)/float64(commitRateTime))
-	w.recentBytes, w.updateTime = w.recentBytes*decay+float64(byteCount), now
+	w.committedBytes.Add(byteCount, now)
 }
 
 func (w *sendWindow) limitBytes() int64 { return minWindowBytes + w.getCommitRateBytes() }
 
 // getCommitRateBytes returns what the commit rate adds to the base of the window, which is at most minWindowBytes.
 func (w *sendWindow) getCommitRateBytes() int64 {
-	return min(int64(w.recentBytes)/int64(commitRateTime/windowInterval), maxWindowBytes-minWindowBytes)
+	return min(w.committedBytes.Value()/int64(decay.TimeConstant/windowInterval), maxWindowBytes-minWindowBytes)
 }
 
 // HasCapacity reports whether the uncommitted bytes are within the send window, and the log is within its quota on all
