@@ -14,3 +14,8 @@ func (f osFile) Sync() error {
 		}
 	}
 }
+
+// AllocateSpace implements Allocator.
+func (f osFile) AllocateSpace(size int64) error {
+	return os.NewSyscallError("fallocate", syscall.Fallocate(int(f.Fd()), 0, 0, size))
+}

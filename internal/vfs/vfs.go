@@ -27,3 +27,9 @@ type File interface {
 	// Sync makes the earlier writes and the length durable.
 	Sync() error
 }
+
+// Allocator is a File that can reserve space without writing it.
+type Allocator interface {
+	// AllocateSpace extends an empty file to size bytes, which read as zeros. Not every file system supports it.
+	AllocateSpace(size int64) error
+}

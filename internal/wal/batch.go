@@ -6,6 +6,7 @@ import (
 )
 
 // maxRetainedBufferBytes is the largest buffer that a batch keeps for reuse while it uses under a quarter of it.
+// A busy store keeps any buffer, because the sizes of its batches vary widely.
 const maxRetainedBufferBytes = 256 << 10
 
 // batch is the writes that share one fsync, or one for each segment that they touch. While the writer goroutine holds
@@ -62,8 +63,8 @@ func (b *batch) write(ctx context.Context, pool *filePool) (err error) {
 	return nil
 }
 
-func (b *batch) reset() {
-	if cap(b.data) > max(maxRetainedBufferBytes, 4*len(b.data)) {
+func (b *batch) reset(isStoreBusy bool) {
+	if !isStoreBusy && cap(b.data) > max(maxRetainedBufferBytes, 4*len(b.data)) {
 		b.data = nil
 	}
 	*b = batch{data: b.data[:0], extents: b.extents[:0]}

@@ -27,8 +27,7 @@ const (
 	prewriteBytes = 4 << 10
 )
 
-// segmentFile is a prewritten file. Overwriting it allocates no blocks, so it cannot run out of space, and its fsync
-// needs no metadata update.
+// segmentFile is a file whose blocks are allocated, so that writing it cannot run out of space.
 type segmentFile struct {
 	vfs.File
 	path string
@@ -43,8 +42,10 @@ type filePool struct {
 	segmentBytes int64
 	// usableFileCount is how many files the disk limit and the free space allow in all.
 	usableFileCount atomic.Int64
-	wakeup          chan struct{}
-	hasSpare        chan struct{}
+	// isStoreBusy is Store.isBusy at the start of the last commit.
+	isStoreBusy atomic.Bool
+	wakeup      chan struct{}
+	hasSpare    chan struct{}
 
 	mutex     sync.Mutex
 	spares    []*segmentFile
@@ -178,15 +179,24 @@ func (p *filePool) createFile() (*segmentFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	zeros := make([]byte, prewriteBytes)
-	for offset := int64(0); offset < p.segmentBytes && err == nil; offset += prewriteBytes {
-		_, err = file.WriteAt(zeros, offset)
-	}
-	if err == nil {
+	if err = p.reserveSpace(file); err == nil {
 		err = errors.Join(file.Sync(), p.fs.SyncDirectory(p.directory))
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close(), p.fs.Remove(path))
 	}
 	return &segmentFile{File: file, path: path, size: p.segmentBytes}, nil
+}
+
+// reserveSpace extends an empty file to segmentBytes of zeros. Writing them saves each later fsync a metadata update, but
+// doubles the bytes that reach the disk, so a busy store only allocates them.
+func (p *filePool) reserveSpace(file vfs.File) (err error) {
+	if allocator, ok := file.(vfs.Allocator); ok && p.isStoreBusy.Load() && allocator.AllocateSpace(p.segmentBytes) == nil {
+		return nil
+	}
+	zeros := make([]byte, prewriteBytes)
+	for offset := int64(0); offset < p.segmentBytes && err == nil; offset += prewriteBytes {
+		_, err = file.WriteAt(zeros, offset)
+	}
+	return err
 }

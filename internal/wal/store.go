@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"furrow.example/furrow/internal/decay"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -18,6 +19,8 @@ const (
 	// unsyncedDelay and unsyncedBytes bound the writes that stay in memory when nobody calls Sync.
 	unsyncedDelay = time.Second
 	unsyncedBytes = 256 << 10
+	// busyBytesPerSecond is the write rate from which a store favors throughput. It is several times that of a radio.
+	busyBytesPerSecond = 16 << 20
 )
 
 // Store is an open WAL. Except for Run, its methods must be called on the event loop.
@@ -34,6 +37,7 @@ type Store struct {
 	toWriter      chan *batch
 	commitAlarm   *platform.Alarm
 	stats         Stats
+	recentBytes   decay.Sum
 }
 
 // Stats counts the work of a store since it was opened.
@@ -167,12 +171,16 @@ func (s *Store) startCommit() {
 	}
 	s.stats.CommitCount++
 	s.stats.WrittenBytes += int64(len(s.writing.data))
+	s.recentBytes.Add(int64(len(s.writing.data)), s.options.Clock.Now())
+	s.pool.isStoreBusy.Store(s.isBusy())
 	s.toWriter <- s.writing
 }
 
+func (s *Store) isBusy() bool { return s.recentBytes.Value() >= busyBytesPerSecond }
+
 func (s *Store) finishCommit() {
 	callbacks := s.writing.callbacks
-	s.writing.reset()
+	s.writing.reset(s.isBusy())
 	for _, done := range callbacks {
 		done()
 	}
