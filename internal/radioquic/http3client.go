@@ -69,6 +69,9 @@ func (t *HTTP3Transport) RoundTrip(request *http.Request) (*http.Response, error
 		}
 		return nil, err
 	}
+	if hasStreamingBody(request) {
+		return sendStreamingRequest(client, request)
+	}
 	return client.RoundTrip(request)
 }
 
