@@ -57,6 +57,16 @@ func (f *follower) recordNotice(current notice, committedBytes int64) {
 	f.needsWrite, f.awaitsReply = false, true
 }
 
+// recordEntries records a write of extent on queue, which is f.tail or f.repair.
+func (f *follower) recordEntries(queue *transfer, extent manifest.Extent, byteCount int, now time.Duration) {
+	f.sent.Add(extent)
+	if len(queue.writes) == 0 {
+		queue.progressTime = now
+	}
+	queue.writes = append(queue.writes, sentWrite{sendTime: now, extent: extent, byteCount: byteCount})
+	queue.byteCount += byteCount
+}
+
 // isAwaited reports whether a reply is outstanding for anything but repair, which may be slow on a working link.
 func (f *follower) isAwaited() bool {
 	return f.awaitsReply || len(f.tail.writes) > 0 ||
@@ -125,14 +135,6 @@ type sentWrite struct {
 	sendTime  time.Duration
 	extent    manifest.Extent
 	byteCount int
-}
-
-func (t *transfer) add(extent manifest.Extent, byteCount int, now time.Duration) {
-	if len(t.writes) == 0 {
-		t.progressTime = now
-	}
-	t.writes = append(t.writes, sentWrite{sendTime: now, extent: extent, byteCount: byteCount})
-	t.byteCount += byteCount
 }
 
 // removeHeldWrites removes the oldest writes whose entries are all held or before firstIndex.

@@ -48,8 +48,7 @@ func (l *Log) canForward(target *follower, extent manifest.Extent, byteCount int
 
 func (l *Log) recordForwardedWrite(target *follower, extent manifest.Extent, byteCount int) {
 	target.recordNotice(l.buildNotice(), l.committedBytes)
-	target.sent.Add(extent)
-	target.tail.add(extent, byteCount, l.env.Clock.Now())
+	target.recordEntries(&target.tail, extent, byteCount, l.env.Clock.Now())
 	target.lastForwardedIndex = extent.Last
 }
 

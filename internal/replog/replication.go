@@ -137,8 +137,7 @@ func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex,
 			l.recordForwardedWrite(target, extent, byteCount)
 		}
 		l.sendWrite(f, class, write, byteCount)
-		f.sent.Add(extent)
-		queue.add(extent, byteCount, l.env.Clock.Now())
+		f.recordEntries(queue, extent, byteCount, l.env.Clock.Now())
 		budgetBytes -= byteCount
 	}
 	return false
