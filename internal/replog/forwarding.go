@@ -11,6 +11,10 @@ import (
 // that follower forwards its writes. On the field radio, that queue takes longer than the additional hop.
 const minForwardingExcessBytes = 96 << 10
 
+// maxForwarderBytes is the most that a forwarder's node may have uncommitted. A node with more is saturated itself, and
+// the bytes of two saturated nodes on a fast link differ at random by far more than minForwardingExcessBytes.
+const maxForwarderBytes = 2 * nodeWindowBytes
+
 // chooseForwarder returns the follower that should pass new entries on to the other one, and that other one. It returns
 // nil if the owner should send to both, which is one hop shorter and takes twice as much of its uplink.
 //
@@ -25,7 +29,7 @@ func (l *Log) chooseForwarder() (forwarder, target *follower) {
 		forwarder, target = target, forwarder
 	}
 	if l.service.uncommittedBytes-getUncommittedBytes(forwarder) < minForwardingExcessBytes ||
-		!l.allowsForwarding(forwarder) || !l.allowsForwarding(target) {
+		getUncommittedBytes(forwarder) > maxForwarderBytes || !l.allowsForwarding(forwarder) || !l.allowsForwarding(target) {
 		return nil, nil
 	}
 	return forwarder, target

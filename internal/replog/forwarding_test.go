@@ -81,3 +81,17 @@ func TestOwnerStopsForwardingBetweenFollowersThatCannotReachEachOther(t *testing
 	c.waitUntil(maxTransferAllowance+6*time.Second, "the backlog is committed", func() bool { return owner.commitIndex == entryCount })
 	require.Equal(t, replicas, owner.listReplicas())
 }
+
+func TestSaturatedFollowersDoNotForward(t *testing.T) {
+	c, owner := startBacklog(t, backlogEntriesPerSecond)
+	c.waitForForwardedWrite()
+	log := owner.log
+	log.service.uncommittedBytes = 4 * maxForwarderBytes
+	for followerBytes, isForwardingExpected := range map[int64]bool{maxForwarderBytes: true, 2 * maxForwarderBytes: false} {
+		for _, f := range log.followers {
+			log.peers.get(f.member.Name).uncommittedBytes = followerBytes
+		}
+		forwarder, _ := log.chooseForwarder()
+		require.Equal(t, isForwardingExpected, forwarder != nil, "followers with %d uncommitted bytes", followerBytes)
+	}
+}
