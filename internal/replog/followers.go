@@ -7,6 +7,7 @@ import (
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/replog/manifest"
 )
 
@@ -161,10 +162,7 @@ func (l *Log) reviewFollowers() {
 		if existing := l.findFollower(candidate.Name); existing != nil {
 			return l.isFull(existing)
 		}
-		isExcluded := l.isDoubtful(candidate.Name) || l.hasTimedOutRecently(candidate.Name) || l.isTooFullForPlannedCopy(candidate.Name)
-		if isExcluded && l.canUnblockLog(candidate.Name) {
-			return false
-		}
+		isExcluded := !l.allowsPlannedCopy(candidate.Name)
 		if isExcluded && l.detector.Health(candidate.Name) != detector.Failed {
 			l.service.reviewAlarm.FireWithin(reviewRetryDelay)
 		}
@@ -204,14 +202,33 @@ func (l *Log) isDoubtful(name string) bool {
 		observed.usageTime > oldest && !hasRoom(observed.usage, l.RetainedBytes())
 }
 
-// canUnblockLog reports whether a follower's disk takes no checkpoint or no repair, and the named node's would. The log
-// must then not wait for a node with ample space: half-written checkpoints may be all that fills that disk, and without
-// the repair, a further loss can destroy data.
-func (l *Log) canUnblockLog(name string) bool {
-	freeBytes := computeFreeBytes(l.peers.get(name).usage, repairPercent) - l.RetainedBytes()
-	return l.detector.Health(name) == detector.Alive && slices.ContainsFunc(l.followers, func(f *follower) bool {
-		return freeBytes > 0 && l.isAlmostFull(l.peers.get(f.member.Name).usage) || freeBytes > MaxEntryBytes && l.refusesRepair(f)
-	})
+// allowsPlannedCopy reports whether a planned change may make the named node a follower.
+func (l *Log) allowsPlannedCopy(name string) bool {
+	observed := l.peers.get(name)
+	limitBytes, isBlocked := l.computeCopyLimit(observed.usage)
+	hasSpace := l.RetainedBytes() < limitBytes
+	if isBlocked && hasSpace {
+		return l.detector.Health(name) == detector.Alive
+	}
+	isUsageStale := observed.usageTime <= l.env.Clock.Now()-observationLifetime
+	return (hasSpace || isUsageStale) && !l.isDoubtful(name) && !l.hasTimedOutRecently(name)
+}
+
+// computeCopyLimit returns how many bytes a planned change may add to a disk, which depends on the reason for the change.
+//
+// isBlocked means that a follower's disk takes no checkpoint or no repair. The log must then not wait for a node with ample
+// space: half-written checkpoints may be all that fills that disk, and without the repair, a further loss can destroy data.
+func (l *Log) computeCopyLimit(usage platform.DiskUsage) (limitBytes int64, isBlocked bool) {
+	switch {
+	case slices.ContainsFunc(l.followers, func(f *follower) bool { return l.isAlmostFull(l.peers.get(f.member.Name).usage) }):
+		return computeFreeBytes(usage, repairPercent), true
+	case slices.ContainsFunc(l.followers, l.refusesRepair):
+		return computeFreeBytes(usage, repairPercent) - MaxEntryBytes, true
+	case slices.ContainsFunc(l.followers, l.isDraining):
+		return maxDiskBytes, false
+	default:
+		return computeFreeBytes(usage, plannedCopyPercent), false
+	}
 }
 
 // hasTimedOutRecently keeps a congested follower, which still answers probes, from being replaced and taken back in turn.
@@ -219,14 +236,9 @@ func (l *Log) hasTimedOutRecently(name string) bool {
 	return l.env.Clock.Now()-l.peers.get(name).timeoutTime < 2*reviewRetryDelay
 }
 
-func (l *Log) isTooFullForPlannedCopy(name string) bool {
-	isDraining := func(f *follower) bool {
-		node, found := l.service.control.State().Node(f.member.Name)
-		return found && node.Status == controlstate.NodeDraining
-	}
-	observed := l.peers.get(name)
-	return observed.usageTime > l.env.Clock.Now()-observationLifetime &&
-		computeFreeBytes(observed.usage, plannedCopyPercent) < l.RetainedBytes() && !slices.ContainsFunc(l.followers, isDraining)
+func (l *Log) isDraining(f *follower) bool {
+	node, found := l.service.control.State().Node(f.member.Name)
+	return found && node.Status == controlstate.NodeDraining
 }
 
 // hasAnsweredRecently is false for the nodes that fell silent together with a follower that has timed out.
