@@ -91,6 +91,7 @@ func (d *Detector) runTick() {
 	now := d.env.Clock.Now()
 	if now-d.nextTickAt > 2*heartbeatInterval {
 		d.observer.holdReports(now)
+		d.timing.recordTickDelay(now-d.nextTickAt, now)
 		d.nextTickAt = now
 	}
 	d.scheduleTick(d.nextTickAt + heartbeatInterval)

@@ -315,3 +315,25 @@ func TestMinorityOfVotersDoesNotRaiseTheTimeoutOfTheOthers(t *testing.T) {
 	}
 	require.Equal(t, 1100*time.Millisecond, fleet.detectors["n000"].timing.getTimeout())
 }
+
+func TestFleetThatLacksCPUTimeEvictsNobodyAndThenDetectsQuickly(t *testing.T) {
+	fleet := startFieldFleet(t)
+	for round := range 20 {
+		for index, host := range fleet.Hosts() {
+			duration := 200 * time.Millisecond
+			if round >= 2 && index == round {
+				duration *= 4
+			}
+			start := fleet.DrawDuration(time.Second)
+			fleet.After(start, host.Pause)
+			fleet.After(start+duration, host.Resume)
+		}
+		fleet.RunFor(2 * time.Second)
+	}
+	require.Empty(t, fleet.listFailedNames())
+
+	fleet.StartFades()
+	fleet.RunFor(maxSampleAge + maxAdvertisementAge)
+	fleet.Disconnect(suspect)
+	fleet.waitForVerdicts(500*time.Millisecond, suspect)
+}

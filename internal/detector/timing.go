@@ -40,7 +40,7 @@ const (
 )
 
 // timing derives the timeout from what this node measures: it is the longest of a baseline from round-trip time,
-// jitter and loss, of the timeout learned from silences that ended, and of the median that voters advertise.
+// jitter and loss, of the timeout learned from silences and stalls, and of the median that voters advertise.
 type timing struct {
 	network platform.Network
 	// lowerBound and upperBound limit the timeout.
@@ -50,6 +50,7 @@ type timing struct {
 	lossRate float64
 
 	samples           []silenceSample
+	stalls            stallHistory
 	learnedTimeout    time.Duration
 	advertisements    []advertisement
 	advertisedTimeout time.Duration
@@ -127,6 +128,14 @@ func (t *timing) recordSilence(sample silenceSample) {
 	t.updateLearnedTimeout(sample.endedAt)
 }
 
+// recordTickDelay learns from a tick that ran delay after its deadline.
+func (t *timing) recordTickDelay(delay, now time.Duration) {
+	if delay >= minStall {
+		t.stalls.addStall(stall{duration: delay, endedAt: now})
+		t.updateLearnedTimeout(now)
+	}
+}
+
 // updateLearnedTimeout sets the learned timeout a tenth above the longest usual silence. It disregards the nodes with
 // the very longest ones, at least one, so that neither one bad radio nor a few short outages slow every failover.
 // Nor does an episode of long silences, once samplesPerOutlier shorter ones have followed it.
@@ -137,11 +146,11 @@ func (t *timing) updateLearnedTimeout(now time.Duration) {
 		longestByNode[sample.name] = max(longestByNode[sample.name], sample.duration)
 	}
 	descending := slices.SortedFunc(maps.Values(longestByNode), func(a, b time.Duration) int { return cmp.Compare(b, a) })
-	t.learnedTimeout = 0
+	t.learnedTimeout = t.stalls.computeTimeout(now)
 	if outlierCount := 1 + len(t.samples)/samplesPerOutlier; outlierCount < len(descending) {
 		recent := t.samples[max(0, len(t.samples)-samplesPerOutlier):]
 		longestRecent := slices.MaxFunc(recent, func(a, b silenceSample) int { return cmp.Compare(a.duration, b.duration) })
 		// The fewer samples need a wider margin.
-		t.learnedTimeout = min(descending[outlierCount]*11/10, longestRecent.duration*12/10)
+		t.learnedTimeout = max(t.learnedTimeout, min(descending[outlierCount]*11/10, longestRecent.duration*12/10))
 	}
 }

@@ -1,0 +1,36 @@
+package detector
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// minStall is the least delay of a tick that counts as a stall.
+	minStall    = minToleratedFade / 2
+	maxStallAge = 10 * time.Second
+	// stallTimeoutFactor allows for the longest stall of any node, which this node cannot measure.
+	stallTimeoutFactor = 5
+)
+
+// stallHistory holds the recent delays of this node's own ticks, longest first.
+//
+// A node that lacks CPU time sends its heartbeats late. The cause is usually common to many nodes, such as the recovery
+// from a power cut, and each false verdict then adds to the load. Their silences are learned only after those verdicts.
+type stallHistory []stall
+
+type stall struct{ duration, endedAt time.Duration }
+
+func (h *stallHistory) addStall(added stall) {
+	*h = append(*h, added)
+	slices.SortStableFunc(*h, func(a, b stall) int { return cmp.Compare(b.duration, a.duration) })
+}
+
+// computeTimeout disregards the longest stall, because one pause of a process is no sign of overload.
+func (h *stallHistory) computeTimeout(now time.Duration) time.Duration {
+	if *h = slices.DeleteFunc(*h, func(s stall) bool { return now-s.endedAt > maxStallAge }); len(*h) < 2 {
+		return 0
+	}
+	return stallTimeoutFactor * (*h)[1].duration
+}
