@@ -63,7 +63,14 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 		first.AfterSequence, stream.streamSequence = new(q.receivedSequence), q.receivedSequence
 	}
 	c.mutex.Unlock()
-	err := runStream(attempt, c.client.rpc.ConsumeStream, first, stream.waitForRequest, stream.handleResponse)
+	nextRequest := func(ctx context.Context) *furrowv1.ConsumeStreamRequest {
+		// A stream that has been replaced meanwhile must not acknowledge results at which its successor starts.
+		if request := stream.waitForRequest(ctx); attempt.gate.waitUntilOpen(ctx) {
+			return request
+		}
+		return nil
+	}
+	err := runStream(attempt, c.client.rpc.ConsumeStream, first, nextRequest, stream.handleResponse)
 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -222,9 +222,7 @@ func runStream[Request, Response any, ResponsePointer interface {
 	sender.Go(func() {
 		// Receive reports the cause of a failed Send.
 		for request := first; request != nil && stream.Send(request) == nil && attempt.gate.waitUntilOpen(ctx); {
-			if request = nextRequest(ctx); !attempt.gate.waitUntilOpen(ctx) {
-				break
-			}
+			request = nextRequest(ctx)
 		}
 		_ = stream.CloseRequest()
 	})

@@ -26,7 +26,9 @@ func newBacklogPacer(now time.Time, silence time.Duration, backlogBytes int) bac
 }
 
 func (b *backlogPacer) recordSent(now time.Time, size int) {
-	if b.burstBytes += size; b.burstBytes < backlogBurstBytes || b.burstBytes >= b.remainingBytes || !now.Before(b.endTime) {
+	b.burstBytes += size
+	isLastBurst := b.remainingBytes-b.burstBytes <= backlogBurstBytes/2
+	if b.burstBytes < backlogBurstBytes || isLastBurst || !now.Before(b.endTime) {
 		return
 	}
 	b.nextBurstTime = now.Add(b.endTime.Sub(now) * time.Duration(b.burstBytes) / time.Duration(b.remainingBytes))

@@ -20,6 +20,8 @@ const (
 	maxProbeBytes       = maxExpressBytes
 	probeBytesPerSecond = 512 << 10
 	probeBurstBytes     = 32 << 10
+	// A short urgent lane is repeated too, for urgentProbeRoundTrips, from a second budget of the same size.
+	urgentProbeRoundTrips = 8
 	// smallMessageBytes covers the replies of the protocols, which cost little to repeat in every probe.
 	smallMessageBytes = 256
 )
@@ -230,7 +232,8 @@ func (p *peer) selectProbeSpans(now time.Time) (copies []span) {
 // separate, so that it cannot displace express messages.
 func (p *peer) selectUrgentProbeSpans(now time.Time) (copies []span) {
 	urgent := &p.lanes[laneUrgent]
-	if !p.path.IsStalled() || !p.hasShortUrgentLane() || !p.transport.urgentProbeBudget.take(now, urgent.sentBytes) {
+	mayBeFade := p.path.IsStalled() && now.Sub(p.flight.progressTime) < urgentProbeRoundTrips*p.estimateRTT()
+	if !mayBeFade || !p.hasShortUrgentLane() || !p.transport.urgentProbeBudget.take(now, urgent.sentBytes) {
 		return nil
 	}
 	for _, sent := range p.flight.spans {
