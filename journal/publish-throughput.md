@@ -1,6 +1,7 @@
 # Publish throughput on loopback
 
-The goal is about 60,000 acknowledged 4 KiB messages a second on three nodes. It is missed: we reach about 25,000.
+The goal is twice JetStream's rate of acknowledged 4 KiB messages on three nodes, first estimated as 60,000 a second. One
+pipeline meets it with 2.7 times JetStream's rate. Six pipelines miss it with 1.4 times.
 
 ## With QUIC streams between nodes
 
@@ -64,3 +65,73 @@ One pipeline is unchanged. **Six pipelines probably lost 10-13%.** Both medians 
 only because of the first run on each machine; `1e30a29` was slower in all eight later pairs. CPU time fell with the
 rate, which suggests more waiting and no higher cost per message. The cause was not traced, and the changes between the
 two commits were not measured separately.
+
+## Three bottlenecks
+
+We profiled on 8 cores, and measured each candidate behind a temporary switch on 32 cores. Rates are medians in thousands
+of messages a second. Each series had a fresh machine, and equal runs differed by up to 20%, so gains below 10% are uncertain.
+
+| Series, runs each | Variant | 1 pipeline | 6 pipelines |
+| --- | --- | --- | --- |
+| 1, three | No change | 35.4 | 48.9 |
+| | Only **reuse of the WAL's buffers** | 35.1 | 55.6 |
+| | Only **`fallocate` instead of prewriting** | 34.3 | 51.0 |
+| | Only receive offload on the API socket | 34.9 | 47.1 |
+| | Only no forwarding; only batches of 384 KiB | | 51.1; 50.6 |
+| | The first three changes, which are the base of series 2 | 35.4 | 54.9 |
+| 2, three | Fewer calls of `QueuedBytes`; large batches; no forwarding | | 50.6; 56.8; 67.3 |
+| | Those three together | 33.7 | 70.7 |
+| | The same without `fallocate`; without receive offload | | 65.7; 71.3 |
+| | The same with zero-copy decoding; also with the transport's flush outside the event loop | | 78.3; 80.0 |
+| 3, four | Base of series 2, batches sized by rate, **no forwarding through a saturated node** | 32.0 | |
+| | With **request bodies in writes of 64 KiB** | 52.1 | 65.9 |
+| | That without receive offload | 52.2 | 71.6 |
+| | That with batches of 32 KiB; with no forwarding at all; with fewer calls of `QueuedBytes` | | 68.1; 69.2; 72.7 |
+| | That with zero-copy decoding of log batches; of all other messages | | 73.8; 69.2 |
+| | That with the flush outside the event loop | 50.6 | |
+| 4, six | The four changes in bold, which we kept | | 70.7 |
+| | With 512 MiB of garbage instead of 128, which doubles RSS | | 71.2 |
+| | With decryption outside the transport's mutex; also with fewer calls that take that mutex | | 72.6; 74.8 |
+| | Also with zero-copy decoding, batches sized by rate and the flush outside the event loop | | 88.6 |
+
+1. **One pipeline waited for its client.** The gateway held only 0.6 MiB of the producer's 8 MiB. The HTTP/3 library copies a
+   request body 8 KiB at a time, and each write waits for the connection's goroutine.
+2. **Six pipelines forwarded for each other.** Each log had about 3.4 MiB uncommitted, so equally loaded nodes differed by
+   more than the threshold of 96 KiB. Forwarding probably caused the earlier regression, but disabling it alone gave only
+   4%; the large gain needs the WAL changes. We had suspected `setWeight` and the second call of `sendTail`; neither
+   was among the profile's expensive functions.
+3. **The WAL regrew its buffers** after each small commit, which was 35% of the nodes' allocated bytes. Prewriting took 15% of
+   their CPU time. Both changes apply only above 16 MiB/s, so a node on a radio is unaffected.
+
+The result, measured like the previous section, in four runs after one warm-up:
+
+| Pipelines | Commit | Furrow, messages/s in run order | Median | JetStream in the same runs | Ratio of medians |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `f9dbbc5` | 34,540; 33,438; 32,894; 34,175 | 33,807 | 21,393; 20,558; 19,021; 21,717 | 1.61 |
+| 1 | `8331137` | 51,781; 51,473; 50,191; 52,449 | 51,627 | 18,854; 20,260; 19,440; 19,317 | 2.66 |
+| 6 | `f9dbbc5` | 46,869; 45,246; 42,210; 46,942 | 46,058 | 44,864; 49,501; 47,295; 47,569 | 0.97 |
+| 6 | `8331137` | 67,411; 68,468; 67,839; 72,584 | 68,154 | 43,265; 48,402; 49,387; 48,007 | 1.41 |
+
+With six pipelines, the event loop is now about 97% busy. In series 2 it waited for the transport's mutex for over a quarter of
+the time. The last row of series 4 is the next step, at about 1.8 times JetStream. Its prototypes were not kept: zero-copy
+decoding lets a retained name keep a whole message in memory, and the transport changes were not tested on the radio.
+
+### Effect on the radio
+
+`field_small` ran with seeds 2, 3 and 4 concurrently on 32 cores. All six runs passed without a false failover.
+
+| Commit | Failover p50, ms | Failover p99, ms | Maximum latency, s | Radio amplification | RSS, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `97df94c`, before | 681; 688; 680 | 3,129; 1,031; 1,288 | 4.3; 2.1; 3.4 | 4.12; 4.02; 3.99 | 57; 56; 56 |
+| `8331137`, after | 690; 673; 672 | 4,163; 1,258; 1,101 | 5.7; 3.2; 12.0 | 4.10; 4.05; 4.01 | 57; 56; 56 |
+
+The medians are unchanged. Three runs cannot show whether the higher tails are noise.
+
+Seed 2 **failed** at `8331137` on 8 cores that other work shared, with a load average of 37: 28 false failovers, 97 MiB of RSS,
+and 9 tasks that had not recovered 60 s after the load ended, one of them in `data_unavailable`. CPU starvation is the likely
+cause, but we did not trace it or run the earlier commit under that load.
+
+### One decayed sum
+
+The send windows of the client and the log now share `decay.Sum`. The client's exponential decay overestimated by 58% a
+log that commits one window a second, which an existing test caught. Both now use the log's linear decay.
