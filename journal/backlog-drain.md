@@ -58,3 +58,8 @@ ran alone, at the 100 to 200 messages a second of its own links. A trace of each
 
 The margin is usually 10-15% on unsaturated hosts, and was 2% for one later seed. On filling disks, about 90% of the third stage's bytes have no replica on their consumer,
 so they cross the radio a third time. Not tried: a longer checkpoint interval during a catch-up, which would save about 4%.
+
+While the consumers are stalled, a repair can wait for minutes: seeds 505 to 509 had a p99 of 13 to 69 s, and maxima of 41 to 176 s. In a
+trace of seed 508, all four repairs older than 10 s had a new owner that lacked closed entries, on a disk at 82-83%. Copies pass through the
+owner, which accepts none above 82%. A higher level was rejected: from 85%, the tasks that would free the disk lose their reserve. Passing
+entries on without storing them would work, and is not built.

@@ -35,6 +35,20 @@ every 10 ms (`go test -v -run Streams ./client`):
 The last figure is above the 700 ms target for the median failover. Shorter keepalives would reduce it and cost packets
 on each of 2,000 streams; that was not measured.
 
+## Moving a consumer
+
+After a failover, the consumer must move from the new owner to the next standby. The client closed its old stream at the first response
+of the new one, which is only a route. Results follow when that node has located the owner, committed the cursor and subscribed, up to
+390 ms later. The 15 ms above came from fake nodes that subscribe at once.
+
+The first fix kept the consumer on the owner for 4 s. If the owner failed in that time, the client needed its silence timeout. We take
+that for the cause of the one or two samples per `field_peak` whose delivery came 0.5 to 1.1 s after the commit, without having traced one.
+
+The client now moves at once, and reads the old stream for one more silence timeout. With a subscription that takes 400 ms, the longest
+pause fell from 403 ms to under 40. The old stream sends no acknowledgement, which could trim the results at which the new one starts.
+Rejected on paper: switching at the first result. The old stream's acknowledgements would then have to wait for a result that a caller
+without credit never gets.
+
 ## Which node a producer uses
 
 Producers first used the standby, which then already held the unacknowledged messages at a failover. It forwarded each

@@ -24,7 +24,7 @@ p99 cannot be below about 800 ms.
 | **Fence while the assignment is in consensus** (`843791c`) | `field_small`, concurrent runs: the fence phase fell from 84 to 1 ms and the manifest from 108 to 67, but p50 only from 856 to 813, because replay and the first input were no longer hidden |
 | **Sessions instead of connections** ([Sealed packets](transport-sealed-packets.md)) | `field_small` p50 685 with the row above, at a checkpoint factor of 2 and on a less loaded host |
 | **Publish to the owner** ([Client failover](client-failover.md)) | p50 708 to 679 on 14 nodes |
-| **Keep consumers on the new owner for 4 s** | The assignment also named a new standby, and clients moved there at once. Commit to receipt took up to 390 ms. Not measured alone |
+| Keep consumers on the new owner for 4 s; [replaced](client-failover.md#moving-a-consumer) | The assignment also named a new standby, and clients moved there at once. Commit to receipt took up to 390 ms. Not measured alone |
 | **Start repair and checkpoints 11 round trips after a failure** | Upstream owners repaired to the new owner while it needed its downlink. Not measured alone |
 | Commit a small state instead of the published input (`3bd4da2`) | **Reverted** in `6ee2bb6`. It saved bytes and lost nothing, but the testbed rightly reported P1: the acknowledged message itself was on no disk |
 
@@ -73,17 +73,50 @@ Until `d65de02`, all tuning used seed 3, and it has the best figures.
 
 ## Late verdicts
 
-Open. The slowest failovers fell from 3.0-4.3 s to 1.4-2.4 s without a stalled host, but the p99 of seeds 3 and 32 rose. Three of the
-last five runs had late verdicts: a median of 420 to 448 ms instead of 390, and a p99 of 641 to 804 instead of under 500.
+Three of five runs at `3890b7c` and `55b284b` had a median verdict of 420 to 448 ms instead of 390, and a p99 of 641 to 804.
 
-We first blamed stalls at the start, which the detector had learned, and made it [forget them sooner](failure-detection.md). That
-did not end it. In seed 32, late verdicts occur throughout the run, no node was falsely declared failed, and no host passed 84% CPU.
-From suspicion to verdict, most voters took 130 to 400 ms. Three that decided only 4 to 8 cases each, and so probably voted only
-briefly, always took 350 to 500 ms. That suggests that a new voter has too long a timeout, which its probes may then advertise to the
-others. The next step is to log each term of the timeout with each verdict.
+We guessed twice. First we blamed stalls at the start, and made the detector forget them after 40 further silences. That did not
+end it. Then we noticed three voters that always took 350 to 500 ms from suspicion to verdict, and decided only 4 to 8 cases each.
+We took them for new voters.
 
-Not excluded: `8e9a598`, which tells all voters of each suspicion; and the VMs, which lost 100 to 400 CPU seconds each to other
-tenants within 15 minutes.
+They had voted for minutes. They decided little because others were faster, and they logged 20 to 40 suspicions where others logged
+over 300. Their timeout [could not fall](failure-detection.md#a-timeout-that-could-not-fall). Counting the log lines of each voter
+would have shown that in the first run.
+
+## The tail: recovery from a fade
+
+With verdicts on time, the p99 is a failover that meets a fade: 660 ms, up to 300 ms of fade, and the recovery. We listed each slow
+sample with the fades of its nodes. One commit came 119 ms after the end of a follower's fade, and one manifest round took 155 ms
+instead of 85 after the new owner's own. The transport's fade test had shown 65 ms, but with one small message on an idle link.
+
+`measureFadesUnderLoad` fades a node for 280 ms while it exchanges 6 Mbit/s with 22 peers. Medians of 40 urgent messages of 12 KiB in
+each direction, in virtual time; each row adds to the one above.
+
+| Change, ms | Sent during the fade, from its end: out / in | Sent 80 ms after it: out / in | Data p99 |
+| --- | --- | --- | --- |
+| None | 240 / 128 | 216 / 116 | 440 |
+| An urgent lane of up to 32 KiB ignores the congestion windows | 135 / 142 | 44 / 116 | 438 |
+| Probes repeat that lane, for eight round trips | 56 / 24 | 51 / 120 | 443 |
+| **Each peer spreads its backlog over a third of the silence** | 52 / 24 | 53 / 60 | 399 |
+| Over half instead; rejected, because a failover's first input is the last of a backlog | 58 / 18 | 52 / 41 | 401 |
+| Retransmissions wait for the uplink's pacer instead; rejected | 55 / 22 | 49 / 119 | 465 |
+
+All peers resume together, and filled the faded node's radio queue, which has no priorities. The price of spreading is paid on an idle
+link: the last of two to four waiting messages arrives 118-148 ms after the fade instead of 60. The copies raise the traffic to four dead
+peers from 4.5 to 6.2 Mbit/s in the first second.
+
+Rejected on paper: a node that hears anybody again retransmits to everybody. That would save 55 ms, but the burst would queue ahead of the
+heartbeats and probe replies that prevent its own verdict.
+
+Whole nodes: 45 of them, with a fade per node every 10 s and a loss every 3 s; about 500 failovers a run, on separate machines at the
+same time. The second row also has the [overlapping streams](client-failover.md#moving-a-consumer).
+
+| Seeds 10 to 14 | Failover p99, ms | Pooled p50 / p99 | Latency p99, ms |
+| --- | --- | --- | --- |
+| `a44febc` | 1,281, 1,331, 1,105, 1,148, 1,688 | 681 / 1,244 | 1,381, 1,377, 1,309, 1,402, 1,341 |
+| `97df94c` | 1,090, 1,128, 1,097, 1,054, 1,321 | 680 / 1,124 | 1,298, 1,400, 1,281, 1,339, 1,324 |
+
+An earlier pair, one after the other on a shared host, showed the opposite: 1,161 and 1,406 ms.
 
 ## Takeovers without a replica
 
@@ -150,3 +183,8 @@ Two of those four reported P1 for one message each. The testbed's file system re
 fsync, although the write already survived a power cut during it. Until now, the copy to another standby would have hidden that.
 A power cut or crash now reports those writes, and the six later runs had no violation. We found this by reading the code, and did not
 trace the two messages.
+
+Later runs took up to 37 s, and we blamed the weighting of backlogs. The host's CPU matters more. Half the cluster with half the load
+resumes after 6.9 s on 8 cores, and after 34 and 37 s on 3. There, followers answer late, spares replace them, and each replacement
+costs a repair on a mast's full downlink. Waiting 1 s before adding a spare after a restart gave 33 and 42 s, on a host with other load,
+and was dropped.

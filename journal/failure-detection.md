@@ -83,6 +83,32 @@ Those rules let an episode through. In one `field_peak` run, nodes stalled while
 followed it. The learned value is now also at most 1.2 times the longest of the last 40 silences. With 1.1, the simulated
 field radio had 4 false verdicts in 773 fades, which failed its test.
 
+## A timeout that could not fall
+
+That limit did nothing where it was needed. Only a suspected silence is a sample, and a suspicion needed half the timeout. With a timeout
+above about 650 ms, no fade qualified, so the 40 samples never came, and the value stayed for ten minutes. Those voters' probes also entered
+a moving average at all others.
+
+The suspicion now needs half the baseline, and a node takes the median of the voters' values. In the simulated fleet, the timeout stayed
+at 885 ms after an episode of stalls, and now returns to under 400. Three of nine voters raised the others to 568 ms, and now not at all.
+
+## Nodes that lack CPU time
+
+After a power cut on a saturated host, heartbeats were late, and each false verdict added a failover and repairs to the load. The tasks
+ended on five of twelve masts, whose links then could not drain the backlog: `quorum_loss` (seed 507) and `field_small` (seed 2) missed
+their delivery deadlines on a host that also ran other tests. Learning from silences comes too late, and ignores the longest.
+
+A node can measure its own stalls without any verdict. If two ticks within 10 s are 150 ms late, its learned timeout is at least five times
+the second longest delay. A single pause changes nothing, and the median keeps a few slow voters from slowing the others.
+
+| `quorum_loss`, 60 nodes on 6 cores, which is too few; seeds 507, 508, 509 | False failovers | Delivered by the deadline |
+| --- | --- | --- |
+| Before | 110, 42, 25 | no, no, no |
+| With stalls (`98a20f2`) | 12, 7, 4 | **no**, yes, yes |
+
+On 8 cores, seed 510 had 1 and 2 false failovers, and passed both times. True verdicts take longer during an overload. The failover p99
+of these runs was 8.0, 9.6 and 12.3 s before, and 11.9, 4.5 and 3.6 s after. One overloaded node among idle voters is still evicted.
+
 ## Who may accuse
 
 A proposal from the minority side of a partition cannot commit, but it may commit when the partition heals, and would

@@ -16,6 +16,6 @@ kept such a machine 85% busy. The new transport saves about a fifth, so 600 node
   random nodes, the p99 was 7,973 before and 3,364 after; for the zone's catch-up, 15 s before and 31 s after.
 - `thousand_nodes` failed on 32 workers (`70d80b7`). The hosts were 83-95% busy before any fault. After 55 s, 381 false failovers
   followed each other, the voters' uplinks filled with control traffic, and 125 tasks had not recovered at the deadline. On 47
-  workers it passes. **A cluster that runs out of CPU amplifies its overload**; nothing limits the rate of verdicts yet.
+  workers it passes. **A cluster that runs out of CPU amplifies its overload**; [timeouts now follow stalls](failure-detection.md#nodes-that-lack-cpu-time), which reduces that.
 - Does the release binary keep its promises under faults that our wrappers did not inject? Only separate machines can lose
   power separately. On 12 of them [it did](../docs/performance.md#faults-from-outside-the-testbed).
