@@ -64,6 +64,10 @@ type fakeNode struct {
 	isDetached  atomic.Bool
 	streamCount int
 	onSubmit    func(*furrowv1.SubmitPipelineRequest) error
+	// prefersItself overrides preferredNode in this node's routes, like a standby that suspects the owner.
+	prefersItself bool
+	// acknowledgementCount counts the consumers' requests to this node that move a cursor.
+	acknowledgementCount int
 }
 
 func runWithCluster(t *testing.T, test func(t *testing.T, cluster *fakeCluster)) {
@@ -209,6 +213,9 @@ func (n *fakeNode) ConsumeStream(
 	creditBytes, acknowledged, hasCaughtUp := 0, uint64(0), false
 	handleRequest := func(request *furrowv1.ConsumeStreamRequest) error {
 		creditBytes += int(request.GetCreditBytes())
+		if request.GetAcknowledgeSequence() > 0 {
+			n.acknowledgementCount++
+		}
 		acknowledged = max(acknowledged, request.GetAcknowledgeSequence())
 		n.cursors[partition] = max(n.cursors[partition], acknowledged)
 		return nil
@@ -270,6 +277,9 @@ func serveFakeStream[Request, Response any, ResponsePointer interface {
 			var route *furrowv1.Route
 			if !time.Now().Before(keepaliveTime) {
 				route = &furrowv1.Route{PreferredAddress: n.nodes[n.preferredNode].address, FallbackAddress: n.nodes[2].address}
+				if n.prefersItself {
+					route.PreferredAddress = n.address
+				}
 				route.IsDetached = n.isDetached.Load()
 				keepaliveTime = time.Now().Add(wire.KeepaliveInterval)
 			}

@@ -124,6 +124,46 @@ func TestConsumerReadsPreviousStreamUntilNextNodeHasSubscribed(t *testing.T) {
 	})
 }
 
+func TestReplacedStreamSendsNoAcknowledgement(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		_, err := cluster.publishAll("", newMessages(1))
+		require.NoError(t, err)
+		consumer, err := cluster.newClient().NewConsumer(cluster.ctx, client.ConsumerConfig{Name: "reader", AcknowledgeInterval: time.Millisecond})
+		require.NoError(t, err)
+		result, err := consumer.Receive(cluster.ctx)
+		require.NoError(t, err)
+
+		cluster.runLocked(func() { cluster.preferredNode = 1 })
+		time.Sleep(500 * time.Millisecond)
+		consumer.Acknowledge(result)
+		time.Sleep(roundTripTime)
+		cluster.runLocked(func() {
+			require.Equal(t, partitionCount, cluster.nodes[0].streamCount, "replaced streams that are still open")
+			require.Equal(t, []int{0, 1}, []int{cluster.nodes[0].acknowledgementCount, cluster.nodes[1].acknowledgementCount})
+		})
+	})
+}
+
+func TestBackupStreamKeepsNoBatchAfterARefutedSuspicion(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		producer, err := cluster.newClient().NewProducer(cluster.ctx, client.ProducerConfig{})
+		require.NoError(t, err)
+		// setSuspicion returns the number of messages that the change makes the producer send.
+		setSuspicion := func(isOwnerSuspected bool) (receivedCount int) {
+			cluster.runLocked(func() { cluster.nodes[2].prefersItself, cluster.receivedCount = isOwnerSuspected, 0 })
+			time.Sleep(time.Second)
+			cluster.runLocked(func() { receivedCount = cluster.receivedCount })
+			return receivedCount
+		}
+		for range 2 {
+			require.NoError(t, producer.Publish(cluster.ctx, newMessage(0), nil))
+			time.Sleep(time.Second)
+			require.Zero(t, setSuspicion(true))
+			require.Zero(t, setSuspicion(false))
+		}
+	})
+}
+
 func TestProducerSendsToFallbackNodeThatPrefersItself(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		producer, err := cluster.newClient().NewProducer(cluster.ctx, client.ProducerConfig{})

@@ -155,6 +155,38 @@ func TestBacklogOfAFadeDoesNotDelayUrgentMessages(t *testing.T) {
 	})
 }
 
+func TestBacklogOfOneMessageIsNotPaced(t *testing.T) {
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		const fadeDuration = 290 * time.Millisecond
+		a, b := cluster.startPair()
+		a.deliverMessage(t, b, platform.ClassData, 100)
+		time.Sleep(time.Second)
+		b.radio.SetConnected(false)
+		index := a.sendMessage("b", platform.ClassData, backlogBurstBytes+1000)
+		time.Sleep(fadeDuration)
+		b.radio.SetConnected(true)
+		require.Less(t, b.waitForMessage(t, a, index).latency-fadeDuration, 110*time.Millisecond)
+	})
+}
+
+func TestOnlyAShortUrgentLanePassesAFullWindow(t *testing.T) {
+	link := radio.Conditions{RoundTripTime: 400 * time.Millisecond, BitsPerSecond: 20e6}
+	for _, urgentBytes := range []int{shortLaneBytes / 2, shortLaneBytes + 1} {
+		runInVirtualTime(t, link, func(t *testing.T, cluster *testCluster) {
+			a, b := cluster.startPair()
+			a.deliverMessage(t, b, platform.ClassData, 100)
+			time.Sleep(time.Second)
+			// The lost data fills the window until the first ack, one round trip after the fade.
+			a.radio.SetConnected(false)
+			a.sendMessage("b", platform.ClassData, maxOrderedBytes)
+			time.Sleep((urgentProbeRoundTrips + 1) * link.RoundTripTime)
+			a.radio.SetConnected(true)
+			latency := b.waitForMessage(t, a, a.sendMessage("b", platform.ClassUrgent, urgentBytes)).latency
+			require.Equal(t, urgentBytes < shortLaneBytes, latency < link.RoundTripTime, "%d urgent bytes took %v", urgentBytes, latency)
+		})
+	}
+}
+
 func TestSilentPeersDoNotSlowTheOthers(t *testing.T) {
 	runInVirtualTime(t, fieldLink, func(t *testing.T, cluster *testCluster) {
 		flows := cluster.startStar(8, false)
