@@ -59,3 +59,37 @@ failover path. They are now `ScheduleHandshake`, `EnsureSession` and `HasSession
 - Tasks run as the node's user, and can read its credentials.
 - The authority has no name constraints, so a browser that trusts `ca.pem` trusts its key for every site.
 - Some unexported methods are a bare verb whose noun is the receiver, such as `queue.push`. About 100 in the protocol code were renamed later.
+
+# Second review: f9dbbc5 to 279e66f
+
+Another model, which wrote none of the product code, read each change. It found no defect that loses data or gives a wrong
+answer, and no weakened test. The changed steps of a message and of a failover are in the packages that `docs/architecture.md`
+names. Its time of a suspicion was outdated, and is corrected.
+
+## Findings
+
+Each was reproduced in virtual time, and measured again after its fix (305564d).
+
+| Finding | f9dbbc5 | With the defect | Fixed |
+| --- | --- | --- | --- |
+| After a refuted suspicion, a producer's backup stream kept its next batch, and sent it first at the next failover. Publish after a batch of 1 MiB: | Not run | 592 ms | 244 ms |
+| The last packet of a backlog waited for nearly the whole pacing time. One message of 4,400 bytes, from the end of a fade: | 60 ms | 167 ms | 60 ms |
+| Urgent copies went to dead peers for seconds. Mbit/s to four of them, in each of the first three seconds: | 4.5, 2.0, 1.1 | 8.5, 6.1, 3.8 | 6.2, 2.0, 1.1 |
+
+## Tests
+
+The new tests caught six of eight mutations. They missed a replaced stream that keeps sending, and a short urgent lane that
+obeys the congestion window. Those two and the first two findings now have tests, each of which fails with its defect.
+
+`TestBacklogOfAFadeDoesNotDelayUrgentMessages` varies between runs. It passed 800 of 800. Its worst median was 61 ms against
+a limit of 90, and its worst p98 was 388 ms against 405.
+
+## Left as it is
+
+- Pacing also delays a backlog on an idle link. The last of 8 to 16 KiB arrives 118-148 ms after a fade, instead of about 60.
+- A timeout that was learned during an overload falls slowly. Four minutes after a simulated one, 24 of 30 nodes were still
+  above 500 ms, and the highest was at 851 ms.
+- One voter audits each learner, so the learner's median is usually that voter's value. Two stalls of 280 ms on the voter
+  raised it to 1.3 s for 10 s. That delays the replacement of a slow follower.
+- A task reported `data_unavailable` at the end of an overloaded `field_small` run of 8331137, although the three nodes that it
+  named were running. The cause was not traced. The state therefore does not prove that those nodes are lost.

@@ -164,3 +164,32 @@ Not solved:
 
 Finding 10 changed two tests that submitted to a sole voter: one case of `TestClusterRestartsAfterEveryNodeLosesPower`
 proposes instead, and `FuzzHandleEnvelope` records its seeds with three voters.
+
+# Third check: detector timeouts, pacing after fades and publish throughput
+
+Another model, which wrote none of the product code, repeated the audit on 279e66f, after the fixes of the second
+[design review](design-review.md).
+
+## Method
+
+The brief and the documents have no new promise, so the list, the checker and the faults are unchanged, and so is what they
+leave unchecked. The binary was built like a release: without cgo, with `-trimpath`, and stripped.
+
+- The faults reach the new code of the client and the WAL. An instrumented build of 8331137 drained 215 replaced streams and
+  allocated 202 WAL files in one run with large messages (seed 400). There is no radio, so pauses stand in for fades.
+- The checks can fail. The 21 damaged histories each give their violation. Two defects were planted in 279e66f, and each
+  violated four promises: a consumer that keeps the duplicates of overlapping streams, and a task that keeps duplicate publishes.
+
+## Runs
+
+Seeds 401-408 were new, and each ran once in each scenario, at a load average of 3 to 11 on 8 cores.
+
+| Scenario | Runs | Faults | Acknowledged messages | Slowest acknowledgement, s | Result |
+| --- | --- | --- | --- | --- | --- |
+| Seven nodes | 8 | 88 | 55,997 | 8.4 | Passed. |
+| Three nodes | 8 | 104 | 84,896 | 18.9 | Passed. |
+| Four nodes | 8 | 104 | 78,959 | 7.4 | Passed. |
+| Five nodes, large messages | 8 | 128 | 98,582 | 11.0 | Passed. |
+
+Every published message was acknowledged, and arrived once and in order. No node logged a panic. Three nodes acknowledge
+nothing while one is absent, and the run with 18.9 s had consecutive faults of about that length.
