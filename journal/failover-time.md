@@ -68,6 +68,10 @@ abandoned with the tighter balancing of [Radio load](radio-load.md), and one whe
 | `55b284b` | 33 | 705 / 1,050 | 2,743 | 4 | 59 | 54 |
 | `55b284b` | 34 | 674 / 1,026 | 4,538 | 32 | 62 | 53 |
 | `55b284b` | 32 | 744 / 1,163 | 3,267 | 0 | 60 | 53 |
+| `97df94c`, with a trace of fades | 32 | 661 / 899 | 2,934 | 0 | 59 | 53 |
+| `279e66f` | 3 | 666 / 883 | 2,976 | 1 | 61 | 55 |
+| `279e66f` | 33 | 669 / 907 | 2,886 | 0 | 59 | 55 |
+| `279e66f` | 34 | 662 / 876 | 3,070 | 0 | 59 | 55 |
 
 Until `d65de02`, all tuning used seed 3, and it has the best figures.
 
@@ -116,7 +120,19 @@ same time. The second row also has the [overlapping streams](client-failover.md#
 | `a44febc` | 1,281, 1,331, 1,105, 1,148, 1,688 | 681 / 1,244 | 1,381, 1,377, 1,309, 1,402, 1,341 |
 | `97df94c` | 1,090, 1,128, 1,097, 1,054, 1,321 | 680 / 1,124 | 1,298, 1,400, 1,281, 1,339, 1,324 |
 
-An earlier pair, one after the other on a shared host, showed the opposite: 1,161 and 1,406 ms.
+`degraded_radio` gained too, but not enough. Seeds 505 and 506 had a p99 of 4.8 and 4.1 s at `98a20f2`, and 507 to 509 had 5.3, 5.8 and 5.6 s at
+`279e66f`. Before, five seeds ranged from 4.5 to 7.7 s. `field_small` (seeds 2 and 505, alternating) went from 3.6 and 2.1 s to 1.7 and 1.3 s.
+
+An earlier pair of the 45-node runs, one after the other on a shared host, showed the opposite: 1,161 and 1,406 ms.
+
+## What is left of catch-up
+
+In the traced run of seed 32, the p95 of catch-up was 1.6 s, and ten of 1,245 samples exceeded 3 s. All ten belong to the 80 busiest of the 1,000
+pipelines. Two had a second failure, and the other eight a further fade on one of their nodes, mostly just before a result that took 1.0 to 1.3 s.
+The median latency is 600 ms, and a fade adds up to 300 and its recovery about 100. A quiet pipeline rarely has a message in that instant.
+
+So the margin can only come from a lower usual latency. Not tried: followers that acknowledge to the consumer too, which would save
+one hop of 30 ms per stage.
 
 ## Takeovers without a replica
 
