@@ -51,3 +51,35 @@ false failover, or left a task unavailable. Each had 58 node losses and 503 to 5
 
 The median failover p99 is that of `3129ad9`. Repair is still 13% slower than the baseline's, and the fullest disk holds
 about 20 MiB more. The failover of 2,067 ms was not traced.
+
+## The same comparison at `279e66f`
+
+The command and the order are the same. Each run had 58 node losses and 491 to 524 failovers. **The first run of each
+commit saturated the CPUs**, and the baseline's failed.
+
+| Run | Failover p50 / p99 / max, ms | Latency p99 / max | Catch-up p99 / max | Repair p99 | RSS; disk, MiB | CPU s |
+| --- | --- | --- | --- | --- | --- | --- |
+| Baseline 1 | 3,253 / 14,051 / 38,785 | 36,038 / 49,996 | 65,330 / 80,154 | 14,496 | 143; 84 | 3,333 |
+| `279e66f` 1 | 6,124 / 55,231 / 80,156 | 124,755 / 146,980 | 118,850 / 126,885 | 33,605 | 78; 136 | 3,359 |
+| Baseline 2 | 803 / 1,356 / 1,952 | 1,270 / 2,996 | 4,400 / 17,986 | 3,595 | 86; 80 | 2,623 |
+| `279e66f` 2 | 642 / 861 / 1,015 | 1,007 / 1,862 | 2,674 / 3,115 | 3,739 | 58; 84 | 1,708 |
+| Baseline 3 | 780 / 1,413 / 1,517 | 1,308 / 3,922 | 4,083 / 43,392 | 3,387 | 94; 72 | 2,401 |
+| `279e66f` 3 | 640 / 892 / 1,482 | 1,008 / 2,240 | 2,571 / 3,057 | 3,599 | 59; 88 | 1,713 |
+
+| Run | Amplification | Cores | False failovers | Violations | Unavailable tasks | Peak CPU use | vCPU wait for the host, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Baseline 1 | 4.82 | 18.5 | 16 | 4 | 0 | 100% | 82 |
+| `279e66f` 1 | 5.03 | 19.5 | 10 | 0 | 2 | 100% | 301 |
+| Baseline 2 | 3.90 | 21.7 | 1 | 0 | 0 | 93% | 309 |
+| `279e66f` 2 | 3.76 | 14.0 | 2 | 0 | 0 | 75% | 146 |
+| Baseline 3 | 3.90 | 19.8 | 1 | 0 | 0 | 80% | 6 |
+| `279e66f` 3 | 3.76 | 14.1 | 0 | 0 | 0 | 59% | 1 |
+
+Cores are CPU seconds over the measured time: 180 and 172 s in the first runs, and about 121 s in the others.
+
+- The saturation was not traced, and the logs were not kept. It affected both commits in consecutive runs, which suggests
+  the shared host. The vCPU wait does not confirm that: it was highest in baseline run 2, whose figures are normal.
+- In run 1, `279e66f` delivered every result, with a median latency of 44 s. The baseline left 110 results undelivered.
+  Its first violation was of liveness: a consumer failed with `CONFLICT` on trimmed results. We did not read the other three.
+- In runs 2 and 3, the failover p99 is within the range of `1e30a29`, and the catch-up p99 is below it (2,747-2,955 ms).
+  The slowest catch-up fell from 5.0-9.1 s to 3.1 s. Repair is 4-6% slower than the baseline's.

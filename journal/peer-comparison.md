@@ -73,3 +73,32 @@ had a median of 35% and a maximum of 79%. The [results](../docs/performance.md#p
   within the range of these runs, so they neither show nor exclude a regression.
 - Three JetStream clusters timed out with `output 0 is missing` before their fault, so runs 1 and 3 exited with status 1.
   New clusters supplied those samples. The cause was not traced. Furrow and Flink had no error.
+
+## The same comparison at `279e66f`
+
+The same command ran three times on 32 cores, for 376 to 396 s each. CPU use had medians of 32-37% and a maximum of 78%.
+
+| Failover p50 / p99 / max, ms (false failovers) | Furrow | Flink, 500 ms | Flink, 1 s | JetStream | Ratio of p99 to the better Flink |
+| --- | --- | --- | --- | --- | --- |
+| With fades, run 1 | 600 / 834 / 1,060 (0) | 1,037 / 1,648 / 1,729 (5) | 1,529 / 1,976 / 2,364 (0) | 5,300 / 9,327 / 10,893 (1) | 1.98 |
+| Run 2 | 594 / 826 / 828 (0) | 1,056 / 2,082 / 2,599 (6) | 1,571 / 2,193 / 4,440 (0) | 5,356 / 9,600 / 13,515 (2) | 2.52 |
+| Run 3 | 602 / 709 / 710 (0) | 1,040 / 2,908 / 3,018 (9) | 1,543 / 2,365 / 2,430 (0) | 6,239 / 13,391 / 16,039 (0) | 3.34 |
+| Pooled p50 / p99 | 598 / 826 | 1,045 / 2,712 | 1,549 / 2,364 | 5,666 / 13,353 | 2.86 |
+| Without fades, run 1 | 545 / 654 / 711 (0) | 916 / 1,330 / 1,670 (1) | 1,417 / 1,579 / 1,811 (0) | 5,714 / 9,215 / 9,328 (0) | 2.03 |
+| Run 2 | 546 / 670 / 689 (0) | 934 / 1,098 / 1,201 (0) | 1,437 / 1,625 / 1,712 (0) | 5,497 / 11,874 / 13,649 (0) | 1.64 |
+| Run 3 | 540 / 658 / 681 (0) | 934 / 1,176 / 1,186 (4) | 1,442 / 1,772 / 1,991 (0) | 5,510 / 9,231 / 10,935 (0) | 1.79 |
+| Pooled p50 / p99 | 543 / 670 | 926 / 1,201 | 1,431 / 1,714 | 5,582 / 9,551 | 1.79 |
+
+Two JetStream clusters without fades timed out with `output 0 is missing` before their fault, so run 3 exited with
+status 1. New clusters supplied those samples. Furrow and Flink had no error.
+
+Before each of these runs, `f9dbbc5` ran only its Furrow measurements (`-run '^failover/.*/furrow'`), with no error or false failover:
+
+| `f9dbbc5`; failover p50 / p99 / max, ms | Run 1 | Run 2 | Run 3 | Pooled p50 / p99 |
+| --- | --- | --- | --- | --- |
+| With fades | 589 / 740 / 927 | 592 / 727 / 730 | 595 / 711 / 758 | 594 / 730 |
+| Without fades | 540 / 620 / 629 | 539 / 650 / 681 | 538 / 654 / 663 | 540 / 651 |
+
+**`279e66f` is not faster on this workload.** Its pooled medians are 3-4 ms higher, and its p99 is 96 ms higher with fades
+and 19 ms without. With fades, 4 of its 300 samples exceed 800 ms, against 1. The conditions differ: without the peers,
+`f9dbbc5` ran at 8% CPU use. So these runs neither show nor exclude a regression of the tail.
