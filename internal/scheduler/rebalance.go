@@ -23,9 +23,6 @@ const (
 	nodesPerMove = 15
 	// churnLoadFactor is the multiple of the mean load from which a node is relieved while the cluster is not quiet.
 	churnLoadFactor = 1.35
-	// overloadFactor is the multiple of the mean load from which a node gives away several tasks in one round. When most
-	// nodes of a class fail briefly, the others own all its tasks, and their links cannot carry that.
-	overloadFactor = 2
 	// processWarmupTime is how long the target of a stage with started standbys gets to start its instance.
 	processWarmupTime = 30 * time.Second
 )
@@ -50,16 +47,11 @@ func (r *rebalancer) startRound() {
 	planner := r.newPlanner()
 	var moves []move
 	for _, source := range r.chooseSources(planner, nodes) {
-		for tasks := r.drawCandidates(source); len(moves) <= len(nodes)/nodesPerMove; {
-			planned, found := planRebalancingMove(planner, tasks, isQuiet)
-			if !found {
-				break
-			}
+		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
 			moves = append(moves, planned)
-			if float64(planner.GetOwnedLoad(source.Member.Name)) <= overloadFactor*planner.ComputeMeanLoad(planner.Task(planned.task)) {
-				break
-			}
-			tasks = slices.DeleteFunc(tasks, func(task *controlstate.Task) bool { return task.ID == planned.task })
+		}
+		if len(moves) > len(nodes)/nodesPerMove {
+			break
 		}
 	}
 	r.activeMoveCount = len(moves)

@@ -248,19 +248,6 @@ func TestRebalancingFillsNewNodesGraduallyAndEnds(t *testing.T) {
 	fleet.requireNoActivity(time.Minute)
 }
 
-func TestOverloadedNodesGetAllMovesOfARound(t *testing.T) {
-	fleet := startFleet(t, 1, 1, 1, nil)
-	fleet.createPipeline(&furrowv1.StageSpec{Name: "a", Parallelism: 40})
-	fleet.RunFor(time.Second)
-	for range 4*nodesPerMove - 1 {
-		fleet.AddNode()
-	}
-	countOwned := func() int { return len(fleet.state.TasksOwnedBy(fleet.Hosts()[0].Name)) }
-	require.True(t, fleet.RunUntil(time.Minute, func() bool { return countOwned() < 40 }))
-	fleet.RunFor(20 * time.Second)
-	require.Less(t, countOwned(), 25)
-}
-
 // runChurn fails and returns random nodes, and then checks that the fleet converges.
 func runChurn(t *testing.T, seed uint64) *testFleet {
 	fleet := startSurveyFleet(t, seed)
