@@ -45,9 +45,10 @@ func newDecider(env platform.Env, state *controlstate.State, timing *timing, hea
 func (d *decider) isVoter() bool { return slices.Contains(d.state.Voters(), d.env.Self) }
 
 func (d *decider) getThresholds() thresholds {
+	timeout := d.timing.getTimeout()
 	return thresholds{
-		timeout:          d.timing.getTimeout(),
-		suspicionTimeout: min(d.timing.getBaseline(), d.timing.getTimeout()) / 2,
+		timeout:          timeout,
+		suspicionTimeout: min(d.timing.getBaseline(), timeout) / 2,
 		roundTripTime:    d.timing.getRoundTripTime(),
 		reportLifetime:   2*reportInterval + probeInterval + d.timing.getJitterAllowance(),
 	}

@@ -169,21 +169,15 @@ func TestTimeoutAdaptsToFadesThatRoundTripTimeDoesNotPredict(t *testing.T) {
 
 func TestOutagesThatEndDoNotInflateTimeout(t *testing.T) {
 	fleet := startFieldFleet(t)
-	disconnectFor := func(duration time.Duration, names ...string) {
-		fleet.Disconnect(names...)
-		fleet.RunFor(duration)
-		fleet.Reconnect(names...)
-		fleet.RunFor(2 * time.Second)
-	}
 	for range 20 {
-		disconnectFor(time.Second+fleet.DrawDuration(time.Second), fleet.DrawNames(1)...)
+		fleet.runOutage(time.Second+fleet.DrawDuration(time.Second), 2*time.Second, fleet.DrawNames(1)...)
 	}
-	disconnectFor(550*time.Millisecond, "n010", "n011", "n012", "n013", "n014", "n015")
+	fleet.runOutage(550*time.Millisecond, 2*time.Second, "n010", "n011", "n012", "n013", "n014", "n015")
 	require.Less(t, fleet.getLongestTimeout(), 350*time.Millisecond)
 
 	fleet = startFieldFleet(t)
 	for range 10 {
-		disconnectFor(550*time.Millisecond, suspect)
+		fleet.runOutage(550*time.Millisecond, 2*time.Second, suspect)
 	}
 	require.Less(t, fleet.getLongestTimeout(), 350*time.Millisecond)
 }
@@ -283,20 +277,13 @@ func TestSameSeedGivesSameTraffic(t *testing.T) {
 
 func TestTimeoutReturnsToBaselineAfterAnEpisodeOfStalls(t *testing.T) {
 	fleet := startFieldFleet(t)
-	disconnectFor := func(duration time.Duration) {
-		names := fleet.DrawNames(1)
-		fleet.Disconnect(names...)
-		fleet.RunFor(duration)
-		fleet.Reconnect(names...)
-		fleet.RunFor(500 * time.Millisecond)
-	}
 	for index := range 60 {
-		disconnectFor(500*time.Millisecond + time.Duration(index)*5*time.Millisecond)
+		fleet.runOutage(500*time.Millisecond+time.Duration(index)*5*time.Millisecond, 500*time.Millisecond, fleet.DrawNames(1)...)
 	}
 	require.Greater(t, fleet.getLongestTimeout(), 800*time.Millisecond)
 
 	for range 400 {
-		disconnectFor(250 * time.Millisecond)
+		fleet.runOutage(250*time.Millisecond, 500*time.Millisecond, fleet.DrawNames(1)...)
 	}
 	require.Less(t, fleet.getLongestTimeout(), 400*time.Millisecond)
 }

@@ -80,6 +80,14 @@ func (f *testFleet) measureDetection(faultCount int) []time.Duration {
 	return delays
 }
 
+// runOutage disconnects the named nodes for duration, and then runs for recoveryTime.
+func (f *testFleet) runOutage(duration, recoveryTime time.Duration, names ...string) {
+	f.Disconnect(names...)
+	f.RunFor(duration)
+	f.Reconnect(names...)
+	f.RunFor(recoveryTime)
+}
+
 func (f *testFleet) hasRecentVerdict(name string) bool {
 	return slices.ContainsFunc(f.verdicts, func(v recordedVerdict) bool {
 		return v.node.Member.Name == name && f.Now()-v.time < time.Second
