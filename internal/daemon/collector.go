@@ -24,6 +24,14 @@ const (
 	largeHeapBytes = 24 << 20
 	// busyGarbageBytes keeps busyGCPercent from multiplying a heap that holds large messages.
 	busyGarbageBytes = 128 << 20
+
+	// The collector may use maxCollectorShare of the CPU time, and toleratedExcessTime more in a burst. Each further
+	// excessTimePerMiB raises the memory limit by 1 MiB. Back-to-back collections would otherwise stall the event loop until
+	// the node is declared failed, just when it takes over the tasks of another.
+	maxCollectorShare   = 0.1
+	toleratedExcessTime = 60 * time.Millisecond
+	excessTimePerMiB    = 10 * time.Millisecond
+	maxExcessTime       = time.Second
 )
 
 // startCollectorTuning adapts the garbage collector after each collection. An operator's GOGC or GOMEMLIMIT disables it.
@@ -46,10 +54,13 @@ func tuneCollector(policy *collectorPolicy) {
 }
 
 // collectorPolicy keeps a node within memoryBudgetBytes while that costs little CPU, and trades memory for CPU while
-// the node is busy. The limit always stays above the live heap, so the collector never runs continuously.
+// the node is busy.
 type collectorPolicy struct {
 	rateStart heapSample
 	isBusy    bool
+	// excessTime is the collector's time beyond maxCollectorShare, up to lastSample.
+	excessTime time.Duration
+	lastSample heapSample
 	// percent and limitBytes are the runtime's current settings.
 	percent    int
 	limitBytes int64
@@ -60,12 +71,17 @@ func (p *collectorPolicy) chooseSettings(sample heapSample) (percent int, limitB
 		rate := float64(sample.allocatedBytes-p.rateStart.allocatedBytes) / elapsed.Seconds()
 		p.isBusy, p.rateStart = rate >= busyBytesPerSecond || p.isBusy && rate > idleBytesPerSecond, sample
 	}
+	allowedTime := time.Duration(maxCollectorShare * float64(sample.time.Sub(p.lastSample.time)))
+	p.excessTime = min(max(0, p.excessTime+sample.collectorTime-p.lastSample.collectorTime-allowedTime), maxExcessTime)
+	p.lastSample = sample
+
 	usedBytes := sample.overheadBytes + sample.liveBytes
 	if p.isBusy {
 		return busyGCPercent, usedBytes + max(sample.liveBytes, busyGarbageBytes)
 	}
 	garbageBytes := max(sample.liveBytes/4, 2*(sample.liveBytes-largeHeapBytes))
-	return defaultGCPercent, max(memoryBudgetBytes, usedBytes+garbageBytes)
+	extraBytes := int64(max(0, p.excessTime-toleratedExcessTime)/excessTimePerMiB) << 20
+	return defaultGCPercent, max(memoryBudgetBytes, usedBytes+garbageBytes) + extraBytes
 }
 
 type heapSample struct {
@@ -74,6 +90,8 @@ type heapSample struct {
 	allocatedBytes, liveBytes int64
 	// overheadBytes is the stacks and the runtime's metadata, which count toward the memory limit.
 	overheadBytes int64
+	// collectorTime is cumulative, and the mean over the runtime's processors.
+	collectorTime time.Duration
 }
 
 func readHeapSample() heapSample {
@@ -85,9 +103,16 @@ func readHeapSample() heapSample {
 		{Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/cpu/classes/gc/total:cpu-seconds"},
 	}
 	metrics.Read(samples)
 	getValue := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	heapBytes := getValue(3) + getValue(4) + getValue(5) + getValue(6)
-	return heapSample{time: time.Now(), allocatedBytes: getValue(0), liveBytes: getValue(1), overheadBytes: getValue(2) - heapBytes}
+	return heapSample{
+		time:           time.Now(),
+		allocatedBytes: getValue(0),
+		liveBytes:      getValue(1),
+		overheadBytes:  getValue(2) - heapBytes,
+		collectorTime:  time.Duration(samples[7].Value.Float64()*float64(time.Second)) / time.Duration(runtime.GOMAXPROCS(0)),
+	}
 }

@@ -33,3 +33,20 @@ func TestOnlySustainedAllocationRaisesGCPercent(t *testing.T) {
 		require.Equal(t, step.expectedPercent, percent, "step %d", index)
 	}
 }
+
+func TestMemoryLimitRisesWhileCollectionsRunBackToBack(t *testing.T) {
+	var policy collectorPolicy
+	sample := heapSample{liveBytes: 20 << 20}
+	runCollections := func(count int, interval time.Duration) (limitBytes int64) {
+		for range count {
+			sample.time, sample.collectorTime = sample.time.Add(interval), sample.collectorTime+15*time.Millisecond
+			_, limitBytes = policy.chooseSettings(sample)
+		}
+		return limitBytes
+	}
+	require.EqualValues(t, memoryBudgetBytes, runCollections(100, 200*time.Millisecond))
+	require.EqualValues(t, memoryBudgetBytes, runCollections(3, 20*time.Millisecond))
+	require.EqualValues(t, memoryBudgetBytes+7<<20, runCollections(7, 20*time.Millisecond))
+	runCollections(10_000, 20*time.Millisecond)
+	require.EqualValues(t, memoryBudgetBytes, runCollections(12, time.Second))
+}
