@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
@@ -16,8 +17,9 @@ const (
 	maxLoopbackBytes = 64 << 20
 	// messageOverheadBytes is charged for each queued message, so that empty messages are bounded too.
 	messageOverheadBytes = 96
-	// dispatchBytes is how much the inbox delivers before it lets the event loop run its timers.
+	// After dispatchBytes or dispatchTime, the inbox lets the event loop run its timers, which send the heartbeats.
 	dispatchBytes = 1 << 20
+	dispatchTime  = 20 * time.Millisecond
 )
 
 type handler = func(from ident.Member, payload []byte)
@@ -104,7 +106,7 @@ func (b *inbox) push(d delivery, class platform.Class) {
 
 // dispatchMessages runs on the event loop.
 func (b *inbox) dispatchMessages() {
-	for budget := dispatchBytes; budget > 0; {
+	for budget, startTime := dispatchBytes, time.Now(); budget > 0 && time.Since(startTime) < dispatchTime; {
 		next, handle, ok := b.takeNext()
 		if !ok {
 			return

@@ -1,0 +1,31 @@
+package transport
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/platform"
+)
+
+func TestSlowHandlersYieldToTheEventLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var events []func()
+		queue := newInbox(func(event func()) { events = append(events, event) })
+		handledCount := 0
+		queue.setHandler(platform.ServiceLog, func(ident.Member, []byte) {
+			handledCount++
+			time.Sleep(dispatchTime / 2)
+		})
+		for range 5 {
+			queue.push(delivery{service: platform.ServiceLog}, platform.ClassData)
+		}
+		for index, expectedCount := range []int{2, 4, 5} {
+			events[index]()
+			require.Equal(t, expectedCount, handledCount)
+		}
+	})
+}
