@@ -88,6 +88,9 @@ func (p *peer) handleAck(received ack, flags byte, now time.Time) {
 	if !hasProgress {
 		return
 	}
+	for id := range laneCount {
+		p.addQueuedBytes(-p.lanes[id].releaseAcked())
+	}
 	if silence := now.Sub(f.progressTime); p.path.IsStalled() && silence > 3*p.estimateRTT() {
 		f.backlog = newBacklogPacer(now, silence, p.queuedBytes)
 	}
@@ -95,9 +98,6 @@ func (p *peer) handleAck(received ack, flags byte, now time.Time) {
 	p.path.SetStalled(false)
 	if p.forwardRTT > 0 {
 		p.path.RecordAck(now, ackedBytes, p.forwardRTT, p.smoothedRTT)
-	}
-	for id := range laneCount {
-		p.addQueuedBytes(-p.lanes[id].releaseAcked())
 	}
 	p.recordReachable()
 }
@@ -211,19 +211,27 @@ func (m *outgoingMessage) isWorthProbing(isFirstProbe bool) bool {
 	return m.lane == laneExpress || len(m.payload) <= smallMessageBytes || isFirstProbe && m.lane < laneBulk
 }
 
+// iterateUnackedCopies yields a copy of each span in flight that no other packet has delivered.
+func (f *flight) iterateUnackedCopies(yield func(span) bool) {
+	for _, sent := range f.spans {
+		if sent.isOriginal() && !sent.isAcked() && !yield(span{message: sent.message, interval: sent.interval, isCopy: true}) {
+			return
+		}
+	}
+}
+
 func (p *peer) selectProbeSpans(now time.Time) (copies []span) {
 	probeBytes := 0
-	for _, sent := range p.flight.spans {
-		if !sent.isOriginal() || sent.isAcked() || !sent.message.isWorthProbing(!p.path.IsStalled()) {
+	for copied := range p.flight.iterateUnackedCopies {
+		if !copied.message.isWorthProbing(!p.path.IsStalled()) {
 			continue
 		}
-		size := sent.length() + maxFragmentHeaderBytes
+		size := copied.length() + maxFragmentHeaderBytes
 		if probeBytes >= maxProbeBytes || !p.transport.probeBudget.take(now, size) {
 			break
 		}
 		probeBytes += size
-		sent.isCopy = true
-		copies = append(copies, sent.span)
+		copies = append(copies, copied)
 	}
 	return copies
 }
@@ -236,10 +244,9 @@ func (p *peer) selectUrgentProbeSpans(now time.Time) (copies []span) {
 	if !mayBeFade || !p.hasShortUrgentLane() || !p.transport.urgentProbeBudget.take(now, urgent.sentBytes) {
 		return nil
 	}
-	for _, sent := range p.flight.spans {
-		if sent.isOriginal() && sent.message.lane == laneUrgent {
-			sent.isCopy = true
-			copies = append(copies, sent.span)
+	for copied := range p.flight.iterateUnackedCopies {
+		if copied.message.lane == laneUrgent {
+			copies = append(copies, copied)
 		}
 	}
 	return copies
