@@ -14,6 +14,11 @@ const (
 	// substituteSampleSize is small because the control state does not record substitutes. A node that looks idle would
 	// otherwise collect them without ever looking busier.
 	substituteSampleSize = 2
+	// A node is overloaded when its roles as owner and standby exceed minOverload, and overloadFactor times the mean of
+	// meanLoadSampleSize nodes.
+	minOverload        = controlstate.MaxLoad
+	overloadFactor     = 2
+	meanLoadSampleSize = 24
 )
 
 // The costs of a follower that has no other role in the task. Each outweighs all earlier ones and any load.
@@ -29,7 +34,7 @@ const (
 //
 // The first choice is the task's standby, which then holds the log at failover. The second is the consumer's owner,
 // whose replica doubles as the delivery. Only these two are worth a repair: any other current follower stays while it
-// is usable. The membership is scanned only when a follower is missing.
+// is usable and not overloaded. The membership is scanned only when a follower is missing.
 func (p *Policy) RankFollowers(task ident.TaskID, current []ident.Member, isExcluded func(ident.Member) bool) []ident.Member {
 	p.refreshMembership()
 	choice := followerChoice{policy: p, current: current, isExcluded: isExcluded}
@@ -42,7 +47,7 @@ func (p *Policy) RankFollowers(task ident.TaskID, current []ident.Member, isExcl
 		choice.addConsumer(task)
 	}
 	for _, member := range current {
-		if p.state.IsLive(member) {
+		if p.state.IsLive(member) && len(choice.chosen) < followerCount && !isOverloaded(p.state, member.Name) {
 			choice.addPreferred(member.Name)
 		}
 	}
@@ -145,10 +150,28 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 		if cost == 0 {
 			conflictFreeCount++
 		}
-		if isNewcomer && (best.node == nil || cost <= best.cost) {
-			cost += 1 + getVoterLoad(state, name) + sumLoads(state.TasksOwnedBy(name)) + sumLoads(state.TasksWithStandby(name))
+		if (best.node == nil || cost <= best.cost) && (isNewcomer || isOverloaded(state, name)) {
+			cost += 1 + getVoterLoad(state, name) + sumRoleLoads(state, name)
 		}
 		best.offer(node, cost, key.Score(name))
 	}
 	return best.node
+}
+
+// isOverloaded keeps a node that sheds its tasks from remaining a follower of them all.
+func isOverloaded(state *controlstate.State, name string) bool {
+	load := sumRoleLoads(state, name)
+	if load <= minOverload {
+		return false
+	}
+	nodes, key, sampleLoad := state.Nodes(), rendezvous.NewKey("load", name), 0
+	sampleCount := min(len(nodes), meanLoadSampleSize)
+	for offset := range sampleCount {
+		sampleLoad += sumRoleLoads(state, nodes[permuteIndex(key, offset, len(nodes))].Member.Name)
+	}
+	return load*sampleCount > overloadFactor*sampleLoad
+}
+
+func sumRoleLoads(state *controlstate.State, name string) int {
+	return sumLoads(state.TasksOwnedBy(name)) + sumLoads(state.TasksWithStandby(name))
 }

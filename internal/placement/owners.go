@@ -25,20 +25,28 @@ func (p *Planner) ChooseOwner(task *controlstate.Task) *controlstate.Node {
 	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool { return node.Member != task.Owner }))
 }
 
-// ChooseLessLoadedOwner returns a stable node whose owned load is at most maxLoad, and on which task would be
-// spread at least as well as now, or nil. The task's owner must have a record.
+// ChooseLessLoadedOwner is ChooseEquallySpreadOwner among the stable nodes whose owned load is at most maxLoad.
 func (p *Planner) ChooseLessLoadedOwner(task *controlstate.Task, maxLoad int) *controlstate.Node {
+	return p.ChooseEquallySpreadOwner(task, func(name string) bool { return p.getCondition(name) == Stable && p.GetOwnedLoad(name) <= maxLoad })
+}
+
+// ChooseEquallySpreadOwner returns another allowed node that is not suspected, and on which task would be spread at least
+// as well as now, or nil. The task's owner must have a record.
+func (p *Planner) ChooseEquallySpreadOwner(task *controlstate.Task, isAllowed func(name string) bool) *controlstate.Node {
 	owner, _ := p.state.Node(task.Owner.Name)
 	rateConflict := p.newOwnerConflictRater(task)
 	currentConflict := rateConflict(owner)
 	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool {
 		name := node.Member.Name
-		return node != owner && p.getCondition(name) == Stable && p.GetOwnedLoad(name) <= maxLoad && rateConflict(node) <= currentConflict
+		return node != owner && p.getCondition(name) < Suspected && isAllowed(name) && rateConflict(node) <= currentConflict
 	}))
 }
 
 // GetOwnedLoad returns the total load of the tasks of the named node, planned ones included.
 func (p *Planner) GetOwnedLoad(name string) int { return p.getLoad(name).owned }
+
+// GetStandbyLoad returns the total load of the tasks whose standby is the named node, planned ones included.
+func (p *Planner) GetStandbyLoad(name string) int { return p.getLoad(name).standby }
 
 // ComputeMeanLoad returns the mean of GetOwnedLoad over the nodes that are eligible for task.
 func (p *Planner) ComputeMeanLoad(task *controlstate.Task) float64 {

@@ -219,3 +219,21 @@ func BenchmarkRankFollowers(b *testing.B) {
 		c.policy.RankFollowers(producerTask, current, nil)
 	}
 }
+
+func TestOverloadedSubstituteIsReplaced(t *testing.T) {
+	c := newAssignedCluster(20)
+	c.assignTask(consumerTask, 0, 1)
+	c.connected = listMembers(8, 9)
+	require.Equal(t, listMembers(1, 8), c.policy.RankFollowers(consumerTask, listMembers(1, 8), nil))
+
+	const taskCount = 40
+	c.applyOperation(controlstate.CreatePipeline{ID: 2, Spec: &furrowv1.PipelineSpec{
+		Name: "q", Stages: []*furrowv1.StageSpec{{Name: "a", Parallelism: taskCount}},
+	}})
+	for partition := range taskCount {
+		c.assignTask(ident.NewTaskID(2, 0, partition), 8, 1)
+	}
+	followers := c.policy.RankFollowers(consumerTask, listMembers(1, 8), nil)
+	require.Equal(t, newMember(1), followers[0], "the standby stays")
+	require.NotEqual(t, newMember(8), followers[1])
+}

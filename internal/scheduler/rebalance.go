@@ -35,6 +35,8 @@ type rebalancer struct {
 	mover           *mover
 	activeMoveCount int
 	nextSourceIndex int
+	// overloadedNodes holds the nodes that shed a role in the last round.
+	overloadedNodes map[string]bool
 }
 
 // startRound acts on one voter only, because concurrent rounds would choose the same targets.
@@ -45,16 +47,26 @@ func (r *rebalancer) startRound() {
 	nodes := placement.ListUpNodes(r.state)
 	isQuiet := !r.history.hasChangeWithin(quietJoinWindow) && !r.history.hasFailureWithin(quietFailureWindow)
 	planner := r.newPlanner()
-	var moves []move
-	for _, source := range r.chooseSources(planner, nodes) {
-		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
-			moves = append(moves, planned)
-		}
+	sources := r.chooseSources(planner, nodes)
+	shedding := newSheddingPlan(planner, r.overloadedNodes)
+	shedding.shedTasks(r.listMovableTasks(r.state.TasksOwnedBy, sources...))
+	shedding.shedStandbys(r.listMovableTasks(r.state.TasksWithStandby, sources...))
+	r.overloadedNodes = shedding.shedNodes
+	for _, change := range shedding.standbyChanges {
+		r.activeMoveCount++
+		r.mover.submitOperation(change, func(error) { r.activeMoveCount-- })
+	}
+
+	moves := shedding.moves
+	for _, source := range sources {
 		if len(moves) > len(nodes)/nodesPerMove {
 			break
 		}
+		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
+			moves = append(moves, planned)
+		}
 	}
-	r.activeMoveCount = len(moves)
+	r.activeMoveCount += len(moves)
 	for _, planned := range moves {
 		warmupTime := replicaWarmupTime
 		if placement.FindStage(r.state, planned.task).GetStandby() {
@@ -78,33 +90,53 @@ func (r *rebalancer) chooseSources(planner *placement.Planner, nodes []*controls
 	return sources
 }
 
-// drawCandidates returns a random range of the tasks of source.
-func (r *rebalancer) drawCandidates(source *controlstate.Node) []*controlstate.Task {
-	tasks := slices.DeleteFunc(slices.Clone(r.state.TasksOwnedBy(source.Member.Name)), func(task *controlstate.Task) bool {
+func (r *rebalancer) listMovableTasks(listTasks func(name string) []*controlstate.Task, sources ...*controlstate.Node) (tasks []*controlstate.Task) {
+	for _, source := range sources {
+		tasks = append(tasks, listTasks(source.Member.Name)...)
+	}
+	return slices.DeleteFunc(tasks, func(task *controlstate.Task) bool {
 		return placement.FindStage(r.state, task.ID).GetStandby() && r.history.hasChangeWithin(startedStandbyQuietWindow)
 	})
+}
+
+// drawCandidates returns a random range of the tasks of source.
+func (r *rebalancer) drawCandidates(source *controlstate.Node) []*controlstate.Task {
+	tasks := r.listMovableTasks(r.state.TasksOwnedBy, source)
 	if len(tasks) > maxCandidateCount {
 		return tasks[r.env.Random.IntN(len(tasks)-maxCandidateCount+1):][:maxCandidateCount]
 	}
 	return tasks
 }
 
-// planRebalancingMove plans the move of the busiest of tasks whose owner is overloaded, and for which there is a
-// target. The target ends up with less load than the owner had, so every move reduces the imbalance and rebalancing ends.
+// planRebalancingMove plans the move of the busiest of tasks whose owner is overloaded, and for which there is a target.
 // Under churn, a task that is idle or not measured yet stays: its move relieves nothing, and its state may be large.
 func planRebalancingMove(planner *placement.Planner, tasks []*controlstate.Task, isQuiet bool) (planned move, found bool) {
-	for _, task := range slices.SortedStableFunc(slices.Values(tasks), func(a, b *controlstate.Task) int { return b.Load() - a.Load() }) {
+	for _, task := range sortBusiestFirst(tasks) {
 		load, threshold := planner.GetOwnedLoad(task.Owner.Name), planner.ComputeMeanLoad(task)
 		if !isQuiet {
 			threshold = churnLoadFactor*threshold + 2*controlstate.MinLoad
 		}
-		if float64(load) <= threshold || !isQuiet && task.Load() == controlstate.MinLoad {
+		if isMoving(planner, task) || float64(load) <= threshold || !isQuiet && task.Load() == controlstate.MinLoad {
 			continue
 		}
-		if target := planner.ChooseLessLoadedOwner(task, min(load-task.Load()-controlstate.MinLoad, load*3/4)); target != nil {
+		if target := planner.ChooseLessLoadedOwner(task, computeMaxTargetLoad(load, task)); target != nil {
 			planner.SetRoles(task.ID, target.Member, "")
 			return move{task: task.ID, target: target.Member.Name}, true
 		}
 	}
 	return move{}, false
+}
+
+func sortBusiestFirst(tasks []*controlstate.Task) []*controlstate.Task {
+	return slices.SortedStableFunc(slices.Values(tasks), func(a, b *controlstate.Task) int { return b.Load() - a.Load() })
+}
+
+// computeMaxTargetLoad returns the most load that a node may have to take a role for task from a node with sourceLoad. It
+// ends up with less than sourceLoad, so every change reduces the imbalance and rebalancing ends.
+func computeMaxTargetLoad(sourceLoad int, task *controlstate.Task) int {
+	return min(sourceLoad-task.Load()-controlstate.MinLoad, sourceLoad*3/4)
+}
+
+func isMoving(planner *placement.Planner, task *controlstate.Task) bool {
+	return planner.Task(task.ID).Owner != task.Owner
 }
