@@ -60,6 +60,9 @@ const (
 	ClassBulk
 )
 
+// CongestionPollInterval is shorter than the time that a congested path needs for its queue.
+const CongestionPollInterval = 20 * time.Millisecond
+
 // Message is a generated protobuf message.
 type Message interface {
 	SizeVT() int
@@ -101,6 +104,9 @@ type Network interface {
 	RoundTripTime(name string) time.Duration
 	// QueuedBytes returns the size of the messages to the named node that have not been transmitted yet.
 	QueuedBytes(name string) int
+	// IsCongested reports whether enough ClassData is queued to keep the path to the named node busy. A queued message
+	// cannot be withdrawn, so senders keep further payloads in their logs, and ask again after CongestionPollInterval.
+	IsCongested(name string) bool
 	// ThrottleInboundBulk asks all peers to send this node ClassBulk at a minimal rate, from now until duration has passed.
 	ThrottleInboundBulk(duration time.Duration)
 }

@@ -185,12 +185,17 @@ func (o *Outbox) scheduleAll() {
 	}
 }
 
-func (o *Outbox) scheduleSession(session *session) {
-	if !session.isScheduled && !session.isClosed {
+func (o *Outbox) scheduleSession(session *session) { o.scheduleSessionAfter(session, 0) }
+
+func (o *Outbox) scheduleSessionAfter(session *session, delay time.Duration) {
+	if session.isClosed {
+		return
+	}
+	if !session.isScheduled {
 		session.isScheduled = true
 		o.scheduled = append(o.scheduled, session)
-		o.flushAlarm.FireWithin(0)
 	}
+	o.flushAlarm.FireWithin(delay)
 }
 
 func (o *Outbox) flushSessions() {

@@ -129,6 +129,9 @@ func (s *session) advanceDelivery() {
 		s.sendDelivery(s.buildDelivery())
 		s.feed.fillQueue(s.getCredit())
 	}
+	if s.hasCreditedMessage() {
+		s.outbox.scheduleSessionAfter(s, platform.CongestionPollInterval)
+	}
 
 	// A session without credit is probed too, because the message that grants more may have been lost.
 	isStalled := s.getCredit() == 0 && s.feed.hasMore()
@@ -154,7 +157,17 @@ func (s *session) probeSubscriber() {
 	}
 }
 
-func (s *session) hasSendableMessage() bool { return len(s.feed.queue) > 0 && s.getCredit() > 0 }
+func (s *session) hasCreditedMessage() bool { return len(s.feed.queue) > 0 && s.getCredit() > 0 }
+
+func (s *session) hasSendableMessage() bool {
+	return s.hasCreditedMessage() &&
+		(s.canSendReference(s.feed.queue[0]) || !s.outbox.proxy.env.Network.IsCongested(s.subscriber.Name))
+}
+
+func (s *session) canSendReference(message steplog.Message) bool {
+	return s.payloadOffset == 0 && len(message.Payload) >= minReferenceBytes &&
+		message.Index > s.payloadIndex && s.outbox.log.HasReplica(s.subscriber.Name, message.Index)
+}
 
 func (s *session) buildDelivery() *proxypb.Delivery {
 	delivery := &proxypb.Delivery{TrimmedSequence: s.feed.trimmedSequence, NeedsProgress: s.needsProgress, Retention: s.retention}
@@ -175,8 +188,7 @@ func (s *session) buildDelivery() *proxypb.Delivery {
 func (s *session) takePart() *proxypb.Part {
 	message := s.feed.queue[0]
 	part := &proxypb.Part{Sequence: message.Sequence, Index: message.Index, Epoch: message.Epoch}
-	part.IsReference = s.payloadOffset == 0 && len(message.Payload) >= minReferenceBytes &&
-		message.Index > s.payloadIndex && s.outbox.log.HasReplica(s.subscriber.Name, message.Index)
+	part.IsReference = s.canSendReference(message)
 	if part.IsReference {
 		s.sentBytes += uint64(message.Size())
 		s.feed.pop()

@@ -77,6 +77,9 @@ func (n *Network) RoundTripTime(name string) time.Duration {
 // QueuedBytes returns the size of the queue of the route's first hop.
 func (n *Network) QueuedBytes(name string) int { return n.Network.QueuedBytes(n.findFirstHop(name)) }
 
+// IsCongested reports on the route's first hop.
+func (n *Network) IsCongested(name string) bool { return n.Network.IsCongested(n.findFirstHop(name)) }
+
 func (n *Network) findFirstHop(name string) string {
 	if path := n.routes[name]; path != nil && path.relay != "" {
 		return path.relay

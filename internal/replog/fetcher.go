@@ -15,6 +15,11 @@ const (
 	maxFetchBytes = 256 << 10
 	// maxReadAheadCount bounds the concurrent fetches that precede the calls of Log.Read.
 	maxReadAheadCount = 4
+	// maxFetchingLogCount logs fill a downlink. More would all finish later, and their replies would stay queued after their
+	// tasks have moved.
+	maxFetchingLogCount = 6
+	// maxTransferTime is how long a fetch waits for a source that answers probes.
+	maxTransferTime = 4 * maxTransferAllowance
 )
 
 // fetcher copies entries from other replicas to the local one, for adoption, repair and Log.Read. A fetch tries its
@@ -25,14 +30,16 @@ type fetcher struct {
 	*content
 	// listSources names the other nodes that should store the entry at index, the most promising first.
 	listSources func(index uint64) []string
-	fetches     []*fetch
+	// countFetchingLogs returns the number of this node's logs for which awaitsLargeReply holds.
+	countFetchingLogs func() int
+	fetches           []*fetch
 }
 
 // fetch asks for the entry at index, and for further ones within lastIndex and maxBytes.
 type fetch struct {
-	index, lastIndex uint64
-	maxBytes         int
-	isRepair         bool
+	index, lastIndex     uint64
+	maxBytes             int
+	isRepair, isAdoption bool
 	// prefersSecondSource spreads concurrent fetches over two uplinks.
 	prefersSecondSource bool
 	// done is set for Log.Read.
@@ -42,9 +49,11 @@ type fetch struct {
 	// source is the node of the last attempt. It is empty once every source has failed.
 	source        string
 	isUnavailable bool
-	// transferDeadline is how long source is awaited if it answers probes.
-	transferDeadline time.Duration
+	// transferDeadline is how long source is awaited if it answers probes. It gets the request again at repeatTime.
+	transferDeadline, repeatTime time.Duration
 }
+
+func (f *fetch) isLarge() bool { return !f.isAdoption && f.maxBytes >= maxFetchBytes }
 
 func (f *fetcher) startFetch(started *fetch) { f.fetches = append(f.fetches, started) }
 
@@ -102,6 +111,10 @@ func (f *fetcher) findUnavailable() (index uint64, found bool) {
 	return 0, false
 }
 
+func (f *fetcher) awaitsLargeReply() bool {
+	return slices.ContainsFunc(f.fetches, func(pending *fetch) bool { return pending.isLarge() && pending.source != "" })
+}
+
 func (f *fetcher) sendRequests() {
 	for position, pending := range f.fetches {
 		isDuplicate := slices.ContainsFunc(f.fetches[:position], func(earlier *fetch) bool {
@@ -110,33 +123,45 @@ func (f *fetcher) sendRequests() {
 		if isDuplicate || !f.hasPassed(pending.request.deadline) || f.extendDeadline(pending) {
 			continue
 		}
-		sources, timeout := f.listSources(pending.index), maxRetryDelay
-		if pending.prefersSecondSource && len(sources) > 1 && f.detector.Health(sources[1]) == detector.Alive {
-			sources[0], sources[1] = sources[1], sources[0]
+		if pending.isLarge() && pending.request.attemptCount == 0 && !f.awaitsLargeReply() && f.countFetchingLogs() >= maxFetchingLogCount {
+			f.alarm.FireWithin(platform.CongestionPollInterval)
+			continue
 		}
-		attempt := pending.request.attemptCount
-		pending.source, pending.isUnavailable = "", attempt > len(sources)
-		if attempt < len(sources) {
-			pending.source, sources = sources[attempt], sources[attempt:attempt+1]
-			if !pending.isRepair {
-				timeout = 2 * computeReplyTimeout(f.env, pending.source)
-				pending.transferDeadline = f.env.Clock.Now() + maxTransferAllowance
-				f.peers.sendProbe(pending.source)
-			}
-		}
-		f.recordAttempt(&pending.request, timeout)
+		f.askNextSource(pending)
+	}
+}
 
-		epoch, runEnd := f.layout.FindRun(pending.index)
-		message := &replogpb.Message{Body: &replogpb.Message_Read{Read: &replogpb.Read{
-			EntryEpoch: epoch,
-			FirstIndex: pending.index,
-			LastIndex:  min(pending.lastIndex, runEnd, f.layout.FindHeld(f.localExtents(), pending.index)-1),
-			MaxBytes:   uint32(min(max(pending.maxBytes, 0), maxFetchBytes)),
-			IsBulk:     pending.isRepair,
-		}}}
-		for _, source := range sources {
-			f.sendMessage(source, platform.ClassUrgent, message)
+func (f *fetcher) askNextSource(pending *fetch) {
+	sources, timeout := f.listSources(pending.index), maxRetryDelay
+	if pending.prefersSecondSource && len(sources) > 1 && f.detector.Health(sources[1]) == detector.Alive {
+		sources[0], sources[1] = sources[1], sources[0]
+	}
+	attempt := pending.request.attemptCount
+	pending.source, pending.isUnavailable = "", attempt > len(sources)
+	if attempt < len(sources) {
+		pending.source, sources = sources[attempt], sources[attempt:attempt+1]
+		if !pending.isRepair {
+			timeout = 2 * computeReplyTimeout(f.env, pending.source)
+			pending.transferDeadline = f.env.Clock.Now() + maxTransferTime
+			f.peers.sendProbe(pending.source)
 		}
+	}
+	f.recordAttempt(&pending.request, timeout)
+	f.sendRequest(pending, sources...)
+}
+
+func (f *fetcher) sendRequest(pending *fetch, sources ...string) {
+	pending.repeatTime = f.env.Clock.Now() + maxTransferAllowance
+	epoch, runEnd := f.layout.FindRun(pending.index)
+	message := &replogpb.Message{Body: &replogpb.Message_Read{Read: &replogpb.Read{
+		EntryEpoch: epoch,
+		FirstIndex: pending.index,
+		LastIndex:  min(pending.lastIndex, runEnd, f.layout.FindHeld(f.localExtents(), pending.index)-1),
+		MaxBytes:   uint32(min(max(pending.maxBytes, 0), maxFetchBytes)),
+		IsBulk:     pending.isRepair,
+	}}}
+	for _, source := range sources {
+		f.sendMessage(source, platform.ClassUrgent, message)
 	}
 }
 
@@ -145,6 +170,9 @@ func (f *fetcher) extendDeadline(pending *fetch) bool {
 	now, timeout := f.env.Clock.Now(), 2*computeReplyTimeout(f.env, pending.source)
 	if source := f.peers.get(pending.source); now >= pending.transferDeadline || source.answerTime < min(source.probeTime, now-timeout) {
 		return false
+	}
+	if now >= pending.repeatTime {
+		f.sendRequest(pending, pending.source) // Unlike another source, this one ignores it while the reply is queued.
 	}
 	f.peers.sendProbe(pending.source)
 	pending.request.deadline = now + timeout
@@ -207,6 +235,15 @@ func (l *Log) finishFetches() {
 	for found := true; found; {
 		found = l.fetcher.finishNext()
 	}
+}
+
+func (s *Service) countFetchingLogs() (count int) {
+	for _, log := range s.listLogs() {
+		if log.fetcher.awaitsLargeReply() {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *Log) listSources(index uint64) (names []string) {

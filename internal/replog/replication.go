@@ -24,9 +24,8 @@ const (
 	maxUnannouncedBytes = 16 << 10
 
 	// maxQueuedBytes and maxQueuedBulkBytes keep the network from dropping writes, and repair from filling its queue.
-	maxQueuedBytes         = 8 << 20
-	maxQueuedBulkBytes     = 4 << 20
-	congestionPollInterval = 10 * time.Millisecond
+	maxQueuedBytes     = 8 << 20
+	maxQueuedBulkBytes = 4 << 20
 )
 
 // advanceCommit commits what all three replicas of the last segment have fsynced, once a manifest that lists the
@@ -121,8 +120,9 @@ func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex,
 			index = l.layout.FindHeld(l.localExtents(), index)
 			continue
 		}
-		if isCongested(l.env, name, class) {
-			l.alarm.FireWithin(congestionPollInterval)
+		if isQueueFull(l.env, name, class) || class == platform.ClassData && f.urgentBytes == 0 && l.env.Network.IsCongested(name) {
+			f.needsWrite = f.needsWrite || class == platform.ClassData && !f.isAwaited() // Starts the follower timeout.
+			l.alarm.FireWithin(platform.CongestionPollInterval)
 			break
 		}
 		entries := l.loadEntries(index, min(lastIndex, l.layout.FindHeld(f.sent, index)-1), maxBytes)
@@ -194,7 +194,7 @@ func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write
 	l.sendMessage(f.member.Name, class, &replogpb.Message{Body: &replogpb.Message_Write{Write: write}})
 }
 
-func isCongested(env platform.Env, name string, class platform.Class) bool {
+func isQueueFull(env platform.Env, name string, class platform.Class) bool {
 	if class == platform.ClassBulk {
 		return env.Network.QueuedBytes(name) > maxQueuedBulkBytes
 	}

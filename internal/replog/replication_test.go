@@ -244,3 +244,26 @@ func BenchmarkAppend(b *testing.B) {
 type discardingObserver struct{ Observer }
 
 func (discardingObserver) OnCommit(uint64) {}
+
+func TestEntriesWaitInTheLogWhileThePathIsCongested(t *testing.T) {
+	c, owner := startLog(t, 8, 1)
+	replicas := owner.listReplicas()
+	c.Link.Congestion = 1
+	owner.appendEntries(5, 1000)
+	c.RunFor(10 * time.Second)
+	require.Equal(t, 1, c.countEntries("n1"))
+	require.Equal(t, replicas, owner.listReplicas())
+
+	c.Link.Congestion = 0
+	owner.waitUntilCommitted(3 * testRound)
+}
+
+func TestCongestionDoesNotHideAnUnreachableFollower(t *testing.T) {
+	c, owner := startLog(t, 8, 1)
+	c.RunFor(2 * time.Second)
+	c.Link.Congestion = 1
+	c.Block("n0", "n1")
+	owner.appendEntries(5, 1000)
+	c.RunFor(3 * testFollowerTimeout)
+	require.NotContains(t, owner.listReplicas(), "n1")
+}

@@ -113,7 +113,7 @@ func (s *server) serveRead(origin request, read *replogpb.Read) {
 	if read.GetIsBulk() {
 		class = platform.ClassBulk
 	}
-	if !extent.IsValid() || isCongested(s.env, origin.from, class) || s.isReplyQueued(servedRead{origin, extent, class}) {
+	if !extent.IsValid() || isQueueFull(s.env, origin.from, class) || s.isReplyQueued(servedRead{origin, extent, class}) {
 		return
 	}
 	reply := &replogpb.ReadReply{Entries: &replogpb.Entries{Epoch: extent.Epoch, FirstIndex: extent.First}}

@@ -103,3 +103,24 @@ func TestIncompleteMessagesAreIgnored(t *testing.T) {
 	f.publish(3, 0)
 	f.requireResults()
 }
+
+func TestPayloadsWaitInTheLogWhileThePathIsCongested(t *testing.T) {
+	f := startChain(t, 1, "handler: number")
+	f.publish(20, 4000)
+	f.requireResults()
+	f.World.Link.Congestion = 1
+	payloadBytes := 0
+	f.interceptEnvelopes(func(_ sim.Packet, envelope *proxypb.Envelope) bool {
+		for _, part := range envelope.GetDelivery().GetParts() {
+			payloadBytes += len(part.Payload)
+		}
+		return true
+	})
+	f.failOver(f.middle)
+	f.World.RunFor(2 * time.Second)
+	require.Zero(t, payloadBytes)
+
+	f.World.Link.Congestion = 0
+	f.publish(20, 4000)
+	f.requireResults()
+}

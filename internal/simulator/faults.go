@@ -221,6 +221,7 @@ func (f *faultInjector) degradeNetwork(*sim.Host) func() {
 		Loss:        0.2 * random.Float64(),
 		Duplication: 0.1 * random.Float64(),
 		Reordering:  0.1 * random.Float64(),
+		Congestion:  drawElement(random, 0, 0.5, 1),
 	}
 	return func() { f.world.Link = RadioLink }
 }

@@ -35,6 +35,9 @@ const (
 	reservedLaneBytes   = 64 << 10
 	// queueTimeout is how long messages wait for a peer that acknowledges nothing.
 	queueTimeout = 5 * time.Second
+	// A path is congested when its unsent data exceeds both minQueuedWindowCount windows and minQueueDuration.
+	minQueuedWindowCount = 2
+	minQueueDuration     = 5 * platform.CongestionPollInterval
 )
 
 var laneSettings = [laneCount]struct {
@@ -191,7 +194,12 @@ func (p *peer) addQueuedBytes(delta int) {
 	p.transport.stats.QueuedBytes += delta
 }
 
-func (p *peer) hasCongestedLane() bool {
+func (p *peer) hasDataBacklog() bool {
+	windowCount := max(minQueuedWindowCount, int(minQueueDuration/p.estimateRTT()))
+	return int64(p.lanes[laneData].countUnsentBytes()) > int64(windowCount)*int64(p.path.WindowBytes())
+}
+
+func (p *peer) hasAlmostFullLane() bool {
 	for id := laneUrgent; id < laneCount; id++ {
 		if p.lanes[id].queuedBytes > laneSettings[id].maxQueuedBytes*3/4 {
 			return true

@@ -117,7 +117,7 @@ func (p *peer) recordDrop() {
 
 // recordReachable notes that the peer receives this node's traffic, and tells the listeners if messages were dropped.
 func (p *peer) recordReachable() {
-	if p.dropTime.IsZero() || p.hasCongestedLane() { // The listeners resend, which must not overflow a lane again.
+	if p.dropTime.IsZero() || p.hasAlmostFullLane() { // The listeners resend, which must not overflow a lane again.
 		return
 	}
 	p.dropTime = time.Time{}

@@ -35,3 +35,33 @@ func TestThrottledBulkLeavesTheDownlinkToDataAndResumes(t *testing.T) {
 		require.Len(t, receiver.listReceipts(), 2+bulkSenderCount*bulkMessageCount)
 	})
 }
+
+func TestSendersThatAvoidCongestionFillADownlinkWithShortQueues(t *testing.T) {
+	for _, senderCount := range []int{1, 20} {
+		runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+			const messageBytes, linkBytesPerSecond, durationSeconds = 16 << 10, 2_500_000, 10
+			receiver := cluster.startNode("receiver")
+			var senders []*testNode
+			for index := range senderCount {
+				senders = append(senders, cluster.startNode(fmt.Sprint("sender-", index)))
+				senders[index].learnAddress(receiver)
+				senders[index].deliverMessage(t, receiver, platform.ClassData, 100)
+			}
+			for range durationSeconds * time.Second / platform.CongestionPollInterval {
+				for _, sender := range senders {
+					for count := 0; count < 10 && !sender.IsCongested("receiver"); count++ {
+						sender.sendMessage("receiver", platform.ClassData, messageBytes)
+					}
+				}
+				time.Sleep(platform.CongestionPollInterval)
+			}
+			queuedBytes := 0
+			for _, sender := range senders {
+				queuedBytes += sender.QueuedBytes("receiver")
+			}
+			t.Log("queued bytes:", queuedBytes, "received bytes:", len(receiver.listReceipts())*messageBytes)
+			require.Less(t, queuedBytes, linkBytesPerSecond)
+			require.Greater(t, len(receiver.listReceipts())*messageBytes, durationSeconds*linkBytesPerSecond*8/10)
+		})
+	}
+}

@@ -210,6 +210,14 @@ func (t *Transport) QueuedBytes(name string) (unsentBytes int) {
 	return unsentBytes
 }
 
+// IsCongested implements platform.Network.
+func (t *Transport) IsCongested(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[name]
+	return p != nil && p.hasDataBacklog()
+}
+
 // ThrottleInboundBulk implements platform.Network.
 func (t *Transport) ThrottleInboundBulk(duration time.Duration) {
 	t.mutex.Lock()
