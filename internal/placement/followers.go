@@ -14,12 +14,14 @@ const (
 	// substituteSampleSize is small because the control state does not record substitutes. A node that looks idle would
 	// otherwise collect them without ever looking busier.
 	substituteSampleSize = 2
-	// A node is overloaded when its roles as owner and standby exceed minOverload, and overloadFactor times the mean of
+	// A node is overloaded when its roles as owner and standby exceed minOverload, and OverloadFactor times the mean of
 	// meanLoadSampleSize nodes.
 	minOverload        = controlstate.MaxLoad
-	overloadFactor     = 2
 	meanLoadSampleSize = 24
 )
+
+// OverloadFactor is the multiple of the mean load above which a node gives up roles.
+const OverloadFactor = 2
 
 // The costs of a follower that has no other role in the task. Each outweighs all earlier ones and any load.
 const (
@@ -150,8 +152,12 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 		if cost == 0 {
 			conflictFreeCount++
 		}
-		if (best.node == nil || cost <= best.cost) && (isNewcomer || isOverloaded(state, name)) {
+		switch {
+		case best.node != nil && cost > best.cost:
+		case isNewcomer:
 			cost += 1 + getVoterLoad(state, name) + sumRoleLoads(state, name)
+		case isOverloaded(state, name):
+			cost += sumRoleLoads(state, name) / OverloadFactor // A smaller gain is not worth a repair.
 		}
 		best.offer(node, cost, key.Score(name))
 	}
@@ -164,12 +170,15 @@ func isOverloaded(state *controlstate.State, name string) bool {
 	if load <= minOverload {
 		return false
 	}
-	nodes, key, sampleLoad := state.Nodes(), rendezvous.NewKey("load", name), 0
-	sampleCount := min(len(nodes), meanLoadSampleSize)
-	for offset := range sampleCount {
-		sampleLoad += sumRoleLoads(state, nodes[permuteIndex(key, offset, len(nodes))].Member.Name)
+	nodes, key := state.Nodes(), rendezvous.NewKey("load", name)
+	sampleCount, sampleLoad := 0, 0
+	for offset := range min(len(nodes), meanLoadSampleSize) {
+		if node := nodes[permuteIndex(key, offset, len(nodes))]; node.Status == controlstate.NodeUp {
+			sampleCount++
+			sampleLoad += sumRoleLoads(state, node.Member.Name)
+		}
 	}
-	return load*sampleCount > overloadFactor*sampleLoad
+	return load*sampleCount > OverloadFactor*sampleLoad
 }
 
 func sumRoleLoads(state *controlstate.State, name string) int {

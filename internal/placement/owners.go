@@ -30,15 +30,14 @@ func (p *Planner) ChooseLessLoadedOwner(task *controlstate.Task, maxLoad int) *c
 	return p.ChooseEquallySpreadOwner(task, func(name string) bool { return p.getCondition(name) == Stable && p.GetOwnedLoad(name) <= maxLoad })
 }
 
-// ChooseEquallySpreadOwner returns another allowed node that is not suspected, and on which task would be spread at least
-// as well as now, or nil. The task's owner must have a record.
+// ChooseEquallySpreadOwner returns another allowed node on which task would be spread at least as well as now, or nil.
+// The task's owner must have a record.
 func (p *Planner) ChooseEquallySpreadOwner(task *controlstate.Task, isAllowed func(name string) bool) *controlstate.Node {
 	owner, _ := p.state.Node(task.Owner.Name)
 	rateConflict := p.newOwnerConflictRater(task)
 	currentConflict := rateConflict(owner)
 	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool {
-		name := node.Member.Name
-		return node != owner && p.getCondition(name) < Suspected && isAllowed(name) && rateConflict(node) <= currentConflict
+		return node != owner && isAllowed(node.Member.Name) && rateConflict(node) <= currentConflict
 	}))
 }
 

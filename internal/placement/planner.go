@@ -86,6 +86,9 @@ func (p *Planner) SetRoles(id ident.TaskID, owner ident.Member, standby string) 
 	p.planned[id] = &updated
 }
 
+// IsResponsive reports whether the named node is neither suspected nor failed.
+func (p *Planner) IsResponsive(name string) bool { return p.getCondition(name) < Suspected }
+
 // CanOwn reports whether the named node is eligible for task and has the capacity for it.
 func (p *Planner) CanOwn(name string, task *controlstate.Task) bool {
 	node, found := p.state.Node(name)

@@ -236,4 +236,12 @@ func TestOverloadedSubstituteIsReplaced(t *testing.T) {
 	followers := c.policy.RankFollowers(consumerTask, listMembers(1, 8), nil)
 	require.Equal(t, newMember(1), followers[0], "the standby stays")
 	require.NotEqual(t, newMember(8), followers[1])
+
+	c.applyOperation(controlstate.CreatePipeline{ID: 3, Spec: &furrowv1.PipelineSpec{
+		Name: "r", Stages: []*furrowv1.StageSpec{{Name: "a", Parallelism: 10 * taskCount}},
+	}})
+	for partition := range 10 * taskCount {
+		c.assignTask(ident.NewTaskID(3, 0, partition), 10+partition%10, 1)
+	}
+	require.Equal(t, listMembers(1, 8), c.policy.RankFollowers(consumerTask, listMembers(1, 8), nil), "its load is now usual")
 }

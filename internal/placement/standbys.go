@@ -22,6 +22,11 @@ const (
 // ChooseStandby returns the name of the best standby for task, or "" if only its owner is eligible. The task's
 // planned owner must have a record.
 func (p *Planner) ChooseStandby(task *controlstate.Task) string {
+	return p.ChooseStandbyAmong(task, func(string) bool { return true })
+}
+
+// ChooseStandbyAmong is ChooseStandby among the allowed nodes.
+func (p *Planner) ChooseStandbyAmong(task *controlstate.Task, isAllowed func(name string) bool) string {
 	owner, _ := p.state.Node(task.Owner.Name)
 	stage, ownerCounts := FindStage(p.state, task.ID), p.getOwnerCounts(task.ID.Pipeline())
 	sameOwnerLoads := p.getStandbyLoads(owner.Member.Name)
@@ -41,7 +46,7 @@ func (p *Planner) ChooseStandby(task *controlstate.Task) string {
 				costIf(slices.Contains(consumerZones, node.Zone), costStandbyConsumerZone) +
 				costIf(ownerCounts[name] > 0, costStandbyOwnsPipelineTask),
 			load: load.owned + load.standby + sameOwnerLoadFactor*sameOwnerLoads[name] + load.newStandbyCount*costStandbyPerCopy,
-		}, node != owner
+		}, node != owner && isAllowed(name)
 	}
 	if node := p.runSearch(search{task: task, role: "standby", rateNode: rateNode}); node != nil {
 		return node.Member.Name

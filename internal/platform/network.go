@@ -60,7 +60,7 @@ const (
 	ClassBulk
 )
 
-// CongestionPollInterval is shorter than the time that a congested path needs for its queue.
+// CongestionPollInterval is how often a waiting sender calls IsCongested. A congested path stays busy for longer.
 const CongestionPollInterval = 20 * time.Millisecond
 
 // Message is a generated protobuf message.

@@ -159,9 +159,10 @@ func (s *session) probeSubscriber() {
 
 func (s *session) hasCreditedMessage() bool { return len(s.feed.queue) > 0 && s.getCredit() > 0 }
 
+// hasSendableMessage allows one delivery of payloads at a time on a congested path.
 func (s *session) hasSendableMessage() bool {
-	return s.hasCreditedMessage() &&
-		(s.canSendReference(s.feed.queue[0]) || !s.outbox.proxy.env.Network.IsCongested(s.subscriber.Name))
+	return s.hasCreditedMessage() && (s.acknowledgedCount >= s.requiredCount || s.canSendReference(s.feed.queue[0]) ||
+		!s.outbox.proxy.env.Network.IsCongested(s.subscriber.Name))
 }
 
 func (s *session) canSendReference(message steplog.Message) bool {
@@ -180,6 +181,7 @@ func (s *session) buildDelivery() *proxypb.Delivery {
 	}
 	if len(delivery.Parts) > 0 || delivery.TrimmedSequence != 0 {
 		s.requiredCount = s.deliveryCount + 1
+		delivery.NeedsProgress = delivery.NeedsProgress || s.hasCreditedMessage() && !s.hasSendableMessage()
 	}
 	return delivery
 }

@@ -125,7 +125,7 @@ func (l *Log) finishAdopting() {
 	}
 	if isKnown && !l.fetcher.isFetching(l.lastIndex+1) {
 		l.fetcher.cancelAll()
-		l.fetcher.startFetch(&fetch{index: l.lastIndex + 1, lastIndex: requiredIndex, maxBytes: maxFetchBytes, isAdoption: true})
+		l.fetcher.startFetch(&fetch{index: l.lastIndex + 1, lastIndex: requiredIndex, maxBytes: maxFetchBytes})
 	}
 	// Replicas that have replied are asked again: one may have restarted and lost the entries that it reported.
 	if l.startAttempt(&l.failover.fenceRequest) {

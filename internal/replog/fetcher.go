@@ -15,10 +15,8 @@ const (
 	maxFetchBytes = 256 << 10
 	// maxReadAheadCount bounds the concurrent fetches that precede the calls of Log.Read.
 	maxReadAheadCount = 4
-	// maxFetchingLogCount logs fill a downlink. More would all finish later, and their replies would stay queued after their
-	// tasks have moved.
-	maxFetchingLogCount = 6
-	// maxTransferTime is how long a fetch waits for a source that answers probes.
+	// maxTransferTime is how long a fetch of maxFetchBytes waits for a source that answers probes. That source may
+	// be one of dozens that share this node's downlink.
 	maxTransferTime = 4 * maxTransferAllowance
 )
 
@@ -30,16 +28,14 @@ type fetcher struct {
 	*content
 	// listSources names the other nodes that should store the entry at index, the most promising first.
 	listSources func(index uint64) []string
-	// countFetchingLogs returns the number of this node's logs for which awaitsLargeReply holds.
-	countFetchingLogs func() int
-	fetches           []*fetch
+	fetches     []*fetch
 }
 
 // fetch asks for the entry at index, and for further ones within lastIndex and maxBytes.
 type fetch struct {
-	index, lastIndex     uint64
-	maxBytes             int
-	isRepair, isAdoption bool
+	index, lastIndex uint64
+	maxBytes         int
+	isRepair         bool
 	// prefersSecondSource spreads concurrent fetches over two uplinks.
 	prefersSecondSource bool
 	// done is set for Log.Read.
@@ -52,8 +48,6 @@ type fetch struct {
 	// transferDeadline is how long source is awaited if it answers probes. It gets the request again at repeatTime.
 	transferDeadline, repeatTime time.Duration
 }
-
-func (f *fetch) isLarge() bool { return !f.isAdoption && f.maxBytes >= maxFetchBytes }
 
 func (f *fetcher) startFetch(started *fetch) { f.fetches = append(f.fetches, started) }
 
@@ -111,20 +105,12 @@ func (f *fetcher) findUnavailable() (index uint64, found bool) {
 	return 0, false
 }
 
-func (f *fetcher) awaitsLargeReply() bool {
-	return slices.ContainsFunc(f.fetches, func(pending *fetch) bool { return pending.isLarge() && pending.source != "" })
-}
-
 func (f *fetcher) sendRequests() {
 	for position, pending := range f.fetches {
 		isDuplicate := slices.ContainsFunc(f.fetches[:position], func(earlier *fetch) bool {
 			return earlier.index == pending.index && !earlier.isRepair
 		})
 		if isDuplicate || !f.hasPassed(pending.request.deadline) || f.extendDeadline(pending) {
-			continue
-		}
-		if pending.isLarge() && pending.request.attemptCount == 0 && !f.awaitsLargeReply() && f.countFetchingLogs() >= maxFetchingLogCount {
-			f.alarm.FireWithin(platform.CongestionPollInterval)
 			continue
 		}
 		f.askNextSource(pending)
@@ -142,7 +128,10 @@ func (f *fetcher) askNextSource(pending *fetch) {
 		pending.source, sources = sources[attempt], sources[attempt:attempt+1]
 		if !pending.isRepair {
 			timeout = 2 * computeReplyTimeout(f.env, pending.source)
-			pending.transferDeadline = f.env.Clock.Now() + maxTransferTime
+			pending.transferDeadline = f.env.Clock.Now() + maxTransferAllowance
+			if pending.maxBytes >= maxFetchBytes {
+				pending.transferDeadline = f.env.Clock.Now() + maxTransferTime
+			}
 			f.peers.sendProbe(pending.source)
 		}
 	}
@@ -235,15 +224,6 @@ func (l *Log) finishFetches() {
 	for found := true; found; {
 		found = l.fetcher.finishNext()
 	}
-}
-
-func (s *Service) countFetchingLogs() (count int) {
-	for _, log := range s.listLogs() {
-		if log.fetcher.awaitsLargeReply() {
-			count++
-		}
-	}
-	return count
 }
 
 func (l *Log) listSources(index uint64) (names []string) {

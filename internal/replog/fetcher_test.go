@@ -88,34 +88,3 @@ func TestReadIsRepeatedToASourceThatAnswersProbes(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	require.Len(t, requestCounts, 2)
 }
-
-func TestLogsOfANodeTakeTurnsToFetch(t *testing.T) {
-	const logCount = 2 * maxFetchingLogCount
-	c := newCluster(t, 1, 8, logCount)
-	for _, h := range c.histories {
-		h.openOn("n0", "n1").commitEntries(fetchedEntryCount, fetchedEntryBytes)
-	}
-	successor := c.addNode()
-	c.RunFor(2 * time.Second)
-	c.failNodes("n0")
-	requestedTasks := map[uint64]bool{}
-	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool {
-		if read := message.GetRead(); read != nil && !read.IsBulk {
-			requestedTasks[message.Task] = true
-		}
-		return !message.GetRead().GetIsBulk()
-	})
-	var owners []*testOwner
-	for _, h := range c.histories {
-		owners = append(owners, h.openOn(successor, "n1"))
-	}
-	clear(requestedTasks)
-	finishedCount := 0
-	for _, owner := range owners {
-		owner.startRead(fetchedEntryCount/2, maxFetchBytes, func(uint64) { finishedCount++ })
-	}
-	c.RunFor(testRoundTrip / 2)
-	require.Len(t, requestedTasks, maxFetchingLogCount)
-	c.RunFor(3 * testRoundTrip)
-	require.Equal(t, logCount, finishedCount)
-}

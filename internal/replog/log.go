@@ -79,7 +79,7 @@ func newLog(service *Service, task *controlstate.Task, observer Observer) *Log {
 	l.isSalvaging = isSalvage(task)
 	l.alarm = platform.NewAlarm(l.env.Clock, l.scheduleAdvance)
 	l.witnesses = newWitnessClient(&l.session, task.Witnesses, service.proposer)
-	l.fetcher = &fetcher{session: &l.session, content: &l.content, listSources: l.listSources, countFetchingLogs: service.countFetchingLogs}
+	l.fetcher = &fetcher{session: &l.session, content: &l.content, listSources: l.listSources}
 	return l
 }
 

@@ -120,8 +120,9 @@ func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex,
 			index = l.layout.FindHeld(l.localExtents(), index)
 			continue
 		}
-		if isQueueFull(l.env, name, class) || class == platform.ClassData && f.urgentBytes == 0 && l.env.Network.IsCongested(name) {
-			f.needsWrite = f.needsWrite || class == platform.ClassData && !f.isAwaited() // Starts the follower timeout.
+		// One write is always allowed, so that other senders on the path cannot starve this log.
+		mayWait := class == platform.ClassData && len(queue.writes) > 0
+		if isQueueFull(l.env, name, class) || mayWait && l.env.Network.IsCongested(name) {
 			l.alarm.FireWithin(platform.CongestionPollInterval)
 			break
 		}

@@ -245,25 +245,13 @@ type discardingObserver struct{ Observer }
 
 func (discardingObserver) OnCommit(uint64) {}
 
-func TestEntriesWaitInTheLogWhileThePathIsCongested(t *testing.T) {
+func TestCongestedPathCarriesOneWriteOfALogAtATime(t *testing.T) {
 	c, owner := startLog(t, 8, 1)
-	replicas := owner.listReplicas()
-	c.Link.Congestion = 1
-	owner.appendEntries(5, 1000)
-	c.RunFor(10 * time.Second)
-	require.Equal(t, 1, c.countEntries("n1"))
-	require.Equal(t, replicas, owner.listReplicas())
+	c.CongestionChance = 1
+	owner.appendEntries(5, maxWriteBytes*3/4)
+	c.RunFor(2*testRound - time.Millisecond)
+	require.Equal(t, 1+2, c.countEntries("n1"))
 
-	c.Link.Congestion = 0
-	owner.waitUntilCommitted(3 * testRound)
-}
-
-func TestCongestionDoesNotHideAnUnreachableFollower(t *testing.T) {
-	c, owner := startLog(t, 8, 1)
-	c.RunFor(2 * time.Second)
-	c.Link.Congestion = 1
-	c.Block("n0", "n1")
-	owner.appendEntries(5, 1000)
-	c.RunFor(3 * testFollowerTimeout)
-	require.NotContains(t, owner.listReplicas(), "n1")
+	c.CongestionChance = 0
+	owner.waitUntilCommitted(2 * testRound)
 }

@@ -104,23 +104,24 @@ func TestIncompleteMessagesAreIgnored(t *testing.T) {
 	f.requireResults()
 }
 
-func TestPayloadsWaitInTheLogWhileThePathIsCongested(t *testing.T) {
+func TestCongestedPathCarriesOneDeliveryOfPayloadsAtATime(t *testing.T) {
 	f := startChain(t, 1, "handler: number")
-	f.publish(20, 4000)
-	f.requireResults()
-	f.World.Link.Congestion = 1
-	payloadBytes := 0
+	f.World.CongestionChance = 1
+	deliveryCount := 0
 	f.interceptEnvelopes(func(_ sim.Packet, envelope *proxypb.Envelope) bool {
-		for _, part := range envelope.GetDelivery().GetParts() {
-			payloadBytes += len(part.Payload)
+		if envelope.Task == uint64(f.middle) && len(envelope.GetDelivery().GetParts()) > 0 {
+			deliveryCount++
 		}
-		return true
+		return envelope.Task != uint64(f.middle) || envelope.GetProgress() == nil
 	})
-	f.failOver(f.middle)
-	f.World.RunFor(2 * time.Second)
-	require.Zero(t, payloadBytes)
+	for range 3 {
+		f.publish(1, 10) // Too small for a reference.
+		f.World.RunFor(3 * time.Second)
+	}
+	require.Equal(t, 1, deliveryCount)
 
-	f.World.Link.Congestion = 0
-	f.publish(20, 4000)
+	f.World.CongestionChance = 0
+	f.World.RunFor(platform.CongestionPollInterval)
+	require.Equal(t, 2, deliveryCount)
 	f.requireResults()
 }

@@ -35,8 +35,8 @@ type rebalancer struct {
 	mover           *mover
 	activeMoveCount int
 	nextSourceIndex int
-	// overloadedNodes holds the nodes that shed a role in the last round.
-	overloadedNodes map[string]bool
+	// shedRoles is that of the last round's sheddingPlan.
+	shedRoles map[nodeRole]bool
 }
 
 // startRound acts on one voter only, because concurrent rounds would choose the same targets.
@@ -47,18 +47,8 @@ func (r *rebalancer) startRound() {
 	nodes := placement.ListUpNodes(r.state)
 	isQuiet := !r.history.hasChangeWithin(quietJoinWindow) && !r.history.hasFailureWithin(quietFailureWindow)
 	planner := r.newPlanner()
-	sources := r.chooseSources(planner, nodes)
-	shedding := newSheddingPlan(planner, r.overloadedNodes)
-	shedding.shedTasks(r.listMovableTasks(r.state.TasksOwnedBy, sources...))
-	shedding.shedStandbys(r.listMovableTasks(r.state.TasksWithStandby, sources...))
-	r.overloadedNodes = shedding.shedNodes
-	for _, change := range shedding.standbyChanges {
-		r.activeMoveCount++
-		r.mover.submitOperation(change, func(error) { r.activeMoveCount-- })
-	}
-
-	moves := shedding.moves
-	for _, source := range sources {
+	moves := r.startShedding(planner, nodes)
+	for _, source := range r.chooseSources(planner, nodes) {
 		if len(moves) > len(nodes)/nodesPerMove {
 			break
 		}
@@ -76,11 +66,34 @@ func (r *rebalancer) startRound() {
 	}
 }
 
+// startShedding replaces overloaded standbys, and returns the moves that relieve overloaded owners.
+func (r *rebalancer) startShedding(planner *placement.Planner, nodes []*controlstate.Node) []move {
+	shedding := newSheddingPlan(planner, r.shedRoles)
+	for _, source := range selectMostLoaded(nodes, planner.GetOwnedLoad) {
+		name := source.Member.Name
+		shedding.shedIfOverloaded(nodeRole{node: name}, r.selectMovable(r.state.TasksOwnedBy(name)))
+	}
+	for _, source := range selectMostLoaded(nodes, planner.GetStandbyLoad) {
+		name := source.Member.Name
+		shedding.shedIfOverloaded(nodeRole{node: name, isStandby: true}, r.selectMovable(r.state.TasksWithStandby(name)))
+	}
+	r.shedRoles = shedding.shedRoles
+	for _, change := range shedding.standbyChanges {
+		r.activeMoveCount++
+		r.mover.submitOperation(change, func(error) { r.activeMoveCount-- })
+	}
+	return shedding.moves
+}
+
+func selectMostLoaded(nodes []*controlstate.Node, getLoad func(name string) int) []*controlstate.Node {
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b *controlstate.Node) int {
+		return getLoad(b.Member.Name) - getLoad(a.Member.Name)
+	})[:min(len(nodes), maxSourceCount/2)]
+}
+
 // chooseSources returns the most loaded nodes, and then others in turn: the most loaded may have nothing to give away.
 func (r *rebalancer) chooseSources(planner *placement.Planner, nodes []*controlstate.Node) []*controlstate.Node {
-	sources := slices.SortedStableFunc(slices.Values(nodes), func(a, b *controlstate.Node) int {
-		return planner.GetOwnedLoad(b.Member.Name) - planner.GetOwnedLoad(a.Member.Name)
-	})[:min(len(nodes), maxSourceCount/2)]
+	sources := selectMostLoaded(nodes, planner.GetOwnedLoad)
 	for range min(len(nodes), maxSourceCount/2) {
 		r.nextSourceIndex = (r.nextSourceIndex + 1) % len(nodes)
 		if next := nodes[r.nextSourceIndex]; !slices.Contains(sources, next) {
@@ -90,18 +103,15 @@ func (r *rebalancer) chooseSources(planner *placement.Planner, nodes []*controls
 	return sources
 }
 
-func (r *rebalancer) listMovableTasks(listTasks func(name string) []*controlstate.Task, sources ...*controlstate.Node) (tasks []*controlstate.Task) {
-	for _, source := range sources {
-		tasks = append(tasks, listTasks(source.Member.Name)...)
-	}
-	return slices.DeleteFunc(tasks, func(task *controlstate.Task) bool {
+func (r *rebalancer) selectMovable(tasks []*controlstate.Task) []*controlstate.Task {
+	return slices.DeleteFunc(slices.Clone(tasks), func(task *controlstate.Task) bool {
 		return placement.FindStage(r.state, task.ID).GetStandby() && r.history.hasChangeWithin(startedStandbyQuietWindow)
 	})
 }
 
 // drawCandidates returns a random range of the tasks of source.
 func (r *rebalancer) drawCandidates(source *controlstate.Node) []*controlstate.Task {
-	tasks := r.listMovableTasks(r.state.TasksOwnedBy, source)
+	tasks := r.selectMovable(r.state.TasksOwnedBy(source.Member.Name))
 	if len(tasks) > maxCandidateCount {
 		return tasks[r.env.Random.IntN(len(tasks)-maxCandidateCount+1):][:maxCandidateCount]
 	}
@@ -116,7 +126,7 @@ func planRebalancingMove(planner *placement.Planner, tasks []*controlstate.Task,
 		if !isQuiet {
 			threshold = churnLoadFactor*threshold + 2*controlstate.MinLoad
 		}
-		if isMoving(planner, task) || float64(load) <= threshold || !isQuiet && task.Load() == controlstate.MinLoad {
+		if isPlanned(planner, task) || float64(load) <= threshold || !isQuiet && task.Load() == controlstate.MinLoad {
 			continue
 		}
 		if target := planner.ChooseLessLoadedOwner(task, computeMaxTargetLoad(load, task)); target != nil {
@@ -137,6 +147,6 @@ func computeMaxTargetLoad(sourceLoad int, task *controlstate.Task) int {
 	return min(sourceLoad-task.Load()-controlstate.MinLoad, sourceLoad*3/4)
 }
 
-func isMoving(planner *placement.Planner, task *controlstate.Task) bool {
-	return planner.Task(task.ID).Owner != task.Owner
+func isPlanned(planner *placement.Planner, task *controlstate.Task) bool {
+	return planner.Task(task.ID) != task
 }

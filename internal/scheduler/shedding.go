@@ -6,80 +6,87 @@ import (
 )
 
 const (
-	// A node starts to shed roles above overloadFactor times the mean load, and continues down to the mean, because the
-	// tasks that stay have backlogs.
-	overloadFactor = 2
-	// minSheddingLoad is a small part of any link.
-	minSheddingLoad = 16 * controlstate.MinLoad
-	// maxCopiesPerTarget is the number of logs that one downlink receives in a round.
+	// minSheddingLoad, in KiB/s, occupies about half of a field radio with all the copies that it causes.
+	minSheddingLoad = 24 * controlstate.MinLoad
+	// A round takes up to maxShedCount roles of each kind from a node, and gives another up to maxCopiesPerTarget.
+	maxShedCount       = 16
 	maxCopiesPerTarget = 3
 )
 
-// sheddingPlan takes as many roles from overloaded nodes as the other nodes can receive in one round.
+// nodeRole names the roles of one node as an owner, or those as a standby.
+type nodeRole struct {
+	node      string
+	isStandby bool
+}
+
+// sheddingPlan takes as many roles from overloaded nodes as the other nodes can receive in one round. A node starts to
+// shed above placement.OverloadFactor times the mean load. It continues down to the mean, because it has backlogs.
 //
 // Successive failures can leave a few survivors with more tasks than their links carry. Those tasks make little progress
 // where they are, so the interruption of a move costs nothing, and each round of waiting adds to their backlogs.
 type sheddingPlan struct {
 	planner *placement.Planner
-	// shedNodes holds the nodes that shed a role in this round, and previousShedNodes those of the last round.
-	shedNodes, previousShedNodes map[string]bool
+	// shedRoles holds the sources of this round, and previousShedRoles those of the last one.
+	shedRoles, previousShedRoles map[nodeRole]bool
 	copyCounts                   map[string]int
 
 	moves          []move
 	standbyChanges []controlstate.SetStandby
 }
 
-func newSheddingPlan(planner *placement.Planner, previousShedNodes map[string]bool) *sheddingPlan {
-	return &sheddingPlan{planner: planner, shedNodes: map[string]bool{}, previousShedNodes: previousShedNodes, copyCounts: map[string]int{}}
+func newSheddingPlan(planner *placement.Planner, previousShedRoles map[nodeRole]bool) *sheddingPlan {
+	return &sheddingPlan{planner: planner, shedRoles: map[nodeRole]bool{}, previousShedRoles: previousShedRoles, copyCounts: map[string]int{}}
 }
 
-// mustShed reports whether the named node, whose roles of one kind have a total of load, should give up that for task.
-func (p *sheddingPlan) mustShed(name string, load int, task *controlstate.Task) bool {
-	isShedding := p.shedNodes[name] || p.previousShedNodes[name]
-	// A node whose load is mostly one task gains nothing from passing it on, and none gains from passing on an idle one.
-	if task.KiBPerSecond == 0 || 2*task.Load() > load || !isShedding && load < minSheddingLoad {
-		return false
+// shedIfOverloaded plans other nodes for the busiest of tasks, for which source has its role.
+func (p *sheddingPlan) shedIfOverloaded(source nodeRole, tasks []*controlstate.Task) {
+	getLoad, planTarget := p.planner.GetOwnedLoad, p.planOwner
+	if source.isStandby {
+		getLoad, planTarget = p.planner.GetStandbyLoad, p.planStandby
 	}
-	meanLoad := p.planner.ComputeMeanLoad(task)
-	return float64(load) > overloadFactor*meanLoad || isShedding && float64(load) > meanLoad
-}
-
-// shedTasks accepts a flapping node as a target, since the overload may be the cause of its false verdicts.
-func (p *sheddingPlan) shedTasks(tasks []*controlstate.Task) {
-	for _, task := range sortBusiestFirst(tasks) {
-		load := p.planner.GetOwnedLoad(task.Owner.Name)
-		if !p.mustShed(task.Owner.Name, load, task) {
+	isShedding := p.previousShedRoles[source]
+	if len(tasks) == 0 || !isShedding && getLoad(source.node) < minSheddingLoad {
+		return
+	}
+	tasks = sortBusiestFirst(tasks)
+	meanLoad := int(p.planner.ComputeMeanLoad(tasks[0]))
+	if !isShedding && getLoad(source.node) <= placement.OverloadFactor*meanLoad {
+		return
+	}
+	for _, task := range tasks[:min(len(tasks), maxShedCount)] {
+		load := getLoad(source.node)
+		// A task that is most of the load would overload its target instead, and an idle one relieves nothing.
+		if load <= meanLoad || 2*task.Load() > load || task.KiBPerSecond == 0 || isPlanned(p.planner, task) {
 			continue
 		}
-		target := p.planner.ChooseEquallySpreadOwner(task, func(name string) bool {
-			return p.copyCounts[name] < maxCopiesPerTarget && p.planner.GetOwnedLoad(name) <= computeMaxTargetLoad(load, task)
-		})
-		if target != nil {
-			p.planner.SetRoles(task.ID, target.Member, "")
-			p.recordCopy(task.Owner.Name, target.Member.Name)
-			p.moves = append(p.moves, move{task: task.ID, target: target.Member.Name})
+		if target := planTarget(task, func(name string) bool {
+			return p.planner.IsResponsive(name) && p.copyCounts[name] < maxCopiesPerTarget && getLoad(name) <= computeMaxTargetLoad(load, task)
+		}); target != "" {
+			p.shedRoles[source] = true
+			p.copyCounts[target]++
 		}
 	}
 }
 
-// shedStandbys follows shedTasks. A standby receives all that its task writes, and the commits wait for it.
-func (p *sheddingPlan) shedStandbys(tasks []*controlstate.Task) {
-	for _, task := range sortBusiestFirst(tasks) {
-		load := p.planner.GetStandbyLoad(task.Standby)
-		if isMoving(p.planner, task) || !p.mustShed(task.Standby, load, task) || !p.planner.CanOwn(task.Owner.Name, task) {
-			continue
-		}
-		target := p.planner.ChooseStandby(task)
-		if p.copyCounts[target] < maxCopiesPerTarget && p.planner.GetStandbyLoad(target) <= computeMaxTargetLoad(load, task) &&
-			p.planner.CanKeepStandby(task, target) {
-			p.planner.SetRoles(task.ID, task.Owner, target)
-			p.recordCopy(task.Standby, target)
-			p.standbyChanges = append(p.standbyChanges, controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: target})
-		}
+// planOwner accepts a flapping node, since the overload may be the cause of its failures.
+func (p *sheddingPlan) planOwner(task *controlstate.Task, isAllowed func(name string) bool) (target string) {
+	node := p.planner.ChooseEquallySpreadOwner(task, isAllowed)
+	if node == nil {
+		return ""
 	}
+	p.planner.SetRoles(task.ID, node.Member, "")
+	p.moves = append(p.moves, move{task: task.ID, target: node.Member.Name})
+	return node.Member.Name
 }
 
-func (p *sheddingPlan) recordCopy(source, target string) {
-	p.shedNodes[source] = true
-	p.copyCounts[target]++
+func (p *sheddingPlan) planStandby(task *controlstate.Task, isAllowed func(name string) bool) (target string) {
+	if !p.planner.CanOwn(task.Owner.Name, task) {
+		return "" // The standby is about to take over.
+	}
+	if target = p.planner.ChooseStandbyAmong(task, isAllowed); !p.planner.CanKeepStandby(task, target) {
+		return ""
+	}
+	p.planner.SetRoles(task.ID, task.Owner, target)
+	p.standbyChanges = append(p.standbyChanges, controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: target})
+	return target
 }

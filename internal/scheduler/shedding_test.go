@@ -1,12 +1,14 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/placement"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -45,4 +47,27 @@ func TestSurvivorsShedTasksAndStandbysToFlappingNodes(t *testing.T) {
 	}
 	fleet.RunFor(maxRejoinPenalty)
 	fleet.requireNoActivity(time.Minute)
+}
+
+func TestSheddingPlanIsBounded(t *testing.T) {
+	for name, test := range map[string]struct {
+		loads             []uint32
+		expectedMoveCount int
+	}{
+		"light load":             {[]uint32{128, 128}, 0},
+		"one dominant task":      {[]uint32{500, 40, 40}, 2},
+		"idle tasks":             {make([]uint32, 40), 0},
+		"more than fits a round": {slices.Repeat([]uint32{50}, 40), 3 * maxCopiesPerTarget},
+	} {
+		fleet := startFleet(t, 1, 4, 4, nil)
+		owner := fleet.getNode("n000").Member
+		for _, load := range test.loads {
+			id := fleet.createPipeline(&furrowv1.StageSpec{Name: "a"})
+			fleet.Authority.Apply(controlstate.Assign{Task: id, Owner: owner})
+			fleet.Authority.Apply(controlstate.SetLoad{Task: id, Epoch: fleet.getTask(id).Epoch, KiBPerSecond: load})
+		}
+		shedding := newSheddingPlan(placement.NewPlanner(fleet.state, func(string) placement.Condition { return placement.Stable }), nil)
+		shedding.shedIfOverloaded(nodeRole{node: owner.Name}, fleet.state.TasksOwnedBy(owner.Name))
+		require.Len(t, shedding.moves, test.expectedMoveCount, name)
+	}
 }

@@ -14,8 +14,6 @@ type Link struct {
 	Duplication float64
 	// Reordering is the probability that a message arrives late, so that others pass it.
 	Reordering float64
-	// Congestion is the probability that a call of IsCongested returns true.
-	Congestion float64
 	// RetransmitFor is how long messages other than heartbeats are retransmitted, once per round trip, as the real
 	// transport does. With zero, every lost transmission is a lost message.
 	RetransmitFor time.Duration

@@ -210,7 +210,7 @@ func (n *network) RoundTripTime(string) time.Duration {
 	return max(time.Millisecond, 2*n.world.Link.Delay+n.world.Link.Jitter)
 }
 
-func (n *network) IsCongested(string) bool { return n.world.DrawChance(n.world.Link.Congestion) }
+func (n *network) IsCongested(string) bool { return n.world.DrawChance(n.world.CongestionChance) }
 
 // Simulated links have no addresses or handshakes, and report no queue.
 

@@ -16,6 +16,8 @@ import (
 type World struct {
 	// Link describes every link. It may be changed at any time.
 	Link Link
+	// CongestionChance is the probability that a call of IsCongested returns true.
+	CongestionChance float64
 	// Random is the source of all randomness in the run.
 	Random *rand.Rand
 	// Intercept, if set, sees each message when it is sent, and drops it by returning false. It must not start or

@@ -94,6 +94,7 @@ func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	f.budget = budget
 	f.targetEvent, f.targetCount = drawElement(random, targetEvents...), random.IntN(6)
 	f.isActive, f.stepFaultChance = true, drawElement(random, 0, 0.01, 0.05)
+	f.world.CongestionChance = drawElement(random, 0, 0.3)
 	meanInterval := drawElement(random, 300*time.Millisecond, time.Second, 2*time.Second)
 	for end := f.world.Now() + duration; f.world.Now() < end; f.world.RunFor(f.world.DrawDuration(2 * meanInterval)) {
 		for range 2 {
@@ -113,7 +114,7 @@ func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	}
 	f.cluster.events.logger.Info("FAULTS END")
 	f.world.Heal()
-	f.world.Link = RadioLink
+	f.world.Link, f.world.CongestionChance = RadioLink, 0
 	for _, host := range f.world.Hosts() {
 		host.SyncDelay = 10 * time.Millisecond
 		host.Resume()
@@ -221,7 +222,6 @@ func (f *faultInjector) degradeNetwork(*sim.Host) func() {
 		Loss:        0.2 * random.Float64(),
 		Duplication: 0.1 * random.Float64(),
 		Reordering:  0.1 * random.Float64(),
-		Congestion:  drawElement(random, 0, 0.5, 1),
 	}
 	return func() { f.world.Link = RadioLink }
 }
