@@ -124,15 +124,24 @@ func (s *endpointSet) isExcluded(address string) bool {
 	return index >= 0 && time.Now().Before(s.endpoints[index].excludedUntil)
 }
 
-// getSilenceTimeout returns how long a live node can be silent. It uses the least of the recent response times,
-// because samples are rare and one that met a fade must not slow detection for minutes.
-func (s *endpointSet) getSilenceTimeout() time.Duration {
+// getResponseTime returns the least of the recent response times, or 0 if there is none. Samples are rare, and one that
+// met a fade must not count for minutes.
+func (s *endpointSet) getResponseTime() (responseTime time.Duration, isKnown bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.responseTimes) == 0 {
+		return 0, false
+	}
+	return slices.Min(s.responseTimes), true
+}
+
+// getSilenceTimeout returns how long a live node can be silent.
+func (s *endpointSet) getSilenceTimeout() time.Duration {
+	responseTime, isKnown := s.getResponseTime()
+	if !isKnown {
 		return maxSilenceTimeout
 	}
-	return min(minSilenceTimeout+2*slices.Min(s.responseTimes), maxSilenceTimeout)
+	return min(minSilenceTimeout+2*responseTime, maxSilenceTimeout)
 }
 
 // getDiscoveryCount returns how many addresses the next Discover request should ask for.

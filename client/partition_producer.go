@@ -217,7 +217,8 @@ func (q *partitionProducer) removeAcknowledged(sequence uint64) (callbacks []fun
 	}
 	q.producer.lastRetry = nil
 	q.isRefused = false
-	q.window.recordAcknowledgement(windowBytes, time.Now())
+	responseTime, _ := q.producer.client.endpoints.getResponseTime()
+	q.window.recordAcknowledgement(windowBytes, time.Now(), responseTime)
 	q.sendable.broadcast()
 	return callbacks, windowBytes
 }

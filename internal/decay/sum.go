@@ -14,8 +14,11 @@ type Sum struct {
 
 // Add adds amount at the monotonic time now. The decay since the last call is linear: an exponential one would
 // overestimate a rate that arrives in a few large amounts.
-func (s *Sum) Add(amount int64, now time.Duration) {
-	factor := max(0, 1-float64(now-s.updateTime)/float64(TimeConstant))
+func (s *Sum) Add(amount int64, now time.Duration) { s.AddWithTimeConstant(amount, now, TimeConstant) }
+
+// AddWithTimeConstant is Add for a sum that averages over timeConstant instead of TimeConstant.
+func (s *Sum) AddWithTimeConstant(amount int64, now, timeConstant time.Duration) {
+	factor := max(0, 1-float64(now-s.updateTime)/float64(timeConstant))
 	s.value, s.updateTime = s.value*factor+float64(amount), now
 }
 
