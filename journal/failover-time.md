@@ -123,8 +123,8 @@ same time. The second row also has the [overlapping streams](client-failover.md#
 `degraded_radio` gained too, but not enough. Seeds 505 and 506 had a p99 of 4.8 and 4.1 s at `98a20f2`, and 507 to 509 had 5.3, 5.8 and 5.6 s at
 `279e66f`. Before, five seeds ranged from 4.5 to 7.7 s. `field_small` (seeds 2 and 505, alternating) went from 3.6 and 2.1 s to 1.7 and 1.3 s.
 
-Open: at `279e66f`, seeds 505 and 506 had a failover p99 of 5.3 and 4.3 s, but their latency p99 rose from 8.8 and 10.3 s to 20 and 19 s. The suspects are
-the client's linear window decay (`c7eb67a`) and the limit on forwarders (`5030aeb`). A comparison without the first ran both variants at once on one
+At `279e66f`, seeds 505 and 506 had a failover p99 of 5.3 and 4.3 s, but their latency p99 rose from 8.8 and 10.3 s to 20 and 19 s. The cause was
+[the producer's window](publish-throughput.md#the-producers-window-on-a-long-path). A first comparison without `c7eb67a` ran both variants at once on one
 host, saturated it, and showed nothing: 61 and 51 s with the change, and 50 and 104 s without. The last of those runs missed its deadline.
 
 An earlier pair of the 45-node runs, one after the other on a shared host, showed the opposite: 1,161 and 1,406 ms.

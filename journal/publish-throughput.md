@@ -135,3 +135,55 @@ cause, but we did not trace it or run the earlier commit under that load.
 
 The send windows of the client and the log now share `decay.Sum`. The client's exponential decay overestimated by 58% a
 log that commits one window a second, which an existing test caught. Both now use the log's linear decay.
+
+## The producer's window on a long path
+
+That change doubled the latency p99 of `degraded_radio`, from 8.8 and 10.3 s to 20 and 19 s. A producer's window was 48 KiB
+plus one second of acknowledged bytes. If an acknowledgement takes T > 1 s, that window allows only 48 KiB / (T - 1 s), even on
+an idle link. The busiest producer sends about 110 KiB/s, so it falls behind above T = 1.45 s. A gap of 1 s also erased the
+sum, just when a backlog had formed. The exponential decay had partly hidden both defects by overestimating. We did not trace T;
+the evidence is that every larger window removes the regression.
+
+We reverted each suspect alone from `97b20cf`. Four runs shared 32 cores, with 8 each and data on tmpfs. Mean host CPU was
+61-74%, and at most 82%. No run had a violation or a false failover. All had a latency p50 of 3.9 to 4.3 s, and a failover p50 of 2.2 to 2.4 s.
+
+| Variant | Latency p99, s; seeds from 505 upward | Failover p99, s |
+| --- | --- | --- |
+| Before: `97df94c` with the later detector | 10.2; 16.4; 14.1; 11.7 | 5.2; 4.8; 5.8; 4.5 |
+| After: `97b20cf` | 23.0; 22.5; 20.6; 24.6 | 3.9; 4.4; 5.6; 4.1 |
+| Without the client's linear decay (`c7eb67a`) | 10.8; 18.6 | 4.8; 4.5 |
+| Without the limit on forwarders (`5030aeb`) | 16.0; 19.3 | 4.5; 5.3 |
+| Without writes of 64 KiB (`bc74a8d`) | 13.7; 19.7 | 5.8; 4.7 |
+| Without `305564d` | 21.5; 23.0 | 4.4; 5.1 |
+| Without `1782cb6` and `8331137`, which should not affect this scenario | 14.8; 13.9 | 4.9; 4.7 |
+| Three times the sum in the window, on any path | 9.2; 13.2 | 4.2; 4.9 |
+| The sum over 1 s, multiplied by the window time | 8.9; 9.2; 8.5; 9.4 | 5.0; 5.2; 6.2; 4.6 |
+| **The sum over the window time** | 8.5; 9.5; 9.8; 11.7 | 5.2; 4.7; 5.1; 5.7 |
+
+The row without `1782cb6` suggests that equal builds range from 14 to 25 s, so two runs per revert neither prove `c7eb67a` to be the only cause
+nor exclude a small effect of the others. But the last two rows keep all four suspects, and are below the old figure with every seed.
+
+The window time is now 16 times the response time that the client already measures for its silence timeout, between 1 and 4 s.
+A fixed 3 s would triple the backlog in the cluster on the field radio too. Multiplying the sum was better in three of four seeds, by less than the noise.
+We chose the longer sum, because with a multiplier each acknowledged byte releases up to five new ones instead of two.
+Neither alternative was run on the field radio. Response times are sampled only when a stream opens or the client discovers a route, so the window time
+does not follow a path that degrades under an open stream.
+
+The failover p99 still misses 5 s. Its mean is 5.1 s, as before the regression, and was 4.5 s with it. Throttled producers may
+have left more of the links to failovers; four runs cannot show that.
+
+### Cost elsewhere
+
+Seeds 505 to 507 ran in pairs, and none had a violation. `quorum_loss` on 8 cores reached 88-100% CPU, so its times are only a coarse check.
+
+| Figure | `97b20cf` | With the window time |
+| --- | --- | --- |
+| `BenchmarkPublish`, one partition, thousands of messages/s | 38.9; 41.1; 41.4 | 40.1; 42.2; 45.0 |
+| The same, three partitions | 47.6; 43.1; 45.2 | 43.6; 47.8; 48.3 |
+| `field_small`: latency p99, ms | 1,125; 1,115; 1,193 | 1,129; 1,092; 1,174 |
+| Failover p99, ms | 1,129; 1,040; 1,052 | 1,183; 862; 1,076 |
+| Catch-up p99, s | 4.5; 3.7; 4.8 | 5.4; 3.4; 5.4 |
+| `quorum_loss`: latency p99, s | 31.9; 35.8; 40.8 | 32.1; 35.7; 38.1 |
+| Delivery resumes after the power loss, s | 16.9; 44.9; 45.6 | 39.9; 39.9; 29.8 |
+| False failovers | 0; 0; 1 | 0; 0; 5 |
+| Peak RSS, MiB | 73; 77; 104 | 77; 83; 76 |
