@@ -161,7 +161,7 @@ We reverted each suspect alone from `97b20cf`. Four runs shared 32 cores, with 8
 | **The sum over the window time** | 8.5; 9.5; 9.8; 11.7 | 5.2; 4.7; 5.1; 5.7 |
 
 The row without `1782cb6` suggests that equal builds range from 14 to 25 s, so two runs per revert neither prove `c7eb67a` to be the only cause
-nor exclude a small effect of the others. But the last two rows keep all four suspects, and are below the old figure with every seed.
+nor exclude a small effect of the others. But the last two rows keep all four suspects, and are at or below the old figure with every seed.
 
 The window time is now 16 times the response time that the client already measures for its silence timeout, between 1 and 4 s.
 A fixed 3 s would triple the backlog in the cluster on the field radio too. Multiplying the sum was better in three of four seeds, by less than the noise.

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// minSheddingLoad, in KiB/s, occupies about half of a field radio with all the copies that it causes.
-	minSheddingLoad = 24 * controlstate.MinLoad
+	// Each of these loads, in KiB/s, occupies about half of a field radio with the copies that it causes. A standby receives
+	// a task's inputs besides its log.
+	minOwnedOverload   = 24 * controlstate.MinLoad
+	minStandbyOverload = 16 * controlstate.MinLoad
 	// A round takes up to maxShedCount roles of each kind from a node, and gives another up to maxCopiesPerTarget.
 	maxShedCount       = 16
 	maxCopiesPerTarget = 3
@@ -40,12 +42,12 @@ func newSheddingPlan(planner *placement.Planner, previousShedRoles map[nodeRole]
 
 // shedIfOverloaded plans other nodes for the busiest of tasks, for which source has its role.
 func (p *sheddingPlan) shedIfOverloaded(source nodeRole, tasks []*controlstate.Task) {
-	getLoad, planTarget := p.planner.GetOwnedLoad, p.planOwner
+	getLoad, planTarget, minOverload := p.planner.GetOwnedLoad, p.planOwner, minOwnedOverload
 	if source.isStandby {
-		getLoad, planTarget = p.planner.GetStandbyLoad, p.planStandby
+		getLoad, planTarget, minOverload = p.planner.GetStandbyLoad, p.planStandby, minStandbyOverload
 	}
 	isShedding := p.previousShedRoles[source]
-	if len(tasks) == 0 || !isShedding && getLoad(source.node) < minSheddingLoad {
+	if len(tasks) == 0 || !isShedding && getLoad(source.node) < minOverload {
 		return
 	}
 	tasks = sortBusiestFirst(tasks)
