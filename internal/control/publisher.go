@@ -18,6 +18,8 @@ const (
 	maxQueuedBytes = 4 << 20
 	// answerTimePerByte is how long an answer to a Fetch may take. It allows for 1 Mbit/s.
 	answerTimePerByte = 8 * time.Microsecond
+	// minBacklogBytes for each of maxChildCount children take 50 ms at 20 Mbit/s.
+	minBacklogBytes = 8 << 10
 	// snapshotRetention is how long a snapshot stays available after its last use.
 	snapshotRetention = 2 * chunkTimeout
 	// maxOfferedSnapshots lets downloads finish while newer snapshots are offered.
@@ -27,13 +29,19 @@ const (
 // publisher sends new entries to this node's children, and missing entries or a snapshot to any node that asks.
 type publisher struct {
 	local
-	// childDeadlines holds the end of each child's subscription.
-	childDeadlines map[string]time.Duration
+	children map[string]subscription
 	// answerDeadlines holds, for each peer, until when the entries that it last fetched may still be queued.
 	answerDeadlines map[string]time.Duration
 	broadcastAlarm  *platform.Alarm
 	// snapshots is ordered from oldest to newest.
 	snapshots []*offeredSnapshot
+}
+
+// subscription is what a publisher knows of one child.
+type subscription struct {
+	deadline time.Duration
+	// The child has been sent all entries after startPosition.
+	startPosition view.Position
 }
 
 type offeredSnapshot struct {
@@ -44,26 +52,49 @@ type offeredSnapshot struct {
 }
 
 func newPublisher(shared local) *publisher {
-	p := &publisher{local: shared, childDeadlines: map[string]time.Duration{}, answerDeadlines: map[string]time.Duration{}}
+	p := &publisher{local: shared, children: map[string]subscription{}, answerDeadlines: map[string]time.Duration{}}
 	p.broadcastAlarm = platform.NewAlarm(shared.env.Clock, p.broadcast)
+	shared.env.Network.OnReconnect(func(name string) { p.setStartPosition(name, p.view.Position()) })
 	return p
 }
 
 func (p *publisher) renewChild(name string) {
-	p.childDeadlines[name] = p.env.Clock.Now() + 2*silenceTicks*p.getReplyTimeout()
+	child, found := p.children[name]
+	if !found {
+		child.startPosition = p.view.Position()
+	}
+	child.deadline = p.env.Clock.Now() + 2*silenceTicks*p.getReplyTimeout()
+	p.children[name] = child
+}
+
+func (p *publisher) setStartPosition(name string, position view.Position) {
+	if child, found := p.children[name]; found {
+		p.children[name] = subscription{deadline: child.deadline, startPosition: position}
+	}
 }
 
 // listChildren drops the expired subscriptions, and returns the others, sorted.
 func (p *publisher) listChildren() []string {
 	now := p.env.Clock.Now()
-	maps.DeleteFunc(p.childDeadlines, func(_ string, deadline time.Duration) bool { return now >= deadline })
-	return slices.Sorted(maps.Keys(p.childDeadlines))
+	maps.DeleteFunc(p.children, func(_ string, child subscription) bool { return now >= child.deadline })
+	return slices.Sorted(maps.Keys(p.children))
 }
 
 // isFullFor reports whether the named node is, or would be, a child beyond maxChildCount.
 func (p *publisher) isFullFor(name string) bool {
 	children := p.listChildren()
 	return len(children) >= maxChildCount && !slices.Contains(children[:maxChildCount], name)
+}
+
+// hasBacklog reports whether the messages to most children wait for this node's link.
+func (p *publisher) hasBacklog() bool {
+	children, backlogCount := p.listChildren(), 0
+	for _, child := range children {
+		if p.env.Network.QueuedBytes(child) >= minBacklogBytes {
+			backlogCount++
+		}
+	}
+	return 2*backlogCount > max(len(children), fanout)
 }
 
 func (p *publisher) scheduleBroadcast() { p.broadcastAlarm.FireWithin(0) }
@@ -85,19 +116,35 @@ func (p *publisher) sendEntries(to string, entries *controlpb.Entries) {
 
 func (p *publisher) handleFetch(from string, fetch *controlpb.Fetch) {
 	position := view.DecodePosition(fetch.GetPosition())
-	now, queuedBytes := p.env.Clock.Now(), p.env.Network.QueuedBytes(from)
-	maps.DeleteFunc(p.answerDeadlines, func(_ string, deadline time.Duration) bool { return now >= deadline })
-	// A lagging peer fetches once per reply timeout. Another copy of the backlog would only delay the first.
-	_, hasRecentAnswer := p.answerDeadlines[from]
-	if position.Covers(p.view.Position()) || queuedBytes > maxQueuedBytes || hasRecentAnswer && queuedBytes > 0 {
+	if position.Covers(p.view.Position()) || p.isFetchRedundant(from, position) {
 		return
 	}
+	answerBytes := 0
 	if entries, found := p.view.ListEntriesAfter(position); found {
 		answer := &controlpb.Entries{Base: fetch.GetPosition(), Entries: entries}
-		p.answerDeadlines[from] = now + time.Duration(answer.SizeVT())*answerTimePerByte
+		answerBytes = answer.SizeVT()
 		p.sendEntries(from, answer)
+		p.setStartPosition(from, position)
 	} else if p.view.Position().Covers(position) {
+		answerBytes = chunkBytes
 		p.sendChunk(from, p.offerSnapshot(position), 0)
+	}
+	p.answerDeadlines[from] = p.env.Clock.Now() + time.Duration(answerBytes)*answerTimePerByte
+}
+
+// isFetchRedundant reports whether what a peer at position lacks is probably queued already, here or on its parent. A
+// lagging peer fetches once per reply timeout, and each further copy would delay the first.
+func (p *publisher) isFetchRedundant(from string, position view.Position) bool {
+	now, queuedBytes := p.env.Clock.Now(), p.env.Network.QueuedBytes(from)
+	maps.DeleteFunc(p.answerDeadlines, func(_ string, deadline time.Duration) bool { return now >= deadline })
+	_, hasRecentAnswer := p.answerDeadlines[from]
+	switch child, isChild := p.children[from]; {
+	case queuedBytes > maxQueuedBytes, queuedBytes > 0 && hasRecentAnswer:
+		return true
+	case isChild:
+		return queuedBytes > 0 && position.Covers(child.startPosition)
+	default:
+		return p.hasBacklog() && !slices.Contains(p.listOtherVoters(), from)
 	}
 }
 

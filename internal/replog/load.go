@@ -78,6 +78,7 @@ func (l *Log) getRecordedLoad() int64 {
 // startLoadReporter keeps the rates of this node's logs in the control state, so that placement can balance the radios.
 func startLoadReporter(env platform.Env, control Control, listLogs func() []*Log) {
 	var alarm *platform.Alarm
+	isProposing := false
 	alarm = platform.NewAlarm(env.Clock, func() {
 		alarm.Reset(loadInterval)
 		var operations []controlstate.Operation
@@ -87,8 +88,9 @@ func startLoadReporter(env platform.Env, control Control, listLogs func() []*Log
 				operations = append(operations, controlstate.SetLoad{Task: log.task, Epoch: log.epoch, KiBPerSecond: uint32(load)})
 			}
 		}
-		if len(operations) > 0 {
-			control.Propose(0, operations, loadInterval/2, func([]error, error) {}) // The next interval is the retry.
+		if len(operations) > 0 && !isProposing {
+			isProposing = true
+			control.Propose(0, operations, longProposalTimeout, func([]error, error) { isProposing = false })
 		}
 	})
 	alarm.Reset(time.Duration(env.Random.Int64N(int64(loadInterval))))

@@ -13,6 +13,9 @@ const (
 	maxProposalDelay    = 250 * time.Millisecond
 	proposalTimeout     = 3 * time.Second
 	maxTasksPerProposal = 2000
+	// A proposal is resent with one request id until its timeout, and executes once. Each new proposal is another command,
+	// so those that all nodes repeat while the control plane lags use longProposalTimeout.
+	longProposalTimeout = 30 * time.Second
 )
 
 // witnessProposer commits the witness replacements of all logs of a node, with one proposal at a time. A log learns the
@@ -61,7 +64,11 @@ func (p *witnessProposer) proposeChanges() {
 	}
 	p.isProposing = true
 	operations := buildSetWitnesses(ready[:min(len(ready), maxTasksPerProposal)])
-	p.control.Propose(p.env.Random.Uint64(), operations, proposalTimeout, func(_ []error, err error) {
+	timeout := proposalTimeout
+	if p.lastError != nil {
+		timeout = longProposalTimeout
+	}
+	p.control.Propose(p.env.Random.Uint64(), operations, timeout, func(_ []error, err error) {
 		p.isProposing, p.lastError = false, err
 		if p.deadline != 0 {
 			p.alarm.FireWithin(0)

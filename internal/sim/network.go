@@ -53,11 +53,11 @@ type peer struct {
 }
 
 type transmission struct {
-	packet    Packet
-	deadline  time.Duration
-	isOrdered bool
-	isSettled bool
-	isLost    bool
+	packet                  Packet
+	departureTime, deadline time.Duration
+	isOrdered               bool
+	isSettled               bool
+	isLost                  bool
 }
 
 func newNetwork(owner *process) *network {
@@ -117,7 +117,9 @@ func (n *network) startTransmission(packet Packet, isLate bool) {
 	if isLate {
 		extraDelay = world.DrawDuration(lateDelayFactor * world.Link.Delay)
 	}
-	n.attemptTransmission(sent, extraDelay+n.reserveBandwidth(packet))
+	queueDelay := n.reserveBandwidth(packet)
+	sent.departureTime = world.now + queueDelay
+	n.attemptTransmission(sent, extraDelay+queueDelay)
 }
 
 // reserveBandwidth returns the time until packet has left the sender.
@@ -212,7 +214,18 @@ func (n *network) RoundTripTime(string) time.Duration {
 
 func (n *network) IsCongested(string) bool { return n.world.DrawChance(n.world.CongestionChance) }
 
-// Simulated links have no addresses or handshakes, and report no queue.
+func (n *network) QueuedBytes(name string) (byteCount int) {
+	for _, queue := range n.getPeer(name).inFlight {
+		for _, sent := range queue {
+			if sent.departureTime > n.world.now {
+				byteCount += len(sent.packet.Payload)
+			}
+		}
+	}
+	return byteCount
+}
+
+// Simulated links have no addresses or handshakes.
 
 func (*network) Forget(string)            {}
 func (*network) SetAddress(_, _ string)   {}
@@ -222,4 +235,3 @@ func (*network) ScheduleHandshake(string) {}
 func (*network) ThrottleInboundBulk(time.Duration) {}
 func (*network) EnsureSession(string)              {}
 func (*network) HasSession(string) bool            { return true }
-func (*network) QueuedBytes(string) int            { return 0 }

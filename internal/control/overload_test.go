@@ -1,0 +1,39 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/ident"
+)
+
+func TestRetriesOfAWholeFleetDoNotOverloadTheTree(t *testing.T) {
+	c := startCluster(t, 1, 100, 5)
+	c.Link.BytesPerSecond = 128 << 10
+	var operations []controlstate.Operation
+	for index := range 50 {
+		operations = append(operations, controlstate.SetLoad{Task: ident.NewTaskID(1<<40, 0, index), Epoch: 1, KiBPerSecond: 100})
+	}
+	finishedCount := 0
+	var proposeUntilExecuted func(*Service, time.Duration)
+	proposeUntilExecuted = func(service *Service, timeout time.Duration) {
+		service.Propose(0, operations, timeout, func(_ []error, err error) {
+			if err != nil {
+				proposeUntilExecuted(service, 30*time.Second)
+			} else {
+				finishedCount++
+			}
+		})
+	}
+	startTime := c.Now()
+	for _, service := range c.listRunning() {
+		proposeUntilExecuted(service, 3*time.Second)
+	}
+	c.waitUntil(time.Minute, "every request has executed", func() bool { return finishedCount == len(c.listRunning()) })
+	c.waitForConvergence()
+	t.Log("duration:", c.Now()-startTime)
+	require.NoError(t, c.submit("n99", 1, newCreation(1)).err)
+}
