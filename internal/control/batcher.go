@@ -38,7 +38,6 @@ type batcher struct {
 	local
 	group      *epaxos.Group
 	pusher     *pusher
-	publisher  *publisher
 	flushAlarm *platform.Alarm
 
 	failovers, others requestQueue
@@ -55,8 +54,8 @@ type commandInFlight struct {
 	deadline time.Duration
 }
 
-func newBatcher(shared local, group *epaxos.Group, pusher *pusher, publisher *publisher) *batcher {
-	b := &batcher{local: shared, group: group, pusher: pusher, publisher: publisher, requestIDs: map[uint64]bool{}}
+func newBatcher(shared local, group *epaxos.Group, pusher *pusher) *batcher {
+	b := &batcher{local: shared, group: group, pusher: pusher, requestIDs: map[uint64]bool{}}
 	b.flushAlarm = platform.NewAlarm(shared.env.Clock, b.flushRequests)
 	return b
 }
@@ -77,10 +76,6 @@ func (b *batcher) handleForward(from string, forward *controlpb.Forward) {
 
 func (b *batcher) enqueueRequest(request proposal) {
 	if !b.canPropose() || b.requestIDs[request.ID] || b.state.HasExecuted(request.ID) || request.byteCount > maxRequestBytes {
-		return
-	}
-	// A requester sees its outcome through the tree. If that lags, each command causes retries that lengthen the lag.
-	if request.isDeferrable() && b.publisher.hasBacklog() {
 		return
 	}
 	queue := &b.others

@@ -120,8 +120,22 @@ func TestRepeatedFetchWaitsForQueuedAnswer(t *testing.T) {
 		return true
 	})
 	for range 10 {
+		delete(publisher.children, "n1") // A child would wait for the broadcast instead.
 		publisher.handleFetch("n1", fetch)
 		c.RunFor(minReplyTimeout)
 	}
 	require.Equal(t, 2, answerCount)
+}
+
+func TestChildWithoutProgressIsAnsweredDespiteAQueue(t *testing.T) {
+	c := startCluster(t, 1, 2, 1)
+	publisher := c.services["n0"].publisher
+	publisher.env.Network = congestedNetwork{publisher.env.Network}
+	c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool { return envelope.GetEntries() == nil })
+	c.mustPropose("n0", newCreation(1))
+	c.RunFor(time.Second)
+	c.Intercept = nil
+	c.RunFor(maxStreamWait / 2)
+	require.False(t, c.hasPipeline("n1", 1))
+	c.waitUntil(maxStreamWait, "the child has the lost entry", func() bool { return c.hasPipeline("n1", 1) })
 }

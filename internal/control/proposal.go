@@ -31,18 +31,6 @@ func (p proposal) isFailover() bool {
 	})
 }
 
-// isDeferrable reports whether the request is maintenance, which all nodes may request at once, and repeat until it succeeds.
-func (p proposal) isDeferrable() bool {
-	return !slices.ContainsFunc(p.Operations, func(operation controlstate.Operation) bool {
-		switch operation.(type) {
-		case controlstate.SetLoad, controlstate.SetWitnesses:
-			return false
-		default:
-			return true
-		}
-	})
-}
-
 // requestQueue holds the requests that wait for a batch, oldest first.
 type requestQueue struct {
 	requests  []queuedRequest

@@ -18,8 +18,8 @@ const (
 	maxQueuedBytes = 4 << 20
 	// answerTimePerByte is how long an answer to a Fetch may take. It allows for 1 Mbit/s.
 	answerTimePerByte = 8 * time.Microsecond
-	// minBacklogBytes for each of maxChildCount children take 50 ms at 20 Mbit/s.
-	minBacklogBytes = 8 << 10
+	// maxStreamWait is how long a child without progress waits for the queued messages, which may lack its entries.
+	maxStreamWait = 5 * time.Second
 	// snapshotRetention is how long a snapshot stays available after its last use.
 	snapshotRetention = 2 * chunkTimeout
 	// maxOfferedSnapshots lets downloads finish while newer snapshots are offered.
@@ -29,7 +29,7 @@ const (
 // publisher sends new entries to this node's children, and missing entries or a snapshot to any node that asks.
 type publisher struct {
 	local
-	children map[string]subscription
+	children map[string]*subscription
 	// answerDeadlines holds, for each peer, until when the entries that it last fetched may still be queued.
 	answerDeadlines map[string]time.Duration
 	broadcastAlarm  *platform.Alarm
@@ -42,6 +42,9 @@ type subscription struct {
 	deadline time.Duration
 	// The child has been sent all entries after startPosition.
 	startPosition view.Position
+	// The child has been at fetchPosition since fetchTime.
+	fetchPosition view.Position
+	fetchTime     time.Duration
 }
 
 type offeredSnapshot struct {
@@ -52,31 +55,22 @@ type offeredSnapshot struct {
 }
 
 func newPublisher(shared local) *publisher {
-	p := &publisher{local: shared, children: map[string]subscription{}, answerDeadlines: map[string]time.Duration{}}
+	p := &publisher{local: shared, children: map[string]*subscription{}, answerDeadlines: map[string]time.Duration{}}
 	p.broadcastAlarm = platform.NewAlarm(shared.env.Clock, p.broadcast)
-	shared.env.Network.OnReconnect(func(name string) { p.setStartPosition(name, p.view.Position()) })
 	return p
 }
 
 func (p *publisher) renewChild(name string) {
-	child, found := p.children[name]
-	if !found {
-		child.startPosition = p.view.Position()
+	if p.children[name] == nil {
+		p.children[name] = &subscription{startPosition: p.view.Position()}
 	}
-	child.deadline = p.env.Clock.Now() + 2*silenceTicks*p.getReplyTimeout()
-	p.children[name] = child
-}
-
-func (p *publisher) setStartPosition(name string, position view.Position) {
-	if child, found := p.children[name]; found {
-		p.children[name] = subscription{deadline: child.deadline, startPosition: position}
-	}
+	p.children[name].deadline = p.env.Clock.Now() + 2*silenceTicks*p.getReplyTimeout()
 }
 
 // listChildren drops the expired subscriptions, and returns the others, sorted.
 func (p *publisher) listChildren() []string {
 	now := p.env.Clock.Now()
-	maps.DeleteFunc(p.children, func(_ string, child subscription) bool { return now >= child.deadline })
+	maps.DeleteFunc(p.children, func(_ string, child *subscription) bool { return now >= child.deadline })
 	return slices.Sorted(maps.Keys(p.children))
 }
 
@@ -84,17 +78,6 @@ func (p *publisher) listChildren() []string {
 func (p *publisher) isFullFor(name string) bool {
 	children := p.listChildren()
 	return len(children) >= maxChildCount && !slices.Contains(children[:maxChildCount], name)
-}
-
-// hasBacklog reports whether the messages to most children wait for this node's link.
-func (p *publisher) hasBacklog() bool {
-	children, backlogCount := p.listChildren(), 0
-	for _, child := range children {
-		if p.env.Network.QueuedBytes(child) >= minBacklogBytes {
-			backlogCount++
-		}
-	}
-	return 2*backlogCount > max(len(children), fanout)
 }
 
 func (p *publisher) scheduleBroadcast() { p.broadcastAlarm.FireWithin(0) }
@@ -124,7 +107,9 @@ func (p *publisher) handleFetch(from string, fetch *controlpb.Fetch) {
 		answer := &controlpb.Entries{Base: fetch.GetPosition(), Entries: entries}
 		answerBytes = answer.SizeVT()
 		p.sendEntries(from, answer)
-		p.setStartPosition(from, position)
+		if child := p.children[from]; child != nil {
+			child.startPosition = position
+		}
 	} else if p.view.Position().Covers(position) {
 		answerBytes = chunkBytes
 		p.sendChunk(from, p.offerSnapshot(position), 0)
@@ -132,20 +117,19 @@ func (p *publisher) handleFetch(from string, fetch *controlpb.Fetch) {
 	p.answerDeadlines[from] = p.env.Clock.Now() + time.Duration(answerBytes)*answerTimePerByte
 }
 
-// isFetchRedundant reports whether what a peer at position lacks is probably queued already, here or on its parent. A
-// lagging peer fetches once per reply timeout, and each further copy would delay the first.
+// isFetchRedundant reports whether what a peer at position lacks is probably queued already. A lagging peer
+// fetches once per reply timeout, and each further copy would delay the first.
 func (p *publisher) isFetchRedundant(from string, position view.Position) bool {
 	now, queuedBytes := p.env.Clock.Now(), p.env.Network.QueuedBytes(from)
 	maps.DeleteFunc(p.answerDeadlines, func(_ string, deadline time.Duration) bool { return now >= deadline })
-	_, hasRecentAnswer := p.answerDeadlines[from]
-	switch child, isChild := p.children[from]; {
-	case queuedBytes > maxQueuedBytes, queuedBytes > 0 && hasRecentAnswer:
-		return true
-	case isChild:
-		return queuedBytes > 0 && position.Covers(child.startPosition)
-	default:
-		return p.hasBacklog() && !slices.Contains(p.listOtherVoters(), from)
+	_, mayBeQueued := p.answerDeadlines[from]
+	if child := p.children[from]; child != nil && position.Covers(child.startPosition) {
+		if !child.fetchPosition.Covers(position) {
+			child.fetchPosition, child.fetchTime = position, now
+		}
+		mayBeQueued = mayBeQueued || now-child.fetchTime < maxStreamWait
 	}
+	return queuedBytes > maxQueuedBytes || queuedBytes > 0 && mayBeQueued
 }
 
 // offerSnapshot returns a snapshot that covers position, and from which the retained entries continue.

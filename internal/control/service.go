@@ -67,7 +67,7 @@ func New(env platform.Env, config Config) *Service {
 	s.publisher = newPublisher(s.local)
 	s.uplink = newUplink(s.local, s.addresses, s.fetcher, s.publisher)
 	s.pusher = newPusher(s.local)
-	s.batcher = newBatcher(s.local, s.group, s.pusher, s.publisher)
+	s.batcher = newBatcher(s.local, s.group, s.pusher)
 	s.prober = newProber(s.local)
 	s.requester = newRequester(s.local, s.group, s.batcher, s.prober)
 	s.joiner = newJoiner(s.local, config.Node, s.requester)
