@@ -193,3 +193,55 @@ Seeds 401-408 were new, and each ran once in each scenario, at a load average of
 
 Every published message was acknowledged, and arrived once and in order. No node logged a panic. Three nodes acknowledge
 nothing while one is absent, and the run with 18.9 s had consecutive faults of about that length.
+
+# Fourth check: overload fixes
+
+Another model, which wrote none of the product code, read the changes since 9c07212 and repeated the audit on 92e57d6.
+
+## Runs
+
+The binary was built like a release. Seeds 601-606 were new, and each ran once in each scenario. Two clusters ran at a time,
+at a load average of 3 to 20 on 8 cores.
+
+| Scenario | Runs | Faults | Acknowledged messages | Slowest acknowledgement, s | Result |
+| --- | --- | --- | --- | --- | --- |
+| Seven nodes | 6 | 66 | 43,159 | 7.9 | Passed. |
+| Three nodes | 6 | 78 | 62,710 | 24.3 | Passed. |
+| Four nodes | 6 | 78 | 57,888 | 8.9 | Passed. |
+| Five nodes, large messages | 6 | 86 | 68,157 | 12.3 | **Seed 606 failed**: finding 13. |
+
+In the 23 runs that passed, all 231,914 messages arrived once and in order. The failed run ended before its history was
+checked, and was not repeated. No node logged a panic.
+
+Besides the omissions of the first check, the audit does not cover: radio delay and loss, the brief's scale and churn, nodes
+that join or leave for good, log trimming, pipeline updates, artifacts, dead letters and the Python client. It limits no link,
+so it does not test congestion or shedding, which most of these changes concern.
+
+## Findings
+
+None is fixed here. Reading found no safety defect and no unbounded wait.
+
+13. **The status is healthy before lost witnesses are replaced.** One of five nodes was wiped, and another rolled back.
+    0.5 s after the first had restarted, no task was under-replicated, so the audit killed all nodes and wiped two more. Eight tasks
+    had then lost three of five witnesses, and stayed `data_unavailable`. These are three losses within one repair time, but
+    nothing shows that the repair is incomplete: `Log.isUnderReplicated` ignores lost witnesses, whose replacement waits
+    for `reviewDelay`. The simulator reproduces it in 3 of 20 seeds, on 279e66f too, and in none if the last fault comes 2 s later.
+    On a copy of the disks, forced recovery resumed all ten tasks of the audited pipeline.
+14. **Recovery writes now wait on a congested path.** 9a9db9d removed the exemption for `urgentBytes` from `sendEntries`.
+    After a simulated follower failure, a commit took 200 ms, and 170 ms with the exemption.
+15. **A child may wait 5 s for entries that are not queued**, after a lost broadcast or after its parent installed a snapshot.
+    `isFetchRedundant` counts queued bytes of any service. The waits of the tree's levels can add up.
+16. **A congested subscription may wait for its probe, 1 s or more**, if no message was queued when its last delivery was built.
+    That delivery does not request progress. This is from reading only.
+
+## Changed tests
+
+| Change | Judgement |
+| --- | --- |
+| `TestRepeatedFetchWaitsForQueuedAnswer` | As strict for a peer that is no child: two planted defects fail it. **It no longer covers children.** With `answerDeadlines` ignored for them, it and both new tests of `control` pass. |
+| Simulator's fault rounds | Every fault of 97b20cf remains, though each seed now draws another schedule. **Weaker than 9c07212**: the chance of congestion is 0.3 at most, instead of 1, so congestion is never sustained. |
+| `QueuedBytes` in `sim` | Closer to the transport, and no assertion changed. It is 0 without `BytesPerSecond`, so random faults never suppress a fetch. |
+| `TestCongestionDoesNotHideAnUnreachableFollower` | **Deleted without a replacement.** It still passes with `CongestionChance`. |
+| `TestCongestedPathCarries…` | They follow the new design. The one in `replog` no longer asserts that the replicas stay, which still holds. |
+
+With congestion throughout each fault round and a queue at every fetch, simulator seeds 601-640 passed.
