@@ -120,7 +120,7 @@ func TestRepeatedFetchWaitsForQueuedAnswer(t *testing.T) {
 		return true
 	})
 	for range 10 {
-		delete(publisher.children, "n1") // A child would wait for the broadcast instead.
+		publisher.children["n1"].startPosition = publisher.view.Position() // No broadcast has the missing entries.
 		publisher.handleFetch("n1", fetch)
 		c.RunFor(minReplyTimeout)
 	}

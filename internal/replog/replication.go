@@ -121,7 +121,7 @@ func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex,
 			continue
 		}
 		// One write is always allowed, so that other senders on the path cannot starve this log.
-		mayWait := class == platform.ClassData && len(queue.writes) > 0
+		mayWait := class == platform.ClassData && f.urgentBytes == 0 && len(queue.writes) > 0
 		if isQueueFull(l.env, name, class) || mayWait && l.env.Network.IsCongested(name) {
 			l.alarm.FireWithin(platform.CongestionPollInterval)
 			break

@@ -255,3 +255,17 @@ func TestCongestedPathCarriesOneWriteOfALogAtATime(t *testing.T) {
 	c.CongestionChance = 0
 	owner.waitUntilCommitted(2 * testRound)
 }
+
+func TestCongestionReplacesOnlyAnUnreachableFollower(t *testing.T) {
+	c, owner := startLog(t, 8, 1)
+	replicas := owner.listReplicas()
+	c.CongestionChance = 1
+	owner.appendEntries(5, maxWriteBytes*3/4)
+	c.RunFor(10 * time.Second)
+	require.Equal(t, replicas, owner.listReplicas())
+
+	c.Block("n0", "n1")
+	owner.appendEntries(5, 1000)
+	c.RunFor(3 * testFollowerTimeout)
+	require.NotContains(t, owner.listReplicas(), "n1")
+}

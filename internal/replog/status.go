@@ -2,21 +2,34 @@ package replog
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/replog/manifest"
+	"furrow.example/furrow/internal/replog/witness"
 )
 
 // Status returns the state of the log, and why it makes no progress if that is so.
 func (l *Log) Status() Status {
-	status := Status{Phase: l.formatPhase(), Replicas: l.listReplicaNames(), IsUnderReplicated: l.isUnderReplicated()}
+	status := Status{Phase: l.formatPhase(), Replicas: l.listReplicaNames()}
+	status.IsUnderReplicated = l.isUnderReplicated() || l.isReplacingLostWitness()
 	if l.phase != phaseClosed {
 		status.Code, status.Reason = l.explainStall()
 		status.IsWaitingForDisk = l.findFollowerWithoutSpace() != ""
 	}
 	return status
+}
+
+// isReplacingLostWitness is false for a set that placement keeps, because it tolerates the loss or has no successor.
+func (l *Log) isReplacingLostWitness() bool {
+	members := l.witnesses.current.Members
+	if !slices.ContainsFunc(members, l.peers.isLost) {
+		return false
+	}
+	preferred := l.service.placement.ChooseWitnesses()
+	return len(preferred) >= witness.MinSetSize && !haveSameMembers(members, preferred)
 }
 
 func (l *Log) explainStall() (code errcode.Code, reason string) {
