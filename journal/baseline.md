@@ -83,3 +83,16 @@ Cores are CPU seconds over the measured time: 180 and 172 s in the first runs, a
   Its first violation was of liveness: a consumer failed with `CONFLICT` on trimmed results. We did not read the other three.
 - In runs 2 and 3, the failover p99 is within the range of `1e30a29`, and the catch-up p99 is below it (2,747-2,955 ms).
   The slowest catch-up fell from 5.0-9.1 s to 3.1 s. Repair is 4-6% slower than the baseline's.
+
+## The same comparison at `a5a7d9a`
+
+We first wrote 48 GiB of the fresh machine's memory, and no run saturated. So first-touch page faults may explain the first runs above.
+
+| Runs 1, 2, 3 | Baseline | `a5a7d9a` |
+| --- | --- | --- |
+| Failover p50, ms | 783, 824, 765 | 634, 645, 644 |
+| Failover p99, ms | 1,437, 1,691, 1,287 | 846, 855, 906 |
+| Catch-up p99, ms | 4,069, 5,813, 3,303 | 2,900, 2,854, 2,821 |
+| Repair p99, ms | 3,196, 3,586, 3,257 | 3,777, 3,796, 3,599 |
+| False failovers | 0, 15, 0 | 3, 1, 0 |
+| Largest RSS, MiB | 84, 84, 82 | 58, 59, 63 |

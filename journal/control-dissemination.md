@@ -46,6 +46,27 @@ In both, a command is on all nodes within 100 ms of its execution, and within 1.
 - Wrong guess: that random choice balances the tree. One node had 30 children at a mean of 8, because nothing made
   a child leave a working parent. A parent now reports `is_full` to children beyond 16; the same run then gave 12.
 
+## A lag that sustained itself
+
+`dropout` [failed on saturated hosts](many-machines.md#too-few-machines) at `a5a7d9a`, and did not recover when their CPU use fell to 51%.
+The voters' uplinks stayed full: the control plane sent 7.4 GiB instead of 0.8, the median assignment took 31 s to reach its owner,
+and no submission was accepted. Reading the code showed two feedback loops:
+
+- A lagging child fetched the entries that its parent had already queued, and got them again.
+- A node sees the outcome of its proposal through the tree. When that took over 3 s, it proposed its witnesses again under a new id.
+  For 600 nodes we estimate 70 to 300 kB/s of commands, each sent to 16 children.
+
+A parent now ignores such a fetch while messages to the child are queued, until the child has made no progress for 5 s. Load reports and
+repeated witness proposals keep their id for 30 s. In `TestRetriesOfAWholeFleetDoNotOverloadTheTree`, 100 nodes propose at once on links of 1 Mbit/s:
+
+| Variant | Time until all views agree |
+| --- | --- |
+| Neither change, or either alone | Over 60 s |
+| Both | 13.7 s |
+| Both, and voters defer such proposals while their children have a backlog (the parent of `92e57d6`, removed) | 13.1 s |
+
+**The fix is verified only in the simulator.** It can delay a child by 5 s per level after a lost broadcast, on a path that is never idle.
+
 ## Limit
 
 A node that knows no live address, neither a join address nor any member's, cannot return. The cluster does not poll

@@ -19,3 +19,16 @@ kept such a machine 85% busy. The new transport saves about a fifth, so 600 node
   workers it passes. **A cluster that runs out of CPU amplifies its overload**; [timeouts now follow stalls](failure-detection.md#nodes-that-lack-cpu-time), which reduces that.
 - Does the release binary keep its promises under faults that our wrappers did not inject? Only separate machines can lose
   power separately. On 12 of them [it did](../docs/performance.md#faults-from-outside-the-testbed).
+
+## Too few machines
+
+To run both `field_peak` and `dropout` at `a5a7d9a` with the machine time that was left, we used 11 workers and `--reduce-wakeups`. We expected
+78% CPU. That was wrong: the hosts reached 100% during the warm-up, before any fault.
+
+| Run | Result |
+| --- | --- |
+| `field_peak`, seed 3 | No violation, but 256 false failovers, a failover p99 of 23.5 s and a largest RSS of 260 MiB. |
+| `dropout`, seed 4 | **Failed**, with 43 violations of liveness, P1 and P6: 12,322 of 752,314 results had not arrived at the deadline. The [control plane](control-dissemination.md#a-lag-that-sustained-itself) had not recovered. |
+| `dropout` on one 32-core machine, three runs each of `a5a7d9a` and `92e57d6` | None finished. Two timed out, and four were killed, probably for memory, with no task running. |
+
+`dropout` has not run on enough machines since `279e66f`.

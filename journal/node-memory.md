@@ -48,3 +48,4 @@ in the run before; other changes lie between the two. A backlog or a large state
 
 - We expected sessions and snapshots to make the voters the largest. The largest nodes are now masts without a vote.
 - We expected work proportional to the cluster on each control change. All watchers together had 2% of the CPU samples.
+- We expected the limit never to make the collector run continuously. It [did](overloaded-survivors.md#causes) when the live heap grew quickly.
