@@ -245,3 +245,9 @@ None is fixed here. Reading found no safety defect and no unbounded wait.
 | `TestCongestedPathCarries…` | They follow the new design. The one in `replog` no longer asserts that the replicas stay, which still holds. |
 
 With congestion throughout each fault round and a queue at every fetch, simulator seeds 601-640 passed.
+
+## Outcome
+
+120df79 fixes findings 13 and 14. `TestHealthyStatusToleratesTwoLosses` fails without the first fix. It also restores the tests of a child's
+repeated fetch and of followers under congestion. The author then repeated seeds 601-606 with the unchanged audit, and all 24 runs passed.
+Findings 15 and 16 remain.
