@@ -22,6 +22,8 @@ const (
 	reserveSegments = 3
 	// freeSpaceInterval is how often the pool looks at the free space of the file system.
 	freeSpaceInterval = time.Second
+	// A spare beyond the reserve is removed when the store has not needed it for a whole spareLifetime.
+	spareLifetime = 30 * time.Second
 	// prewriteBytes is one page. Larger writes make Linux cache the file in larger folios, and every commit then
 	// dirties a whole folio.
 	prewriteBytes = 4 << 10
@@ -51,6 +53,8 @@ type filePool struct {
 	spares    []*segmentFile
 	obsolete  []*segmentFile
 	usedCount int64
+	// minSpareCount is the least number of spares that the writer has left since the last call of discardIdleSpares.
+	minSpareCount int
 	// limitBytes is Options.LimitBytes minus the reservations.
 	limitBytes int64
 }
@@ -99,8 +103,18 @@ func (p *filePool) popSpare(keepCount int) (file *segmentFile) {
 	if len(p.spares) > keepCount {
 		file, p.spares = p.spares[0], p.spares[1:]
 		p.usedCount++
+		p.minSpareCount = min(p.minSpareCount, len(p.spares))
 	}
 	return file
+}
+
+// discardIdleSpares lets the directory shrink after a backlog has ended.
+func (p *filePool) discardIdleSpares() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	idleCount := max(0, min(p.minSpareCount, len(p.spares))-reserveSegments)
+	p.obsolete, p.spares = append(p.obsolete, p.spares[:idleCount]...), p.spares[idleCount:]
+	p.minSpareCount = len(p.spares)
 }
 
 // returnFile takes back a used file whose content is no longer needed.
@@ -122,6 +136,8 @@ func (p *filePool) returnFile(file *segmentFile) {
 func (p *filePool) run(ctx context.Context) error {
 	ticker := time.NewTicker(freeSpaceInterval)
 	defer ticker.Stop()
+	spareTicker := time.NewTicker(spareLifetime)
+	defer spareTicker.Stop()
 	for {
 		if err := p.adjustFiles(); err != nil {
 			return err
@@ -129,6 +145,8 @@ func (p *filePool) run(ctx context.Context) error {
 		select {
 		case <-p.wakeup:
 		case <-ticker.C:
+		case <-spareTicker.C:
+			p.discardIdleSpares()
 		case <-ctx.Done():
 			return nil
 		}

@@ -225,3 +225,26 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyIdleSparesAreRemoved(t *testing.T) {
+	disk := vfs.NewMemory(1 << 30)
+	store := openHarness(t, disk)
+	writeAndDeleteBacklog := func() {
+		for index := range uint64(40) {
+			store.Put(entryStream, index, make([]byte, 200_000))
+			store.syncAll()
+		}
+		store.Delete(entryStream, 0, 40)
+		store.syncAll()
+	}
+	finishLifetime := func() int64 {
+		store.pool.discardIdleSpares()
+		require.NoError(t, store.pool.adjustFiles())
+		return disk.UsedBytes()
+	}
+	for range 3 {
+		writeAndDeleteBacklog()
+		require.Greater(t, finishLifetime(), int64(10<<20))
+	}
+	require.LessOrEqual(t, finishLifetime(), int64(reserveSegments+3)*minSegmentBytes)
+}
