@@ -139,3 +139,37 @@ func TestChildWithoutProgressIsAnsweredDespiteAQueue(t *testing.T) {
 	require.False(t, c.hasPipeline("n1", 1))
 	c.waitUntil(maxStreamWait, "the child has the lost entry", func() bool { return c.hasPipeline("n1", 1) })
 }
+
+func TestDroppedBroadcastIsRepeatedDespiteAQueue(t *testing.T) {
+	c := startCluster(t, 1, 2, 1)
+	publisher := c.services["n0"].publisher
+	publisher.env.Network = congestedNetwork{publisher.env.Network}
+	c.Isolate("n1")
+	c.mustPropose("n0", newCreation(1))
+	c.RunFor(time.Second)
+	c.Heal()
+	c.waitUntil(maxStreamWait/3, "the child has the dropped entry", func() bool { return c.hasPipeline("n1", 1) })
+}
+
+func TestLoadReportsShareBroadcasts(t *testing.T) {
+	c := startCluster(t, 1, 4, 3)
+	c.RunFor(2 * time.Second)
+	messageCount, entryCount := 0, 0
+	c.interceptControl(func(packet sim.Packet, envelope *controlpb.Envelope) bool {
+		if entries := envelope.GetEntries(); entries != nil && packet.To == "n3" {
+			messageCount++
+			entryCount += len(entries.Entries)
+		}
+		return true
+	})
+	const reportCount, reportsPerInterval = 45, 10
+	for range reportCount {
+		c.services["n0"].Propose(0, []controlstate.Operation{controlstate.SetLoad{Task: ident.NewTaskID(9, 0, 0)}}, time.Second, nil)
+		c.RunFor(broadcastInterval / reportsPerInterval)
+	}
+	require.Greater(t, entryCount, reportCount/2)
+	require.LessOrEqual(t, messageCount, 1+reportCount/reportsPerInterval)
+
+	c.mustPropose("n0", newCreation(1))
+	c.waitUntil(50*time.Millisecond, "an urgent entry has arrived", func() bool { return c.hasPipeline("n3", 1) })
+}

@@ -11,6 +11,9 @@ import (
 )
 
 const (
+	// broadcastInterval is the least time between broadcasts without an urgent entry. The rate of such entries grows with
+	// the cluster, and each message wakes every node.
+	broadcastInterval = 250 * time.Millisecond
 	// chunkBytes takes 26 ms at 20 Mbit/s, so a duplicate first chunk wastes little.
 	chunkBytes = 64 << 10
 	// maxQueuedBytes is the transport queue beyond which a peer gets no catch-up data: its request is probably a
@@ -33,6 +36,9 @@ type publisher struct {
 	// answerDeadlines holds, for each peer, until when the entries that it last fetched may still be queued.
 	answerDeadlines map[string]time.Duration
 	broadcastAlarm  *platform.Alarm
+	// The last broadcast, at broadcastTime, ended at broadcastPosition.
+	broadcastTime     time.Duration
+	broadcastPosition view.Position
 	// snapshots is ordered from oldest to newest.
 	snapshots []*offeredSnapshot
 }
@@ -57,7 +63,15 @@ type offeredSnapshot struct {
 func newPublisher(shared local) *publisher {
 	p := &publisher{local: shared, children: map[string]*subscription{}, answerDeadlines: map[string]time.Duration{}}
 	p.broadcastAlarm = platform.NewAlarm(shared.env.Clock, p.broadcast)
+	shared.env.Network.OnReconnect(func(name string) { p.restartStream(name, p.broadcastPosition) })
 	return p
+}
+
+// restartStream records that the named node, if it is a child, may not have been sent some entries up to position.
+func (p *publisher) restartStream(name string, position view.Position) {
+	if child := p.children[name]; child != nil {
+		child.startPosition = position
+	}
 }
 
 func (p *publisher) renewChild(name string) {
@@ -80,16 +94,27 @@ func (p *publisher) isFullFor(name string) bool {
 	return len(children) >= maxChildCount && !slices.Contains(children[:maxChildCount], name)
 }
 
-func (p *publisher) scheduleBroadcast() { p.broadcastAlarm.FireWithin(0) }
+func (p *publisher) scheduleBroadcast() {
+	if p.view.HasUrgentEntry() || p.findVoterIndex() < 0 { // A learner's parent has waited already.
+		p.broadcastAlarm.FireWithin(0)
+	} else {
+		p.broadcastAlarm.FireWithin(max(0, p.broadcastTime+broadcastInterval-p.env.Clock.Now()))
+	}
+}
 
 func (p *publisher) broadcast() {
 	entries := p.view.TakeNewEntries()
 	if entries == nil {
 		return
 	}
+	base := view.DecodePosition(entries.GetBase())
 	for _, child := range p.listChildren() {
+		if !p.broadcastPosition.Covers(base) { // This node has installed a snapshot.
+			p.restartStream(child, base)
+		}
 		p.sendEntries(child, entries)
 	}
+	p.broadcastTime, p.broadcastPosition = p.env.Clock.Now(), p.view.Position()
 }
 
 // sendEntries uses ClassData, which is ordered, and keeps a burst of commands from delaying consensus on a voter.

@@ -8,6 +8,7 @@ package view
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"furrow.example/furrow/internal/control/controlpb"
 	"furrow.example/furrow/internal/controlstate"
@@ -24,6 +25,8 @@ type View struct {
 	position Position
 	backlog  backlog
 	storage  *storage
+	// hasUrgentEntry is the value of HasUrgentEntry.
+	hasUrgentEntry bool
 }
 
 // Load returns the view that env.Store holds, or an empty one. It may be arbitrarily old.
@@ -95,8 +98,19 @@ func (v *View) executeBatch(payload []byte) error {
 			return err
 		}
 		v.state.Execute(request)
+		v.hasUrgentEntry = v.hasUrgentEntry || slices.ContainsFunc(request.Operations, isUrgent)
 	}
 	return nil
+}
+
+// isUrgent is false for the most frequent operations, for which no failover waits.
+func isUrgent(operation controlstate.Operation) bool {
+	switch operation.(type) {
+	case controlstate.SetLoad, controlstate.SetWitnesses:
+		return false
+	default:
+		return true
+	}
 }
 
 // ListEntriesAfter returns the entries that this view has and position lacks, in execution order.
@@ -109,7 +123,13 @@ func (v *View) ListEntriesAfter(position Position) (entries []*controlpb.Entry, 
 }
 
 // TakeNewEntries returns the entries applied since the previous call or the last snapshot, or nil if there are none.
-func (v *View) TakeNewEntries() *controlpb.Entries { return v.backlog.takeNew(v.position) }
+func (v *View) TakeNewEntries() *controlpb.Entries {
+	v.hasUrgentEntry = false
+	return v.backlog.takeNew(v.position)
+}
+
+// HasUrgentEntry reports whether another node may be waiting for an entry that TakeNewEntries has not returned yet.
+func (v *View) HasUrgentEntry() bool { return v.hasUrgentEntry }
 
 // Snapshot returns the compressed encoding of the view.
 func (v *View) Snapshot() []byte { return encodeSnapshot(v.state, v.position) }
