@@ -43,6 +43,8 @@ type session struct {
 	sentBytes, creditLimit uint64
 	// The subscriber must acknowledge the first requiredCount of deliveryCount deliveries.
 	deliveryCount, requiredCount, acknowledgedCount uint64
+	// The subscriber has been asked to acknowledge the first requestedCount deliveries without delay.
+	requestedCount uint64
 
 	// The next delivery carries these, and is sent for their sake even if it has no message.
 	needsConfirmation, needsProgress bool
@@ -130,6 +132,10 @@ func (s *session) advanceDelivery() {
 		s.feed.fillQueue(s.getCredit())
 	}
 	if s.hasCreditedMessage() {
+		if s.requestedCount < s.requiredCount { // The last delivery left before this message had to wait for it.
+			s.needsProgress = true
+			s.sendDelivery(s.buildDelivery())
+		}
 		s.outbox.scheduleSessionAfter(s, platform.CongestionPollInterval)
 	}
 
@@ -216,6 +222,9 @@ func (s *session) takePart() *proxypb.Part {
 func (s *session) sendDelivery(delivery *proxypb.Delivery) {
 	delivery.Subscription, delivery.Generation, delivery.Ordinal = s.id, s.generation, s.deliveryCount
 	s.deliveryCount++
+	if delivery.NeedsProgress {
+		s.requestedCount = s.deliveryCount
+	}
 	s.outbox.proxy.env.Network.Send(s.subscriber.Name, SelectService(s.edge.id), platform.ClassData, &proxypb.Envelope{
 		Task:  uint64(s.outbox.task),
 		Epoch: s.outbox.epoch,

@@ -125,3 +125,18 @@ func TestCongestedPathCarriesOneDeliveryOfPayloadsAtATime(t *testing.T) {
 	require.Equal(t, 2, deliveryCount)
 	f.requireResults()
 }
+
+func TestCongestedDeliveryWaitsOnlyForOneRoundTrip(t *testing.T) {
+	f := startChain(t, 1, "handler: number")
+	measureLatency := func() time.Duration {
+		startTime := f.World.Now()
+		f.publish(1, 10) // Too small for a reference.
+		require.True(t, f.World.RunUntil(time.Minute, func() bool { return len(f.consumer.Results) == len(f.published) }))
+		return f.World.Now() - startTime
+	}
+	measureLatency()
+	usualLatency := measureLatency()
+	f.World.CongestionChance = 1
+	const edgeCount = 3
+	require.Less(t, measureLatency(), usualLatency+edgeCount*2*(simulator.RadioLink.Delay+simulator.RadioLink.Jitter))
+}
