@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,11 +12,12 @@ import (
 const (
 	// maxProposalDelay is how long a proposal waits for further logs to write their manifests to the new witnesses.
 	maxProposalDelay    = 250 * time.Millisecond
-	proposalTimeout     = 3 * time.Second
 	maxTasksPerProposal = 2000
-	// A proposal is resent with one request id until its timeout, and executes once. Each new proposal is another command,
-	// so those that all nodes repeat while the control plane lags use longProposalTimeout.
-	longProposalTimeout = 30 * time.Second
+	// proposalTimeout is long, because a proposal is resent under one request id and executes once. Each new proposal is
+	// another command, and those of all nodes would keep a lagging control plane from catching up.
+	proposalTimeout = 30 * time.Second
+	// stallTimeout is how long proposals may stay unexecuted before a log's status says so.
+	stallTimeout = 3 * time.Second
 )
 
 // witnessProposer commits the witness replacements of all logs of a node, with one proposal at a time. A log learns the
@@ -29,8 +31,8 @@ type witnessProposer struct {
 	// deadline, if not zero, ends the wait for further logs.
 	deadline    time.Duration
 	isProposing bool
-	// lastError is why the last proposal was not executed, or nil.
-	lastError error
+	// stallDeadline is stallTimeout after the first proposal since the last executed one, or zero.
+	stallDeadline time.Duration
 }
 
 func newWitnessProposer(env platform.Env, control Control, listLogs func() []*Log) *witnessProposer {
@@ -64,18 +66,21 @@ func (p *witnessProposer) proposeChanges() {
 	}
 	p.isProposing = true
 	operations := buildSetWitnesses(ready[:min(len(ready), maxTasksPerProposal)])
-	timeout := proposalTimeout
-	if p.lastError != nil {
-		timeout = longProposalTimeout
-	}
-	p.control.Propose(p.env.Random.Uint64(), operations, timeout, func(_ []error, err error) {
-		p.isProposing, p.lastError = false, err
+	p.stallDeadline = cmp.Or(p.stallDeadline, p.env.Clock.Now()+stallTimeout)
+	p.control.Propose(p.env.Random.Uint64(), operations, proposalTimeout, func(_ []error, err error) {
+		if p.isProposing = false; err == nil {
+			p.stallDeadline = 0
+		}
 		if p.deadline != 0 {
 			p.alarm.FireWithin(0)
 		} else {
 			p.alarm.FireWithin(maxProposalDelay)
 		}
 	})
+}
+
+func (p *witnessProposer) isStalled() bool {
+	return p.stallDeadline != 0 && p.env.Clock.Now() >= p.stallDeadline
 }
 
 // buildSetWitnesses marks the next witness sets of logs as proposed, and returns one operation per distinct set.

@@ -57,8 +57,8 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 	if round != nil && l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
 		return errcode.InsufficientReplicas, "the manifest cannot be written: " + describeRound(round)
 	}
-	if err := l.service.proposer.lastError; err != nil && !l.witnesses.hasMembers() {
-		return errcode.NoQuorum, fmt.Sprintf("the first witness set cannot be committed: %v", err)
+	if l.service.proposer.isStalled() && !l.witnesses.hasMembers() {
+		return errcode.NoQuorum, fmt.Sprintf("the first witness set has not been committed within %s; that needs a quorum of voters", stallTimeout)
 	}
 	if name := l.findFollowerWithoutSpace(); name != "" {
 		usage := l.peers.get(name).usage
