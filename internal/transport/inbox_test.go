@@ -2,17 +2,17 @@ package transport
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/virtualtime"
 )
 
 func TestSlowHandlersYieldToTheEventLoop(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		var events []func()
 		queue := newInbox(func(event func()) { events = append(events, event) })
 		handledCount := 0
