@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,7 @@ import (
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/internal/scheduler"
 	"furrow.example/furrow/internal/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -189,8 +191,12 @@ func (s *server) moveTask(ctx context.Context, request *furrowv1.MoveTaskRequest
 	if err != nil {
 		return err
 	}
+	readinessTimeout := scheduler.MaxReadinessTimeout
+	if deadline, found := ctx.Deadline(); found {
+		readinessTimeout = time.Until(deadline) * 3 / 4 // The rest is for the assignment.
+	}
 	return s.awaitCompletion(ctx, func(done func(error)) func() {
-		s.node.Scheduler.Move(task, request.GetNode(), done)
+		s.node.Scheduler.Move(task, request.GetNode(), readinessTimeout, done)
 		return nil
 	})
 }

@@ -29,12 +29,12 @@ type Node struct {
 	Control   *control.Service
 	Detector  *detector.Detector
 	Placement *placement.Policy
-	Scheduler *scheduler.Scheduler
 	Logs      *replog.Service
 	Artifacts *artifact.Service
 	Runner    *runner.Service
 	Gateway   *gateway.Gateway
 	Query     *query.Service
+	Scheduler *scheduler.Scheduler
 	Overview  *overview.Service
 }
 
@@ -44,16 +44,17 @@ func New(env platform.Env, config Config) *Node {
 	n.Control = control.New(env, config.Control)
 	n.Detector = detector.New(env, n.Control)
 	n.Placement = placement.New(env, n.Control, n.Detector)
-	n.Scheduler = scheduler.New(env, n.Control, n.Detector)
 
-	// The parts above choose among many peers, and must see links as they are. Those below need particular nodes.
-	env.Network = n.Control.RelayedNetwork()
-	n.Logs = replog.New(env, n.Control, n.Detector, n.Placement, diskmark.New(env, n.Control.State()))
-	n.Artifacts = artifact.New(env, n.Control)
-	n.Runner = runner.New(env, n.Control, n.Detector, n.Logs, config.Launcher)
-	n.Gateway = gateway.New(env, n.Control, n.Detector, n.Logs)
-	n.Query = query.New(env, n.Runner)
-	n.Overview = overview.New(env, n.Control, n.Query, n.Scheduler)
+	// The parts that choose among many peers must see links as they are. The others need particular nodes.
+	relayedEnv := env
+	relayedEnv.Network = n.Control.RelayedNetwork()
+	n.Logs = replog.New(relayedEnv, n.Control, n.Detector, n.Placement, diskmark.New(relayedEnv, n.Control.State()))
+	n.Artifacts = artifact.New(relayedEnv, n.Control)
+	n.Runner = runner.New(relayedEnv, n.Control, n.Detector, n.Logs, config.Launcher)
+	n.Gateway = gateway.New(relayedEnv, n.Control, n.Detector, n.Logs)
+	n.Query = query.New(relayedEnv, n.Runner)
+	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
+	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
 	n.Scheduler.WatchProposedAssignments(n.Logs.OpenTentatively)
 	return n
 }

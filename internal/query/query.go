@@ -26,6 +26,7 @@ const (
 // Runner is the part of runner.Service that reports use.
 type Runner interface {
 	ListStatuses() []runner.TaskStatus
+	IsStandbyReady(task ident.TaskID) bool
 }
 
 // Service answers the queries of other nodes, and runs those of this node.
@@ -65,6 +66,13 @@ func New(env platform.Env, runner Runner) *Service {
 func (s *Service) CollectReports(nodes []string, request *querypb.Request, done func(map[string]*querypb.Report)) {
 	c := &collection{request: request, unasked: nodes, reports: map[string]*querypb.Report{}, done: done}
 	s.env.Clock.AfterFunc(0, func() { s.advanceCollection(c) })
+}
+
+// CheckStandby reports whether the named node has answered that it is ready to take over task.
+func (s *Service) CheckStandby(node string, task ident.TaskID, done func(isReady bool)) {
+	s.CollectReports([]string{node}, &querypb.Request{StandbyTask: new(uint64(task))}, func(reports map[string]*querypb.Report) {
+		done(reports[node].GetIsStandbyReady())
+	})
 }
 
 func (s *Service) advanceCollection(c *collection) {

@@ -19,6 +19,8 @@ type fakeRunner []runner.TaskStatus
 
 func (r fakeRunner) ListStatuses() []runner.TaskStatus { return r }
 
+func (fakeRunner) IsStandbyReady(ident.TaskID) bool { return false }
+
 var statuses = fakeRunner{
 	{Task: ident.NewTaskID(1, 0, 0), State: runner.StateRunning},
 	{Task: ident.NewTaskID(2, 0, 0), State: runner.StateFailed, Reason: "invalid byte \xff"},

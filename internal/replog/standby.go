@@ -36,6 +36,16 @@ func (s *Service) IsKnownReplica(task ident.TaskID, name string) bool {
 	return slices.ContainsFunc(replicas[:], func(member ident.Member) bool { return member.Name == name })
 }
 
+// IsReplicaCurrent reports whether this node is a replica that stores the last entry that it knows to be committed.
+func (s *Service) IsReplicaCurrent(task ident.TaskID) bool {
+	if !s.IsKnownReplica(task, s.env.Self.Name) {
+		return false
+	}
+	_, commitIndex := s.replicas.GetOrCreate(task).KnownManifest()
+	_, last := s.LocalCommitted(task)
+	return last == commitIndex
+}
+
 // ReadLocal returns the data of the entry that the owner of epoch appended at index, if this node stores it. It does
 // not tell whether that entry is committed.
 func (s *Service) ReadLocal(task ident.TaskID, index, epoch uint64) (data []byte, found bool) {

@@ -172,3 +172,24 @@ func countPayloadBytesOfReplayAfterRestart(t *testing.T, seed uint64) (payloadBy
 	require.Equal(t, standby, f.GetTask(f.middle).Standby)
 	return payloadBytes
 }
+
+func TestMoveWaitsUntilTheTargetHasTheState(t *testing.T) {
+	for _, stateBytes := range []int{0, 8 << 20} {
+		f := startChain(t, 1, fmt.Sprintf("handler: number, config: {state_bytes: %d}", stateBytes))
+		f.publish(stateBytes>>17, 100_000)
+		f.requireResults()
+		f.World.RunFor(20 * time.Second)
+		f.World.Link.BytesPerSecond = 1 << 20
+		record, target := f.GetTask(f.middle), f.DrawActiveNode()
+		for slices.Contains(f.GetTaskStatus(f.middle).Replicas, target.Env.Self.Name) {
+			target = f.DrawActiveNode()
+		}
+
+		target.Scheduler.Move(f.middle, target.Env.Self.Name, time.Minute, func(err error) { require.NoError(t, err) })
+		copyTime := 3*time.Second + time.Duration(stateBytes>>20)*5*time.Second
+		require.True(t, f.World.RunUntil(copyTime, func() bool { return f.GetTask(f.middle).Epoch > record.Epoch }))
+		f.publish(1, 0)
+		require.True(t, f.World.RunUntil(time.Second, func() bool { return len(f.consumer.Results) == len(f.published) }), stateBytes)
+		f.requireResults()
+	}
+}

@@ -68,6 +68,12 @@ func (s *Service) ListStatuses() []TaskStatus {
 	return statuses
 }
 
+// IsStandbyReady reports whether this node is the standby of a task, and has finished its preparations.
+func (s *Service) IsStandbyReady(id ident.TaskID) bool {
+	existing := s.standbys.standbys[id]
+	return existing != nil && existing.isReady()
+}
+
 func (s *Service) listOpenTasks() []*ownedTask {
 	var tasks []*ownedTask
 	for _, id := range slices.Sorted(maps.Keys(s.tasks)) {

@@ -134,6 +134,17 @@ func (s *standby) followCheckpoints(mayStart bool) (needsStart bool) {
 	return needsStart
 }
 
+// isReady reports whether a takeover would have to wait for no launch and for no large transfer.
+func (s *standby) isReady() bool {
+	first, _ := s.logs.LocalCommitted(s.id)
+	hasLog := s.logs.IsReplicaCurrent(s.id) && first <= max(1, s.replica.FindCheckpointIndex())
+	if !hasLog || s.instance != nil && !s.instance.isReady {
+		return false
+	}
+	needsCache := s.followCheckpoints(false)
+	return !needsCache && !s.isFillingCache()
+}
+
 func (s *standby) isFillingCache() bool { return !s.hasEnded && s.isCaching && s.inbox.IsReceiving() }
 
 func (s *standby) seekInbox(positions steplog.InputPositions) {

@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/detector/fleettest"
+	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/sim"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -36,7 +37,7 @@ func startConsensusCluster(t *testing.T, seed uint64) *consensusCluster {
 				config.JoinAddresses = []string{"n000"}
 			}
 			c.controls[name] = control.New(env, config)
-			New(env, c.controls[name], detector.New(env, c.controls[name]))
+			New(env, c.controls[name], detector.New(env, c.controls[name]), func(_ string, _ ident.TaskID, done func(bool)) { done(true) })
 		}).Start()
 	}
 	c.controls["n000"].Bootstrap(func(err error) { require.NoError(t, err) })

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -24,6 +25,19 @@ type testFleet struct {
 	schedulers map[string]*Scheduler
 	// proposals holds the operations of each call of Propose by a scheduler.
 	proposals [][]controlstate.Operation
+	// warmupTime is how long after the first question a standby reports that it is ready.
+	warmupTime time.Duration
+}
+
+const replicaWarmupTime = 3 * time.Second
+
+func (f *testFleet) newStandbyCheck() StandbyCheck {
+	startTimes := map[move]time.Duration{}
+	return func(node string, task ident.TaskID, done func(bool)) {
+		key := move{task: task, target: node}
+		startTimes[key] = cmp.Or(startTimes[key], f.Now())
+		done(f.Now()-startTimes[key] >= f.warmupTime)
+	}
 }
 
 type recordingControl struct {
@@ -37,11 +51,11 @@ func (c recordingControl) Propose(requestID uint64, operations []controlstate.Op
 }
 
 func startFleet(t *testing.T, seed uint64, nodeCount, zoneCount int, describeNode func(int, *controlstate.Node)) *testFleet {
-	fleet := &testFleet{t: t, schedulers: map[string]*Scheduler{}}
+	fleet := &testFleet{t: t, schedulers: map[string]*Scheduler{}, warmupTime: replicaWarmupTime}
 	fleet.Fleet = fleettest.Start(fleettest.Config{
 		Seed: seed, NodeCount: nodeCount, ZoneCount: zoneCount, VoterCount: 1, Radio: fleettest.FieldRadio, DescribeNode: describeNode,
 		Boot: func(env platform.Env, control *controltest.Service) {
-			fleet.schedulers[env.Self.Name] = New(env, recordingControl{control, fleet}, detector.New(env, control))
+			fleet.schedulers[env.Self.Name] = New(env, recordingControl{control, fleet}, detector.New(env, control), fleet.newStandbyCheck())
 		},
 	})
 	fleet.state = fleet.Authority.State()

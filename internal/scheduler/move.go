@@ -8,53 +8,75 @@ import (
 	"furrow.example/furrow/internal/ident"
 )
 
-// replicaWarmupTime is how long a new standby gets to copy the task's log before it becomes the owner. Whatever it
-// still lacks then, it reads from the other replicas, so the time affects only the length of the interruption.
-const replicaWarmupTime = 3 * time.Second
+const (
+	// MaxReadinessTimeout is how long the target of a move may take to copy the task's log and to start its instance.
+	MaxReadinessTimeout   = time.Minute
+	readinessPollInterval = 500 * time.Millisecond
+)
+
+// StandbyCheck asks the named node whether it is ready to take over task.
+type StandbyCheck func(node string, task ident.TaskID, done func(isReady bool))
 
 // move is a planned migration.
 type move struct {
 	task   ident.TaskID
 	target string
+	// If the target is not ready by deadline, an optional move ends. Any other proceeds, and the new owner reads what it
+	// lacks from the other replicas, which only prolongs the interruption.
+	deadline   time.Duration
+	isOptional bool
 }
 
-// mover performs a move as a failover to the standby: it makes the target the standby, and then the owner.
-// A move that stops halfway leaves only another standby.
-type mover struct{ *view }
+// mover performs a move as a failover to the standby: it makes the target the standby, waits until that is ready, and
+// makes it the owner. A move that stops halfway leaves only another standby.
+type mover struct {
+	*view
+	checkStandby StandbyCheck
+}
 
-func (m *mover) startMove(planned move, warmupTime time.Duration, done func(error)) {
+func (m *mover) startMove(planned move, done func(error)) {
 	task, target, err := m.validateMove(planned)
-	if err != nil || task.Owner == target.Member {
+	switch {
+	case err != nil || task.Owner == target.Member:
 		done(err)
-		return
+	case !m.state.IsLive(task.Owner):
+		m.finishMove(task, target, done)
+	default:
+		m.submitOperation(controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: planned.target}, func(err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			m.pollTarget(planned, task.Epoch, done)
+		})
 	}
-	if task.Standby == planned.target || !m.state.IsLive(task.Owner) {
-		m.finishMove(planned, task.Epoch, done)
-		return
-	}
-	m.submitOperation(controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: planned.target}, func(err error) {
-		if err != nil {
+}
+
+func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error)) {
+	m.checkStandby(planned.target, planned.task, func(isReady bool) {
+		task, target, err := m.validateMove(planned)
+		switch {
+		case err != nil || task.Owner == target.Member:
 			done(err)
-			return
+		case task.Epoch != expectedEpoch:
+			done(errcode.New(errcode.Conflict, "move task %s: it was assigned to node %q during the move", task.ID, task.Owner.Name))
+		case isReady:
+			m.finishMove(task, target, done)
+		case m.env.Clock.Now() < planned.deadline && task.Standby == planned.target:
+			m.env.Clock.AfterFunc(readinessPollInterval, func() { m.pollTarget(planned, expectedEpoch, done) })
+		case planned.isOptional:
+			done(errcode.New(errcode.Unavailable, "move task %s: node %q did not become ready", task.ID, planned.target))
+		default:
+			m.finishMove(task, target, done)
 		}
-		m.env.Clock.AfterFunc(warmupTime, func() { m.finishMove(planned, task.Epoch, done) })
 	})
 }
 
-func (m *mover) finishMove(planned move, expectedEpoch uint64, done func(error)) {
-	task, target, err := m.validateMove(planned)
-	if err != nil || task.Owner == target.Member {
-		done(err)
-		return
-	}
-	if task.Epoch != expectedEpoch {
-		done(errcode.New(errcode.Conflict, "move task %s: it was assigned to node %q during the move", task.ID, task.Owner.Name))
-		return
-	}
+func (m *mover) finishMove(task *controlstate.Task, target *controlstate.Node, done func(error)) {
 	assignment := newPlan(m.state, m.getCondition, nil).assignTask(task, target.Member)
 	m.submitOperation(assignment.operation, func(err error) {
 		if err == nil {
-			m.logAssignment(task, planned.target, true)
+			m.logAssignment(task, target.Member.Name, true)
 		}
 		done(err)
 	})

@@ -26,6 +26,8 @@ type plan struct {
 	failedNode string
 	// isPending reports whether a proposal that changes a task is in flight.
 	isPending func(*controlstate.Task) bool
+	// mayBeMoving, if not nil, reports whether a task's standby in the owner's zone may be the target of a move.
+	mayBeMoving func(*controlstate.Task) bool
 
 	nodeSteps  []step
 	tasks      []*controlstate.Task
@@ -116,7 +118,8 @@ func (p *plan) reviewStandby(task *controlstate.Task) string {
 	if task.Standby != p.failedNode {
 		grade = p.planner.GradeStandby(task, task.Standby)
 	}
-	if grade == placement.StandbyIndependent || !p.hasRunningOwner(task) {
+	if grade == placement.StandbyIndependent || !p.hasRunningOwner(task) ||
+		grade == placement.StandbySameZone && p.mayBeMoving != nil && p.mayBeMoving(task) {
 		return task.Standby
 	}
 	replacement := p.planner.ChooseStandby(task)

@@ -1,10 +1,12 @@
 package scheduler
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/placement"
 )
 
@@ -23,8 +25,8 @@ const (
 	nodesPerMove = 15
 	// churnLoadFactor is the multiple of the mean load from which a node is relieved while the cluster is not quiet.
 	churnLoadFactor = 1.35
-	// processWarmupTime is how long the target of a stage with started standbys gets to start its instance.
-	processWarmupTime = 30 * time.Second
+	// An overloaded owner copies its logs slowly, so a move that relieves it waits only for sheddingTimeout.
+	sheddingTimeout = 3 * time.Second
 )
 
 // rebalancer moves a few tasks at a time from loaded nodes to emptier ones. Each move interrupts its task briefly.
@@ -32,42 +34,53 @@ const (
 // nodes that are far above the mean.
 type rebalancer struct {
 	*view
-	mover           *mover
-	activeMoveCount int
-	nextSourceIndex int
+	mover *mover
+	// sheddingCount is the number of unfinished changes that relieve overloaded nodes.
+	sheddingCount int
+	// balancingTargets holds the targets of the other unfinished moves.
+	balancingTargets map[ident.TaskID]string
+	nextSourceIndex  int
 	// shedRoles is that of the last round's sheddingPlan.
 	shedRoles map[nodeRole]bool
 }
 
+func newRebalancer(shared *view, mover *mover) *rebalancer {
+	return &rebalancer{view: shared, mover: mover, balancingTargets: map[ident.TaskID]string{}}
+}
+
 // startRound acts on one voter only, because concurrent rounds would choose the same targets.
 func (r *rebalancer) startRound() {
-	if r.activeMoveCount > 0 || r.rankSelf("/rebalancing") != 0 {
+	if r.sheddingCount > 0 || r.rankSelf("/rebalancing") != 0 {
 		return
 	}
-	nodes := placement.ListUpNodes(r.state)
-	isQuiet := !r.history.hasChangeWithin(quietJoinWindow) && !r.history.hasFailureWithin(quietFailureWindow)
-	planner := r.newPlanner()
-	moves := r.startShedding(planner, nodes)
-	for _, source := range r.chooseSources(planner, nodes) {
-		if len(moves) > len(nodes)/nodesPerMove {
-			break
-		}
-		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
-			moves = append(moves, planned)
+	nodes, planner := placement.ListUpNodes(r.state), r.newPlanner()
+	r.startShedding(planner, nodes)
+	r.startBalancing(planner, nodes)
+}
+
+// startBalancing starts optional moves, up to the cluster's limit of concurrent moves.
+func (r *rebalancer) startBalancing(planner *placement.Planner, nodes []*controlstate.Node) {
+	for _, id := range slices.Sorted(maps.Keys(r.balancingTargets)) {
+		task, hasTask := r.state.Task(id)
+		if target, hasTarget := r.state.Node(r.balancingTargets[id]); hasTask && hasTarget && !isPlanned(planner, task) {
+			planner.SetRoles(id, target.Member, "")
 		}
 	}
-	r.activeMoveCount += len(moves)
-	for _, planned := range moves {
-		warmupTime := replicaWarmupTime
-		if placement.FindStage(r.state, planned.task).GetStandby() {
-			warmupTime = processWarmupTime
+	isQuiet := !r.history.hasChangeWithin(quietJoinWindow) && !r.history.hasFailureWithin(quietFailureWindow)
+	for _, source := range r.chooseSources(planner, nodes) {
+		if r.sheddingCount+len(r.balancingTargets) > len(nodes)/nodesPerMove {
+			return
 		}
-		r.mover.startMove(planned, warmupTime, func(error) { r.activeMoveCount-- })
+		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
+			planned.deadline, planned.isOptional = r.env.Clock.Now()+MaxReadinessTimeout, true
+			r.balancingTargets[planned.task] = planned.target
+			r.mover.startMove(planned, func(error) { delete(r.balancingTargets, planned.task) })
+		}
 	}
 }
 
-// startShedding replaces overloaded standbys, and returns the moves that relieve overloaded owners.
-func (r *rebalancer) startShedding(planner *placement.Planner, nodes []*controlstate.Node) []move {
+// startShedding replaces overloaded standbys, and moves tasks from overloaded owners.
+func (r *rebalancer) startShedding(planner *placement.Planner, nodes []*controlstate.Node) {
 	shedding := newSheddingPlan(planner, r.shedRoles)
 	for _, source := range selectMostLoaded(nodes, planner.GetOwnedLoad) {
 		name := source.Member.Name
@@ -77,12 +90,18 @@ func (r *rebalancer) startShedding(planner *placement.Planner, nodes []*controls
 		name := source.Member.Name
 		shedding.shedIfOverloaded(nodeRole{node: name, isStandby: true}, r.selectMovable(r.state.TasksWithStandby(name)))
 	}
-	r.shedRoles = shedding.shedRoles
+	r.shedRoles, r.sheddingCount = shedding.shedRoles, len(shedding.standbyChanges)+len(shedding.moves)
+	finishChange := func(error) { r.sheddingCount-- }
 	for _, change := range shedding.standbyChanges {
-		r.activeMoveCount++
-		r.mover.submitOperation(change, func(error) { r.activeMoveCount-- })
+		r.mover.submitOperation(change, finishChange)
 	}
-	return shedding.moves
+	for _, planned := range shedding.moves {
+		planned.deadline = r.env.Clock.Now() + sheddingTimeout
+		if placement.FindStage(r.state, planned.task).GetStandby() {
+			planned.deadline = r.env.Clock.Now() + MaxReadinessTimeout
+		}
+		r.mover.startMove(planned, finishChange)
+	}
 }
 
 func selectMostLoaded(nodes []*controlstate.Node, getLoad func(name string) int) []*controlstate.Node {
@@ -122,11 +141,14 @@ func (r *rebalancer) drawCandidates(source *controlstate.Node) []*controlstate.T
 // Under churn, a task that is idle or not measured yet stays: its move relieves nothing, and its state may be large.
 func planRebalancingMove(planner *placement.Planner, tasks []*controlstate.Task, isQuiet bool) (planned move, found bool) {
 	for _, task := range sortBusiestFirst(tasks) {
+		if isPlanned(planner, task) || !isQuiet && task.Load() == controlstate.MinLoad {
+			continue
+		}
 		load, threshold := planner.GetOwnedLoad(task.Owner.Name), planner.ComputeMeanLoad(task)
 		if !isQuiet {
 			threshold = churnLoadFactor*threshold + 2*controlstate.MinLoad
 		}
-		if isPlanned(planner, task) || float64(load) <= threshold || !isQuiet && task.Load() == controlstate.MinLoad {
+		if float64(load) <= threshold {
 			continue
 		}
 		if target := planner.ChooseLessLoadedOwner(task, computeMaxTargetLoad(load, task)); target != nil {

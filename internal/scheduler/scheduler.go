@@ -55,11 +55,11 @@ type Scheduler struct {
 }
 
 // New starts the scheduler.
-func New(env platform.Env, control Control, detector Detector) *Scheduler {
+func New(env platform.Env, control Control, detector Detector, checkStandby StandbyCheck) *Scheduler {
 	shared := &view{env: env, control: control, state: control.State(), detector: detector, suspicionTimes: map[string]time.Duration{}}
 	shared.history = newMembershipHistory(env.Clock, shared.state)
 	s := &Scheduler{view: shared, proposer: newProposer(shared)}
-	s.mover = &mover{view: shared}
+	s.mover = &mover{view: shared, checkStandby: checkStandby}
 	s.sweeper = newSweeper(shared, s.proposer, s.mover)
 	s.voters = newVoterKeeper(shared, s.proposer)
 	s.dueNodes = newDelayQueue(env.Clock, func(names []string) {
@@ -98,9 +98,11 @@ func (s *Scheduler) ExplainUnplaced(id ident.TaskID) string {
 	return fmt.Sprintf("it resumes when node %q returns, because %s", task.Owner.Name, explanation)
 }
 
-// Move migrates a task to the named node, and calls done when the assignment has committed or failed.
-func (s *Scheduler) Move(task ident.TaskID, node string, done func(error)) {
-	s.view.env.Clock.AfterFunc(0, func() { s.mover.startMove(move{task: task, target: node}, replicaWarmupTime, done) })
+// Move migrates a task to the named node, and calls done when the assignment has committed or failed. It first
+// waits up to readinessTimeout for that node to prepare.
+func (s *Scheduler) Move(task ident.TaskID, node string, readinessTimeout time.Duration, done func(error)) {
+	requested := move{task: task, target: node, deadline: s.view.env.Clock.Now() + min(readinessTimeout, MaxReadinessTimeout)}
+	s.view.env.Clock.AfterFunc(0, func() { s.mover.startMove(requested, done) })
 }
 
 func (s *Scheduler) handleVerdict(verdict detector.Verdict) {

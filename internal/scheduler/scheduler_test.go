@@ -167,7 +167,7 @@ func TestMoveMakesTargetStandbyFirst(t *testing.T) {
 	target := drones[slices.IndexFunc(drones, func(name string) bool { return name != task.Owner.Name && name != task.Standby })]
 	var results []error
 	startMove := func(id ident.TaskID, node string) {
-		fleet.schedulers["n019"].Move(id, node, func(err error) { results = append(results, err) })
+		fleet.schedulers["n019"].Move(id, node, time.Minute, func(err error) { results = append(results, err) })
 	}
 	startMove(task.ID, target)
 	fleet.RunFor(replicaWarmupTime / 2)
@@ -246,6 +246,27 @@ func TestRebalancingFillsNewNodesGraduallyAndEnds(t *testing.T) {
 	}
 	require.LessOrEqual(t, countMoves(), 10)
 	fleet.requireNoActivity(time.Minute)
+}
+
+func TestOnlyRequestedMovesProceedWithoutReadyTarget(t *testing.T) {
+	fleet := startFleet(t, 1, 3, 3, nil)
+	for range 9 {
+		fleet.createPipeline(&furrowv1.StageSpec{Name: "a"}, &furrowv1.StageSpec{Name: "b", Inputs: []string{"a"}})
+		fleet.RunFor(200 * time.Millisecond)
+	}
+	fleet.warmupTime = time.Hour
+	fleet.AddNode()
+	fleet.RunFor(quietJoinWindow + 2*sweepInterval)
+	moving := fleet.state.TasksWithStandby("n003")[0]
+	require.Equal(t, fleet.getNode("n003").Zone, fleet.getNode(moving.Owner.Name).Zone)
+	fleet.requireNoActivity(MaxReadinessTimeout - 4*sweepInterval)
+	fleet.waitUntil(10*sweepInterval, func() bool { return fleet.getTask(moving.ID).Standby != "n003" })
+	require.Empty(t, fleet.state.TasksOwnedBy("n003"))
+
+	const readinessTimeout = 10 * time.Second
+	fleet.schedulers["n000"].Move(fleet.listTasks()[0].ID, "n003", readinessTimeout, func(err error) { require.NoError(t, err) })
+	duration := fleet.waitUntil(readinessTimeout+time.Second, func() bool { return len(fleet.state.TasksOwnedBy("n003")) == 1 })
+	require.GreaterOrEqual(t, duration, readinessTimeout)
 }
 
 // runChurn fails and returns random nodes, and then checks that the fleet converges.

@@ -34,7 +34,7 @@ func (t *trial) runOperatorAction() {
 		t.submitAction(through, controlstate.Drain{Member: through.Env.Self})
 	case "move":
 		moved := drawElement(random, through.Control.State().TasksOfPipeline(pipeline.ID)...)
-		through.Scheduler.Move(moved.ID, t.faults.drawHost().Name, func(error) {})
+		through.Scheduler.Move(moved.ID, t.faults.drawHost().Name, 3*time.Second, func(error) {})
 	case "pause":
 		t.submitAction(through, controlstate.SetPaused{ID: pipeline.ID, IsPaused: !pipeline.IsPaused})
 	case "update":

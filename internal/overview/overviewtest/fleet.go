@@ -155,6 +155,8 @@ type fakeRunner struct {
 	node  string
 }
 
+func (fakeRunner) IsStandbyReady(ident.TaskID) bool { return true }
+
 func (r fakeRunner) ListStatuses() (statuses []runner.TaskStatus) {
 	count := uint64(r.fleet.Now() * MessageRate / time.Second)
 	for _, task := range r.fleet.Authority.State().TasksOwnedBy(r.node) {

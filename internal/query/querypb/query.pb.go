@@ -126,8 +126,10 @@ type Request struct {
 	// Selects every task.
 	AllTasks bool `protobuf:"varint,4,opt,name=all_tasks,json=allTasks,proto3" json:"all_tasks,omitempty"`
 	// Asks for the output of this task that follows log_cursor.
-	LogTask       *uint64           `protobuf:"fixed64,5,opt,name=log_task,json=logTask,proto3,oneof" json:"log_task,omitempty"`
-	LogCursor     *v1.TaskLogCursor `protobuf:"bytes,6,opt,name=log_cursor,json=logCursor,proto3" json:"log_cursor,omitempty"`
+	LogTask   *uint64           `protobuf:"fixed64,5,opt,name=log_task,json=logTask,proto3,oneof" json:"log_task,omitempty"`
+	LogCursor *v1.TaskLogCursor `protobuf:"bytes,6,opt,name=log_cursor,json=logCursor,proto3" json:"log_cursor,omitempty"`
+	// Asks whether this node is ready to take over this task.
+	StandbyTask   *uint64 `protobuf:"fixed64,7,opt,name=standby_task,json=standbyTask,proto3,oneof" json:"standby_task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *Request) GetLogCursor() *v1.TaskLogCursor {
 	return nil
 }
 
+func (x *Request) GetStandbyTask() uint64 {
+	if x != nil && x.StandbyTask != nil {
+		return *x.StandbyTask
+	}
+	return 0
+}
+
 // Report is what a node says about itself.
 type Report struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -212,6 +221,7 @@ type Report struct {
 	Tasks             []*TaskStatus          `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	HealthyTasks      []uint64               `protobuf:"fixed64,4,rep,packed,name=healthy_tasks,json=healthyTasks,proto3" json:"healthy_tasks,omitempty"`
 	Logs              *v1.TaskLogs           `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
+	IsStandbyReady    bool                   `protobuf:"varint,6,opt,name=is_standby_ready,json=isStandbyReady,proto3" json:"is_standby_ready,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -279,6 +289,13 @@ func (x *Report) GetLogs() *v1.TaskLogs {
 		return x.Logs
 	}
 	return nil
+}
+
+func (x *Report) GetIsStandbyReady() bool {
+	if x != nil {
+		return x.IsStandbyReady
+	}
+	return false
 }
 
 // TaskStatus is the encoding of runner.TaskStatus.
@@ -432,7 +449,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\xf6\x01\n" +
+	"\x04body\"\xaf\x02\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
@@ -440,14 +457,17 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\tall_tasks\x18\x04 \x01(\bR\ballTasks\x12\x1e\n" +
 	"\blog_task\x18\x05 \x01(\x06H\x00R\alogTask\x88\x01\x01\x127\n" +
 	"\n" +
-	"log_cursor\x18\x06 \x01(\v2\x18.furrow.v1.TaskLogCursorR\tlogCursorB\v\n" +
-	"\t_log_task\"\xe1\x01\n" +
+	"log_cursor\x18\x06 \x01(\v2\x18.furrow.v1.TaskLogCursorR\tlogCursor\x12&\n" +
+	"\fstandby_task\x18\a \x01(\x06H\x01R\vstandbyTask\x88\x01\x01B\v\n" +
+	"\t_log_taskB\x0f\n" +
+	"\r_standby_task\"\x8b\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x1b.furrow.query.v1.TaskStatusR\x05tasks\x12#\n" +
 	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\x12'\n" +
-	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\"\xaf\x03\n" +
+	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\x12(\n" +
+	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\"\xaf\x03\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
