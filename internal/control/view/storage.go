@@ -28,16 +28,17 @@ const (
 // The previous checkpoint is deleted after the next snapshot is written, and writes become durable in order, so a
 // crash always leaves a complete one.
 type storage struct {
-	store      platform.Store
-	syncAlarm  *platform.Alarm
-	checkpoint uint64
-	entryCount uint64
+	store       platform.Store
+	syncAlarm   *platform.Alarm
+	incarnation uint64
+	checkpoint  uint64
+	entryCount  uint64
 	// remainingBytes is proportional to the snapshot's size, which makes the amortized cost of an entry constant.
 	remainingBytes int
 }
 
 func newStorage(env platform.Env) *storage {
-	s := &storage{store: env.Store, syncAlarm: platform.NewAlarm(env.Clock, func() { env.Store.Sync(func() {}) })}
+	s := &storage{store: env.Store, incarnation: env.Self.Incarnation, syncAlarm: platform.NewAlarm(env.Clock, func() { env.Store.Sync(func() {}) })}
 	for _, stream := range env.Store.ListStreams(platform.SpaceControl) {
 		s.checkpoint = max(s.checkpoint, stream.ID[0])
 	}
@@ -51,7 +52,9 @@ func nameStream(checkpoint, kind uint64) platform.Stream {
 func (s *storage) writeSnapshot(snapshot []byte) {
 	obsolete := s.store.ListStreams(platform.SpaceControl)
 	s.checkpoint++
-	s.entryCount, s.remainingBytes = 0, max(minLogBytes, 4*len(snapshot))
+	// All nodes store the same entries. The part that depends on the incarnation keeps them from stalling for a snapshot at the same moment.
+	logBytes := max(minLogBytes, 4*len(snapshot))
+	s.entryCount, s.remainingBytes = 0, logBytes+int(s.incarnation%uint64(logBytes))
 	for index, chunk := range slices.Collect(slices.Chunk(snapshot, platform.MaxValueBytes)) {
 		s.store.Put(nameStream(s.checkpoint, snapshotStream), uint64(index), chunk)
 	}
