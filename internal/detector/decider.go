@@ -177,7 +177,7 @@ func (d *decider) advanceInvestigation(current *investigation, now time.Duration
 	d.reportUnansweredAudit(current, now, limits)
 	if now >= current.nextProbeAt {
 		// Probes are sent when the alarm fires. The slack of half an interval keeps timer noise from skipping one.
-		current.nextProbeAt = now + probeInterval/2
+		current.nextProbeAt = now + max(probeInterval, limits.timeout/maxProbesPerTimeout) - probeInterval/2
 		if current.phase == phaseDecided || !current.isAccusedNow(now, limits) {
 			current.nextProbeAt = now + max(reportInterval, limits.roundTripTime*3/2)
 		}

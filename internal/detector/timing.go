@@ -13,6 +13,8 @@ const (
 	// probeInterval separates two probes of a reported suspect. It is the precision with which a decider knows that
 	// a silence has not ended.
 	probeInterval = 12 * time.Millisecond
+	// maxProbesPerTimeout lengthens that interval for the long timeouts of an overloaded decider.
+	maxProbesPerTimeout = 64
 
 	// A silence of up to minToleratedFade, or fadeRoundTrips round trips, never counts as a failure, whether or not
 	// one has been seen: radios fade, routes reconverge and processes stall for that long.

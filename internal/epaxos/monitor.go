@@ -13,6 +13,9 @@ const (
 	maxPostponedRounds = 48
 	// maxBackoffRounds bounds the random delay that separates competing recoveries.
 	maxBackoffRounds = 16
+	// Each recovery of an instance doubles the timeout of the next inquiry, up to maxInquiryDoublings times. Voters that
+	// are too busy to answer in time would otherwise abort each other's recoveries without end.
+	maxInquiryDoublings = 4
 	// stallCheckCount consecutive checks, half a round apart, outlast a commit on the slow path.
 	stallCheckCount = 6
 )
@@ -88,7 +91,8 @@ func (m *monitor) checkInstance(target *instance, round time.Duration, isBlocked
 
 	switch timing := target.stall; {
 	case timing.recoverAt == 0 && now >= timing.heardAt+timing.backoff+round*time.Duration(1+rank):
-		timing.recoverAt = now + estimateRoundTo(r.env, r.config.Voters[owner].Name)*3/2
+		timeout := estimateRoundTo(r.env, r.config.Voters[owner].Name) * 3 / 2
+		timing.recoverAt = now + timeout<<min(target.promisedBallot.counter, maxInquiryDoublings)
 		r.sendMessage(owner, target.newMessage(epaxospb.Kind_KIND_INQUIRE))
 	case timing.recoverAt != 0 && now >= timing.recoverAt:
 		r.beginRecovery(target)

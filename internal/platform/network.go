@@ -100,7 +100,7 @@ type Network interface {
 	// HasSession reports whether a message to the named node needs no handshake.
 	HasSession(name string) bool
 	// RoundTripTime returns the smoothed round-trip time to the named node. For "" or an unmeasured node it returns
-	// the typical value over all peers.
+	// the typical value over all peers. It includes this node's QueueDelay.
 	RoundTripTime(name string) time.Duration
 	// QueuedBytes returns the size of the messages to the named node that have not been transmitted yet.
 	QueuedBytes(name string) int

@@ -20,6 +20,8 @@ type Host struct {
 	DiskCapacity int64
 	// SyncDelay is the duration of one fsync.
 	SyncDelay time.Duration
+	// MessageTime is the CPU time of sending or receiving one message.
+	MessageTime time.Duration
 	// WallTimeOffset is the error of the host's calendar time.
 	WallTimeOffset time.Duration
 	// ClockRate is the speed of the monotonic clock relative to virtual time. It is read at Start.

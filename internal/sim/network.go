@@ -37,6 +37,7 @@ func (w *World) Traffic() Traffic { return w.traffic }
 type network struct {
 	world              *World
 	process            *process
+	processor          processor
 	handlers           map[platform.Service]func(ident.Member, []byte)
 	reconnectListeners []func(string)
 	peers              map[string]*peer
@@ -62,10 +63,11 @@ type transmission struct {
 
 func newNetwork(owner *process) *network {
 	return &network{
-		world:    owner.host.world,
-		process:  owner,
-		handlers: map[platform.Service]func(ident.Member, []byte){},
-		peers:    map[string]*peer{},
+		world:     owner.host.world,
+		process:   owner,
+		processor: processor{process: owner},
+		handlers:  map[platform.Service]func(ident.Member, []byte){},
+		peers:     map[string]*peer{},
 	}
 }
 
@@ -92,6 +94,7 @@ func (n *network) Send(to string, service platform.Service, class platform.Class
 		n.process.AfterFunc(0, func() { n.receivePacket(packet) })
 		return
 	}
+	n.processor.chargeMessage()
 	world.traffic.MessageCount++
 	world.traffic.ByteCount += int64(size)
 	world.traffic.Digest = world.traffic.Digest*31 + xxhash.Sum64String(to) + uint64(world.now) + uint64(size)
@@ -143,7 +146,7 @@ func (n *network) attemptTransmission(sent *transmission, extraDelay time.Durati
 	isReachable := world.CanReach(sent.packet.From.Name, sent.packet.To) && !n.process.hasEnded
 	sent.isLost = !isReachable || world.DrawChance(link.Loss)
 	if sent.isLost && world.now < sent.deadline && !n.process.hasEnded {
-		world.After(n.RoundTripTime(""), func() { n.attemptTransmission(sent, 0) })
+		world.After(n.getLinkRoundTripTime(), func() { n.attemptTransmission(sent, 0) })
 		return
 	}
 	if !isReachable && sent.packet.Class != platform.ClassHeartbeat {
@@ -171,8 +174,8 @@ func (n *network) deliverTransmission(sent *transmission) {
 	switch receiver := n.world.hosts[sent.packet.To]; {
 	case sent.isLost:
 	case receiver != nil && receiver.IsRunning():
-		process := receiver.process
-		process.dispatchEvent(func() { process.network.receivePacket(sent.packet) })
+		target := receiver.process.network
+		target.processor.queueMessage(sent.packet.Class, func() { target.receivePacket(sent.packet) })
 	case sent.packet.Class != platform.ClassHeartbeat:
 		n.getPeer(sent.packet.To).hasDropped = true
 	}
@@ -209,6 +212,10 @@ func (n *network) OnReconnect(listener func(string)) {
 func (n *network) Revoke(name string) { n.getPeer(name).isRevoked = true }
 
 func (n *network) RoundTripTime(string) time.Duration {
+	return n.processor.urgentDelay.AddTo(n.getLinkRoundTripTime())
+}
+
+func (n *network) getLinkRoundTripTime() time.Duration {
 	return max(time.Millisecond, 2*n.world.Link.Delay+n.world.Link.Jitter)
 }
 

@@ -28,6 +28,8 @@ type delivery struct {
 	from    ident.Member
 	service platform.Service
 	payload []byte
+	// arrivalTime is set in the urgent queue.
+	arrivalTime time.Time
 }
 
 func (d delivery) size() int { return len(d.payload) + messageOverheadBytes }
@@ -60,6 +62,7 @@ type inbox struct {
 	mutex           sync.Mutex
 	handlers        [serviceCount]handler
 	urgent, regular deliveryQueue
+	urgentDelay     platform.QueueDelay
 	// isPosted means that dispatch is queued or running.
 	isPosted, isClosed bool
 }
@@ -97,6 +100,9 @@ func (b *inbox) push(d delivery, class platform.Class) {
 	if b.isClosed {
 		return
 	}
+	if class <= platform.ClassUrgent {
+		d.arrivalTime = time.Now()
+	}
 	b.selectQueue(class).push(d)
 	if !b.isPosted {
 		b.isPosted = true
@@ -126,6 +132,7 @@ func (b *inbox) takeNext() (next delivery, handle handler, ok bool) {
 	switch {
 	case b.urgent.queuedBytes > 0:
 		next = b.urgent.pop()
+		b.urgentDelay.AddSample(time.Since(next.arrivalTime))
 	case b.regular.queuedBytes > 0:
 		next = b.regular.pop()
 	default:
@@ -136,6 +143,12 @@ func (b *inbox) takeNext() (next delivery, handle handler, ok bool) {
 		handle = b.handlers[next.service]
 	}
 	return next, handle, true
+}
+
+func (b *inbox) addQueueDelay(roundTripTime time.Duration) time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.urgentDelay.AddTo(roundTripTime)
 }
 
 func (b *inbox) close() {

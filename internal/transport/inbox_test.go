@@ -29,3 +29,21 @@ func TestSlowHandlersYieldToTheEventLoop(t *testing.T) {
 		}
 	})
 }
+
+func TestRoundTripTimeFollowsTheDelayOfUrgentMessages(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const networkTime = 50 * time.Millisecond
+		queue := newInbox(func(func()) {})
+		measureAfterBurst := func(class platform.Class, delay time.Duration) time.Duration {
+			for range 300 {
+				queue.push(delivery{}, class)
+			}
+			time.Sleep(delay)
+			queue.dispatchMessages()
+			return queue.addQueueDelay(networkTime)
+		}
+		require.Equal(t, networkTime, measureAfterBurst(platform.ClassData, time.Second))
+		require.Greater(t, measureAfterBurst(platform.ClassUrgent, time.Second), 1500*time.Millisecond)
+		require.Equal(t, networkTime, measureAfterBurst(platform.ClassUrgent, 10*time.Millisecond))
+	})
+}

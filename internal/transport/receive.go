@@ -121,12 +121,12 @@ func (p *peer) handleContent(packetNumber uint64, c *content, now time.Time) {
 	}
 	inbox := p.transport.inbox
 	if c.flags&flagHeartbeat != 0 && inbox.hasCapacity(platform.ClassHeartbeat, maxInboxBytes) {
-		inbox.push(delivery{p.member, c.heartbeat.service, bytes.Clone(c.heartbeat.payload)}, platform.ClassHeartbeat)
+		inbox.push(delivery{from: p.member, service: c.heartbeat.service, payload: bytes.Clone(c.heartbeat.payload)}, platform.ClassHeartbeat)
 	}
 	for index := range c.fragments {
 		f := &c.fragments[index]
 		class := laneSettings[f.lane].class
-		deliver := func(message encodedMessage) { inbox.push(delivery{p.member, message.service, message.payload}, class) }
+		deliver := func(message encodedMessage) { inbox.push(delivery{from: p.member, service: message.service, payload: message.payload}, class) }
 		if !inbox.hasCapacity(class, maxInboxBytes) || !p.reassemblers[f.lane].addFragment(f, deliver) {
 			return // Without an ack, the peer sends the fragments again.
 		}

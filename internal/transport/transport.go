@@ -131,7 +131,7 @@ func (t *Transport) Send(to string, service platform.Service, class platform.Cla
 	encoded := encodedMessage{service, platform.Encode(message)}
 	if to == t.self.Name {
 		if t.inbox.hasCapacity(class, maxLoopbackBytes) {
-			t.inbox.push(delivery{t.self, service, encoded.payload}, class)
+			t.inbox.push(delivery{from: t.self, service: service, payload: encoded.payload}, class)
 		}
 		return
 	}
@@ -193,9 +193,9 @@ func (t *Transport) RoundTripTime(name string) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if p := t.peers[name]; p != nil {
-		return p.estimateRTT()
+		return t.inbox.addQueueDelay(p.estimateRTT())
 	}
-	return cmp.Or(t.typicalRTT, defaultRTT)
+	return t.inbox.addQueueDelay(cmp.Or(t.typicalRTT, defaultRTT))
 }
 
 // QueuedBytes implements platform.Network.

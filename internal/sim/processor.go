@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/platform"
+)
+
+// processor makes received messages wait while a process with a Host.MessageTime is busy. Like the transport, it passes
+// on heartbeats and urgent messages first. Timers do not wait.
+type processor struct {
+	process   *process
+	busyUntil time.Duration
+	// An event that serves the queues is scheduled while either holds a message.
+	urgent, regular []queuedMessage
+	urgentDelay     platform.QueueDelay
+}
+
+type queuedMessage struct {
+	arrivalTime time.Duration
+	handle      func()
+}
+
+// chargeMessage accounts for one sent or received message.
+func (p *processor) chargeMessage() {
+	host := p.process.host
+	p.busyUntil = max(p.busyUntil, host.world.now) + host.MessageTime
+}
+
+func (p *processor) hasMessages() bool { return len(p.urgent)+len(p.regular) > 0 }
+
+func (p *processor) queueMessage(class platform.Class, handle func()) {
+	host := p.process.host
+	if !p.hasMessages() {
+		if host.MessageTime == 0 {
+			p.urgentDelay = platform.QueueDelay{}
+			p.process.dispatchEvent(handle)
+			return
+		}
+		p.scheduleNext()
+	}
+	if queued := (queuedMessage{arrivalTime: host.world.now, handle: handle}); class <= platform.ClassUrgent {
+		p.urgent = append(p.urgent, queued)
+	} else {
+		p.regular = append(p.regular, queued)
+	}
+}
+
+func (p *processor) scheduleNext() {
+	world := p.process.host.world
+	world.After(max(0, p.busyUntil-world.now), p.handleNext)
+}
+
+func (p *processor) handleNext() {
+	var next queuedMessage
+	if len(p.urgent) > 0 {
+		next, p.urgent = p.urgent[0], p.urgent[1:]
+		p.urgentDelay.AddSample(p.process.host.world.now - next.arrivalTime)
+	} else {
+		next, p.regular = p.regular[0], p.regular[1:]
+	}
+	p.chargeMessage()
+	p.process.dispatchEvent(next.handle)
+	if p.hasMessages() {
+		p.scheduleNext()
+	}
+}
