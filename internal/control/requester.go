@@ -42,6 +42,8 @@ type call struct {
 	// voter is the last receiver of the request.
 	voter         string
 	voterRotation rotation
+	// resendInterval doubles up to maxResendInterval, which is in proportion to the timeout.
+	resendInterval, maxResendInterval time.Duration
 	// alarm expires at the next resend or at deadline.
 	alarm *platform.Alarm
 }
@@ -68,7 +70,7 @@ func (r *requester) startRequest(request controlstate.Request, timeout time.Dura
 	for request.ID == 0 {
 		request.ID = r.env.Random.Uint64()
 	}
-	started := &call{proposal: newProposal(request), deadline: r.env.Clock.Now() + timeout, done: done}
+	started := &call{proposal: newProposal(request), deadline: r.env.Clock.Now() + timeout, maxResendInterval: timeout / 6, done: done}
 	started.voterRotation = rotation(r.env.Random.Uint32())
 	started.alarm = platform.NewAlarm(r.env.Clock, func() { r.sendRequest(started) })
 	r.env.Clock.AfterFunc(0, func() {
@@ -157,7 +159,9 @@ func (r *requester) sendRequest(c *call) {
 		return
 	}
 	c.phase = phaseProposing
-	c.alarm.Reset(min(remaining, 3*r.getReplyTimeout()))
+	// Each voter that receives the request proposes it, so resends add to the load of slow voters.
+	c.resendInterval = max(3*r.getReplyTimeout(), min(2*c.resendInterval, c.maxResendInterval))
+	c.alarm.Reset(min(remaining, c.resendInterval))
 	if r.batcher.canPropose() {
 		c.voter = r.env.Self.Name
 		r.batcher.enqueueRequest(c.proposal)
@@ -185,6 +189,10 @@ func (r *requester) redirectCalls() {
 			c.alarm.Reset(0)
 		}
 	}
+}
+
+func (r *requester) hasPendingWrite(key uint64) bool {
+	return slices.ContainsFunc(r.calls, func(c *call) bool { return c.phase == phaseProposing && slices.Contains(c.writes, key) })
 }
 
 func (r *requester) completeExecutedCalls() {
