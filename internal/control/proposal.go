@@ -12,8 +12,6 @@ import (
 type proposal struct {
 	controlstate.Request
 	encoded *controlstatepb.Request
-	// writes holds the conflict keys that the request writes.
-	writes []uint64
 	// byteCount is an upper bound of what the request adds to a command.
 	byteCount int
 }
@@ -21,7 +19,7 @@ type proposal struct {
 func newProposal(request controlstate.Request) proposal {
 	const keyBytes, framingBytes = 10, 8
 	encoded, keys := request.Encode(), controlstate.ListConflictKeys(request)
-	return proposal{request, encoded, keys.Writes, encoded.SizeVT() + keyBytes*(len(keys.Reads)+len(keys.Writes)) + framingBytes}
+	return proposal{request, encoded, encoded.SizeVT() + keyBytes*(len(keys.Reads)+len(keys.Writes)) + framingBytes}
 }
 
 // isFailover reports whether the request declares a node failed or moves a task.

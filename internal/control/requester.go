@@ -191,10 +191,6 @@ func (r *requester) redirectCalls() {
 	}
 }
 
-func (r *requester) hasPendingWrite(key uint64) bool {
-	return slices.ContainsFunc(r.calls, func(c *call) bool { return c.phase == phaseProposing && slices.Contains(c.writes, key) })
-}
-
 func (r *requester) completeExecutedCalls() {
 	for _, c := range slices.Clone(r.calls) {
 		if c.phase == phaseProposing && r.state.HasExecuted(c.ID) {

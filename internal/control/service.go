@@ -115,12 +115,6 @@ func (s *Service) Submit(requestID uint64, operations []controlstate.Operation, 
 	s.requester.startRequest(request, timeout, done)
 }
 
-// IsChangePending reports whether this voter knows of an unexecuted request that changes the record of the named node.
-func (s *Service) IsChangePending(name string) bool {
-	key := controlstate.HashNode(name)
-	return s.group.HasPendingWrite(key) || s.requester.hasPendingWrite(key)
-}
-
 // Reconfigure proposes to replace the voters of the current configuration. It has no effect on a non-voter, or if
 // another Reconfigure precedes it; the caller watches Change.Voters and decides again.
 func (s *Service) Reconfigure(voters []ident.Member) {

@@ -11,7 +11,7 @@ import (
 type Join struct{ Node Node }
 
 func (o Join) String() string             { return fmt.Sprintf("join node %s", o.Node.Member) }
-func (o Join) addKeys(keys *ConflictKeys) { keys.addWrite(HashNode(o.Node.Member.Name)) }
+func (o Join) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Node.Member.Name)) }
 
 func (o Join) apply(state *State) verdict {
 	node := o.Node
@@ -44,7 +44,7 @@ type MarkDown struct {
 func (o MarkDown) String() string {
 	return fmt.Sprintf("mark node %s down at join count %d", o.Member, o.JoinCount)
 }
-func (o MarkDown) addKeys(keys *ConflictKeys) { keys.addWrite(HashNode(o.Member.Name)) }
+func (o MarkDown) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Member.Name)) }
 
 func (o MarkDown) apply(state *State) verdict {
 	node, result := state.matchNode(o.Member, o.JoinCount)
@@ -58,7 +58,7 @@ func (o MarkDown) apply(state *State) verdict {
 type Drain struct{ Member ident.Member }
 
 func (o Drain) String() string             { return fmt.Sprintf("drain node %s", o.Member) }
-func (o Drain) addKeys(keys *ConflictKeys) { keys.addWrite(HashNode(o.Member.Name)) }
+func (o Drain) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Member.Name)) }
 
 func (o Drain) apply(state *State) verdict {
 	node, found := state.Node(o.Member.Name)
@@ -83,7 +83,7 @@ type Remove struct {
 func (o Remove) String() string {
 	return fmt.Sprintf("remove node %s at join count %d", o.Member, o.JoinCount)
 }
-func (o Remove) addKeys(keys *ConflictKeys) { keys.addWrite(HashNode(o.Member.Name)) }
+func (o Remove) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Member.Name)) }
 
 func (o Remove) apply(state *State) verdict {
 	node, result := state.matchNode(o.Member, o.JoinCount)
@@ -102,7 +102,7 @@ func (o Remove) apply(state *State) verdict {
 type Revoke struct{ Name string }
 
 func (o Revoke) String() string             { return fmt.Sprintf("revoke node %q", o.Name) }
-func (o Revoke) addKeys(keys *ConflictKeys) { keys.addWrite(HashNode(o.Name)) }
+func (o Revoke) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Name)) }
 
 func (o Revoke) apply(state *State) verdict {
 	if o.Name == "" {

@@ -85,9 +85,7 @@ func (k *ConflictKeys) addWrite(key uint64) { k.Writes = append(k.Writes, key) }
 // arguments do not reveal.
 const allPipelineNamesKey = 1
 
-// HashNode returns the conflict key of a node's record.
-func HashNode(name string) uint64 { return xxhash.Sum64String("n" + name) }
-
+func hashNode(name string) uint64             { return xxhash.Sum64String("n" + name) }
 func hashToken(id string) uint64              { return xxhash.Sum64String("k" + id) }
 func hashPipelineName(name string) uint64     { return xxhash.Sum64String("m" + name) }
 func hashPipeline(id ident.PipelineID) uint64 { return hashNumber('p', uint64(id)) }

@@ -91,15 +91,6 @@ func (g *Group) LogBytes() int64 {
 	return g.replica.log.commandBytes
 }
 
-// HasPendingWrite reports whether this voter knows of a command that writes key and may not have executed yet.
-func (g *Group) HasPendingWrite(key uint64) bool {
-	if !g.hasCurrentReplica() {
-		return false
-	}
-	log := g.replica.log
-	return slices.ContainsFunc(log.conflicts.writers[key], func(id InstanceID) bool { return !log.instances[id].isExecuted })
-}
-
 // Counters returns the counts since the start of this incarnation.
 func (g *Group) Counters() Counters { return g.counters }
 

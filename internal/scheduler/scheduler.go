@@ -27,7 +27,6 @@ type Control interface {
 	State() *controlstate.State
 	Watch(listener func(controlstate.Change))
 	IsVoter() bool
-	IsChangePending(node string) bool
 	Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
 	Submit(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
 	CheckQuorum(done func(hasQuorum bool))
@@ -49,7 +48,6 @@ type Scheduler struct {
 	sweeper  *sweeper
 	voters   *voterKeeper
 
-	dueFailovers *delayQueue[string]
 	dueNodes     *delayQueue[string]
 	duePipelines *delayQueue[ident.PipelineID]
 
@@ -64,11 +62,6 @@ func New(env platform.Env, control Control, detector Detector, checkStandby Stan
 	s.mover = &mover{view: shared, checkStandby: checkStandby}
 	s.sweeper = newSweeper(shared, s.proposer, s.mover)
 	s.voters = newVoterKeeper(shared, s.proposer)
-	s.dueFailovers = newDelayQueue(env.Clock, func(names []string) {
-		for _, name := range names {
-			s.proposeFailover(name)
-		}
-	})
 	s.dueNodes = newDelayQueue(env.Clock, func(names []string) {
 		s.proposer.proposePlan(func(p *plan) { p.reviewNodes(names...) })
 	})
@@ -113,28 +106,22 @@ func (s *Scheduler) Move(task ident.TaskID, node string, readinessTimeout time.D
 }
 
 func (s *Scheduler) handleVerdict(verdict detector.Verdict) {
-	name, delay := verdict.Node.Member.Name, s.view.getRemainingSettleTime()
+	proposeFailover := func() {
+		name := verdict.Node.Member.Name
+		node, found := s.view.state.Node(name)
+		isCurrent := found && node.JoinCount == verdict.Node.JoinCount && s.view.state.IsLive(verdict.Node.Member)
+		if isCurrent && s.view.detector.Health(name) == detector.Failed {
+			s.proposer.proposeFailover(node)
+		}
+	}
+	delay := s.view.getRemainingSettleTime()
 	if verdict.IsDuplicate {
-		delay += time.Duration(max(1, s.view.rankSelf(name))) * s.view.getBackoff()
+		delay += time.Duration(max(1, s.view.rankSelf(verdict.Node.Member.Name))) * s.view.getBackoff()
 	}
 	if delay > 0 {
-		s.dueFailovers.addKey(name, delay)
+		s.view.env.Clock.AfterFunc(delay, proposeFailover)
 	} else {
-		s.proposeFailover(name)
-	}
-}
-
-// proposeFailover waits for a pending change of the node, normally the same failover. A second command could not execute
-// before that one, and would put both on the slow path.
-func (s *Scheduler) proposeFailover(name string) {
-	v := s.view
-	node, found := v.state.Node(name)
-	switch {
-	case !found || !v.state.IsLive(node.Member) || v.detector.Health(name) != detector.Failed:
-	case v.control.IsChangePending(name):
-		s.dueFailovers.addKey(name, v.getBackoff()/4)
-	default:
-		s.proposer.proposeFailover(node)
+		proposeFailover()
 	}
 }
 

@@ -176,9 +176,6 @@ func (s *Service) ConfirmDeleted(id ident.PipelineID, done func(isDeleted bool))
 	})
 }
 
-// IsChangePending is always false, so that every duplicate proposal is made.
-func (*Service) IsChangePending(string) bool { return false }
-
 func (s *Service) catchUp() { s.advanceTo(len(s.authority.commands)) }
 
 func (s *Service) advanceTo(commandCount int) {
