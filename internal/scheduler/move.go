@@ -42,7 +42,8 @@ func (m *mover) startMove(planned move, done func(error)) {
 	case !m.state.IsLive(task.Owner):
 		m.finishMove(task, target, done)
 	default:
-		m.submitOperation(controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: planned.target}, func(err error) {
+		change := controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: planned.target, IsMoveTarget: true}
+		m.submitOperation(change, func(err error) {
 			if err != nil {
 				done(err)
 				return
@@ -60,9 +61,11 @@ func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error))
 			done(err)
 		case task.Epoch != expectedEpoch:
 			done(errcode.New(errcode.Conflict, "move task %s: it was assigned to node %q during the move", task.ID, task.Owner.Name))
+		case task.Standby != planned.target:
+			done(errcode.New(errcode.Conflict, "move task %s: node %q became its standby during the move", task.ID, task.Standby))
 		case isReady:
 			m.finishMove(task, target, done)
-		case m.env.Clock.Now() < planned.deadline && task.Standby == planned.target:
+		case m.env.Clock.Now() < planned.deadline:
 			m.env.Clock.AfterFunc(readinessPollInterval, func() { m.pollTarget(planned, expectedEpoch, done) })
 		case planned.isOptional:
 			done(errcode.New(errcode.Unavailable, "move task %s: node %q did not become ready", task.ID, planned.target))

@@ -26,7 +26,7 @@ type plan struct {
 	failedNode string
 	// isPending reports whether a proposal that changes a task is in flight.
 	isPending func(*controlstate.Task) bool
-	// mayBeMoving, if not nil, reports whether a task's standby in the owner's zone may be the target of a move.
+	// mayBeMoving, if not nil, reports whether a move may need a task's standby to stay in the owner's zone.
 	mayBeMoving func(*controlstate.Task) bool
 
 	nodeSteps  []step

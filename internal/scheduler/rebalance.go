@@ -27,6 +27,8 @@ const (
 	churnLoadFactor = 1.35
 	// An overloaded owner copies its logs slowly, so a move that relieves it waits only for sheddingTimeout.
 	sheddingTimeout = 3 * time.Second
+	// unreadyTargetPenalty is how long a node that did not become ready gets no optional move. Each attempt copies a log.
+	unreadyTargetPenalty = 10 * time.Minute
 )
 
 // rebalancer moves a few tasks at a time from loaded nodes to emptier ones. Each move interrupts its task briefly.
@@ -39,13 +41,15 @@ type rebalancer struct {
 	sheddingCount int
 	// balancingTargets holds the targets of the other unfinished moves.
 	balancingTargets map[ident.TaskID]string
-	nextSourceIndex  int
+	// retryTimes holds the end of each unreadyTargetPenalty.
+	retryTimes      map[string]time.Duration
+	nextSourceIndex int
 	// shedRoles is that of the last round's sheddingPlan.
 	shedRoles map[nodeRole]bool
 }
 
 func newRebalancer(shared *view, mover *mover) *rebalancer {
-	return &rebalancer{view: shared, mover: mover, balancingTargets: map[ident.TaskID]string{}}
+	return &rebalancer{view: shared, mover: mover, balancingTargets: map[ident.TaskID]string{}, retryTimes: map[string]time.Duration{}}
 }
 
 // startRound acts on one voter only, because concurrent rounds would choose the same targets.
@@ -53,19 +57,28 @@ func (r *rebalancer) startRound() {
 	if r.sheddingCount > 0 || r.rankSelf("/rebalancing") != 0 {
 		return
 	}
-	nodes, planner := placement.ListUpNodes(r.state), r.newPlanner()
+	maps.DeleteFunc(r.retryTimes, func(_ string, retryTime time.Duration) bool { return r.env.Clock.Now() >= retryTime })
+	nodes, planner := placement.ListUpNodes(r.state), placement.NewPlanner(r.state, r.getTargetCondition)
+	for _, id := range slices.Sorted(maps.Keys(r.balancingTargets)) {
+		_, hasTask := r.state.Task(id)
+		if target, hasTarget := r.state.Node(r.balancingTargets[id]); hasTask && hasTarget {
+			planner.SetRoles(id, target.Member, "")
+		}
+	}
 	r.startShedding(planner, nodes)
 	r.startBalancing(planner, nodes)
 }
 
+func (r *rebalancer) getTargetCondition(name string) placement.Condition {
+	condition := r.getCondition(name)
+	if condition == placement.Stable && r.retryTimes[name] != 0 {
+		return placement.Flapping
+	}
+	return condition
+}
+
 // startBalancing starts optional moves, up to the cluster's limit of concurrent moves.
 func (r *rebalancer) startBalancing(planner *placement.Planner, nodes []*controlstate.Node) {
-	for _, id := range slices.Sorted(maps.Keys(r.balancingTargets)) {
-		task, hasTask := r.state.Task(id)
-		if target, hasTarget := r.state.Node(r.balancingTargets[id]); hasTask && hasTarget && !isPlanned(planner, task) {
-			planner.SetRoles(id, target.Member, "")
-		}
-	}
 	isQuiet := !r.history.hasChangeWithin(quietJoinWindow) && !r.history.hasFailureWithin(quietFailureWindow)
 	for _, source := range r.chooseSources(planner, nodes) {
 		if r.sheddingCount+len(r.balancingTargets) > len(nodes)/nodesPerMove {
@@ -74,7 +87,12 @@ func (r *rebalancer) startBalancing(planner *placement.Planner, nodes []*control
 		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
 			planned.deadline, planned.isOptional = r.env.Clock.Now()+MaxReadinessTimeout, true
 			r.balancingTargets[planned.task] = planned.target
-			r.mover.startMove(planned, func(error) { delete(r.balancingTargets, planned.task) })
+			r.mover.startMove(planned, func(err error) {
+				delete(r.balancingTargets, planned.task)
+				if now := r.env.Clock.Now(); err != nil && now >= planned.deadline {
+					r.retryTimes[planned.target] = now + unreadyTargetPenalty
+				}
+			})
 		}
 	}
 }

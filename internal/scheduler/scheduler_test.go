@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -261,12 +262,40 @@ func TestOnlyRequestedMovesProceedWithoutReadyTarget(t *testing.T) {
 	require.Equal(t, fleet.getNode("n003").Zone, fleet.getNode(moving.Owner.Name).Zone)
 	fleet.requireNoActivity(MaxReadinessTimeout - 4*sweepInterval)
 	fleet.waitUntil(10*sweepInterval, func() bool { return fleet.getTask(moving.ID).Standby != "n003" })
+	fleet.requireNoActivity(unreadyTargetPenalty / 2)
 	require.Empty(t, fleet.state.TasksOwnedBy("n003"))
 
 	const readinessTimeout = 10 * time.Second
 	fleet.schedulers["n000"].Move(fleet.listTasks()[0].ID, "n003", readinessTimeout, func(err error) { require.NoError(t, err) })
 	duration := fleet.waitUntil(readinessTimeout+time.Second, func() bool { return len(fleet.state.TasksOwnedBy("n003")) == 1 })
 	require.GreaterOrEqual(t, duration, readinessTimeout)
+}
+
+func TestLaterMoveSupersedesAnEarlierOne(t *testing.T) {
+	fleet := startFleet(t, 1, 4, 4, nil)
+	id := fleet.createPipeline(&furrowv1.StageSpec{Name: "a"})
+	fleet.RunFor(5 * time.Second)
+	task, lastTarget := fleet.getTask(id), ""
+	var results []error
+	for _, host := range fleet.Hosts() {
+		if host.Name != task.Owner.Name && host.Name != task.Standby {
+			lastTarget = host.Name
+			fleet.schedulers["n000"].Move(id, lastTarget, time.Minute, func(err error) { results = append(results, err) })
+			fleet.RunFor(time.Second)
+		}
+	}
+	fleet.waitUntil(2*replicaWarmupTime, func() bool { return len(results) == 2 })
+	require.Equal(t, errcode.Conflict, errcode.Of(results[0]))
+	require.NoError(t, results[1])
+	require.Equal(t, lastTarget, fleet.getTask(id).Owner.Name)
+}
+
+func TestStandbysLeaveTheOwnersZoneWhenAnotherAppears(t *testing.T) {
+	fleet := startFleet(t, 1, 4, 1, func(index int, node *controlstate.Node) { node.Zone = strconv.Itoa(index / 4) })
+	id := fleet.createPipeline(&furrowv1.StageSpec{Name: "a"})
+	fleet.RunFor(5 * time.Second)
+	added := fleet.AddNode()
+	fleet.waitUntil(2*sweepInterval, func() bool { return fleet.getTask(id).Standby == added.Name })
 }
 
 // runChurn fails and returns random nodes, and then checks that the fleet converges.

@@ -1,12 +1,9 @@
 package scheduler
 
 import (
-	"cmp"
-	"maps"
 	"time"
 
 	"furrow.example/furrow/internal/controlstate"
-	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -17,8 +14,6 @@ const (
 	sweepsPerExtraShare = 4
 	// removalTimeout is how long a member is Down before its record is removed. It may still join again afterwards.
 	removalTimeout = 2 * time.Minute
-	// moveDeadlineRetention outlasts the interval at which a voter covers the share of another.
-	moveDeadlineRetention = 3 * time.Minute
 )
 
 // sweeper periodically reviews this voter's share of the pipelines and of the members that are Down.
@@ -28,18 +23,10 @@ type sweeper struct {
 	rebalancer *rebalancer
 	alarm      *platform.Alarm
 	sweepCount int
-	// moveDeadlines holds, for each standby in its owner's zone, when a move to it would have ended.
-	moveDeadlines map[standbyRole]time.Duration
-}
-
-type standbyRole struct {
-	task  ident.TaskID
-	epoch uint64
-	node  string
 }
 
 func newSweeper(shared *view, proposer *proposer, mover *mover) *sweeper {
-	s := &sweeper{view: shared, proposer: proposer, rebalancer: newRebalancer(shared, mover), moveDeadlines: map[standbyRole]time.Duration{}}
+	s := &sweeper{view: shared, proposer: proposer, rebalancer: newRebalancer(shared, mover)}
 	s.alarm = platform.NewAlarm(s.env.Clock, s.runSweep)
 	s.alarm.Reset(s.addJitter(sweepInterval))
 	return s
@@ -67,10 +54,7 @@ func (s *sweeper) runSweep() {
 	}
 	isCovered := func(rank int) bool { return rank == 0 || rank == extraRank }
 
-	now := s.env.Clock.Now()
-	maps.DeleteFunc(s.moveDeadlines, func(_ standbyRole, deadline time.Duration) bool { return now >= deadline+moveDeadlineRetention })
 	s.proposer.proposePlan(func(p *plan) {
-		p.mayBeMoving = s.mayBeMoving
 		rankPipeline := s.newPipelineRanker()
 		for _, pipeline := range s.state.Pipelines() {
 			if isCovered(rankPipeline(pipeline.ID)) {
@@ -85,11 +69,4 @@ func (s *sweeper) runSweep() {
 		}
 	})
 	s.rebalancer.startRound()
-}
-
-// mayBeMoving keeps a sweep from undoing a move within a zone, of which only the node that started it knows.
-func (s *sweeper) mayBeMoving(task *controlstate.Task) bool {
-	role, now := standbyRole{task: task.ID, epoch: task.Epoch, node: task.Standby}, s.env.Clock.Now()
-	s.moveDeadlines[role] = cmp.Or(s.moveDeadlines[role], now+MaxReadinessTimeout)
-	return now < s.moveDeadlines[role]
 }

@@ -534,6 +534,16 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMoveTarget {
+		i--
+		if m.IsMoveTarget {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Standby) > 0 {
 		i -= len(m.Standby)
 		copy(dAtA[i:], m.Standby)
@@ -1041,6 +1051,16 @@ func (m *TaskList_Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsMoveTarget {
+		i--
+		if m.IsMoveTarget {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.KibPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KibPerSecond))
@@ -1654,6 +1674,9 @@ func (m *Assignment) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsMoveTarget {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1867,6 +1890,9 @@ func (m *TaskList_Task) SizeVT() (n int) {
 	}
 	if m.KibPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KibPerSecond))
+	}
+	if m.IsMoveTarget {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3072,6 +3098,26 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Standby = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMoveTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMoveTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4359,6 +4405,26 @@ func (m *TaskList_Task) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMoveTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMoveTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
