@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/control/controlpb"
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/sim"
 )
 
 func TestRetriesOfAWholeFleetDoNotOverloadTheTree(t *testing.T) {
@@ -36,4 +38,18 @@ func TestRetriesOfAWholeFleetDoNotOverloadTheTree(t *testing.T) {
 	c.waitForConvergence()
 	t.Log("duration:", c.Now()-startTime)
 	require.NoError(t, c.submit("n99", 1, newCreation(1)).err)
+}
+
+func TestResendsOfALongProposalBackOff(t *testing.T) {
+	c := startCluster(t, 1, 4, 3)
+	forwardCount := 0
+	c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool {
+		if envelope.GetForward() != nil {
+			forwardCount++
+		}
+		return envelope.GetForward() == nil
+	})
+	c.services["n3"].Propose(0, []controlstate.Operation{newCreation(1)}, 30*time.Second, nil)
+	c.RunFor(time.Minute)
+	require.InDelta(t, 8, forwardCount, 2)
 }

@@ -53,7 +53,7 @@ func newProber(shared local) *prober { return &prober{local: shared, surveys: ma
 func (p *prober) start(s *survey) {
 	s.targets = slices.Compact(slices.Sorted(slices.Values(s.targets)))
 	s.id, s.replies = p.env.Random.Uint64(), map[string]surveyReply{}
-	s.interval = minProbeInterval + 2*p.env.Network.RoundTripTime("")
+	s.interval = minProbeInterval + 2*platform.EstimateResponseTime(p.env.Network, "")
 	s.alarm = platform.NewAlarm(p.env.Clock, func() { p.advanceSurvey(s) })
 	s.alarm.Reset(0)
 	p.surveys[s.id] = s

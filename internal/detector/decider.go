@@ -49,7 +49,7 @@ func (d *decider) getThresholds() thresholds {
 	return thresholds{
 		timeout:          timeout,
 		suspicionTimeout: min(d.timing.getBaseline(), timeout) / 2,
-		roundTripTime:    d.timing.getRoundTripTime(),
+		responseTime:     d.timing.getResponseTime(),
 		reportLifetime:   2*reportInterval + probeInterval + d.timing.getJitterAllowance(),
 	}
 }
@@ -87,7 +87,7 @@ func (d *decider) handleReport(from ident.Member, report *detectorpb.Report) {
 	node, _ := d.state.Node(suspect.Name)
 	current := d.openInvestigation(node, now)
 	// Overestimating the transit time would overestimate the silence.
-	transitTime := min(limits.roundTripTime, d.env.Network.RoundTripTime(from.Name)) / 2
+	transitTime := min(d.env.Network.RoundTripTime(""), d.env.Network.RoundTripTime(from.Name)) / 2
 	if from == d.env.Self {
 		transitTime = 0
 	}
@@ -179,7 +179,7 @@ func (d *decider) advanceInvestigation(current *investigation, now time.Duration
 		// Probes are sent when the alarm fires. The slack of half an interval keeps timer noise from skipping one.
 		current.nextProbeAt = now + max(probeInterval, limits.timeout/maxProbesPerTimeout) - probeInterval/2
 		if current.phase == phaseDecided || !current.isAccusedNow(now, limits) {
-			current.nextProbeAt = now + max(reportInterval, limits.roundTripTime*3/2)
+			current.nextProbeAt = now + max(reportInterval, limits.responseTime*3/2)
 		}
 		sendDatagram(d.env, newProbe(current.node.Member, d.timing.learnedTimeout), current.node.Member.Name)
 	}
@@ -215,7 +215,7 @@ func (d *decider) refuteInvestigation(current *investigation) {
 	if current.phase != phaseOpen {
 		d.announceHealth(current, Alive)
 	}
-	current.phase, current.closeAt = phaseRefuted, now+maxHeartbeatPeriod+limits.roundTripTime
+	current.phase, current.closeAt = phaseRefuted, now+maxHeartbeatPeriod+limits.responseTime
 }
 
 // announceHealth sends a notice to this node and to those that depend on the suspect.

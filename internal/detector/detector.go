@@ -79,7 +79,7 @@ func (d *Detector) WatchVerdicts(listener func(Verdict)) {
 // FollowerTimeout returns how long an owner waits for a follower's acknowledgement before it replaces the follower:
 // the longest usual fade, a round trip to notice its end, and one to retransmit.
 func (d *Detector) FollowerTimeout() time.Duration {
-	return d.timing.getTimeout() + 2*d.timing.getRoundTripTime()
+	return d.timing.getTimeout() + 2*d.timing.getResponseTime()
 }
 
 func (d *Detector) scheduleTick(deadline time.Duration) {

@@ -55,7 +55,7 @@ type thresholds struct {
 	// suspicionTimeout does not depend on the learned timeout. Only suspected silences become samples, so a long
 	// learned timeout would otherwise exclude the short samples that lower it.
 	suspicionTimeout time.Duration
-	roundTripTime    time.Duration
+	responseTime     time.Duration
 	// reportLifetime is how long a report counts. It outlasts the loss of the next one.
 	reportLifetime time.Duration
 }
@@ -110,14 +110,14 @@ func (i *investigation) getSilence(now time.Duration) time.Duration {
 
 // supportsSuspicion reports whether the silence has lasted suspicionTimeout on more than one link.
 func (i *investigation) supportsSuspicion(now time.Duration, limits thresholds) bool {
-	isCorroborated := i.countAccusers(now, limits) > 1 || now-i.accusedSince > 2*limits.roundTripTime+reportInterval
+	isCorroborated := i.countAccusers(now, limits) > 1 || now-i.accusedSince > 2*limits.responseTime+reportInterval
 	return i.isAccusedNow(now, limits) && isCorroborated && i.getSilence(now) >= limits.suspicionTimeout
 }
 
 // supportsVerdict reports whether the silence has outlasted the timeout, and is still being reported.
 func (i *investigation) supportsVerdict(now time.Duration, limits thresholds) bool {
 	// A later decider leaves the notice of an earlier one time to arrive.
-	rankDelay := time.Duration(min(i.rank, deciderCount)) * (limits.roundTripTime/2 + heartbeatInterval)
+	rankDelay := time.Duration(min(i.rank, deciderCount)) * (limits.responseTime/2 + heartbeatInterval)
 	probingTime := limits.timeout / 3
 	if i.countAccusers(now, limits) < 2 {
 		probingTime *= 2

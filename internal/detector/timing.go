@@ -81,7 +81,7 @@ func (t *timing) getTimeout() time.Duration {
 	return min(t.upperBound, max(t.lowerBound, t.getBaseline(), t.learnedTimeout, t.advertisedTimeout))
 }
 
-func (t *timing) getRoundTripTime() time.Duration { return t.network.RoundTripTime("") }
+func (t *timing) getResponseTime() time.Duration { return platform.EstimateResponseTime(t.network, "") }
 
 // getJitterAllowance returns how much later than usual a datagram may arrive.
 func (t *timing) getJitterAllowance() time.Duration { return 3 * t.jitter }
@@ -92,7 +92,7 @@ func (t *timing) getBaseline() time.Duration {
 	for failureRate := 2 * t.lossRate; failureRate > maxProbeFailureRate && probeCount < maxMarginProbeCount; probeCount++ {
 		failureRate *= 2 * t.lossRate
 	}
-	fade := max(minToleratedFade, fadeRoundTrips*t.getRoundTripTime())
+	fade := max(minToleratedFade, fadeRoundTrips*t.getResponseTime())
 	return fade + t.getJitterAllowance() + time.Duration(probeCount)*probeInterval
 }
 

@@ -20,7 +20,7 @@ const (
 func estimateRound(env platform.Env) time.Duration { return estimateRoundTo(env, "") }
 
 func estimateRoundTo(env platform.Env, name string) time.Duration {
-	return max(env.Network.RoundTripTime(name), minRoundTripTime) + syncAllowance
+	return max(platform.EstimateResponseTime(env.Network, name), minRoundTripTime) + syncAllowance
 }
 
 // computeRetryInterval returns the delay before the next retransmission, which doubles from two rounds.

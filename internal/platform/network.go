@@ -100,8 +100,10 @@ type Network interface {
 	// HasSession reports whether a message to the named node needs no handshake.
 	HasSession(name string) bool
 	// RoundTripTime returns the smoothed round-trip time to the named node. For "" or an unmeasured node it returns
-	// the typical value over all peers. It includes this node's QueueDelay.
+	// the typical value over all peers.
 	RoundTripTime(name string) time.Duration
+	// QueueDelay returns how long received urgent messages have recently waited for the event loop.
+	QueueDelay() time.Duration
 	// QueuedBytes returns the size of the messages to the named node that have not been transmitted yet.
 	QueuedBytes(name string) int
 	// IsCongested reports whether enough ClassData is queued to keep the path to the named node busy. A queued message

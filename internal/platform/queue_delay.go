@@ -10,18 +10,15 @@ const (
 	queueDelaySmoothing = 64
 )
 
-// QueueDelay is a moving average of the time that received urgent messages wait for the event loop.
-//
-// Timeouts follow the round-trip time. If that omitted this delay, an overloaded node would repeat requests whose replies
-// are in its queue, and voters would abort each other's commands, all of which sustains the overload.
-type QueueDelay struct{ mean time.Duration }
-
-// AddSample records the delay of one message.
-func (q *QueueDelay) AddSample(delay time.Duration) {
-	q.mean += (min(delay, maxQueueDelay) - q.mean) / queueDelaySmoothing
+// UpdateQueueDelay adds the delay of one message to the moving average that Network.QueueDelay returns.
+func UpdateQueueDelay(mean, delay time.Duration) time.Duration {
+	return mean + (min(delay, maxQueueDelay)-mean)/queueDelaySmoothing
 }
 
-// AddTo extends a network's round-trip time by the unusual delay at both ends. It assumes that the peer is as busy.
-func (q *QueueDelay) AddTo(roundTripTime time.Duration) time.Duration {
-	return roundTripTime + 2*max(0, q.mean-usualQueueDelay)
+// EstimateResponseTime extends Network.RoundTripTime by an unusual queue delay, which it assumes at both ends.
+//
+// The control plane's timeouts follow it. Overloaded voters would otherwise repeat requests whose replies are in their
+// queues and abort each other's commands, which sustains the overload.
+func EstimateResponseTime(network Network, name string) time.Duration {
+	return network.RoundTripTime(name) + 2*max(0, network.QueueDelay()-usualQueueDelay)
 }

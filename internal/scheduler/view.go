@@ -45,7 +45,7 @@ func (v *view) getRemainingSettleTime() time.Duration {
 
 // getBackoff returns the time within which another voter's command normally reaches this node's state.
 func (v *view) getBackoff() time.Duration {
-	return max(minBackoff, backoffRoundTrips*v.env.Network.RoundTripTime(""))
+	return max(minBackoff, backoffRoundTrips*platform.EstimateResponseTime(v.env.Network, ""))
 }
 
 // rankSelf returns the number of voters that act on subject before this node.

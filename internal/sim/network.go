@@ -146,7 +146,7 @@ func (n *network) attemptTransmission(sent *transmission, extraDelay time.Durati
 	isReachable := world.CanReach(sent.packet.From.Name, sent.packet.To) && !n.process.hasEnded
 	sent.isLost = !isReachable || world.DrawChance(link.Loss)
 	if sent.isLost && world.now < sent.deadline && !n.process.hasEnded {
-		world.After(n.getLinkRoundTripTime(), func() { n.attemptTransmission(sent, 0) })
+		world.After(n.RoundTripTime(""), func() { n.attemptTransmission(sent, 0) })
 		return
 	}
 	if !isReachable && sent.packet.Class != platform.ClassHeartbeat {
@@ -211,11 +211,9 @@ func (n *network) OnReconnect(listener func(string)) {
 
 func (n *network) Revoke(name string) { n.getPeer(name).isRevoked = true }
 
-func (n *network) RoundTripTime(string) time.Duration {
-	return n.processor.urgentDelay.AddTo(n.getLinkRoundTripTime())
-}
+func (n *network) QueueDelay() time.Duration { return n.processor.urgentDelay }
 
-func (n *network) getLinkRoundTripTime() time.Duration {
+func (n *network) RoundTripTime(string) time.Duration {
 	return max(time.Millisecond, 2*n.world.Link.Delay+n.world.Link.Jitter)
 }
 

@@ -13,7 +13,7 @@ type processor struct {
 	busyUntil time.Duration
 	// An event that serves the queues is scheduled while either holds a message.
 	urgent, regular []queuedMessage
-	urgentDelay     platform.QueueDelay
+	urgentDelay     time.Duration
 }
 
 type queuedMessage struct {
@@ -33,7 +33,7 @@ func (p *processor) queueMessage(class platform.Class, handle func()) {
 	host := p.process.host
 	if !p.hasMessages() {
 		if host.MessageTime == 0 {
-			p.urgentDelay = platform.QueueDelay{}
+			p.urgentDelay = 0
 			p.process.dispatchEvent(handle)
 			return
 		}
@@ -55,7 +55,7 @@ func (p *processor) handleNext() {
 	var next queuedMessage
 	if len(p.urgent) > 0 {
 		next, p.urgent = p.urgent[0], p.urgent[1:]
-		p.urgentDelay.AddSample(p.process.host.world.now - next.arrivalTime)
+		p.urgentDelay = platform.UpdateQueueDelay(p.urgentDelay, p.process.host.world.now-next.arrivalTime)
 	} else {
 		next, p.regular = p.regular[0], p.regular[1:]
 	}

@@ -62,7 +62,7 @@ type inbox struct {
 	mutex           sync.Mutex
 	handlers        [serviceCount]handler
 	urgent, regular deliveryQueue
-	urgentDelay     platform.QueueDelay
+	urgentDelay     time.Duration
 	// isPosted means that dispatch is queued or running.
 	isPosted, isClosed bool
 }
@@ -132,7 +132,7 @@ func (b *inbox) takeNext() (next delivery, handle handler, ok bool) {
 	switch {
 	case b.urgent.queuedBytes > 0:
 		next = b.urgent.pop()
-		b.urgentDelay.AddSample(time.Since(next.arrivalTime))
+		b.urgentDelay = platform.UpdateQueueDelay(b.urgentDelay, time.Since(next.arrivalTime))
 	case b.regular.queuedBytes > 0:
 		next = b.regular.pop()
 	default:
@@ -145,10 +145,10 @@ func (b *inbox) takeNext() (next delivery, handle handler, ok bool) {
 	return next, handle, true
 }
 
-func (b *inbox) addQueueDelay(roundTripTime time.Duration) time.Duration {
+func (b *inbox) getUrgentDelay() time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.urgentDelay.AddTo(roundTripTime)
+	return b.urgentDelay
 }
 
 func (b *inbox) close() {

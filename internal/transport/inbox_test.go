@@ -30,9 +30,8 @@ func TestSlowHandlersYieldToTheEventLoop(t *testing.T) {
 	})
 }
 
-func TestRoundTripTimeFollowsTheDelayOfUrgentMessages(t *testing.T) {
+func TestQueueDelayFollowsUrgentMessages(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		const networkTime = 50 * time.Millisecond
 		queue := newInbox(func(func()) {})
 		measureAfterBurst := func(class platform.Class, delay time.Duration) time.Duration {
 			for range 300 {
@@ -40,10 +39,10 @@ func TestRoundTripTimeFollowsTheDelayOfUrgentMessages(t *testing.T) {
 			}
 			time.Sleep(delay)
 			queue.dispatchMessages()
-			return queue.addQueueDelay(networkTime)
+			return queue.getUrgentDelay()
 		}
-		require.Equal(t, networkTime, measureAfterBurst(platform.ClassData, time.Second))
-		require.Greater(t, measureAfterBurst(platform.ClassUrgent, time.Second), 1500*time.Millisecond)
-		require.Equal(t, networkTime, measureAfterBurst(platform.ClassUrgent, 10*time.Millisecond))
+		require.Zero(t, measureAfterBurst(platform.ClassData, time.Second))
+		require.Greater(t, measureAfterBurst(platform.ClassUrgent, time.Second), 900*time.Millisecond)
+		require.Less(t, measureAfterBurst(platform.ClassUrgent, time.Millisecond), 20*time.Millisecond)
 	})
 }

@@ -126,7 +126,9 @@ func (p *peer) handleContent(packetNumber uint64, c *content, now time.Time) {
 	for index := range c.fragments {
 		f := &c.fragments[index]
 		class := laneSettings[f.lane].class
-		deliver := func(message encodedMessage) { inbox.push(delivery{from: p.member, service: message.service, payload: message.payload}, class) }
+		deliver := func(message encodedMessage) {
+			inbox.push(delivery{from: p.member, service: message.service, payload: message.payload}, class)
+		}
 		if !inbox.hasCapacity(class, maxInboxBytes) || !p.reassemblers[f.lane].addFragment(f, deliver) {
 			return // Without an ack, the peer sends the fragments again.
 		}

@@ -193,10 +193,13 @@ func (t *Transport) RoundTripTime(name string) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if p := t.peers[name]; p != nil {
-		return t.inbox.addQueueDelay(p.estimateRTT())
+		return p.estimateRTT()
 	}
-	return t.inbox.addQueueDelay(cmp.Or(t.typicalRTT, defaultRTT))
+	return cmp.Or(t.typicalRTT, defaultRTT)
 }
+
+// QueueDelay implements platform.Network.
+func (t *Transport) QueueDelay() time.Duration { return t.inbox.getUrgentDelay() }
 
 // QueuedBytes implements platform.Network.
 func (t *Transport) QueuedBytes(name string) (unsentBytes int) {
