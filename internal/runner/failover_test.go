@@ -193,3 +193,23 @@ func TestMoveWaitsUntilTheTargetHasTheState(t *testing.T) {
 		f.requireResults()
 	}
 }
+
+func TestOverloadThatHasEndedDoesNotPostponeARepair(t *testing.T) {
+	f := startChain(t, 1, "handler: number")
+	f.publish(100, 4000)
+	f.requireResults()
+	f.World.RunFor(10 * time.Second)
+	owner, follower := f.getOwner(f.middle), f.GetTaskStatus(f.middle).Replicas[2]
+	owner.MessageTime = 8 * time.Millisecond
+	f.World.RunFor(2500 * time.Millisecond)
+	f.World.Host(follower).Crash()
+	f.World.RunFor(500 * time.Millisecond)
+	require.Greater(t, owner.Env().Network.QueueDelay(), 100*time.Millisecond)
+
+	owner.MessageTime = time.Microsecond
+	require.True(t, f.World.RunUntil(2*time.Second, func() bool {
+		status := f.GetTaskStatus(f.middle)
+		return !slices.Contains(status.Replicas, follower) && !status.IsUnderReplicated
+	}))
+	require.Equal(t, owner.Name, f.getOwner(f.middle).Name)
+}
