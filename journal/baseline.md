@@ -96,3 +96,18 @@ We first wrote 48 GiB of the fresh machine's memory, and no run saturated. So fi
 | Repair p99, ms | 3,196, 3,586, 3,257 | 3,777, 3,796, 3,599 |
 | False failovers | 0, 15, 0 | 3, 1, 0 |
 | Largest RSS, MiB | 84, 84, 82 | 58, 59, 63 |
+
+## The same comparison at `3030af7`
+
+Seeds 71 to 73. Other tenants delayed this machine's CPUs, most in the first runs.
+
+| Runs 1, 2, 3 | Baseline | `3030af7` |
+| --- | --- | --- |
+| Time that the CPUs waited for the host, s | 1,405, 556, 239 | 466, 346, 95 |
+| Violations | **7**, 0, 0 | 0, 0, 0 |
+| Failover p50, ms | none, 837, 815 | 665, 648, 649 |
+| Failover p99, ms | none, 1,516, 1,592 | 988, 898, 928 |
+| Catch-up p99, ms | none, 5,562, 6,728 | 3,366, 2,672, 3,114 |
+| False failovers | none, 0, 1 | 0, 0, 0 |
+
+The median p99 is 73 ms above that of `a5a7d9a`. Seeds and host differ, so this neither shows nor excludes a regression.

@@ -65,7 +65,12 @@ repeated witness proposals keep their id for 30 s. In `TestRetriesOfAWholeFleetD
 | Both | 13.7 s |
 | Both, and voters defer such proposals while their children have a backlog (the parent of `92e57d6`, removed) | 13.1 s |
 
-**The fix is verified only in the simulator.** It can delay a child by 5 s per level after a lost broadcast, on a path that is never idle.
+A parent answers at once after the network has dropped a broadcast, or after it has installed a snapshot. [Slow voters](slow-voters.md) has runs with real processes.
+
+## Batches of routine entries
+
+Load reports and witness changes are most of the commands, and no failover waits for them. A voter now broadcasts them at most every 250 ms.
+We estimated that this halves the control messages at 600 nodes, but did not measure it alone. `field_half` has 1,380 to 1,640 per moved task, and the baseline 1,680 to 2,040.
 
 ## Limit
 

@@ -251,3 +251,18 @@ With congestion throughout each fault round and a queue at every fetch, simulato
 120df79 fixes findings 13 and 14. `TestHealthyStatusToleratesTwoLosses` fails without the first fix. It also restores the tests of a child's
 repeated fetch and of followers under congestion. The author then repeated seeds 601-606 with the unchanged audit, and all 24 runs passed.
 Findings 15 and 16 remain.
+
+## Fifth and sixth checks
+
+Two model reviewers that had not written the code each ran the unchanged audit once: seeds 701-706 at `e5205e8`, and 801-806 at `3030af7`. Both passed 24 of 24.
+The audit has no move, drain, partition or CPU overload. Findings 15 and 16 are fixed.
+
+The fifth review reproduced four regressions, and the sixth confirmed their fixes: an overload postponed a repair (13.2 s, now 1.3), a superseded move assigned
+an unready node, and [two in the sweep](scheduling.md#when-a-move-may-finish). These reproduced findings remain:
+
+17. After an outage, a witness proposal can wait 5 s for its next resend.
+18. One task that never becomes ready is chosen again after each penalty, and keeps the rebalancer from filling a new node.
+19. The rebalancer can supersede an operator's move, which then fails with `CONFLICT`.
+20. A retried move within a zone inherits the deadline of an abandoned one, and can fail with `CONFLICT`.
+
+No test fails without the backoff of inquiries, the readiness of a standby's instance, or the timer that removes spare files.

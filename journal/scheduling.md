@@ -51,3 +51,17 @@ because a log without an owner is not repaired.
 A member is removed after two minutes of being Down. The value is a judgement, not a measurement. A log whose other
 replicas have all restarted waits for an absent replica until its removal, so a longer time favors safety against
 rolled-back disks, and a shorter one a quicker restart when a node never returns.
+
+## When a move may finish
+
+A move made its target the standby, and the owner 3 s later. With 6 MiB of state that stopped a task for 8 s in `heavy_tasks`. A longer constant would
+slow every small move, so the mover now asks the target whether it has the log, the cached inputs and a started instance.
+
+A test of this exposed an older defect. The sweep replaces a standby in the owner's zone within 2 s, so a move within a zone never had a warm target.
+
+- First attempt: the sweep tolerates any such standby for a minute. After a zone returned, standbys then stayed in their owners' zone for 70 s instead of 5.
+  A target that never became ready caused 558 standby changes in 15 minutes.
+- Kept: the task record marks the target of a move, and an unready target gets no optional move for 10 minutes. The figures are now 5 s and 4 changes.
+
+The slowest failovers of `heavy_tasks` were 845 ms (seed 505) and 1,205 ms (seed 10) at `201059b`, and 4,797 ms (seed 505) at `3030af7`. No move caused that sample.
+Its owner failed 5 s after another mast, and the restore took 3.9 s; probably the new standby was still copying the state.

@@ -40,3 +40,5 @@ measure how much of the charge reached the device. The remaining 1.9 is the part
   sectors valid again.
 - **Live data may fill 65% of the limit** (75% since testbed-findings.md). The rest pays for compaction (about two bytes copied per byte freed at that
   level) and for three prewritten files that keep votes and deletions writable on a full file system.
+- **Spare files that stay unused for 30 s are removed.** In `soak`, the largest disk moved between plateaus of 76 to 134 MiB, each several minutes long.
+  The pool kept as many spares as used files, so a directory stayed at its peak size. `soak` has not run since this change.
