@@ -110,4 +110,11 @@ Seeds 71 to 73. Other tenants delayed this machine's CPUs, most in the first run
 | Catch-up p99, ms | none, 5,562, 6,728 | 3,366, 2,672, 3,114 |
 | False failovers | none, 0, 1 | 0, 0, 0 |
 
-The median p99 is 73 ms above that of `a5a7d9a`. Seeds and host differ, so this neither shows nor excludes a regression.
+The median p99 is 73 ms above that of `a5a7d9a`. A direct comparison on a quiet host, with the same seeds, shows no difference beyond the noise.
+
+| Runs 1, 2, 3; no violation and no false failover | `a5a7d9a` | `3030af7` |
+| --- | --- | --- |
+| Failover p50, ms | 644, 638, 643 | 644, 643, 646 |
+| Failover p99, ms | 854, **1,038**, 912 | **1,016**, 889, 918 |
+| Catch-up p99, ms | 3,043, 3,341, 3,020 | 3,047, 2,418, 2,919 |
+| Control messages, thousands | 1,127, 1,191, 1,112 | 901, 932, 886 |

@@ -70,7 +70,7 @@ A parent answers at once after the network has dropped a broadcast, or after it 
 ## Batches of routine entries
 
 Load reports and witness changes are most of the commands, and no failover waits for them. A voter now broadcasts them at most every 250 ms.
-We estimated that this halves the control messages at 600 nodes, but did not measure it alone. `field_half` has 1,380 to 1,640 per moved task, and the baseline 1,680 to 2,040.
+We estimated that this halves the control messages at 600 nodes, which was not measured. With 300 nodes they [fell by 20%](baseline.md#the-same-comparison-at-3030af7), together with the other changes up to `3030af7`.
 
 ## Limit
 
