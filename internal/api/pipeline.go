@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/pki"
-	"furrow.example/furrow/internal/scheduler"
 	"furrow.example/furrow/internal/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -191,7 +191,7 @@ func (s *server) moveTask(ctx context.Context, request *furrowv1.MoveTaskRequest
 	if err != nil {
 		return err
 	}
-	readinessTimeout := scheduler.MaxReadinessTimeout
+	readinessTimeout := time.Duration(math.MaxInt64)
 	if deadline, found := ctx.Deadline(); found {
 		readinessTimeout = time.Until(deadline) * 3 / 4 // The rest is for the assignment.
 	}

@@ -24,7 +24,7 @@ func listOperations() []Operation {
 		operations = append(operations,
 			CreatePipeline{id, newSpec("p", 2)}, CreatePipeline{id, newSpec("q", 2)}, UpdatePipeline{id, 1, newSpec("p", 2)},
 			SetPaused{id, true}, DeletePipeline{id}, ReadPipeline{id},
-			Assign{task, 0, upMember, "b"}, Assign{task, 1, downMember, "a"}, SetStandby{task, 1, "c", true}, SetLoad{task, 1, 50},
+			Assign{task, 0, upMember, "b"}, Assign{task, 1, downMember, "a"}, SetStandby{task, 1, "c", 5}, SetLoad{task, 1, 50},
 			setWitness(task, 1, 3, downMember))
 	}
 	return operations

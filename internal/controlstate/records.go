@@ -80,8 +80,8 @@ type Task struct {
 	Witnesses WitnessSet
 	// KiBPerSecond is the rate at which the task's log grows, as its owner last reported it. See Load.
 	KiBPerSecond uint32
-	// IsMoveTarget means that a planned move chose Standby.
-	IsMoveTarget bool
+	// MoveID identifies the planned move that chose Standby. It is 0 if none did.
+	MoveID uint32
 	// Version counts the changes of this record.
 	Version uint64
 }

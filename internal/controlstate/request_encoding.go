@@ -61,7 +61,7 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return SetLoad{Task: ident.TaskID(kind.SetLoad.GetTask()), Epoch: kind.SetLoad.GetEpoch(), KiBPerSecond: kind.SetLoad.GetKibPerSecond()}
 	case *controlstatepb.Operation_SetStandby:
 		assignment := decodeAssignment(kind.SetStandby)
-		return SetStandby{Task: assignment.Task, Epoch: assignment.Epoch, Standby: assignment.Standby, IsMoveTarget: kind.SetStandby.GetIsMoveTarget()}
+		return SetStandby{Task: assignment.Task, Epoch: assignment.Epoch, Standby: assignment.Standby, MoveID: kind.SetStandby.GetMoveId()}
 	case *controlstatepb.Operation_SetWitnesses:
 		return decodeSetWitnesses(kind.SetWitnesses)
 	}
@@ -149,7 +149,7 @@ func (o SetLoad) encode() *controlstatepb.Operation {
 }
 
 func (o SetStandby) encode() *controlstatepb.Operation {
-	assignment := &controlstatepb.Assignment{Task: uint64(o.Task), Epoch: o.Epoch, Standby: o.Standby, IsMoveTarget: o.IsMoveTarget}
+	assignment := &controlstatepb.Assignment{Task: uint64(o.Task), Epoch: o.Epoch, Standby: o.Standby, MoveId: o.MoveID}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_SetStandby{SetStandby: assignment}}
 }
 

@@ -25,7 +25,7 @@ func (o Assign) addKeys(keys *ConflictKeys) { keys.addTask(o.Task) }
 func (o Assign) apply(state *State) verdict {
 	task, result := state.matchTask(o.Task, o.Epoch)
 	if result == succeeded {
-		task.Owner, task.Standby, task.IsMoveTarget = o.Owner, o.Standby, false
+		task.Owner, task.Standby, task.MoveID = o.Owner, o.Standby, 0
 		task.Epoch = state.ComputeNextEpoch(task.Epoch)
 		state.storeTask(task)
 	}
@@ -42,8 +42,8 @@ type SetStandby struct {
 	Task    ident.TaskID
 	Epoch   uint64
 	Standby string
-	// IsMoveTarget is the value of Task.IsMoveTarget.
-	IsMoveTarget bool
+	// MoveID is the value of Task.MoveID.
+	MoveID uint32
 }
 
 func (o SetStandby) String() string {
@@ -53,8 +53,8 @@ func (o SetStandby) addKeys(keys *ConflictKeys) { keys.addTask(o.Task) }
 
 func (o SetStandby) apply(state *State) verdict {
 	task, result := state.matchTask(o.Task, o.Epoch)
-	if result == succeeded && (task.Standby != o.Standby || task.IsMoveTarget != o.IsMoveTarget) {
-		task.Standby, task.IsMoveTarget = o.Standby, o.IsMoveTarget
+	if result == succeeded && (task.Standby != o.Standby || task.MoveID != o.MoveID) {
+		task.Standby, task.MoveID = o.Standby, o.MoveID
 		state.storeTask(task)
 	}
 	return result

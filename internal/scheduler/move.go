@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// MaxReadinessTimeout is how long the target of a move may take to copy the task's log and to start its instance.
-	MaxReadinessTimeout   = time.Minute
+	// maxReadinessTimeout is how long the target of a move may take to copy the task's log and to start its instance.
+	maxReadinessTimeout   = time.Minute
 	readinessPollInterval = 500 * time.Millisecond
 )
 
@@ -42,7 +42,7 @@ func (m *mover) startMove(planned move, done func(error)) {
 	case !m.state.IsLive(task.Owner):
 		m.finishMove(task, target, done)
 	default:
-		change := controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: planned.target, IsMoveTarget: true}
+		change := controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: planned.target, MoveID: max(1, m.env.Random.Uint32())}
 		m.submitOperation(change, func(err error) {
 			if err != nil {
 				done(err)

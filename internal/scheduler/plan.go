@@ -27,7 +27,7 @@ type plan struct {
 	// isPending reports whether a proposal that changes a task is in flight.
 	isPending func(*controlstate.Task) bool
 	// mayBeMoving, if not nil, reports whether a move may need a task's standby to stay in the owner's zone.
-	mayBeMoving func(*controlstate.Task) bool
+	mayBeMoving func(ident.TaskID) bool
 
 	nodeSteps  []step
 	tasks      []*controlstate.Task
@@ -119,7 +119,7 @@ func (p *plan) reviewStandby(task *controlstate.Task) string {
 		grade = p.planner.GradeStandby(task, task.Standby)
 	}
 	if grade == placement.StandbyIndependent || !p.hasRunningOwner(task) ||
-		grade == placement.StandbySameZone && p.mayBeMoving != nil && p.mayBeMoving(task) {
+		grade == placement.StandbySameZone && p.mayBeMoving != nil && p.mayBeMoving(task.ID) {
 		return task.Standby
 	}
 	replacement := p.planner.ChooseStandby(task)

@@ -23,14 +23,13 @@ type proposer struct {
 	// pendingTasks holds the change in flight of each task.
 	pendingTasks         map[ident.TaskID]step
 	pendingFailoverCount int
-	moves                moveDeadlines
 	// isQuorumInDoubt is set from a failed proposal until the next proof of a quorum. Proposals that cannot commit
 	// would otherwise accumulate, and all execute when the quorum returns.
 	isQuorumInDoubt bool
 }
 
 func newProposer(shared *view) *proposer {
-	return &proposer{view: shared, pendingTasks: map[ident.TaskID]step{}, moves: moveDeadlines{}}
+	return &proposer{view: shared, pendingTasks: map[ident.TaskID]step{}}
 }
 
 // proposeFailover proposes the failure of node together with the new owners and standbys of its tasks. It needs no
@@ -59,8 +58,7 @@ func (p *proposer) proposePlan(fillPlan func(*plan)) {
 // startPlan returns an empty plan in which the capacity of this node's assignments in flight is taken.
 func (p *proposer) startPlan() *plan {
 	started := newPlan(p.state, p.getCondition, p.isPending)
-	p.moves.deleteEnded(p.state)
-	started.mayBeMoving = func(task *controlstate.Task) bool { return p.moves.mayBeMoving(task, p.env.Clock.Now()) }
+	started.mayBeMoving = p.moves.mayBeMoving
 	for _, id := range slices.Sorted(maps.Keys(p.pendingTasks)) {
 		assign, isAssign := p.pendingTasks[id].operation.(controlstate.Assign)
 		if task, found := p.state.Task(id); isAssign && found && p.isPending(task) && p.reservesCapacity(id) {

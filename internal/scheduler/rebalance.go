@@ -29,6 +29,8 @@ const (
 	sheddingTimeout = 3 * time.Second
 	// unreadyTargetPenalty is how long a node that did not become ready gets no optional move. Each attempt copies a log.
 	unreadyTargetPenalty = 10 * time.Minute
+	// The task may have been the cause instead. Its penalty is longer, so that the node then gets other tasks.
+	unreadyTaskPenalty = time.Hour
 )
 
 // rebalancer moves a few tasks at a time from loaded nodes to emptier ones. Each move interrupts its task briefly.
@@ -37,19 +39,18 @@ const (
 type rebalancer struct {
 	*view
 	mover *mover
-	// sheddingCount is the number of unfinished changes that relieve overloaded nodes.
-	sheddingCount int
-	// balancingTargets holds the targets of the other unfinished moves.
-	balancingTargets map[ident.TaskID]string
-	// retryTimes holds the end of each unreadyTargetPenalty.
-	retryTimes      map[string]time.Duration
-	nextSourceIndex int
+	// sheddingCount is the number of unfinished changes that relieve overloaded nodes, and balancingCount that of other moves.
+	sheddingCount, balancingCount int
+	// These hold the end of each penalty.
+	targetRetryTimes map[string]time.Duration
+	taskRetryTimes   map[ident.TaskID]time.Duration
+	nextSourceIndex  int
 	// shedRoles is that of the last round's sheddingPlan.
 	shedRoles map[nodeRole]bool
 }
 
 func newRebalancer(shared *view, mover *mover) *rebalancer {
-	return &rebalancer{view: shared, mover: mover, balancingTargets: map[ident.TaskID]string{}, retryTimes: map[string]time.Duration{}}
+	return &rebalancer{view: shared, mover: mover, targetRetryTimes: map[string]time.Duration{}, taskRetryTimes: map[ident.TaskID]time.Duration{}}
 }
 
 // startRound acts on one voter only, because concurrent rounds would choose the same targets.
@@ -57,21 +58,25 @@ func (r *rebalancer) startRound() {
 	if r.sheddingCount > 0 || r.rankSelf("/rebalancing") != 0 {
 		return
 	}
-	maps.DeleteFunc(r.retryTimes, func(_ string, retryTime time.Duration) bool { return r.env.Clock.Now() >= retryTime })
+	deleteExpired(r.targetRetryTimes, r.env.Clock.Now())
+	deleteExpired(r.taskRetryTimes, r.env.Clock.Now())
 	nodes, planner := placement.ListUpNodes(r.state), placement.NewPlanner(r.state, r.getTargetCondition)
-	for _, id := range slices.Sorted(maps.Keys(r.balancingTargets)) {
-		_, hasTask := r.state.Task(id)
-		if target, hasTarget := r.state.Node(r.balancingTargets[id]); hasTask && hasTarget {
-			planner.SetRoles(id, target.Member, "")
+	for _, task := range r.moves.listMovingTasks() {
+		if target, found := r.state.Node(task.Standby); found {
+			planner.SetRoles(task.ID, target.Member, "")
 		}
 	}
 	r.startShedding(planner, nodes)
 	r.startBalancing(planner, nodes)
 }
 
+func deleteExpired[K comparable](retryTimes map[K]time.Duration, now time.Duration) {
+	maps.DeleteFunc(retryTimes, func(_ K, retryTime time.Duration) bool { return now >= retryTime })
+}
+
 func (r *rebalancer) getTargetCondition(name string) placement.Condition {
 	condition := r.getCondition(name)
-	if condition == placement.Stable && r.retryTimes[name] != 0 {
+	if condition == placement.Stable && r.targetRetryTimes[name] != 0 {
 		return placement.Flapping
 	}
 	return condition
@@ -81,16 +86,16 @@ func (r *rebalancer) getTargetCondition(name string) placement.Condition {
 func (r *rebalancer) startBalancing(planner *placement.Planner, nodes []*controlstate.Node) {
 	isQuiet := !r.history.hasChangeWithin(quietJoinWindow) && !r.history.hasFailureWithin(quietFailureWindow)
 	for _, source := range r.chooseSources(planner, nodes) {
-		if r.sheddingCount+len(r.balancingTargets) > len(nodes)/nodesPerMove {
+		if r.sheddingCount+r.balancingCount > len(nodes)/nodesPerMove {
 			return
 		}
 		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
-			planned.deadline, planned.isOptional = r.env.Clock.Now()+MaxReadinessTimeout, true
-			r.balancingTargets[planned.task] = planned.target
+			planned.deadline, planned.isOptional = r.env.Clock.Now()+maxReadinessTimeout, true
+			r.balancingCount++
 			r.mover.startMove(planned, func(err error) {
-				delete(r.balancingTargets, planned.task)
+				r.balancingCount--
 				if now := r.env.Clock.Now(); err != nil && now >= planned.deadline {
-					r.retryTimes[planned.target] = now + unreadyTargetPenalty
+					r.targetRetryTimes[planned.target], r.taskRetryTimes[planned.task] = now+unreadyTargetPenalty, now+unreadyTaskPenalty
 				}
 			})
 		}
@@ -116,7 +121,7 @@ func (r *rebalancer) startShedding(planner *placement.Planner, nodes []*controls
 	for _, planned := range shedding.moves {
 		planned.deadline = r.env.Clock.Now() + sheddingTimeout
 		if placement.FindStage(r.state, planned.task).GetStandby() {
-			planned.deadline = r.env.Clock.Now() + MaxReadinessTimeout
+			planned.deadline = r.env.Clock.Now() + maxReadinessTimeout
 		}
 		r.mover.startMove(planned, finishChange)
 	}
@@ -146,9 +151,10 @@ func (r *rebalancer) selectMovable(tasks []*controlstate.Task) []*controlstate.T
 	})
 }
 
-// drawCandidates returns a random range of the tasks of source.
+// drawCandidates returns a random range of those tasks of source that have no penalty.
 func (r *rebalancer) drawCandidates(source *controlstate.Node) []*controlstate.Task {
 	tasks := r.selectMovable(r.state.TasksOwnedBy(source.Member.Name))
+	tasks = slices.DeleteFunc(tasks, func(task *controlstate.Task) bool { return r.taskRetryTimes[task.ID] != 0 })
 	if len(tasks) > maxCandidateCount {
 		return tasks[r.env.Random.IntN(len(tasks)-maxCandidateCount+1):][:maxCandidateCount]
 	}

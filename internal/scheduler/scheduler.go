@@ -57,7 +57,7 @@ type Scheduler struct {
 // New starts the scheduler.
 func New(env platform.Env, control Control, detector Detector, checkStandby StandbyCheck) *Scheduler {
 	shared := &view{env: env, control: control, state: control.State(), detector: detector, suspicionTimes: map[string]time.Duration{}}
-	shared.history = newMembershipHistory(env.Clock, shared.state)
+	shared.history, shared.moves = newMembershipHistory(env.Clock, shared.state), newMoveTracker(env.Clock, shared.state)
 	s := &Scheduler{view: shared, proposer: newProposer(shared)}
 	s.mover = &mover{view: shared, checkStandby: checkStandby}
 	s.sweeper = newSweeper(shared, s.proposer, s.mover)
@@ -99,9 +99,9 @@ func (s *Scheduler) ExplainUnplaced(id ident.TaskID) string {
 }
 
 // Move migrates a task to the named node, and calls done when the assignment has committed or failed. It first
-// waits up to readinessTimeout for that node to prepare.
+// waits for that node to prepare, up to readinessTimeout and at most for maxReadinessTimeout.
 func (s *Scheduler) Move(task ident.TaskID, node string, readinessTimeout time.Duration, done func(error)) {
-	requested := move{task: task, target: node, deadline: s.view.env.Clock.Now() + min(readinessTimeout, MaxReadinessTimeout)}
+	requested := move{task: task, target: node, deadline: s.view.env.Clock.Now() + min(readinessTimeout, maxReadinessTimeout)}
 	s.view.env.Clock.AfterFunc(0, func() { s.mover.startMove(requested, done) })
 }
 
@@ -125,11 +125,14 @@ func (s *Scheduler) handleVerdict(verdict detector.Verdict) {
 	}
 }
 
-// handleChange does constant work for each changed record, and on a non-voter none for tasks and pipelines.
+// handleChange does constant work for each changed record.
 func (s *Scheduler) handleChange(change controlstate.Change) {
 	state := s.view.state
 	for _, name := range change.Nodes {
 		s.view.history.recordChange(name)
+	}
+	for _, id := range change.Tasks {
+		s.view.moves.recordChange(id)
 	}
 	if !slices.Contains(state.Voters(), s.view.env.Self) {
 		return

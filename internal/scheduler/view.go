@@ -26,6 +26,7 @@ type view struct {
 	state    *controlstate.State
 	detector Detector
 	history  *membershipHistory
+	moves    *moveTracker
 	// suspicionTimes holds when this node learned of each current suspicion.
 	suspicionTimes map[string]time.Duration
 }

@@ -480,8 +480,8 @@ type Assignment struct {
 	Epoch   uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Owner   *identpb.Member        `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	Standby string                 `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
-	// The standby is the target of a planned move.
-	IsMoveTarget  bool `protobuf:"varint,5,opt,name=is_move_target,json=isMoveTarget,proto3" json:"is_move_target,omitempty"`
+	// Not 0 if the standby is the target of a planned move.
+	MoveId        uint32 `protobuf:"varint,5,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -544,11 +544,11 @@ func (x *Assignment) GetStandby() string {
 	return ""
 }
 
-func (x *Assignment) GetIsMoveTarget() bool {
+func (x *Assignment) GetMoveId() uint32 {
 	if x != nil {
-		return x.IsMoveTarget
+		return x.MoveId
 	}
-	return false
+	return 0
 }
 
 // SetLoad is the encoding of controlstate.SetLoad.
@@ -1238,7 +1238,7 @@ type TaskList_Task struct {
 	WitnessSetIndex   uint32                 `protobuf:"varint,6,opt,name=witness_set_index,json=witnessSetIndex,proto3" json:"witness_set_index,omitempty"`
 	Version           uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	KibPerSecond      uint32                 `protobuf:"varint,8,opt,name=kib_per_second,json=kibPerSecond,proto3" json:"kib_per_second,omitempty"`
-	IsMoveTarget      bool                   `protobuf:"varint,9,opt,name=is_move_target,json=isMoveTarget,proto3" json:"is_move_target,omitempty"`
+	MoveId            uint32                 `protobuf:"varint,9,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1329,11 +1329,11 @@ func (x *TaskList_Task) GetKibPerSecond() uint32 {
 	return 0
 }
 
-func (x *TaskList_Task) GetIsMoveTarget() bool {
+func (x *TaskList_Task) GetMoveId() uint32 {
 	if x != nil {
-		return x.IsMoveTarget
+		return x.MoveId
 	}
-	return false
+	return 0
 }
 
 var File_furrow_controlstate_v1_controlstate_proto protoreflect.FileDescriptor
@@ -1372,14 +1372,14 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\tAdmission\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +
-	"join_count\x18\x02 \x01(\x04R\tjoinCount\"\xa5\x01\n" +
+	"join_count\x18\x02 \x01(\x04R\tjoinCount\"\x98\x01\n" +
 	"\n" +
 	"Assignment\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05owner\x18\x03 \x01(\v2\x17.furrow.ident.v1.MemberR\x05owner\x12\x18\n" +
-	"\astandby\x18\x04 \x01(\tR\astandby\x12$\n" +
-	"\x0eis_move_target\x18\x05 \x01(\bR\fisMoveTarget\"Y\n" +
+	"\astandby\x18\x04 \x01(\tR\astandby\x12\x17\n" +
+	"\amove_id\x18\x05 \x01(\rR\x06moveId\"Y\n" +
 	"\aSetLoad\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
@@ -1418,14 +1418,14 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"\xaa\x04\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\x9d\x04\n" +
 	"\bTaskList\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.furrow.ident.v1.MemberR\amembers\x12N\n" +
 	"\fwitness_sets\x18\x02 \x03(\v2+.furrow.controlstate.v1.TaskList.WitnessSetR\vwitnessSets\x12;\n" +
 	"\x05tasks\x18\x03 \x03(\v2%.furrow.controlstate.v1.TaskList.TaskR\x05tasks\x1a3\n" +
 	"\n" +
 	"WitnessSet\x12%\n" +
-	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\x1a\xa8\x02\n" +
+	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\x1a\x9b\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vowner_index\x18\x02 \x01(\rR\n" +
@@ -1435,8 +1435,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x12witness_generation\x18\x05 \x01(\x04R\x11witnessGeneration\x12*\n" +
 	"\x11witness_set_index\x18\x06 \x01(\rR\x0fwitnessSetIndex\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12$\n" +
-	"\x0ekib_per_second\x18\b \x01(\rR\fkibPerSecond\x12$\n" +
-	"\x0eis_move_target\x18\t \x01(\bR\fisMoveTarget\"@\n" +
+	"\x0ekib_per_second\x18\b \x01(\rR\fkibPerSecond\x12\x17\n" +
+	"\amove_id\x18\t \x01(\rR\x06moveId\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xde\x04\n" +

@@ -534,13 +534,8 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsMoveTarget {
-		i--
-		if m.IsMoveTarget {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.MoveId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveId))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1052,13 +1047,8 @@ func (m *TaskList_Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsMoveTarget {
-		i--
-		if m.IsMoveTarget {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.MoveId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MoveId))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -1674,8 +1664,8 @@ func (m *Assignment) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsMoveTarget {
-		n += 2
+	if m.MoveId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1891,8 +1881,8 @@ func (m *TaskList_Task) SizeVT() (n int) {
 	if m.KibPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KibPerSecond))
 	}
-	if m.IsMoveTarget {
-		n += 2
+	if m.MoveId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MoveId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3100,9 +3090,9 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsMoveTarget", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveId", wireType)
 			}
-			var v int
+			m.MoveId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3112,12 +3102,11 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.MoveId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsMoveTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4407,9 +4396,9 @@ func (m *TaskList_Task) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsMoveTarget", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveId", wireType)
 			}
-			var v int
+			m.MoveId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4419,12 +4408,11 @@ func (m *TaskList_Task) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.MoveId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsMoveTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
