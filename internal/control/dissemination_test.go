@@ -167,8 +167,9 @@ func TestLoadReportsShareBroadcasts(t *testing.T) {
 		c.services["n0"].Propose(0, []controlstate.Operation{controlstate.SetLoad{Task: ident.NewTaskID(9, 0, 0)}}, time.Second, nil)
 		c.RunFor(broadcastInterval / reportsPerInterval)
 	}
-	require.Greater(t, entryCount, reportCount/2)
 	require.LessOrEqual(t, messageCount, 1+reportCount/reportsPerInterval)
+	c.RunFor(broadcastInterval)
+	require.Equal(t, reportCount, entryCount)
 
 	c.mustPropose("n0", newCreation(1))
 	c.waitUntil(50*time.Millisecond, "an urgent entry has arrived", func() bool { return c.hasPipeline("n3", 1) })

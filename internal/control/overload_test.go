@@ -53,3 +53,15 @@ func TestResendsOfALongProposalBackOff(t *testing.T) {
 	c.RunFor(time.Minute)
 	require.InDelta(t, 8, forwardCount, 2)
 }
+
+func TestBackoffEndsWithAnOutage(t *testing.T) {
+	for outage := 8 * time.Second; outage <= 12*time.Second; outage += time.Second {
+		c := startCluster(t, 1, 8, 5)
+		c.RunFor(2 * time.Second)
+		c.Isolate("n7")
+		c.services["n7"].Propose(0, []controlstate.Operation{newCreation(1)}, 30*time.Second, nil)
+		c.RunFor(outage)
+		c.Heal()
+		c.waitUntil(time.Second, "the proposal has executed", func() bool { return c.hasPipeline("n0", 1) })
+	}
+}

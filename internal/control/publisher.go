@@ -108,8 +108,9 @@ func (p *publisher) broadcast() {
 		return
 	}
 	base := view.DecodePosition(entries.GetBase())
+	hasInstalledSnapshot := !p.broadcastPosition.Covers(base)
 	for _, child := range p.listChildren() {
-		if !p.broadcastPosition.Covers(base) { // This node has installed a snapshot.
+		if hasInstalledSnapshot {
 			p.restartStream(child, base)
 		}
 		p.sendEntries(child, entries)

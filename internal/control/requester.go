@@ -63,7 +63,9 @@ type requester struct {
 }
 
 func newRequester(shared local, group *epaxos.Group, batcher *batcher, prober *prober) *requester {
-	return &requester{local: shared, group: group, batcher: batcher, prober: prober}
+	r := &requester{local: shared, group: group, batcher: batcher, prober: prober}
+	shared.env.Network.OnReconnect(r.handleReconnect)
+	return r
 }
 
 func (r *requester) startRequest(request controlstate.Request, timeout time.Duration, done func([]error, error)) {
@@ -187,6 +189,16 @@ func (r *requester) redirectCalls() {
 	for _, c := range r.calls {
 		if c.phase == phaseProposing && !slices.Contains(voters, c.voter) {
 			c.alarm.Reset(0)
+		}
+	}
+}
+
+// handleReconnect ends the backoff when the cause was an outage, and not a slow voter.
+func (r *requester) handleReconnect(name string) {
+	for _, c := range r.calls {
+		if c.phase == phaseProposing && slices.Contains(r.listOtherVoters(), name) {
+			c.resendInterval = 0
+			c.alarm.FireWithin(r.getReplyTimeout())
 		}
 	}
 }
