@@ -190,3 +190,27 @@ func TestFaultCase16ConcurrentRecoveries(t *testing.T) {
 		})
 	}
 }
+
+func TestEachRecoveryProlongsTheNextInquiry(t *testing.T) {
+	measureInquiry := func(recoveryCount int) time.Duration {
+		c := newCluster(t, 1, 5, 5)
+		c.proposeAmong(listRange(0, 3), epaxospb.Kind_KIND_PRE_ACCEPT_REPLY)
+		c.connectOnly([]int{1, 2})
+		for range recoveryCount {
+			c.beginRecovery(1, InstanceID{0, 1})
+			c.world.RunFor(round)
+		}
+		sendTimes := map[epaxospb.Kind]time.Duration{}
+		c.filterMessages(func(from, _ int, envelope *epaxospb.Envelope) bool {
+			if from == 2 {
+				sendTimes[envelope.GetInstance().GetKind()] = c.world.Now()
+			}
+			return false
+		})
+		c.waitUntil(time.Minute, "voter 2 starts a recovery", func() bool { return sendTimes[epaxospb.Kind_KIND_RECOVER] != 0 })
+		return sendTimes[epaxospb.Kind_KIND_RECOVER] - sendTimes[epaxospb.Kind_KIND_INQUIRE]
+	}
+	longest := measureInquiry(maxInquiryDoublings)
+	require.InEpsilon(t, longest/2, measureInquiry(maxInquiryDoublings-1), 0.2)
+	require.InEpsilon(t, longest, measureInquiry(maxInquiryDoublings+1), 0.2)
+}

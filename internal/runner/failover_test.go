@@ -1,6 +1,7 @@
 package runner_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -212,4 +213,18 @@ func TestOverloadThatHasEndedDoesNotPostponeARepair(t *testing.T) {
 		return !slices.Contains(status.Replicas, follower) && !status.IsUnderReplicated
 	}))
 	require.Equal(t, owner.Name, f.getOwner(f.middle).Name)
+}
+
+func TestStandbyIsReadyOnlyWithAStartedInstance(t *testing.T) {
+	f := startChain(t, 1, "handler: number")
+	isStandbyReady := func() bool { return f.Node(f.GetTask(f.middle).Standby).Runner.IsStandbyReady(f.middle) }
+	f.waitUntil("the standby is ready", isStandbyReady)
+
+	f.launchError = errors.New("the model is missing")
+	f.updateChain(1, "handler: number, standby: true")
+	f.World.RunFor(5 * time.Second)
+	require.False(t, isStandbyReady())
+
+	f.launchError = nil
+	f.waitUntil("the standby is ready again", isStandbyReady)
 }

@@ -36,6 +36,8 @@ type fixture struct {
 	// onProcess, if set, runs first in each step of the handler "number".
 	onProcess                  func(ctx task.Context, config task.Config, message task.Message) error
 	replayCount, snapshotCount int
+	// launchError, if set, fails each launch of the handler "number".
+	launchError error
 }
 
 func formatChain(middleSettings string) string {
@@ -56,7 +58,9 @@ func startChain(t *testing.T, seed uint64, middleSettings string) *fixture {
 func startChainWithoutConsumer(t *testing.T, seed uint64, middleSettings string) *fixture {
 	f := &fixture{t: t}
 	handlers := task.Registry{
-		"number": func(config task.Config) (task.Task, error) { return &numberingTask{fixture: f, config: config}, nil },
+		"number": func(config task.Config) (task.Task, error) {
+			return &numberingTask{fixture: f, config: config}, f.launchError
+		},
 		"ticker": func(config task.Config) (task.Task, error) {
 			return &tickerTask{numberingTask{fixture: f, config: config}}, nil
 		},

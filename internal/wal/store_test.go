@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/vfs"
+	"furrow.example/furrow/internal/virtualtime"
 )
 
 // syncHookFS calls beforeSync when a file has been written but not yet synced.
@@ -226,25 +228,41 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
+const maxIdleBytes = int64(reserveSegments+3) * minSegmentBytes
+
+func (h *harness) writeAndDeleteBacklog() {
+	for index := range uint64(40) {
+		h.Put(entryStream, index, make([]byte, 200_000))
+		h.syncAll()
+	}
+	h.Delete(entryStream, 0, 40)
+	h.syncAll()
+}
+
 func TestOnlyIdleSparesAreRemoved(t *testing.T) {
 	disk := vfs.NewMemory(1 << 30)
 	store := openHarness(t, disk)
-	writeAndDeleteBacklog := func() {
-		for index := range uint64(40) {
-			store.Put(entryStream, index, make([]byte, 200_000))
-			store.syncAll()
-		}
-		store.Delete(entryStream, 0, 40)
-		store.syncAll()
-	}
 	finishLifetime := func() int64 {
 		store.pool.discardIdleSpares()
 		require.NoError(t, store.pool.adjustFiles())
 		return disk.UsedBytes()
 	}
 	for range 3 {
-		writeAndDeleteBacklog()
+		store.writeAndDeleteBacklog()
 		require.Greater(t, finishLifetime(), int64(10<<20))
 	}
-	require.LessOrEqual(t, finishLifetime(), int64(reserveSegments+3)*minSegmentBytes)
+	require.LessOrEqual(t, finishLifetime(), maxIdleBytes)
+}
+
+func TestFilePoolRemovesIdleSparesWithoutAWrite(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		disk := vfs.NewMemory(1 << 30)
+		store := openHarness(t, disk)
+		store.writeAndDeleteBacklog()
+		require.Greater(t, disk.UsedBytes(), maxIdleBytes)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*spareLifetime)
+		defer cancel()
+		require.NoError(t, store.pool.run(ctx))
+		require.LessOrEqual(t, disk.UsedBytes(), maxIdleBytes)
+	})
 }
