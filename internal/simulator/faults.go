@@ -94,7 +94,7 @@ func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	f.budget = budget
 	f.targetEvent, f.targetCount = drawElement(random, targetEvents...), random.IntN(6)
 	f.isActive, f.stepFaultChance = true, drawElement(random, 0, 0.01, 0.05)
-	f.world.CongestionChance = drawElement(random, 0, 0.3)
+	f.world.CongestionChance = drawElement(random, 0, 0, 0.3, 0.3, 1)
 	meanInterval := drawElement(random, 300*time.Millisecond, time.Second, 2*time.Second)
 	for end := f.world.Now() + duration; f.world.Now() < end; f.world.RunFor(f.world.DrawDuration(2 * meanInterval)) {
 		for range 2 {
@@ -116,7 +116,7 @@ func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	f.world.Heal()
 	f.world.Link, f.world.CongestionChance = RadioLink, 0
 	for _, host := range f.world.Hosts() {
-		host.SyncDelay = 10 * time.Millisecond
+		host.SyncDelay, host.MessageTime = 10*time.Millisecond, 0
 		host.Resume()
 		f.startHost(host)
 	}
@@ -146,6 +146,7 @@ var faultKinds = []faultKind{
 	{"cut links", (*faultInjector).cutLinks},
 	{"degrade", (*faultInjector).degradeNetwork},
 	{"slow disk", (*faultInjector).slowDisk},
+	{"slow processors", (*faultInjector).slowProcessors},
 	{"clock skew", (*faultInjector).skewClock},
 	{"power loss", (*faultInjector).cutPower},
 	{"power loss", (*faultInjector).cutPower},
@@ -229,6 +230,18 @@ func (f *faultInjector) degradeNetwork(*sim.Host) func() {
 func (f *faultInjector) slowDisk(host *sim.Host) func() {
 	host.SyncDelay = f.world.DrawDuration(time.Second)
 	return func() { host.SyncDelay = 10 * time.Millisecond }
+}
+
+// slowProcessors overloads host, or all hosts.
+func (f *faultInjector) slowProcessors(host *sim.Host) func() {
+	hosts := drawElement(f.world.Random, []*sim.Host{host}, f.world.Hosts())
+	setMessageTime := func(messageTime time.Duration) {
+		for _, slow := range hosts {
+			slow.MessageTime = messageTime
+		}
+	}
+	setMessageTime(f.world.DrawDuration(10 * time.Millisecond))
+	return func() { setMessageTime(0) }
 }
 
 func (f *faultInjector) skewClock(host *sim.Host) func() {

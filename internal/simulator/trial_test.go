@@ -67,7 +67,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			"probe answered NO_QUORUM", "task restored", "replicas changed", "voters changed", "route changed",
 			"fault at: voters changed", "fault at: checkpoint started", "fault at: log trimmed", "fault at: witness change started",
 			"operator: drain", "operator: pause", "operator: update", "explicit error: no quorum",
-			"fault: stale quorum", "epaxos: FoundAccepted", "epaxos: Validations", "epaxos: RestartActivations",
+			"fault: stale quorum", "fault: slow processors", "epaxos: FoundAccepted", "epaxos: Validations", "epaxos: RestartActivations",
 		} {
 			require.Positive(t, totals[name], name)
 		}
