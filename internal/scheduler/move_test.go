@@ -137,3 +137,23 @@ func TestUnreadyTaskDoesNotKeepANewNodeEmpty(t *testing.T) {
 		fleet.waitUntil(unreadyTargetPenalty+3*time.Minute, func() bool { return len(fleet.state.TasksOwnedBy(added.Name)) >= 3 })
 	}
 }
+
+func TestSlowCommitDoesNotRepeatAMove(t *testing.T) {
+	fleet := startFleet(t, 1, 4*nodesPerMove, 3, nil)
+	fleet.RunFor(quietJoinWindow)
+	for range 3 * len(fleet.Hosts()) {
+		fleet.createPipeline(&furrowv1.StageSpec{Name: "a"})
+		fleet.RunFor(100 * time.Millisecond)
+	}
+	added := fleet.AddNode()
+	fleet.RunFor(quietJoinWindow / 2)
+	fleet.Authority.CommitDelay = 1200 * time.Millisecond
+	moveIDs := map[ident.TaskID]uint32{}
+	fleet.waitUntil(time.Minute, func() bool {
+		for _, task := range fleet.state.TasksWithStandby(added.Name) {
+			moveIDs[task.ID] = cmp.Or(moveIDs[task.ID], task.MoveID)
+			require.Equal(t, moveIDs[task.ID], task.MoveID)
+		}
+		return len(fleet.state.TasksOwnedBy(added.Name)) >= 2
+	})
+}

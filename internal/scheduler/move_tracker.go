@@ -1,8 +1,6 @@
 package scheduler
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/controlstate"
@@ -43,13 +41,3 @@ func (t *moveTracker) recordChange(id ident.TaskID) {
 
 // mayBeMoving reports whether a move to the standby of a task may be in progress.
 func (t *moveTracker) mayBeMoving(id ident.TaskID) bool { return t.clock.Now() < t.moves[id].deadline }
-
-// listMovingTasks returns the tasks for which mayBeMoving holds, sorted by id.
-func (t *moveTracker) listMovingTasks() (tasks []*controlstate.Task) {
-	for _, id := range slices.Sorted(maps.Keys(t.moves)) {
-		if task, found := t.state.Task(id); found && t.mayBeMoving(id) {
-			tasks = append(tasks, task)
-		}
-	}
-	return tasks
-}

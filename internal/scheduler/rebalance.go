@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// rebalancingSubject ranks the voters. No node can have this name.
+	rebalancingSubject = "/rebalancing"
 	// The cluster is quiet when no node has joined for quietJoinWindow, and none has failed for quietFailureWindow.
 	quietJoinWindow    = 20 * time.Second
 	quietFailureWindow = time.Minute
@@ -39,8 +41,11 @@ const (
 type rebalancer struct {
 	*view
 	mover *mover
-	// sheddingCount is the number of unfinished changes that relieve overloaded nodes, and balancingCount that of other moves.
-	sheddingCount, balancingCount int
+	// sheddingCount is the number of unfinished changes that relieve overloaded nodes.
+	sheddingCount int
+	// balancingTargets holds the targets of the other unfinished moves. Unlike moveTracker, it has those that have not
+	// committed yet, and none that was abandoned.
+	balancingTargets map[ident.TaskID]string
 	// These hold the end of each penalty.
 	targetRetryTimes map[string]time.Duration
 	taskRetryTimes   map[ident.TaskID]time.Duration
@@ -50,20 +55,24 @@ type rebalancer struct {
 }
 
 func newRebalancer(shared *view, mover *mover) *rebalancer {
-	return &rebalancer{view: shared, mover: mover, targetRetryTimes: map[string]time.Duration{}, taskRetryTimes: map[ident.TaskID]time.Duration{}}
+	return &rebalancer{
+		view: shared, mover: mover, balancingTargets: map[ident.TaskID]string{},
+		targetRetryTimes: map[string]time.Duration{}, taskRetryTimes: map[ident.TaskID]time.Duration{},
+	}
 }
 
 // startRound acts on one voter only, because concurrent rounds would choose the same targets.
 func (r *rebalancer) startRound() {
-	if r.sheddingCount > 0 || r.rankSelf("/rebalancing") != 0 {
+	if r.sheddingCount > 0 || r.rankSelf(rebalancingSubject) != 0 {
 		return
 	}
 	deleteExpired(r.targetRetryTimes, r.env.Clock.Now())
 	deleteExpired(r.taskRetryTimes, r.env.Clock.Now())
 	nodes, planner := placement.ListUpNodes(r.state), placement.NewPlanner(r.state, r.getTargetCondition)
-	for _, task := range r.moves.listMovingTasks() {
-		if target, found := r.state.Node(task.Standby); found {
-			planner.SetRoles(task.ID, target.Member, "")
+	for _, id := range slices.Sorted(maps.Keys(r.balancingTargets)) {
+		_, hasTask := r.state.Task(id)
+		if target, hasTarget := r.state.Node(r.balancingTargets[id]); hasTask && hasTarget {
+			planner.SetRoles(id, target.Member, "")
 		}
 	}
 	r.startShedding(planner, nodes)
@@ -86,14 +95,14 @@ func (r *rebalancer) getTargetCondition(name string) placement.Condition {
 func (r *rebalancer) startBalancing(planner *placement.Planner, nodes []*controlstate.Node) {
 	isQuiet := !r.history.hasChangeWithin(quietJoinWindow) && !r.history.hasFailureWithin(quietFailureWindow)
 	for _, source := range r.chooseSources(planner, nodes) {
-		if r.sheddingCount+r.balancingCount > len(nodes)/nodesPerMove {
+		if r.sheddingCount+len(r.balancingTargets) > len(nodes)/nodesPerMove {
 			return
 		}
 		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
 			planned.deadline, planned.isOptional = r.env.Clock.Now()+maxReadinessTimeout, true
-			r.balancingCount++
+			r.balancingTargets[planned.task] = planned.target
 			r.mover.startMove(planned, func(err error) {
-				r.balancingCount--
+				delete(r.balancingTargets, planned.task)
 				if now := r.env.Clock.Now(); err != nil && now >= planned.deadline {
 					r.targetRetryTimes[planned.target], r.taskRetryTimes[planned.task] = now+unreadyTargetPenalty, now+unreadyTaskPenalty
 				}
@@ -151,10 +160,12 @@ func (r *rebalancer) selectMovable(tasks []*controlstate.Task) []*controlstate.T
 	})
 }
 
-// drawCandidates returns a random range of those tasks of source that have no penalty.
+// drawCandidates returns a random range of those tasks of source that have no penalty, and that no operator is moving.
 func (r *rebalancer) drawCandidates(source *controlstate.Node) []*controlstate.Task {
 	tasks := r.selectMovable(r.state.TasksOwnedBy(source.Member.Name))
-	tasks = slices.DeleteFunc(tasks, func(task *controlstate.Task) bool { return r.taskRetryTimes[task.ID] != 0 })
+	tasks = slices.DeleteFunc(tasks, func(task *controlstate.Task) bool {
+		return r.taskRetryTimes[task.ID] != 0 || r.moves.mayBeMoving(task.ID)
+	})
 	if len(tasks) > maxCandidateCount {
 		return tasks[r.env.Random.IntN(len(tasks)-maxCandidateCount+1):][:maxCandidateCount]
 	}

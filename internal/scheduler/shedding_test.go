@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/controlstate"
+	"furrow.example/furrow/internal/detector"
 	"furrow.example/furrow/internal/placement"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -70,4 +71,22 @@ func TestSheddingPlanIsBounded(t *testing.T) {
 		shedding.shedIfOverloaded(nodeRole{node: owner.Name}, fleet.state.TasksOwnedBy(owner.Name))
 		require.Len(t, shedding.moves, test.expectedMoveCount, name)
 	}
+}
+
+func TestSheddingResumesAfterItsVoterFails(t *testing.T) {
+	const nodeCount, taskCount = 12, 60
+	fleet := startFleet(t, 1, nodeCount, 4, nil)
+	fleet.RunFor(40 * time.Second)
+	voter := detector.RankVoters(fleet.state, rebalancingSubject)[0]
+	others := slices.DeleteFunc(slices.Clone(fleet.state.Nodes()), func(node *controlstate.Node) bool { return node.Member.Name == voter })
+	source := others[0].Member
+	for range taskCount {
+		id := fleet.createPipeline(&furrowv1.StageSpec{Name: "a"})
+		fleet.Authority.Apply(controlstate.Assign{Task: id, Owner: source})
+		fleet.Authority.Apply(controlstate.SetLoad{Task: id, Epoch: fleet.getTask(id).Epoch, KiBPerSecond: controlstate.MinLoad})
+	}
+	fleet.waitUntil(10*time.Second, func() bool { return fleet.schedulers[voter].sweeper.rebalancer.sheddingCount > 0 })
+	fleet.RunFor(replicaWarmupTime / 2)
+	fleet.Host(voter).Crash()
+	fleet.waitUntil(30*time.Second, func() bool { return len(fleet.state.TasksOwnedBy(source.Name)) <= 2*taskCount/nodeCount })
 }
