@@ -52,6 +52,14 @@ func TestResendsOfALongProposalBackOff(t *testing.T) {
 	c.services["n3"].Propose(0, []controlstate.Operation{newCreation(1)}, 30*time.Second, nil)
 	c.RunFor(time.Minute)
 	require.InDelta(t, 8, forwardCount, 2)
+
+	usualCount := forwardCount
+	c.services["n3"].Propose(0, []controlstate.Operation{newCreation(1)}, 30*time.Second, nil)
+	for range 600 {
+		c.RunFor(100 * time.Millisecond)
+		c.services["n3"].requester.handleReconnect("n0")
+	}
+	require.LessOrEqual(t, forwardCount, 2*usualCount+1)
 }
 
 func TestBackoffEndsWithAnOutage(t *testing.T) {

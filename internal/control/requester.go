@@ -44,6 +44,8 @@ type call struct {
 	voterRotation rotation
 	// resendInterval doubles up to maxResendInterval, which is in proportion to the timeout.
 	resendInterval, maxResendInterval time.Duration
+	sendCount                         int
+	hasSkippedBackoff                 bool
 	// alarm expires at the next resend or at deadline.
 	alarm *platform.Alarm
 }
@@ -161,6 +163,7 @@ func (r *requester) sendRequest(c *call) {
 		return
 	}
 	c.phase = phaseProposing
+	c.sendCount++
 	// Each voter that receives the request proposes it, so resends add to the load of slow voters.
 	c.resendInterval = max(3*r.getReplyTimeout(), min(2*c.resendInterval, c.maxResendInterval))
 	c.alarm.Reset(min(remaining, c.resendInterval))
@@ -193,11 +196,12 @@ func (r *requester) redirectCalls() {
 	}
 }
 
-// handleReconnect ends the backoff when the cause was an outage, and not a slow voter.
+// handleReconnect interrupts a backoff whose cause was an outage. It does so once per call, because a full queue to a
+// slow voter also drops messages.
 func (r *requester) handleReconnect(name string) {
 	for _, c := range r.calls {
-		if c.phase == phaseProposing && slices.Contains(r.listOtherVoters(), name) {
-			c.resendInterval = 0
+		if c.phase == phaseProposing && c.sendCount > 1 && !c.hasSkippedBackoff && slices.Contains(r.listOtherVoters(), name) {
+			c.hasSkippedBackoff = true
 			c.alarm.FireWithin(r.getReplyTimeout())
 		}
 	}
