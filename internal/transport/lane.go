@@ -199,9 +199,14 @@ func (p *peer) hasDataBacklog() bool {
 	return int64(p.lanes[laneData].countUnsentBytes()) > int64(windowCount)*int64(p.path.WindowBytes())
 }
 
+// hasAlmostFullLane applies the limits of enqueueMessage with a margin.
 func (p *peer) hasAlmostFullLane() bool {
 	for id := laneUrgent; id < laneCount; id++ {
-		if p.lanes[id].queuedBytes > laneSettings[id].maxQueuedBytes*3/4 {
+		limit := laneSettings[id].maxQueuedBytes
+		if p.transport.stats.QueuedBytes > maxTotalQueuedBytes*3/4 {
+			limit = reservedLaneBytes
+		}
+		if p.lanes[id].queuedBytes > limit*3/4 {
 			return true
 		}
 	}

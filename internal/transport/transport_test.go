@@ -320,3 +320,23 @@ func sendAllClasses(from *testNode, to string) {
 		time.Sleep(time.Second)
 	}
 }
+
+func TestReconnectWaitsForRoomUnderTheTotalQueueLimit(t *testing.T) {
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		sender, names := cluster.startNode("sender"), []string{"a", "b", "c", "d", "e", "f", "g", "h"}
+		for _, name := range names {
+			receiver := cluster.startNode(name)
+			sender.learnAddress(receiver)
+			sender.deliverMessage(t, receiver, platform.ClassData, 100)
+		}
+		for index := 0; sender.Stats().DropCount == 0; index++ {
+			sender.sendMessage(names[index%len(names)], platform.ClassData, 64<<10)
+		}
+		for sender.Stats().QueuedBytes > maxTotalQueuedBytes*7/8 {
+			require.Empty(t, sender.listReconnects())
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(time.Minute)
+		require.Len(t, sender.listReconnects(), 1)
+	})
+}
