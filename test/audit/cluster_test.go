@@ -26,6 +26,7 @@ const (
 type node struct {
 	Name          string   `json:"name"`
 	PID           int      `json:"pid"`
+	Address       string   `json:"address"`
 	APIAddress    string   `json:"api_address"`
 	DataDirectory string   `json:"data_directory"`
 	Argv          []string `json:"argv"`
@@ -41,6 +42,8 @@ type devCluster struct {
 	config    client.Config
 	admin     *client.Client
 	Nodes     []*node
+	// network is nil unless recreateBehindRelays was called.
+	network *relayNetwork
 }
 
 func buildFurrow(t *testing.T) string {
@@ -92,6 +95,15 @@ func (c *devCluster) startProcess(name string, argv []string) (pid int) {
 	go func() { exited <- command.Wait() }()
 	c.t.Cleanup(func() { <-exited })
 	return command.Process.Pid
+}
+
+// runCommand runs the furrow command with the cluster's client configuration.
+func (c *devCluster) runCommand(arguments ...string) error {
+	flags := []string{"--config", filepath.Join(c.directory, "client.yaml"), "--timeout", waitTimeout.String()}
+	if output, err := exec.CommandContext(c.t.Context(), c.Nodes[0].Argv[0], append(flags, arguments...)...).CombinedOutput(); err != nil {
+		return fmt.Errorf("furrow %v: %w: %s", arguments, err, output)
+	}
+	return nil
 }
 
 // signalNodes fails the test if a node has exited by itself.

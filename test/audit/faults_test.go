@@ -41,6 +41,8 @@ type fault struct {
 type scenario struct {
 	nodeCount, largeMessagePeriod int
 	faults                        []fault
+	// hasRelays is required by faults that partition the network.
+	hasRelays bool
 }
 
 var defaultFaults = []fault{
@@ -82,6 +84,9 @@ func getSetting(t *testing.T, variable string) int {
 func runTrial(t *testing.T, furrowPath string, selected scenario, seed uint64) {
 	faults := slices.DeleteFunc(slices.Clone(selected.faults), func(f fault) bool { return f.minNodeCount > selected.nodeCount })
 	i := &injector{devCluster: startDevCluster(t, furrowPath, selected.nodeCount), random: rand.New(rand.NewPCG(seed, 0))}
+	if selected.hasRelays {
+		i.recreateBehindRelays()
+	}
 	options := Options{
 		Config: i.config, MessageRate: 200, LargeMessagePeriod: selected.largeMessagePeriod,
 		SubmissionInterval: time.Second, DrainTimeout: waitTimeout, Seed: seed,

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"context"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -33,6 +35,60 @@ func TestPromisesHoldInFurtherScenarios(t *testing.T) {
 	t.Run("large messages", func(t *testing.T) {
 		runSeeds(t, furrowPath, scenario{nodeCount: 5, largeMessagePeriod: 40, faults: faults})
 	})
+}
+
+var defaultOperationFaults = []fault{
+	{"move every task", 7, (*injector).moveEveryTask},
+	{"drain and wipe an owner", 7, func(i *injector) { i.drainAndWipe(1, 0) }},
+	{"isolate an owner", 7, func(i *injector) { i.isolateMinority(1, listTwoWayLinks) }},
+	{"starve an owner", 7, func(i *injector) { i.starveNodes(i.chooseHolders(1)) }},
+}
+
+var furtherOperationFaults = []fault{
+	{"move tasks during restarts", 7, func(i *injector) { i.moveTasksDuring(i.restartRepeatedly) }},
+	{"move tasks during changing partitions", 7, func(i *injector) { i.moveTasksDuring(i.partitionRepeatedly) }},
+	{"move tasks while two nodes starve", 7, func(i *injector) { i.moveTasksDuring(func() { i.starveNodes(i.chooseHolders(2)) }) }},
+	{"kill a draining owner", 7, (*injector).killDuringDrain},
+	{"drain an owner, and wipe it with two other nodes", 7, func(i *injector) { i.drainAndWipe(1, 2) }},
+	{"drain and wipe the voter majority", 7, func(i *injector) { i.drainAndWipe(4, 0) }},
+	{"drop the packets from two holders", 7, func(i *injector) { i.isolateMinority(2, listOutboundLinks) }},
+	{"drop the packets to two holders", 7, func(i *injector) { i.isolateMinority(2, listInboundLinks) }},
+	{"separate three holders from the voter majority", 7, func(i *injector) { i.isolateHolders(listTwoWayLinks) }},
+	{"drop the packets from the voter majority", 7, func(i *injector) { i.isolateHolders(listInboundLinks) }},
+	{"split into three minorities", 7, (*injector).splitWithoutMajority},
+	{"separate an owner from its followers", 7, (*injector).separateOwnerFromFollowers},
+	{"starve the voter majority", 7, func(i *injector) { i.starveNodes(i.chooseHolders(4)) }},
+}
+
+// TestPromisesHoldUnderOperationsAndPartitions injects moves, drains, partitions and CPU starvation: one of each, or all
+// if FURROW_AUDIT_SEEDS is set. FURROW_AUDIT_FAULT keeps only the faults whose names contain its value.
+func TestPromisesHoldUnderOperationsAndPartitions(t *testing.T) {
+	faults := slices.Clone(defaultOperationFaults)
+	if os.Getenv("FURROW_AUDIT_SEEDS") != "" {
+		faults = append(faults, furtherOperationFaults...)
+	}
+	faults = slices.DeleteFunc(faults, func(f fault) bool { return !strings.Contains(f.name, os.Getenv("FURROW_AUDIT_FAULT")) })
+	runSeeds(t, buildFurrow(t), scenario{nodeCount: 7, faults: faults, hasRelays: true})
+}
+
+// starveNodes lets nodes run for about 7% of the time. Its stalls are both shorter and longer than the failure timeout.
+func (i *injector) starveNodes(nodes []*node) {
+	const cycleCount, runDuration, minStallDuration, maxStallDuration = 16, 20 * time.Millisecond, 100 * time.Millisecond, 450 * time.Millisecond
+	timeoutCount := 0
+	for cycle := range cycleCount {
+		i.pauseNodes(nodes, func() {
+			ctx, cancel := context.WithTimeout(i.t.Context(), minStallDuration+time.Duration(i.random.Int64N(int64(maxStallDuration-minStallDuration))))
+			defer cancel()
+			if _, err := nodes[cycle%len(nodes)].direct.ListMembers(ctx); err != nil {
+				timeoutCount++
+			}
+			<-ctx.Done()
+		})
+		time.Sleep(runDuration)
+	}
+	i.t.Logf("%d of %d calls to starved nodes timed out", timeoutCount, cycleCount)
+	// SIGSTOP is asynchronous, so a node can still answer an occasional call.
+	require.Greater(i.t, timeoutCount, cycleCount/2, "number of calls that timed out")
 }
 
 // killDuringBacklog pauses all holders of a task, so that the producers fill their windows.
