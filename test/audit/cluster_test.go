@@ -21,6 +21,8 @@ const (
 	// waitTimeout only ends a test that would otherwise hang.
 	waitTimeout  = 90 * time.Second
 	pollInterval = 50 * time.Millisecond
+	// maxVoterCount applies to clusters of up to 32 nodes.
+	maxVoterCount = 9
 )
 
 type node struct {
@@ -148,13 +150,14 @@ func (c *devCluster) waitForSuccess(attempt func(context.Context) error) {
 // waitUntilHealthy waits until every node is a member, every voter is present, and every task runs on three replicas.
 func (c *devCluster) waitUntilHealthy() {
 	c.t.Helper()
+	voterCount := min(len(c.Nodes), maxVoterCount)
 	for _, member := range c.Nodes {
 		c.waitForSuccess(func(ctx context.Context) error {
 			c.signalNodes(0, c.Nodes)
 			status, err := member.direct.GetClusterStatus(ctx)
 			c.signalNodes(0, c.Nodes) // A node that exits during its start makes the call last until the timeout.
 			problemCount := len(status.GetAbsentVoters()) + len(status.GetWaitingTasks()) + len(status.GetUnderReplicatedTasks())
-			if err == nil && (!status.GetIsMember() || !status.GetHasQuorum() || len(status.GetVoters()) != len(c.Nodes) || problemCount > 0) {
+			if err == nil && (!status.GetIsMember() || !status.GetHasQuorum() || len(status.GetVoters()) != voterCount || problemCount > 0) {
 				return fmt.Errorf("the cluster is not healthy: %v", status)
 			}
 			return err

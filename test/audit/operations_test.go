@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -18,6 +19,29 @@ import (
 )
 
 const moverCount = 3
+
+// TestFailoverNeedsNoDrainedNode drains the nodes that have neither a vote nor a replica, and kills them with the owner.
+// With 21 nodes they are a majority of the task's witnesses. There is no load, whose replicas would prolong the drains.
+func TestFailoverNeedsNoDrainedNode(t *testing.T) {
+	if os.Getenv("FURROW_AUDIT_SEEDS") == "" {
+		t.Skip("needs FURROW_AUDIT_SEEDS")
+	}
+	i := &injector{devCluster: startDevCluster(t, buildFurrow(t), 21), random: rand.New(rand.NewPCG(0, 0))}
+	name, nodes := i.startCounter()
+	status, err := nodes[1].direct.GetQuorumStatus(t.Context())
+	require.NoError(t, err)
+	drained := slices.DeleteFunc(slices.Clone(nodes[3:]), func(member *node) bool { return slices.Contains(status.GetVoters(), member.Name) })
+	i.drainNodes(nodes[1], drained)
+	i.killNodes(append(drained, nodes[0]))
+	t.Logf("killed the owner and %d drained nodes", len(drained))
+	i.waitForSuccess(func(context.Context) error {
+		if task := i.listTasks(nodes[1], name)[0]; task.GetState() != "running" {
+			return fmt.Errorf("task is not running: %v", task)
+		}
+		return nil
+	})
+	i.incrementCounter(nodes[1], name, 2)
+}
 
 func (i *injector) listTasks(gateway *node, pipeline string) []*furrowv1.TaskStatus {
 	ctx, cancel := context.WithTimeout(i.t.Context(), waitTimeout)
@@ -85,18 +109,23 @@ func (i *injector) moveTasksDuring(inject func()) {
 	inject()
 }
 
-// drainAndWipe drains an owner and further nodes concurrently, and destroys their disks as soon as the commands return.
+// drainNodes runs `furrow node drain` for all nodes concurrently.
+func (i *injector) drainNodes(gateway *node, nodes []*node) {
+	outcomes := make(chan error, len(nodes))
+	for _, member := range nodes {
+		go func() { outcomes <- i.runCommand("node", "drain", member.Name, "--address", gateway.APIAddress) }()
+	}
+	for range nodes {
+		require.NoError(i.t, <-outcomes)
+	}
+}
+
+// drainAndWipe drains an owner and further nodes, and destroys their disks as soon as the commands return.
 // Drained nodes "can be switched off", so lossCount further nodes lose their disks at the same moment.
 func (i *injector) drainAndWipe(drainCount, lossCount int) {
 	nodes := i.rankNodes(i.pipeline)
 	drained, gateway := nodes[:drainCount], nodes[len(nodes)-1]
-	outcomes := make(chan error, drainCount)
-	for _, member := range drained {
-		go func() { outcomes <- i.runCommand("node", "drain", member.Name, "--address", gateway.APIAddress) }()
-	}
-	for range drained {
-		require.NoError(i.t, <-outcomes)
-	}
+	i.drainNodes(gateway, drained)
 	status, err := gateway.direct.GetQuorumStatus(i.t.Context())
 	require.NoError(i.t, err)
 	tasks := i.listTasks(gateway, i.pipeline)
