@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/controlstate"
 	"furrow.example/furrow/internal/ident"
 	"furrow.example/furrow/internal/overview"
+	"furrow.example/furrow/internal/placement"
 	"furrow.example/furrow/internal/query"
 	"furrow.example/furrow/internal/query/querypb"
 	"furrow.example/furrow/internal/runner"
@@ -58,6 +59,11 @@ func (s *server) GetClusterStatus(
 	})
 	if !request.Msg.GetSkipTasks() {
 		group.Go(func() error { return s.addUnhealthyTasks(ctx, status, pipelines) })
+		if len(status.GetDrainingNodes()) > 0 {
+			group.Go(func() error {
+				return s.visitPipelines(ctx, pipelines, func(chunk []*controlstate.Pipeline) { s.addDrainingWitnesses(status, chunk) })
+			})
+		}
 	}
 	return buildResponse(status, group.Wait())
 }
@@ -120,17 +126,39 @@ func (s *server) addUnhealthyTasks(ctx context.Context, status *furrowv1.Cluster
 	return err
 }
 
+// addDrainingWitnesses runs on the event loop. It reads the committed sets, because a failover would be given those.
+func (s *server) addDrainingWitnesses(status *furrowv1.ClusterStatus, pipelines []*controlstate.Pipeline) {
+	state := s.node.Control.State()
+	for _, pipeline := range pipelines {
+		for _, task := range state.TasksOfPipeline(pipeline.ID) {
+			for _, witness := range task.Witnesses.Members {
+				if slices.Contains(status.DrainingNodes, witness.Name) && !slices.Contains(status.DrainingWitnesses, witness.Name) &&
+					placement.HasTooManyStaleWitnesses(state, task.Witnesses.Members) {
+					status.DrainingWitnesses = append(status.DrainingWitnesses, witness.Name)
+				}
+			}
+		}
+	}
+}
+
+// visitPipelines calls visit on the event loop. Several short events keep a large cluster's status from delaying heartbeats.
+func (s *server) visitPipelines(ctx context.Context, pipelines []*controlstate.Pipeline, visit func(chunk []*controlstate.Pipeline)) error {
+	const pipelinesPerEvent = 32
+	for chunk := range slices.Chunk(pipelines, pipelinesPerEvent) {
+		if err := s.loop.Call(ctx, func() { visit(chunk) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // describeTasks sends request to the live owners of the tasks of pipelines, and returns the status of every task.
 func (s *server) describeTasks(
 	ctx context.Context, pipelines []*controlstate.Pipeline, request *querypb.Request,
 ) ([]*furrowv1.TaskStatus, error) {
-	// Several short events keep a large cluster's status from delaying heartbeats.
-	const pipelinesPerEvent = 32
 	table := &taskTable{byOwner: map[string]map[ident.TaskID]*furrowv1.TaskStatus{}}
-	for chunk := range slices.Chunk(pipelines, pipelinesPerEvent) {
-		if err := s.loop.Call(ctx, func() { s.addTaskRecords(table, chunk) }); err != nil {
-			return nil, err
-		}
+	if err := s.visitPipelines(ctx, pipelines, func(chunk []*controlstate.Pipeline) { s.addTaskRecords(table, chunk) }); err != nil {
+		return nil, err
 	}
 	reports, err := s.collectReports(ctx, slices.Collect(maps.Keys(table.byOwner)), request)
 	for owner, rows := range table.byOwner {

@@ -91,11 +91,16 @@ func waitUntilDrained(ctx context.Context, in *invocation, name string) error {
 		if ctx.Err() != nil {
 			return fmt.Errorf("node %s is still draining (%w); see `furrow cluster status`", name, ctx.Err())
 		}
+		if err == nil && !slices.Contains(status.GetDrainingNodes(), name) {
+			return fmt.Errorf("node %s is no longer draining according to node %s; a failure or restart ends a drain, so repeat the command "+
+				"once it is up", name, status.GetNode())
+		}
 		if err != nil || isDrained(status, name) {
 			return err
 		}
-		progress := fmt.Sprintf("Draining: %d tasks have data on draining nodes, %d are under-replicated; voter: %s",
-			len(status.GetDrainingTasks()), len(status.GetUnderReplicatedTasks()), formatBool(slices.Contains(status.GetVoters(), name)))
+		progress := fmt.Sprintf("Draining: %d tasks have data on draining nodes, %d are under-replicated; voter: %s; witness: %s",
+			len(status.GetDrainingTasks()), len(status.GetUnderReplicatedTasks()),
+			formatBool(slices.Contains(status.GetVoters(), name)), formatBool(slices.Contains(status.GetDrainingWitnesses(), name)))
 		if progress != lastProgress {
 			in.PrintErrln(progress)
 			lastProgress = progress
@@ -110,6 +115,6 @@ func isDrained(status *furrowv1.ClusterStatus, name string) bool {
 	mayUseNode := func(task *furrowv1.TaskStatus) bool {
 		return slices.Contains(task.GetReplicas(), name) || task.GetNode() != "" && len(task.GetReplicas()) == 0
 	}
-	return !slices.Contains(status.GetVoters(), name) && len(status.GetUnderReplicatedTasks()) == 0 &&
+	return !slices.Contains(slices.Concat(status.GetVoters(), status.GetDrainingWitnesses()), name) && len(status.GetUnderReplicatedTasks()) == 0 &&
 		!slices.ContainsFunc(slices.Concat(status.GetDrainingTasks(), status.GetWaitingTasks()), mayUseNode)
 }

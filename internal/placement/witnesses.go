@@ -34,24 +34,33 @@ func (p *Policy) ChooseWitnesses() []ident.Member {
 }
 
 func (p *Policy) needsNewWitnesses(upCount int) bool {
-	validCount := 0
-	for _, member := range p.witnesses {
-		if node, found := p.state.Node(member.Name); found && node.Member == member && node.Status == controlstate.NodeUp {
-			validCount++
-		}
-	}
-	staleCount := len(p.witnesses) - validCount
+	validCount := countUpMembers(p.state, p.witnesses)
 	switch {
 	case upCount < minWitnessCount && len(p.witnesses) >= minWitnessCount:
 		return false // A smaller set could not make a manifest durable.
 	case len(p.witnesses) < maxWitnessCount && upCount > validCount:
 		return true // An incomplete set takes every node.
-	case staleCount > 1, staleCount == 1 && len(p.witnesses) < minTolerantWitnessCount:
+	case HasTooManyStaleWitnesses(p.state, p.witnesses):
 		return true
 	default:
 		// A set from a much smaller cluster consists of the same early nodes as every other set of that time.
 		return upCount >= 2*p.witnessCandidateCount
 	}
+}
+
+// HasTooManyStaleWitnesses reports whether a set must be replaced because members are absent, draining or restarted.
+func HasTooManyStaleWitnesses(state *controlstate.State, witnesses []ident.Member) bool {
+	staleCount := len(witnesses) - countUpMembers(state, witnesses)
+	return staleCount > 1 || staleCount == 1 && len(witnesses) < minTolerantWitnessCount
+}
+
+func countUpMembers(state *controlstate.State, members []ident.Member) (count int) {
+	for _, member := range members {
+		if node, found := state.Node(member.Name); found && node.Member == member && node.Status == controlstate.NodeUp {
+			count++
+		}
+	}
+	return count
 }
 
 // chooseWitnesses consumes candidates.

@@ -152,6 +152,19 @@ func TestMoveAndDrainKeepState(t *testing.T) {
 	c.requireResults("survey", 1, stopPublishing())
 }
 
+func TestDrainFailsWhenItsNodeRestarts(t *testing.T) {
+	c := startCluster(t, 3) // No node can take the replicas, so the drain cannot finish.
+	c.submitCountingPipeline("survey")
+	target := c.nodes[2]
+	drain := c.startProcess("drain", "node", "drain", target.Name, "--address", c.nodes[0].APIAddress, "--timeout", "1m")
+	c.waitUntil("the drain has started", func() bool { return strings.Contains(c.readFile("drain.log"), "Draining") })
+	c.signalNodes(syscall.SIGKILL, target.Name)
+	c.waitUntil("the node has exited", func() bool { return syscall.Kill(target.PID, 0) != nil })
+	c.startProcess(target.Name, target.Argv[1:]...)
+	require.Error(t, drain.Wait())
+	require.Contains(t, c.readFile("drain.log"), "no longer draining")
+}
+
 var startedPattern = regexp.MustCompile(`"node started".* address=(\S+) api=(\S+)\n`)
 
 // waitForAddresses returns the addresses that an agent logs when it starts.

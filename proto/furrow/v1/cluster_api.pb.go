@@ -297,8 +297,10 @@ type ClusterStatus struct {
 	DrainingNodes []string `protobuf:"bytes,13,rep,name=draining_nodes,json=drainingNodes,proto3" json:"draining_nodes,omitempty"`
 	// The tasks that still have a replica on one of draining_nodes.
 	DrainingTasks []*TaskStatus `protobuf:"bytes,14,rep,name=draining_tasks,json=drainingTasks,proto3" json:"draining_tasks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Those of draining_nodes that a task still needs as a witness.
+	DrainingWitnesses []string `protobuf:"bytes,15,rep,name=draining_witnesses,json=drainingWitnesses,proto3" json:"draining_witnesses,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -425,6 +427,13 @@ func (x *ClusterStatus) GetDrainingNodes() []string {
 func (x *ClusterStatus) GetDrainingTasks() []*TaskStatus {
 	if x != nil {
 		return x.DrainingTasks
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetDrainingWitnesses() []string {
+	if x != nil {
+		return x.DrainingWitnesses
 	}
 	return nil
 }
@@ -1070,7 +1079,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
-	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xc5\x04\n" +
+	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xf4\x04\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tis_member\x18\x02 \x01(\bR\bisMember\x12\x1d\n" +
@@ -1089,7 +1098,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x16under_replicated_tasks\x18\v \x03(\v2\x15.furrow.v1.TaskStatusR\x14underReplicatedTasks\x12#\n" +
 	"\rabsent_voters\x18\f \x03(\tR\fabsentVoters\x12%\n" +
 	"\x0edraining_nodes\x18\r \x03(\tR\rdrainingNodes\x12<\n" +
-	"\x0edraining_tasks\x18\x0e \x03(\v2\x15.furrow.v1.TaskStatusR\rdrainingTasks\"5\n" +
+	"\x0edraining_tasks\x18\x0e \x03(\v2\x15.furrow.v1.TaskStatusR\rdrainingTasks\x12-\n" +
+	"\x12draining_witnesses\x18\x0f \x03(\tR\x11drainingWitnesses\"5\n" +
 	"\x15RecoverClusterRequest\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x01 \x01(\bR\bisDryRun\"\xfd\x01\n" +

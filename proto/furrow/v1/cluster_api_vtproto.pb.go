@@ -276,6 +276,15 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DrainingWitnesses) > 0 {
+		for iNdEx := len(m.DrainingWitnesses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DrainingWitnesses[iNdEx])
+			copy(dAtA[i:], m.DrainingWitnesses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DrainingWitnesses[iNdEx])))
+			i--
+			dAtA[i] = 0x7a
+		}
+	}
 	if len(m.DrainingTasks) > 0 {
 		for iNdEx := len(m.DrainingTasks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DrainingTasks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1116,6 +1125,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if len(m.DrainingTasks) > 0 {
 		for _, e := range m.DrainingTasks {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DrainingWitnesses) > 0 {
+		for _, s := range m.DrainingWitnesses {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2168,6 +2183,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.DrainingTasks[len(m.DrainingTasks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainingWitnesses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DrainingWitnesses = append(m.DrainingWitnesses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
