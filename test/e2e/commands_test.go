@@ -152,12 +152,15 @@ func TestMoveAndDrainKeepState(t *testing.T) {
 	c.requireResults("survey", 1, stopPublishing())
 }
 
-func TestDrainFailsWhenItsNodeRestarts(t *testing.T) {
-	c := startCluster(t, 3) // No node can take the replicas, so the drain cannot finish.
+func TestDrainOutlastsAPauseButNoRestart(t *testing.T) {
+	c := startCluster(t, 4)
 	c.submitCountingPipeline("survey")
+	c.runCommand("", "node", "drain", c.nodes[3].Name, "--timeout", "1m") // The other three are needed, so no further drain can finish.
 	target := c.nodes[2]
 	drain := c.startProcess("drain", "node", "drain", target.Name, "--address", c.nodes[0].APIAddress, "--timeout", "1m")
 	c.waitUntil("the drain has started", func() bool { return strings.Contains(c.readFile("drain.log"), "Draining") })
+	c.signalNodes(syscall.SIGSTOP, target.Name)
+	c.waitUntil("the drain waits for the node", func() bool { return strings.Contains(c.readFile("drain.log"), "the node is down") })
 	c.signalNodes(syscall.SIGKILL, target.Name)
 	c.waitUntil("the node has exited", func() bool { return syscall.Kill(target.PID, 0) != nil })
 	c.startProcess(target.Name, target.Argv[1:]...)

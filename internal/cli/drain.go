@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// drainPollInterval is long because each poll queries every task owner.
+const drainPollInterval = time.Second
+
+func newDrainCommand(connector *connector) *cobra.Command {
+	var isDetached bool
+	command := &cobra.Command{
+		Use: "drain NAME", Short: "Move all work off a node, and wait until it can be switched off", Args: requireArguments(1),
+		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+			name := in.arguments[0]
+			if err := in.client.DrainNode(ctx, name); err != nil || isDetached {
+				return in.printOnSuccess(err, "Node %s is draining.", name)
+			}
+			return in.printOnSuccess(waitUntilDrained(ctx, in, name), "Node %s is drained, and can be switched off.", name)
+		}),
+	}
+	command.Flags().BoolVar(&isDetached, "detach", false, "return as soon as the drain has started")
+	return command
+}
+
+func waitUntilDrained(ctx context.Context, in *invocation, name string) error {
+	for lastProgress := ""; ; {
+		reasons, err := pollDrain(ctx, in, name)
+		if ctx.Err() != nil {
+			return fmt.Errorf("node %s is still draining (%w); see `furrow cluster status`", name, ctx.Err())
+		}
+		if err != nil || len(reasons) == 0 {
+			return err
+		}
+		if progress := "Draining: " + strings.Join(reasons, "; "); progress != lastProgress {
+			in.PrintErrln(progress)
+			lastProgress = progress
+		}
+		time.Sleep(drainPollInterval)
+	}
+}
+
+// pollDrain returns the reasons why the named node cannot be switched off yet.
+func pollDrain(ctx context.Context, in *invocation, name string) ([]string, error) {
+	status, err := in.client.GetClusterStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(status.GetDrainingNodes(), name) {
+		return listDependencies(status, name), nil
+	}
+	members, err := in.client.ListMembers(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(members, func(member *furrowv1.Node) bool { return member.GetName() == name && member.GetStatus() != "up" }) {
+		return []string{"the node is down, and its drain continues if it returns without a restart"}, nil
+	}
+	return nil, fmt.Errorf("node %s is no longer draining according to node %s; a restart or removal ends a drain", name, status.GetNode())
+}
+
+// listDependencies describes what depends on the named node. A task that is under-replicated, or whose owner did not
+// report its replicas, may still need the node's copy.
+func listDependencies(status *furrowv1.ClusterStatus, name string) (descriptions []string) {
+	if slices.Contains(status.GetVoters(), name) {
+		descriptions = append(descriptions, "the node is a voter")
+	}
+	if slices.Contains(status.GetDrainingWitnesses(), name) {
+		descriptions = append(descriptions, "the node is a witness")
+	}
+	addTasks := func(description string, tasks []*furrowv1.TaskStatus, matches func(*furrowv1.TaskStatus) bool) {
+		if count := len(slices.DeleteFunc(slices.Clone(tasks), func(task *furrowv1.TaskStatus) bool { return !matches(task) })); count > 0 {
+			descriptions = append(descriptions, fmt.Sprintf("%s: %d", description, count))
+		}
+	}
+	addTasks("tasks with a replica on it", status.GetDrainingTasks(), func(task *furrowv1.TaskStatus) bool {
+		return slices.Contains(task.GetReplicas(), name)
+	})
+	addTasks("tasks whose owner does not answer", status.GetWaitingTasks(), func(task *furrowv1.TaskStatus) bool {
+		return task.GetNode() != "" && len(task.GetReplicas()) == 0
+	})
+	addTasks("under-replicated tasks", status.GetUnderReplicatedTasks(), func(*furrowv1.TaskStatus) bool { return true })
+	return descriptions
+}
