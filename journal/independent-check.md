@@ -258,11 +258,29 @@ Two model reviewers that had not written the code each ran the unchanged audit o
 The audit has no move, drain, partition or CPU overload. Findings 15 and 16 are fixed.
 
 The fifth review reproduced four regressions, and the sixth confirmed their fixes: an overload postponed a repair (13.2 s, now 1.3), a superseded move assigned
-an unready node, and [two in the sweep](scheduling.md#when-a-move-may-finish). These reproduced findings remain:
+an unready node, and [two in the sweep](scheduling.md#when-a-move-may-finish). These findings were fixed before the seventh check:
 
 17. After an outage, a witness proposal can wait 5 s for its next resend.
 18. One task that never becomes ready is chosen again after each penalty, and keeps the rebalancer from filling a new node.
 19. The rebalancer can supersede an operator's move, which then fails with `CONFLICT`.
 20. A retried move within a zone inherits the deadline of an abandoned one, and can fail with `CONFLICT`.
 
-No test fails without the backoff of inquiries, the readiness of a standby's instance, or the timer that removes spare files.
+The backoff of inquiries, the readiness of a standby's instance and the timer that removes spare files had no test. Each now has one that fails without it.
+
+# Seventh check: moves, drains, partitions and CPU starvation
+
+A model that wrote none of the product code added a scenario with 17 such faults. Partitions use UDP relays on loopback, and starvation a
+duty cycle of `SIGSTOP`. Five planted defects each failed a check: a move that does nothing, a drain that returns at once, a relay that drops
+nothing, a commit on two replicas, and a missing `SIGSTOP`. Seeds 901-904 passed at `9cab21f`, and 905-907 at `7733b3b`.
+
+21. **`node drain` returned while its node was still a needed witness.** It is [fixed](node-drain.md).
+22. **A one-way partition stalls some tasks until it heals**, in every run. Three of seven nodes could send to the others, and received nothing.
+    In the traced run, an owner replaced both followers by nodes of its own side, and the new owner could not open the log until the healing.
+    We infer that the manifest had reached the witnesses, so waiting was required. A two-way partition cost at most 2.4 s. Not tried: to
+    replace the last follower only after a witness quorum has answered a probe. That would put the witnesses' replies before each such replacement.
+
+Another model repeated all scenarios at `51d1feb`, with seeds 1001-1004. All 20 runs passed, with 280 faults and 261,121 messages. The slowest
+acknowledgement took 14.4 s.
+
+The simulator's random faults now include slow processors and sustained congestion. A second reader found no changed test weaker. Each older
+fault is drawn about 7% less often, and the six planted defects that depend on random trials are still caught.

@@ -65,3 +65,19 @@ A test of this exposed an older defect. The sweep replaces a standby in the owne
 
 The slowest failovers of `heavy_tasks` were 845 ms (seed 505) and 1,205 ms (seed 10) at `201059b`, and 4,797 ms (seed 505) at `3030af7`. No move caused that sample.
 Its owner failed 5 s after another mast, and the restore took 3.9 s; probably the new standby was still copying the state.
+
+## Concurrent moves
+
+The mark in the task record is a random id, so that a retried move gets a deadline of its own. Optional moves skip a marked task, and therefore
+no longer supersede an operator's move. A task whose target did not become ready gets no optional move for an hour: it had been chosen again
+after each penalty of the node, which stayed empty.
+
+Wrong guess: that the marks make the rebalancer's own list of moves redundant. With the marks alone, in the simulated fleet:
+
+| Case | Own list | Marks alone |
+| --- | --- | --- |
+| Relief of a node with 60 tasks, when the rebalancing voter crashes meanwhile | 11-13 s | 71-73 s |
+| The same, when the quorum is absent for 1 s | 13-15 s | 66-68 s |
+| Moves started for three tasks, when a commit takes 2.4 s | 3 | 5 |
+
+A mark outlasts an abandoned move by a minute, and is absent until it commits. Both structures stay, and the relief of an overloaded node ignores marks.

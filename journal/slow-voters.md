@@ -67,3 +67,16 @@ One 32-core machine, alternating runs. The half-size `dropout` has 300 nodes and
 
 **There is no gain in failover time on a saturated host**, only in traffic, and the zone may be slower. The testbed's one process for all clients and measurements
 starves there too, so these runs do not isolate the voters. The gain is shown only in the simulator, where each node has its own slow CPU.
+
+## Ending the backoff after an outage
+
+The backoff of resends also delayed a proposal by up to 5 s after a mere outage.
+
+| Attempt | Result |
+| --- | --- |
+| Resend when the last receiver reconnects | Failed its test: the node contacts other voters first. |
+| Restart the backoff when any voter reconnects | With a reconnect every 100 ms, a proposal was sent 100 times instead of 8. |
+| **Skip one interval per proposal** | It executes within 1 s of the outage's end, and is sent at most once more. A second outage can still cost 5 s. |
+
+Such frequent reconnects were real. Above the total queue limit, the transport reported one after each drop, up to 100 per peer in 10 s, and
+each made the listeners resend. It had checked only the limit of each lane for room, and now checks the total too.
