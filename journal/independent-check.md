@@ -285,5 +285,6 @@ acknowledgement took 14.4 s.
 The simulator's random faults now include slow processors and sustained congestion. A second reader found no changed test weaker. Each older
 fault is drawn about 7% less often, and the six planted defects that depend on random trials are still caught.
 
-At `6bbcbf8`, `soak` and the generated scenarios 1101-1120 had no violation. Seeds 1105, 1110 and 1115 ended with stopped tasks and an explicit error:
+At `6bbcbf8`, the author ran the unchanged audit with seeds 1005 and 1006, and all ten runs passed, as did 3,000 simulator seeds.
+`soak`, `small_disks`, `degraded_radio` and the generated scenarios 1101-1120 had no violation. Seeds 1105, 1110, 1115 and 1120 ended with stopped tasks and an explicit error:
 they destroy three replicas or five of nine voters at once, which is beyond the promises.
