@@ -21,7 +21,7 @@ linters:
       rules:
         state-machines:
           files:
-            - "**/internal/{artifact,epaxos,controlstate,control,detector,diskmark,relay,placement,scheduler,replog,runner,proxy,gateway,query,overview,steplog}/**"
+            - "**/internal/node/*/**"
             - "!$test"
             - "!**/*test/*"
           deny:
@@ -29,12 +29,11 @@ linters:
             - {pkg: "net$", desc: state machines reach the outside only through platform.Env}
             - {pkg: sync, desc: state machines run on one event loop}
             - {pkg: crypto/rand, desc: state machines draw from Env.Random}
-            - {pkg: furrow.example/furrow/internal/node, desc: imports point from wiring to state machines}
-            - {pkg: furrow.example/furrow/internal/daemon, desc: imports point from wiring to state machines}
-            - {pkg: furrow.example/furrow/internal/api, desc: imports point from wiring to state machines}
-            - {pkg: furrow.example/furrow/internal/eventloop, desc: use platform.Clock}
-            - {pkg: furrow.example/furrow/internal/transport, desc: use platform.Network}
-            - {pkg: furrow.example/furrow/internal/wal, desc: use platform.Store}
+            - {pkg: "furrow.example/furrow/internal/node$", desc: imports point from wiring to state machines}
+            - {pkg: furrow.example/furrow/internal/server, desc: imports point from wiring to state machines}
+            - {pkg: furrow.example/furrow/internal/platform/eventloop, desc: use platform.Clock}
+            - {pkg: furrow.example/furrow/internal/network, desc: use platform.Network}
+            - {pkg: furrow.example/furrow/internal/platform/wal, desc: use platform.Store}
         checker:
           files: ["**/checker/**"]
           deny:
@@ -47,7 +46,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: internal/(artifact|epaxos|controlstate|control|detector|diskmark|relay|placement|scheduler|replog|runner|proxy|gateway|query|overview|steplog|sim)/
+        path-except: internal/(node|platform/sim)/
 
 formatters:
   enable: [gofmt, goimports]

@@ -39,12 +39,12 @@ $(PYTHON_TOOLS)/bin/mypy:
 	.ci/install-python-tools $(PYTHON_TOOLS)
 
 test-unit:
-	go test -race -timeout 20m $$(go list ./... | grep -v -e /furrow/test/ -e '/internal/testbed$$')
+	go test -race -timeout 20m $$(go list ./... | grep -v -e /furrow/test/ -e '/internal/testing/testbed$$')
 
 # These tests start clusters of real processes, so their packages run one at a time. Their results are not cached,
 # because the cache does not track the sources of a program that a test builds.
 test-processes: test-tools
-	go test -race -count 1 ./internal/testbed
+	go test -race -count 1 ./internal/testing/testbed
 	PATH="$(TOOLS):$$PATH" go test -count 1 -p 1 -timeout 30m ./test/...
 
 # benchmarks/ is a separate module, which ./... does not match.
@@ -59,7 +59,7 @@ SEEDS ?= 10000
 FIRST_SEED ?= 1000
 
 simulate:
-	FURROW_SIM_SEEDS=$(SEEDS) FURROW_SIM_FIRST_SEED=$(FIRST_SEED) go test -v -timeout 0 -run RandomFaults ./internal/simulator
+	FURROW_SIM_SEEDS=$(SEEDS) FURROW_SIM_FIRST_SEED=$(FIRST_SEED) go test -v -timeout 0 -run RandomFaults ./internal/testing/simulator
 
 # Plants each defect of test/defects in a build overlay, and requires its check to fail.
 defects:

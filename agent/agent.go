@@ -6,8 +6,8 @@ import (
 	"maps"
 
 	"furrow.example/furrow/internal/cli"
-	"furrow.example/furrow/internal/daemon"
-	"furrow.example/furrow/internal/handlers"
+	"furrow.example/furrow/internal/execution/handlers"
+	"furrow.example/furrow/internal/server/daemon"
 	"furrow.example/furrow/task"
 )
 

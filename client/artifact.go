@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"furrow.example/furrow/internal/archive"
+	"furrow.example/furrow/internal/model/archive"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

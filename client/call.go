@@ -7,7 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/api/wire"
+	"furrow.example/furrow/internal/server/api/wire"
 )
 
 // procedure is a unary method of the generated client.

@@ -9,7 +9,7 @@ import (
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/internal/network/pki"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

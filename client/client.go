@@ -16,8 +16,8 @@ import (
 	"connectrpc.com/connect"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/pki"
-	"furrow.example/furrow/internal/radioquic"
+	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/network/radioquic"
 	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 
-	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/internal/network/pki"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

@@ -8,7 +8,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/yamlfile"
+	"furrow.example/furrow/internal/base/yamlfile"
 )
 
 // Config says how to reach a cluster. Its YAML form is the file that `furrow init` and `furrow dev` write.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"furrow.example/furrow/internal/api/wire"
+	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/api/wire"
+	"furrow.example/furrow/internal/server/api/wire"
 )
 
 // An exchange is one call or stream to one node. Its context routes requests to that node, and is canceled when the

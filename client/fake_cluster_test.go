@@ -15,12 +15,12 @@ import (
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/api/wire"
-	"furrow.example/furrow/internal/pki"
-	"furrow.example/furrow/internal/producerhash"
-	"furrow.example/furrow/internal/radioquic"
-	"furrow.example/furrow/internal/testbed/radio"
-	"furrow.example/furrow/internal/virtualtime"
+	"furrow.example/furrow/internal/model/producerhash"
+	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/network/radioquic"
+	"furrow.example/furrow/internal/server/api/wire"
+	"furrow.example/furrow/internal/testing/testbed/radio"
+	"furrow.example/furrow/internal/testing/virtualtime"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/api/wire"
+	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

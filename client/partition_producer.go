@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/producerhash"
+	"furrow.example/furrow/internal/model/producerhash"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/internal/network/pki"
 )
 
 const (

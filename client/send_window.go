@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"furrow.example/furrow/internal/decay"
+	"furrow.example/furrow/internal/base/decay"
 )
 
 const (

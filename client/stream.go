@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"furrow.example/furrow/internal/api/wire"
+	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

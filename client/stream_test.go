@@ -15,7 +15,7 @@ import (
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/testbed/radio"
+	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/task"
 )
 

@@ -12,7 +12,7 @@ A subprocess task needs its code on whichever node owns it, before a failover, a
 | Unpacked files | A reservation lowers the WAL's limit while they exist. | A fixed share of the limit, which most nodes would waste. |
 | Upload | One unary call, so curl works. | A resumable stream. It would save memory on the receiving node. |
 
-Unpacking has two independent guards: the entry rules in `internal/archive`, which also run at upload, and `os.Root`.
+Unpacking has two independent guards: the entry rules in `internal/model/archive`, which also run at upload, and `os.Root`.
 
 ## Measurements
 

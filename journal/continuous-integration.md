@@ -60,7 +60,7 @@ prints the log of a node that has exited.
 
 ## Slow hosts
 
-The tests of `internal/testbed` passed 60 of 60 runs, 49 of them on 4 cores and 9 on 3. On 2 cores,
+The tests of `internal/testing/testbed` passed 60 of 60 runs, 49 of them on 4 cores and 9 on 3. On 2 cores,
 `TestAllFaultsOnTwoWorkers` failed 3 of 4: 12 nodes with the race detector saturate them, and faults start up to 1.9 s late.
 Its limits are unchanged.
 

@@ -39,4 +39,4 @@ nodes, and stayed `data_unavailable`. Forced recovery restores the control plane
   See `TestForceRecoveryOnBothSidesConverges`.
 
 `TestRandomFaults` (crashes, pauses, partitions, power cuts, one disk that rolls back, 3% loss, random voter changes)
-found nothing in 150 seeds: `go test ./internal/control -run RandomFaults -control.seeds 150`.
+found nothing in 150 seeds: `go test ./internal/node/controlplane/control -run RandomFaults -control.seeds 150`.

@@ -40,7 +40,7 @@ message, and "the local view reflects the request before the callback" holds by 
 
 ## Numbers
 
-`go test ./internal/control/view -v -bench .`, one run on a busy 8-core AMD EPYC, at the fleet size above:
+`go test ./internal/node/controlplane/control/view -v -bench .`, one run on a busy 8-core AMD EPYC, at the fleet size above:
 
 | | |
 | --- | --- |

@@ -14,7 +14,7 @@ owners, standbys and substitutes stay there. Ten nodes is the smallest cell that
 
 ## Numbers
 
-At that commit, `go test ./internal/scheduler -run Copysets -v`: 600 nodes in 12 zones, 5,000 tasks of equal load, one
+At that commit, `go test ./internal/node/controlplane/scheduler -run Copysets -v`: 600 nodes in 12 zones, 5,000 tasks of equal load, one
 placement seed, and 5,000 uniformly random dropouts of 50 nodes per row. "After churn" is after 1,200 failovers, each
 followed by the node's return, without rebalancing. The replicas are the owner and the result of `RankFollowers`; no
 log or network is simulated. A task counts as lost when all three are in the dropout.

@@ -27,7 +27,7 @@ Measured on a generated state of 600 nodes and 5,000 tasks, with the real query 
 
 That is 45 kbit/s into the serving node, without headers and the first handshakes. One response had 8,553 bytes with
 gzip; generated names and equal rates compress better than real ones will. One poll, including the simulation of its 50
-queries, took 4.6 ms on a loaded AMD EPYC (`go test -bench . ./internal/overview`).
+queries, took 4.6 ms on a loaded AMD EPYC (`go test -bench . ./internal/node/status/overview`).
 
 ## What went wrong
 

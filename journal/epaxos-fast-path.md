@@ -10,7 +10,7 @@ every command takes two round trips to a majority. One command is on the path of
 Commit fd9cb63 adds a switch with which the coordinator sends `Accept` as soon as a majority has answered `PreAccept`.
 The next commit removes it.
 
-At that commit, `go test ./internal/scheduler -run FastPathComparison -v`: 48 simulated nodes with the production
+At that commit, `go test ./internal/node/controlplane/scheduler -run FastPathComparison -v`: 48 simulated nodes with the production
 control plane, detector and scheduler; 15 voters, whose replacement is disabled; 20 ms one way plus up to 10 ms of
 jitter, 1% loss with retransmission, 10 ms per fsync, no fades, one seed. Each row has 200 sequential commands from one
 voter, timed from `Propose` to its result, and 50 crashes of non-voters, timed until the new owner sees its assignment.

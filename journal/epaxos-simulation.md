@@ -5,7 +5,7 @@ dependency edge between conflicting commands, equal results on all nodes, linear
 faults end.
 
 ```sh
-FURROW_SIM_SEEDS=200 FURROW_SIM_FIRST_SEED=3000 go test ./internal/epaxos -run RandomFaults -v
+FURROW_SIM_SEEDS=200 FURROW_SIM_FIRST_SEED=3000 go test ./internal/node/controlplane/epaxos -run RandomFaults -v
 ```
 
 After the fixes below, 6,000 runs passed: seeds 1000-1399 and 2000-2399 with an earlier fault mix, and 3000-3199 and

@@ -25,7 +25,7 @@ needs bad links to all three. A reply from another incarnation is an immediate v
 
 ## Timeout against false verdicts
 
-`go test ./internal/detector -run Curve -v -curve-faults 600`: 60 simulated nodes, 15 voters, one seed, about 600
+`go test ./internal/node/controlplane/detector -run Curve -v -curve-faults 600`: 60 simulated nodes, 15 voters, one seed, about 600
 disconnections per row. Time is from the fault to the first verdict. Fades are a Poisson process, so two may overlap.
 The simulator has no bandwidth limit, handshakes or CPU contention.
 

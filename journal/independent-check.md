@@ -59,7 +59,7 @@ In seed 1, killing or pausing one owner gave gaps of 472 and 499 ms, and killing
 
 1. **A power loss and one empty disk ended the quorum for good.** Found by resuming `dev` with five nodes and one deleted
    directory; seven voters needed two. Restarted voters need a majority plus two, and a wiped voter never answered,
-   although it is one of the two losses that this margin is for. It now counts (`internal/epaxos/wiped.go`). The stuck
+   although it is one of the two losses that this margin is for. It now counts (`internal/node/controlplane/epaxos/wiped.go`). The stuck
    directory then resumed with its data. 400 simulation seeds each of 3 and 5 voters passed with the wipe chance raised
    from 0.05 to 0.6, and with progress required in this case. Three voters, or five of which one never returns, still need forced recovery.
 2. **A consumer failed with `CONFLICT: ... has trimmed the results`** after all nodes were killed. The other consumer got
@@ -77,7 +77,7 @@ In seed 1, killing or pausing one owner gave gaps of 472 and 499 ms, and killing
 As promised: 300,000 lines arrived exactly once after `publish` and `consume` were each interrupted three times; CRLF,
 binary and empty lines; 16 MiB and one byte more; a closed pipe and a full output; delete and recreate; bad flags.
 
-## Reading `internal/transport`
+## Reading `internal/network/transport`
 
 | Question | Result |
 | --- | --- |

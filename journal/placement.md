@@ -18,7 +18,7 @@ one owner, so that a failover uses many links. That triples the peers of a fresh
 
 ## Numbers
 
-`go test ./internal/scheduler -run TestPlacement -v`: 600 nodes in 12
+`go test ./internal/node/controlplane/scheduler -run TestPlacement -v`: 600 nodes in 12
 zones, 5,000 tasks, 20 pipelines planned on each view, one seed. "After churn" is after 1,200 failovers, each followed
 by the node's return, without rebalancing. Values are per node; peers are standbys and neighbors, in both directions.
 

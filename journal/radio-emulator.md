@@ -6,7 +6,7 @@ A relay process that emulates the network cost 5.7-6.5 of 32 cores at 600 nodes.
 relay, but a simple one has a timer for the uplink queue, one for the path and one for the downlink queue, and wakes the
 receiver when the packet reaches its socket.
 
-## Design (`internal/testbed/radio`)
+## Design (`internal/testing/testbed/radio`)
 
 - The sender never waits. It writes the packet's uplink delay and its own link conditions in a 22-byte header, and the
   receiver holds the packet for the whole delay. The header has only durations, so machines need no common clock.

@@ -25,7 +25,7 @@ assignment 457 ms after the crash at the median, and 478 ms at most. After a pow
 assigned exactly once, within 3.0-3.7 s of the last start (5 seeds). Of that, 2 s is a deliberate wait: until the joins
 arrive, the records name incarnations that have ended, and failovers would choose them.
 
-50 of 600 nodes disconnect, with 5,000 tasks and fades (`go test ./internal/scheduler -run Case19 -v
+50 of 600 nodes disconnect, with 5,000 tasks and fades (`go test ./internal/node/controlplane/scheduler -run Case19 -v
 -dropout-pipelines 1000`). Consensus is replaced by a fixed 60 ms delay here, so conflicts cost nothing.
 
 | Round | Tasks moved | Assigned, p50 / p99 | Proposals | Assign operations | Detector messages per node and second |

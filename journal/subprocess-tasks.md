@@ -31,7 +31,7 @@ downtime of the field scenarios. A fleet with frequent outages of under a second
 ## Rates
 
 `go test ./test/e2e -run XXX -bench TaskRate -benchtime 500000x` sends 32-byte messages through one stateful task on
-three nodes. `go test ./internal/subprocess -run XXX -bench .` measures the protocol alone. All values are per second.
+three nodes. `go test ./internal/execution/subprocess -run XXX -bench .` measures the protocol alone. All values are per second.
 
 | Run | Load average on 8 cores | In-process | Go subprocess | Python |
 | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Congestion control on a lossy radio
 
-This is the first version. The controller is now in `internal/congestion`; `transport-sealed-packets.md` has the later changes.
+This is the first version. The controller is now in `internal/network/congestion`; `transport-sealed-packets.md` has the later changes.
 
 ## Problem
 
@@ -11,7 +11,7 @@ An earlier 40-line delay-based controller fixed that and had two measured defect
 Links below: *field* is 40 ms round trip, 10 ms jitter, 1% loss; *degraded* is 150 ms, 50 ms, 5%. Both have 20 Mbit/s
 and a 100 ms queue. Amplification is bytes sent, with headers, per payload byte delivered.
 
-## Design (`internal/radioquic`)
+## Design (`internal/network/radioquic`)
 
 - A packet must fit two windows. The path window protects the peer's downlink. The uplink window is shared by all
   connections of a socket, and reacts to the least delay over all of them, which is the queue that they have in common.
@@ -43,7 +43,7 @@ These runs are the tests in `performance_test.go`, in virtual time: 10 s of satu
 
 ## Results
 
-`go test ./internal/transport -run '^$' -bench 'Saturation|Resume'`: real sockets, one run each, on a heavily loaded 8-core EPYC VM.
+`go test ./internal/network/transport -run '^$' -bench 'Saturation|Resume'`: real sockets, one run each, on a heavily loaded 8-core EPYC VM.
 
 | Load | Mbit/s | Amplification | Heartbeats lost | Heartbeat one-way p50/p99 ms |
 | --- | --- | --- | --- | --- |

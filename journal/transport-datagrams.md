@@ -22,7 +22,7 @@ only starts a handshake, and the old keys stay in use until that succeeds.
 
 ## Results
 
-`go test ./internal/transport -run '^$' -bench .`: one run each, on a heavily loaded 8-core EPYC VM. The link has a
+`go test ./internal/network/transport -run '^$' -bench .`: one run each, on a heavily loaded 8-core EPYC VM. The link has a
 40 ms round trip, 10 ms jitter, 1% loss and 20 Mbit/s.
 
 | 4 KiB messages | Datagrams, sent twice | Stream |

@@ -5,7 +5,7 @@
 ```sh
 go test ./test/e2e -run XXX -bench Control -benchtime 1x
 go test ./test/e2e -run XXX -bench Messages -benchtime 3x
-go test ./internal/simulator -run XXX -bench Administration -benchtime 1x
+go test ./internal/testing/simulator -run XXX -bench Administration -benchtime 1x
 ```
 
 These are single runs on 8 cores with a load average of 30 to 45 from other work, so wall times are upper bounds. The

@@ -21,10 +21,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"furrow.example/furrow/internal/eventloop"
 	"furrow.example/furrow/internal/platform"
-	"furrow.example/furrow/internal/vfs"
-	"furrow.example/furrow/internal/wal"
+	"furrow.example/furrow/internal/platform/eventloop"
+	"furrow.example/furrow/internal/platform/vfs"
+	"furrow.example/furrow/internal/platform/wal"
 )
 
 const (

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"furrow.example/furrow/internal/testbed"
+	"furrow.example/furrow/internal/testing/testbed"
 )
 
 func main() {

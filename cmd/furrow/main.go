@@ -5,8 +5,8 @@ import (
 	"os"
 
 	"furrow.example/furrow/internal/cli"
-	"furrow.example/furrow/internal/demo"
-	"furrow.example/furrow/internal/handlers"
+	"furrow.example/furrow/internal/cli/demo"
+	"furrow.example/furrow/internal/execution/handlers"
 )
 
 func main() {

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/daemon"
-	"furrow.example/furrow/internal/spec"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/server/daemon"
 	"furrow.example/furrow/task"
 )
 

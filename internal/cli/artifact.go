@@ -9,7 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"furrow.example/furrow/client"
-	"furrow.example/furrow/internal/spec"
+	"furrow.example/furrow/internal/model/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

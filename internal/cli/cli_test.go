@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/daemon"
+	"furrow.example/furrow/internal/server/daemon"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )

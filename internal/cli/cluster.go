@@ -10,8 +10,8 @@ import (
 	"github.com/jedib0t/go-pretty/v6/table"
 	"github.com/spf13/cobra"
 
-	"furrow.example/furrow/internal/devcluster"
-	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/internal/cli/devcluster"
+	"furrow.example/furrow/internal/network/pki"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

@@ -7,7 +7,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/vfs"
+	"furrow.example/furrow/internal/platform/vfs"
 )
 
 // writeResultFile accepts a repeated result, but does not replace another one: the file may be its only copy.

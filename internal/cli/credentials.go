@@ -10,9 +10,9 @@ import (
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/daemon"
-	"furrow.example/furrow/internal/devcluster"
-	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/internal/cli/devcluster"
+	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/server/daemon"
 )
 
 func addDirectoryFlag(command *cobra.Command, directory *string) *cobra.Command {

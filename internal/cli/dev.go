@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/devcluster"
+	"furrow.example/furrow/internal/cli/devcluster"
 )
 
 const devStartTimeout = 2 * time.Minute

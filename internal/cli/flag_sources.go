@@ -12,7 +12,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/yamlfile"
+	"furrow.example/furrow/internal/base/yamlfile"
 )
 
 const flagFileFlag = "agent-config"

@@ -15,7 +15,7 @@ import (
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/spec"
+	"furrow.example/furrow/internal/model/spec"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )

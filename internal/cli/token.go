@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"furrow.example/furrow/internal/api/wire"
-	"furrow.example/furrow/internal/devcluster"
-	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/internal/cli/devcluster"
+	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/server/api/wire"
 )
 
 func newTokenCommand(connector *connector) *cobra.Command {

@@ -2,19 +2,19 @@
 package node
 
 import (
-	"furrow.example/furrow/internal/artifact"
-	"furrow.example/furrow/internal/control"
-	"furrow.example/furrow/internal/detector"
-	"furrow.example/furrow/internal/diskmark"
-	"furrow.example/furrow/internal/executor"
-	"furrow.example/furrow/internal/gateway"
-	"furrow.example/furrow/internal/overview"
-	"furrow.example/furrow/internal/placement"
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/node/controlplane/control"
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/controlplane/placement"
+	"furrow.example/furrow/internal/node/controlplane/scheduler"
+	"furrow.example/furrow/internal/node/dataplane/artifact"
+	"furrow.example/furrow/internal/node/dataplane/diskmark"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/replog"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/overview"
+	"furrow.example/furrow/internal/node/status/query"
 	"furrow.example/furrow/internal/platform"
-	"furrow.example/furrow/internal/query"
-	"furrow.example/furrow/internal/replog"
-	"furrow.example/furrow/internal/runner"
-	"furrow.example/furrow/internal/scheduler"
 )
 
 // Config is what a node needs besides its platform.

@@ -12,7 +12,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 
-	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/model/ident"
 )
 
 // Env is everything that a state machine may use besides its own memory.

@@ -3,7 +3,7 @@ package platform
 import (
 	"time"
 
-	"furrow.example/furrow/internal/ident"
+	"furrow.example/furrow/internal/model/ident"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"furrow.example/furrow/internal/subprocess"
+	"furrow.example/furrow/internal/execution/subprocess"
 	"furrow.example/furrow/task"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"furrow.example/furrow/internal/executor"
+	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/task"
 )
 

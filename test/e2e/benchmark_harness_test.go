@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/client"
-	"furrow.example/furrow/internal/devcluster"
+	"furrow.example/furrow/internal/cli/devcluster"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/client"
-	"furrow.example/furrow/internal/pki"
+	"furrow.example/furrow/internal/network/pki"
 )
 
 func TestNodeClosesConnectionsWithoutAToken(t *testing.T) {

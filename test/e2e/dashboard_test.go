@@ -19,10 +19,10 @@ import (
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/examples/cropsurvey"
-	"furrow.example/furrow/internal/controlstate"
-	"furrow.example/furrow/internal/dashboard"
-	"furrow.example/furrow/internal/ident"
-	"furrow.example/furrow/internal/overview/overviewtest"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/status/overview/overviewtest"
+	"furrow.example/furrow/internal/server/dashboard"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )

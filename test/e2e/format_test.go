@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/archive"
+	"furrow.example/furrow/internal/model/archive"
 )
 
 const (

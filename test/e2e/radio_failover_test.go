@@ -17,11 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/client"
-	"furrow.example/furrow/internal/daemon"
-	"furrow.example/furrow/internal/handlers"
-	"furrow.example/furrow/internal/pki"
-	"furrow.example/furrow/internal/testbed/faultfs"
-	"furrow.example/furrow/internal/testbed/radio"
+	"furrow.example/furrow/internal/execution/handlers"
+	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/server/daemon"
+	"furrow.example/furrow/internal/testing/testbed/faultfs"
+	"furrow.example/furrow/internal/testing/testbed/radio"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

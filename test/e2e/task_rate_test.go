@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"furrow.example/furrow/client"
-	"furrow.example/furrow/internal/devcluster"
+	"furrow.example/furrow/internal/cli/devcluster"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"furrow.example/furrow/internal/handlers"
+	"furrow.example/furrow/internal/execution/handlers"
 	"furrow.example/furrow/task/taskprocess"
 )
 

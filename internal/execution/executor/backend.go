@@ -1,0 +1,78 @@
+package executor
+
+import (
+	"fmt"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
+)
+
+// Backend is task code behind blocking calls. One goroutine calls Start first and Close last.
+type Backend interface {
+	Start() (Traits, error)
+	Restore(snapshot []byte) error
+	// Process runs steps in order and reports the result of each as soon as it is known. It stops at the first error,
+	// its own or that of report.
+	Process(steps []Step, report func(Result) error) error
+	Snapshot() ([]byte, error)
+	// Interrupt makes a running call return early, if the backend can. Any goroutine may call it, at any time.
+	Interrupt()
+	Close()
+}
+
+// BackendFactory returns the backend of a task without starting it.
+type BackendFactory func(id ident.TaskID, pipeline *furrowv1.PipelineSpec) Backend
+
+// NewTaskConfig returns what an instance of the task is told about itself.
+func NewTaskConfig(id ident.TaskID, pipeline *furrowv1.PipelineSpec) task.Config {
+	stage := pipeline.Stages[id.StageIndex()]
+	return task.Config{
+		Pipeline:    pipeline.Name,
+		Stage:       stage.Name,
+		Partition:   id.Partition(),
+		Parallelism: int(stage.Parallelism),
+		Settings:    stage.Config,
+	}
+}
+
+// resultChecker applies the limits of the task API to the results of one stage, whatever its backend.
+type resultChecker struct{ isReader map[string]bool }
+
+func newResultChecker(id ident.TaskID, pipeline *furrowv1.PipelineSpec) resultChecker {
+	checker := resultChecker{isReader: map[string]bool{}}
+	for _, index := range spec.ListReaders(pipeline, id.StageIndex()) {
+		checker.isReader[pipeline.Stages[index].Name] = true
+	}
+	return checker
+}
+
+func (c resultChecker) checkResult(result Result) error {
+	for _, output := range result.Outputs {
+		switch {
+		case output.Stage != "" && !c.isReader[output.Stage]:
+			return fmt.Errorf("emit: stage %.80q does not read this stage", output.Stage)
+		case len(output.Payload) > task.MaxMessageBytes:
+			return newSizeError("emitted payload", len(output.Payload), task.MaxMessageBytes)
+		case len(output.Key) > task.MaxKeyBytes:
+			return newSizeError("emitted key", len(output.Key), task.MaxKeyBytes)
+		}
+	}
+	for _, record := range result.Records {
+		if len(record.Value) > task.MaxMessageBytes {
+			return newSizeError("recorded value", len(record.Value), task.MaxMessageBytes)
+		}
+	}
+	for _, timer := range result.Timers {
+		if timer.Name == "" || timer.Name == task.StartTimer || len(timer.Name) > task.MaxKeyBytes {
+			return fmt.Errorf("timer name %.80q is empty, reserved or longer than %d bytes", timer.Name, task.MaxKeyBytes)
+		}
+	}
+	return nil
+}
+
+func newSizeError(subject string, size, limit int) error {
+	return errcode.New(errcode.TooLarge, "%s of %d bytes exceeds the limit of %d", subject, size, limit)
+}

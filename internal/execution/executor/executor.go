@@ -1,0 +1,83 @@
+// Package executor runs task code away from the event loop, and reports the results to it.
+package executor
+
+import (
+	"errors"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
+)
+
+// ErrEndedWhileIdle is an error of Instance.Process that no step has caused: the instance had ended before the call.
+var ErrEndedWhileIdle = errors.New("instance ended between messages")
+
+// Launcher starts task instances.
+type Launcher interface {
+	// Launch starts an instance of the task, in its initial state. ready runs on the event loop when the instance
+	// accepts calls or has failed to start, which can take minutes.
+	Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(Traits, error)) Instance
+}
+
+// Traits is what a started instance declares about itself.
+type Traits struct {
+	// IsStateless means that the task needs neither snapshots nor replay.
+	IsStateless bool
+	// HasStart means that the task's first step must be the expiry of task.StartTimer.
+	HasStart bool
+}
+
+// Instance is a started task. Its methods are called on the event loop and run in call order; their callbacks run on
+// the event loop. After an error the instance's state is undefined, and only Close may be called.
+type Instance interface {
+	// Restore replaces the task's state with snapshot.
+	Restore(snapshot []byte, done func(error))
+	// Process runs steps in order. If one fails, panics, ends the task's process or exceeds the stage's timeout,
+	// results has the steps before it, and err describes the failure.
+	Process(steps []Step, done func(results []Result, err error))
+	// Snapshot returns the task's state.
+	Snapshot(done func(snapshot []byte, err error))
+	// Close ends the instance. No callback runs afterwards.
+	Close()
+}
+
+// Step is one call of a task's handler, with its determinants.
+type Step struct {
+	Message  task.Message
+	Time     time.Time
+	Seed     uint64
+	Epoch    uint64
+	IsReplay bool
+	// Records holds, in replay, the Records of the step's logged Result.
+	Records []Record
+}
+
+// Result is the effect of one step.
+type Result struct {
+	Outputs []Output
+	Timers  []TimerChange
+	Records []Record
+}
+
+// Output is an emitted message. The executor has checked its size and its stage.
+type Output struct {
+	// Stage is the reading stage that receives the message, or "" for all of them.
+	Stage   string
+	Key     string
+	Payload []byte
+}
+
+// TimerChange sets or cancels a timer.
+type TimerChange struct {
+	Name       string
+	Delay      time.Duration
+	IsCanceled bool
+}
+
+// Record is the result of one call of task.Context.Record.
+type Record struct {
+	Value []byte
+	// Error is the text of the returned error, or "" if there was none.
+	Error string
+}

@@ -1,0 +1,120 @@
+package executor
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+
+	"furrow.example/furrow/internal/model/ident"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
+)
+
+// NewInProcessFactory returns a factory of backends that run the handlers of registry in this process.
+func NewInProcessFactory(registry task.Registry) BackendFactory {
+	return func(id ident.TaskID, pipeline *furrowv1.PipelineSpec) Backend {
+		name := pipeline.Stages[id.StageIndex()].Handler
+		factory, found := registry[name]
+		if !found {
+			factory = func(task.Config) (task.Task, error) {
+				return nil, fmt.Errorf("handler %q is not registered in this node's binary", name)
+			}
+		}
+		return NewInProcessBackend(factory, NewTaskConfig(id, pipeline))
+	}
+}
+
+// NewInProcessBackend returns a backend that calls a Go task directly, and turns its panics into errors.
+func NewInProcessBackend(factory task.Factory, config task.Config) Backend {
+	return &inProcessBackend{factory: factory, config: config}
+}
+
+type inProcessBackend struct {
+	factory task.Factory
+	config  task.Config
+	task    task.Task
+}
+
+func recoverPanic(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("panic: %v", value)
+	}
+}
+
+func (b *inProcessBackend) Start() (traits Traits, err error) {
+	defer recoverPanic(&err)
+	created, err := b.factory(b.config)
+	if err != nil {
+		return traits, err
+	}
+	b.task = created
+	_, traits.IsStateless = created.(task.Func)
+	_, traits.HasStart = created.(task.Starter)
+	return traits, nil
+}
+
+func (b *inProcessBackend) Restore(snapshot []byte) (err error) {
+	defer recoverPanic(&err)
+	return b.task.Restore(bytes.NewReader(snapshot))
+}
+
+func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err error) {
+	defer recoverPanic(&err)
+	for index := range steps {
+		ctx := &stepContext{step: &steps[index]}
+		if err := b.callHandler(ctx); err != nil {
+			return err
+		}
+		if ctx.err != nil {
+			return ctx.err
+		}
+		if err := report(ctx.result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *inProcessBackend) callHandler(ctx *stepContext) error {
+	if ctx.step.Message.Timer != task.StartTimer {
+		return b.task.Process(ctx, ctx.step.Message)
+	}
+	if starter, ok := b.task.(task.Starter); ok {
+		return starter.Start(ctx)
+	}
+	return nil
+}
+
+func (b *inProcessBackend) Snapshot() (snapshot []byte, err error) {
+	defer recoverPanic(&err)
+	var writer snapshotWriter
+	if err := b.task.Snapshot(&writer); err != nil {
+		return nil, err
+	}
+	return writer.snapshot, writer.err
+}
+
+// Interrupt does nothing: Go cannot stop a goroutine.
+func (*inProcessBackend) Interrupt() {}
+
+func (b *inProcessBackend) Close() {
+	defer recoverPanic(new(error))
+	if closer, ok := b.task.(io.Closer); ok {
+		_ = closer.Close() // The instance has no further effect, so nobody could act on the error.
+	}
+}
+
+// snapshotWriter refuses to grow beyond task.MaxSnapshotBytes, even if the task ignores write errors.
+type snapshotWriter struct {
+	snapshot []byte
+	err      error
+}
+
+func (w *snapshotWriter) Write(data []byte) (int, error) {
+	if len(data) > task.MaxSnapshotBytes-len(w.snapshot) {
+		w.err = newSizeError("snapshot", len(w.snapshot)+len(data), task.MaxSnapshotBytes)
+		return 0, w.err
+	}
+	w.snapshot = append(w.snapshot, data...)
+	return len(data), nil
+}

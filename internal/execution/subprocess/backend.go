@@ -1,0 +1,166 @@
+// Package subprocess runs tasks as child processes. It implements both sides of docs/subprocess-protocol.md.
+package subprocess
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
+)
+
+// Config is what all subprocess tasks of a node share.
+type Config struct {
+	// Directory receives the Python package, and the working directory of stages without an artifact.
+	Directory string
+	// PrepareArtifact returns the directory that holds an unpacked artifact. ctx ends when the instance ends.
+	PrepareArtifact func(ctx context.Context, artifactHash string) (directory string, err error)
+	// OpenOutput, if not nil, returns the destination of a stream of one process: "stdout" or "stderr".
+	OpenOutput func(id ident.TaskID, stream string) io.WriteCloser
+	// StartCommand, if not nil, replaces exec.Cmd.Start for task processes.
+	StartCommand func(*exec.Cmd) error
+}
+
+// NewFactory returns a factory that runs the stages that have a command, and passes the others to inProcess.
+func NewFactory(config Config, inProcess executor.BackendFactory) executor.BackendFactory {
+	if config.StartCommand == nil {
+		config.StartCommand = (*exec.Cmd).Start
+	}
+	installer := &pythonInstaller{directory: filepath.Join(config.Directory, "python")}
+	return func(id ident.TaskID, pipeline *furrowv1.PipelineSpec) executor.Backend {
+		stage := pipeline.Stages[id.StageIndex()]
+		if len(stage.Command) == 0 {
+			return inProcess(id, pipeline)
+		}
+		b := &backend{config: config, installer: installer, id: id, stage: stage, taskConfig: executor.NewTaskConfig(id, pipeline)}
+		b.ctx, b.cancel = context.WithCancel(context.Background())
+		return b
+	}
+}
+
+type backend struct {
+	config     Config
+	installer  *pythonInstaller
+	id         ident.TaskID
+	stage      *furrowv1.StageSpec
+	taskConfig task.Config
+
+	// ctx is the lifetime of the instance.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	process *process
+}
+
+func (b *backend) Start() (executor.Traits, error) {
+	if err := b.launchProcess(); err != nil {
+		return executor.Traits{}, err
+	}
+	reply, err := b.sendRequest(frameStart, encodeStart(b.taskConfig), frameStarted)
+	if err != nil {
+		return executor.Traits{}, err
+	}
+	return decodeTraits(reply)
+}
+
+func (b *backend) launchProcess() error {
+	directory, err := b.prepareDirectory()
+	if err != nil {
+		return err
+	}
+	pythonPath, err := b.installer.installPackage()
+	if err != nil {
+		return fmt.Errorf("install the Python package: %w", err)
+	}
+	options := processOptions{
+		arguments: b.stage.Command, directory: directory, memoryLimit: b.stage.MemoryBytes,
+		environment: buildEnvironment(os.Environ(), pythonPath), startCommand: b.config.StartCommand,
+	}
+	if b.config.OpenOutput != nil {
+		options.stdout, options.stderr = b.config.OpenOutput(b.id, "stdout"), b.config.OpenOutput(b.id, "stderr")
+	}
+	if b.process, err = startProcess(b.ctx, options); err != nil {
+		return fmt.Errorf("start command %q: %w", b.stage.Command, err)
+	}
+	return nil
+}
+
+func (b *backend) prepareDirectory() (string, error) {
+	switch {
+	case b.stage.Artifact == "":
+		directory := filepath.Join(b.config.Directory, "work")
+		return directory, os.MkdirAll(directory, 0o700)
+	case b.config.PrepareArtifact == nil:
+		return "", fmt.Errorf("this node cannot fetch artifact %s", b.stage.Artifact)
+	}
+	return b.config.PrepareArtifact(b.ctx, b.stage.Artifact)
+}
+
+func (b *backend) Restore(snapshot []byte) error {
+	_, err := b.sendRequest(frameRestore, snapshot, frameRestored)
+	return err
+}
+
+func (b *backend) Snapshot() ([]byte, error) { return b.sendRequest(frameSnapshot, nil, frameState) }
+
+// Process relies on the task to write each result before it starts the next step. The first step without a result is
+// thus the one that ended the process.
+func (b *backend) Process(steps []executor.Step, report func(executor.Result) error) error {
+	defer b.process.memory.startSampling()()
+	if err := writeFrame(b.process.socket, frameProcess, encodeSteps(steps)); err != nil {
+		return fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, b.process.explainDisconnection())
+	}
+	for range steps {
+		reply, err := b.readReply(frameResult)
+		if err != nil {
+			return err
+		}
+		result, err := decodeResult(reply)
+		if err != nil {
+			return err
+		}
+		if err := report(result); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *backend) sendRequest(requestType byte, body []byte, replyType byte) ([]byte, error) {
+	defer b.process.memory.startSampling()()
+	if err := writeFrame(b.process.socket, requestType, body); err != nil {
+		return nil, b.process.explainDisconnection()
+	}
+	return b.readReply(replyType)
+}
+
+func (b *backend) readReply(expectedType byte) ([]byte, error) {
+	frameType, body, err := readFrame(b.process.reader)
+	switch {
+	case errors.Is(err, errProtocol):
+		return nil, err
+	case err != nil:
+		return nil, b.process.explainDisconnection()
+	case frameType == frameError:
+		return nil, errors.New(string(body))
+	case frameType != expectedType:
+		return nil, fmt.Errorf("%w: received frame type %q; expected %q", errProtocol, frameType, expectedType)
+	}
+	return body, nil
+}
+
+func (b *backend) Interrupt() { b.cancel() }
+
+func (b *backend) Close() {
+	b.cancel()
+	if b.process != nil {
+		<-b.process.exited
+		_ = b.process.socket.Close()
+	}
+}

@@ -1,0 +1,135 @@
+package subprocess
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/task"
+)
+
+func encodeStart(config task.Config) (body encoder) {
+	body.writeUint32(protocolVersion)
+	body.writeString(config.Pipeline)
+	body.writeString(config.Stage)
+	body.writeUint32(config.Partition)
+	body.writeUint32(config.Parallelism)
+	body.writeUint32(len(config.Settings))
+	for _, name := range slices.Sorted(maps.Keys(config.Settings)) {
+		body.writeString(name)
+		body.writeString(config.Settings[name])
+	}
+	return body
+}
+
+func decodeStart(body []byte) (task.Config, error) {
+	d := &decoder{data: body}
+	if err := checkVersion(d.readUint32()); err != nil {
+		return task.Config{}, err
+	}
+	config := task.Config{
+		Pipeline: d.readString(), Stage: d.readString(),
+		Partition: int(d.readUint32()), Parallelism: int(d.readUint32()), Settings: map[string]string{},
+	}
+	for _, pair := range readList(d, func() [2]string { return [2]string{d.readString(), d.readString()} }) {
+		config.Settings[pair[0]] = pair[1]
+	}
+	return config, d.checkEnd()
+}
+
+func encodeTraits(traits executor.Traits) (body encoder) {
+	body.writeUint32(protocolVersion)
+	body.writeBool(traits.IsStateless)
+	body.writeBool(traits.HasStart)
+	return body
+}
+
+func decodeTraits(body []byte) (executor.Traits, error) {
+	d := &decoder{data: body}
+	if err := checkVersion(d.readUint32()); err != nil {
+		return executor.Traits{}, err
+	}
+	traits := executor.Traits{IsStateless: d.readBool(), HasStart: d.readBool()}
+	return traits, d.checkEnd()
+}
+
+func checkVersion(version uint64) error {
+	if version != protocolVersion {
+		return fmt.Errorf("the peer uses subprocess protocol version %d; expected %d", version, protocolVersion)
+	}
+	return nil
+}
+
+func encodeSteps(steps []executor.Step) (body encoder) {
+	body.writeUint32(len(steps))
+	for index := range steps {
+		step := &steps[index]
+		body.writeString(step.Message.ID)
+		body.writeString(step.Message.Key)
+		body.writeBytes(step.Message.Payload)
+		body.writeString(step.Message.Stage)
+		body.writeString(step.Message.Timer)
+		body.writeUint64(uint64(step.Time.UnixNano()))
+		body.writeUint64(step.Seed)
+		body.writeUint64(step.Epoch)
+		body.writeBool(step.IsReplay)
+		body.writeRecords(step.Records)
+	}
+	return body
+}
+
+func decodeSteps(body []byte) ([]executor.Step, error) {
+	d := &decoder{data: body}
+	steps := readList(d, func() executor.Step {
+		return executor.Step{
+			Message: task.Message{ID: d.readString(), Key: d.readString(), Payload: d.readBytes(), Stage: d.readString(), Timer: d.readString()},
+			Time:    time.Unix(0, int64(d.readUint64())).UTC(),
+			Seed:    d.readUint64(), Epoch: d.readUint64(), IsReplay: d.readBool(), Records: d.readRecords(),
+		}
+	})
+	return steps, d.checkEnd()
+}
+
+func (e *encoder) writeResult(result executor.Result) {
+	e.writeUint32(len(result.Outputs))
+	for _, output := range result.Outputs {
+		e.writeString(output.Stage)
+		e.writeString(output.Key)
+		e.writeBytes(output.Payload)
+	}
+	e.writeUint32(len(result.Timers))
+	for _, timer := range result.Timers {
+		e.writeString(timer.Name)
+		e.writeUint64(uint64(timer.Delay))
+		e.writeBool(timer.IsCanceled)
+	}
+	e.writeRecords(result.Records)
+}
+
+func decodeResult(body []byte) (executor.Result, error) {
+	d := &decoder{data: body}
+	result := executor.Result{
+		Outputs: readList(d, func() executor.Output {
+			return executor.Output{Stage: d.readString(), Key: d.readString(), Payload: d.readBytes()}
+		}),
+		Timers: readList(d, func() executor.TimerChange {
+			return executor.TimerChange{Name: d.readString(), Delay: max(0, time.Duration(d.readUint64())), IsCanceled: d.readBool()}
+		}),
+		Records: d.readRecords(),
+	}
+	return result, d.checkEnd()
+}
+
+func (e *encoder) writeRecords(records []executor.Record) {
+	e.writeUint32(len(records))
+	for _, record := range records {
+		e.writeBytes(record.Value)
+		e.writeString(record.Error)
+	}
+}
+
+func (d *decoder) readRecords() []executor.Record {
+	return readList(d, func() executor.Record { return executor.Record{Value: d.readBytes(), Error: d.readString()} })
+}

@@ -1,0 +1,80 @@
+package subprocess
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"syscall"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/task"
+)
+
+// Serve is the task's side of the protocol. It answers the node that started this process, until that disconnects.
+func Serve(factory task.Factory) error {
+	descriptor, err := strconv.Atoi(os.Getenv(socketVariable))
+	if err != nil {
+		return fmt.Errorf("%s is not set: this program is a task, which a node starts as the command of a stage", socketVariable)
+	}
+	syscall.CloseOnExec(descriptor)
+	s := server{socket: os.NewFile(uintptr(descriptor), "node socket"), factory: factory}
+	reader := bufio.NewReader(s.socket)
+	for {
+		frameType, body, err := readFrame(reader)
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = s.handleRequest(frameType, body)
+		}
+		if err != nil {
+			return errors.Join(err, writeFrame(s.socket, frameError, []byte(err.Error())))
+		}
+	}
+}
+
+type server struct {
+	socket  *os.File
+	factory task.Factory
+	backend executor.Backend
+}
+
+func (s *server) handleRequest(frameType byte, body []byte) error {
+	switch frameType {
+	case frameStart:
+		config, err := decodeStart(body)
+		if err != nil {
+			return err
+		}
+		s.backend = executor.NewInProcessBackend(s.factory, config)
+		traits, err := s.backend.Start()
+		return s.replyUnlessFailed(frameStarted, encodeTraits(traits), err)
+	case frameProcess:
+		steps, err := decodeSteps(body)
+		if err != nil {
+			return err
+		}
+		var reply encoder
+		return s.backend.Process(steps, func(result executor.Result) error {
+			reply = reply[:0]
+			reply.writeResult(result)
+			return writeFrame(s.socket, frameResult, reply)
+		})
+	case frameSnapshot:
+		snapshot, err := s.backend.Snapshot()
+		return s.replyUnlessFailed(frameState, snapshot, err)
+	case frameRestore:
+		return s.replyUnlessFailed(frameRestored, nil, s.backend.Restore(body))
+	}
+	return fmt.Errorf("%w: unknown frame type %q", errProtocol, frameType)
+}
+
+func (s *server) replyUnlessFailed(frameType byte, body []byte, err error) error {
+	if err != nil {
+		return err
+	}
+	return writeFrame(s.socket, frameType, body)
+}

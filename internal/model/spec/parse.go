@@ -1,0 +1,137 @@
+package spec
+
+import (
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"go.yaml.in/yaml/v3"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/base/yamlfile"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// File is a parsed pipeline file.
+type File struct {
+	// Pipeline is normalized. The stages in ArtifactPaths name no artifact until the caller has uploaded it.
+	Pipeline *furrowv1.PipelineSpec
+	// ArtifactPaths maps stage names to the artifact paths as written, which are relative to the file.
+	ArtifactPaths map[string]string
+}
+
+// Parse reads a pipeline file. Its errors are INVALID_SPEC or TOO_LARGE, and name the line and the cause.
+func Parse(source []byte) (*File, error) {
+	if len(source) > MaxFileBytes {
+		return nil, errcode.New(errcode.TooLarge, "pipeline file of %d bytes exceeds the limit of %d", len(source), MaxFileBytes)
+	}
+	root, err := yamlfile.ReadDocument(source)
+	if err != nil {
+		return nil, errcode.New(errcode.InvalidSpec, "%v", err)
+	}
+
+	reader := &nodeReader{}
+	top := reader.readFields(root, "the pipeline", "name", "stages")
+	file := &File{Pipeline: &furrowv1.PipelineSpec{Name: top.getText("name")}, ArtifactPaths: map[string]string{}}
+	var stages []fields
+	for _, node := range top.getList("stages") {
+		stage := reader.readFields(node, "a stage", stageKeys...)
+		stages = append(stages, stage)
+		file.addStage(stage)
+	}
+	if reader.err != nil {
+		return nil, reader.err
+	}
+
+	if found := normalizePipeline(file.Pipeline); found != nil {
+		location := top
+		if found.stageIndex >= 0 {
+			location = stages[found.stageIndex]
+		}
+		return nil, errcode.New(found.code, "line %d: %s", location.getLine(found.key), found.cause)
+	}
+	return file, nil
+}
+
+var stageKeys = []string{
+	"name", "inputs", "handler", "command", "artifact", "parallelism", "constraints", "resources", "standby", "config",
+	"checkpoint", "max_attempts", "on_failure", "timeout",
+}
+
+func (f *File) addStage(stage fields) {
+	resources := stage.getFields("resources", "cpu", "memory")
+	parsed := &furrowv1.StageSpec{
+		Name:                stage.getText("name"),
+		Inputs:              stage.getTextList("inputs"),
+		Handler:             stage.getText("handler"),
+		Command:             stage.getTextList("command"),
+		Parallelism:         parseField(stage, "parallelism", "a whole number from 1 to 1024", parseCount),
+		Constraints:         stage.getTextMap("constraints"),
+		Cpu:                 parseField(resources, "cpu", "a number of cores, such as 0.5", parseCores),
+		MemoryBytes:         parseField(resources, "memory", "a size, such as 256MiB", ParseSize),
+		Standby:             parseField(stage, "standby", "true or false", parseBoolean),
+		Config:              stage.getTextMap("config"),
+		CheckpointEveryStep: parseChoice(stage, "checkpoint", "auto", "every_step"),
+		MaxAttempts:         parseField(stage, "max_attempts", "a positive whole number", parseCount),
+		DeadLetter:          parseChoice(stage, "on_failure", "stop", "dead_letter"),
+		TimeoutMs:           parseField(stage, "timeout", "a duration of at least 1ms, such as 30s", parseMilliseconds),
+	}
+	f.Pipeline.Stages = append(f.Pipeline.Stages, parsed)
+	if path := stage.getText("artifact"); path != "" {
+		if hash, isUploaded := strings.CutPrefix(path, "sha256:"); isUploaded && hash != "" {
+			parsed.Artifact = hash
+		} else {
+			f.ArtifactPaths[parsed.Name] = path
+		}
+		if len(parsed.Command) == 0 {
+			stage.reader.fail(stage.getLine("artifact"), "artifact requires command")
+		}
+	}
+}
+
+// parseField converts the value of key. A missing key gives the zero value.
+func parseField[T any](source fields, key, expected string, parse func(text string) (T, bool)) (value T) {
+	if text := source.getText(key); text != "" {
+		var isValid bool
+		if value, isValid = parse(strings.ToLower(strings.TrimSpace(text))); !isValid {
+			source.reader.fail(source.getLine(key), "%s is %.80q; expected %s", key, text, expected)
+		}
+	}
+	return value
+}
+
+// parseChoice reports whether key has the value alternative instead of standard.
+func parseChoice(source fields, key, standard, alternative string) bool {
+	return parseField(source, key, standard+" or "+alternative, func(text string) (bool, bool) {
+		return text == alternative, text == standard || text == alternative
+	})
+}
+
+func parseCount(text string) (uint32, bool) {
+	count, err := strconv.ParseUint(text, 10, 32)
+	return uint32(count), err == nil && count > 0
+}
+
+func parseCores(text string) (float64, bool) {
+	cores, err := strconv.ParseFloat(text, 64)
+	return cores, err == nil && !math.IsNaN(cores)
+}
+
+// ParseSize reads a positive size such as 256MiB. It refuses commas, which separate thousands for some writers and
+// decimals for others.
+func ParseSize(text string) (size uint64, isValid bool) {
+	size, err := humanize.ParseBytes(text)
+	return size, err == nil && size > 0 && !strings.Contains(text, ",")
+}
+
+func parseBoolean(text string) (value, isValid bool) {
+	err := (&yaml.Node{Kind: yaml.ScalarNode, Value: text}).Decode(&value)
+	return value, err == nil
+}
+
+func parseMilliseconds(text string) (uint64, bool) {
+	duration, err := time.ParseDuration(strings.ReplaceAll(text, " ", ""))
+	return uint64(duration.Milliseconds()), err == nil && duration >= time.Millisecond
+}

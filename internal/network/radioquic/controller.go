@@ -1,0 +1,129 @@
+package radioquic
+
+import (
+	"sync"
+	"time"
+
+	quiccongestion "github.com/apernet/quic-go/congestion"
+	"github.com/apernet/quic-go/monotime"
+
+	"furrow.example/furrow/internal/network/congestion"
+)
+
+const (
+	pacingBurstBytes = 64 << 10
+	// unmeasuredRTT is what quic-go reports until its first sample.
+	unmeasuredRTT = 100 * time.Millisecond
+)
+
+// IsMeasured reports whether a round-trip time of a QUIC connection is a measurement. A congestion window that took the
+// library's default for the length of a longer path would stay minimal.
+func IsMeasured(roundTripTime time.Duration) bool { return roundTripTime != unmeasuredRTT }
+
+type (
+	byteCount    = quiccongestion.ByteCount
+	packetNumber = quiccongestion.PacketNumber
+)
+
+// controller adapts a congestion.Path to one QUIC connection.
+type controller struct {
+	// mutex is common to all controllers of an endpoint.
+	mutex *sync.Mutex
+	path  congestion.Path
+	// onStall runs with the mutex held when packets have gone unacknowledged for a probe timeout.
+	onStall func()
+
+	// stats may be used only within calls from the connection.
+	stats quiccongestion.RTTStatsProvider
+	// progressTime is the time of the last acknowledgement, or of the first packet after an idle period.
+	progressTime monotime.Time
+	// pacedUntil is when the packets sent so far would have left at the pacing rate.
+	pacedUntil monotime.Time
+
+	isProbeAllowed, isClosed bool
+}
+
+var _ quiccongestion.CongestionControl = (*controller)(nil)
+
+func (c *controller) SetRTTStatsProvider(stats quiccongestion.RTTStatsProvider) { c.stats = stats }
+
+func (c *controller) CanSend(bytesInFlight byteCount) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setBytesInFlight(int(bytesInFlight))
+	if bytesInFlight == 0 { // QUIC discards the last handshake packets without an acknowledgement.
+		c.progressTime = 0
+		c.path.SetStalled(false)
+	}
+	return c.path.CanSend(false) || c.isProbeAllowed
+}
+
+func (c *controller) setBytesInFlight(bytesInFlight int) {
+	if !c.isClosed {
+		c.path.SetBytesInFlight(max(0, bytesInFlight))
+	}
+}
+
+func (c *controller) OnPacketSent(now monotime.Time, bytesInFlight byteCount, _ packetNumber, size byteCount, isAckEliciting bool) {
+	if !isAckEliciting {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.progressTime.IsZero():
+		c.progressTime = now
+		c.path.RecordIdleEnd(now.ToTime())
+	case !c.path.IsStalled() && now.Sub(c.progressTime) >= c.stats.PTO(true):
+		c.path.SetStalled(true)
+		c.onStall()
+	}
+	c.isProbeAllowed = false
+	c.setBytesInFlight(int(bytesInFlight))
+	c.pacedUntil = max(c.pacedUntil, now).Add(c.path.ComputePacingDelay(int(size)))
+}
+
+func (c *controller) OnPacketAcked(_ packetNumber, size, _ byteCount, now monotime.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.progressTime = now
+	c.path.SetStalled(false)
+	c.setBytesInFlight(c.path.BytesInFlight() - int(size))
+	if !IsMeasured(c.stats.MinRTT()) {
+		return
+	}
+	c.path.RecordHandshake(c.stats.MinRTT())
+	c.path.RecordAck(now.ToTime(), int(size), c.estimateForwardRTT(), c.stats.SmoothedRTT())
+}
+
+func (c *controller) OnCongestionEvent(_ packetNumber, lostBytes, _ byteCount) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.setBytesInFlight(c.path.BytesInFlight() - int(lostBytes))
+	c.path.RecordLoss(int(lostBytes), c.estimateForwardRTT())
+}
+
+// estimateForwardRTT attributes half of the queueing delay to the acknowledgement, because QUIC's have no timestamp.
+// With all of it, client traffic would yield entirely to the traffic between nodes, which counts only its own direction.
+func (c *controller) estimateForwardRTT() time.Duration {
+	return (c.stats.MinRTT() + c.stats.LatestRTT()) / 2
+}
+
+// The pacer uses only state that the connection's goroutine writes, so it needs no lock.
+
+func (c *controller) HasPacingBudget(now monotime.Time) bool {
+	return c.pacedUntil.Sub(now) <= max(c.path.ComputePacingDelay(pacingBurstBytes), 2*quiccongestion.MinPacingDelay)
+}
+
+// TimeUntilSend waits until a quarter of the burst is available, so that one wakeup sends several packets.
+func (c *controller) TimeUntilSend(byteCount) monotime.Time {
+	return c.pacedUntil.Add(-c.path.ComputePacingDelay(pacingBurstBytes * 3 / 4))
+}
+
+func (c *controller) GetCongestionWindow() byteCount { return byteCount(c.path.WindowBytes()) }
+
+func (*controller) MaybeExitSlowStart()          {}
+func (*controller) OnRetransmissionTimeout(bool) {}
+func (*controller) SetMaxDatagramSize(byteCount) {}
+func (*controller) InSlowStart() bool            { return false }
+func (*controller) InRecovery() bool             { return false }

@@ -1,0 +1,127 @@
+// Package radioquic adapts QUIC to radio links, which lose packets at random and fade for hundreds of milliseconds.
+//
+// Stock QUIC takes every loss for congestion, and backs off exponentially through a fade. The connections of an
+// Endpoint instead share a delay-based congestion controller, probe steadily through fades and hedge their dials.
+// The handshakes between nodes and both ends of the HTTP/3 API use it.
+package radioquic
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/apernet/quic-go"
+
+	"furrow.example/furrow/internal/network/congestion"
+	"furrow.example/furrow/internal/network/udpbatch"
+)
+
+const (
+	// maxPacketBytes is the largest UDP payload that fits an MTU of 1,500 bytes with IPv4 or IPv6.
+	maxPacketBytes = 1452
+
+	handshakeIdleTimeout = 2500 * time.Millisecond
+	// maxPendingHandshakes bounds the memory of inbound connections that are not authenticated yet. Above half of
+	// it a dialer must first prove its address, so that forged packets cannot occupy every slot.
+	maxPendingHandshakes = 96
+)
+
+// Options configure an Endpoint. The zero value is valid.
+type Options struct {
+	// ResetKey, if it is the same after a restart, lets the endpoint end its peers' obsolete connections at once.
+	ResetKey *[32]byte
+	// KeepAlivePeriod, if positive, keeps idle connections open.
+	KeepAlivePeriod time.Duration
+	// DialSlotCount bounds the concurrent outbound handshakes. The default suits a client of one node.
+	DialSlotCount int
+}
+
+// Endpoint dials and accepts connections on one socket.
+type Endpoint struct {
+	socket    net.PacketConn
+	transport *quic.Transport
+	config    *quic.Config
+
+	uplinkMutex sync.Mutex
+	uplink      *congestion.Uplink
+	// dialSlots is a semaphore for outbound handshakes.
+	dialSlots chan struct{}
+
+	listener              *quic.Listener
+	pendingHandshakeCount atomic.Int32
+}
+
+// NewEndpoint returns an endpoint that is the only reader of socket, and never closes it.
+func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
+	e := &Endpoint{socket: socket, uplink: congestion.NewUplink()}
+	e.dialSlots = make(chan struct{}, cmp.Or(options.DialSlotCount, defaultDialSlotCount))
+	e.transport = &quic.Transport{
+		Conn:                socket,
+		StatelessResetKey:   (*quic.StatelessResetKey)(options.ResetKey),
+		ConnContext:         e.admitHandshake,
+		VerifySourceAddress: func(net.Addr) bool { return e.pendingHandshakeCount.Load() >= maxPendingHandshakes/2 },
+	}
+	e.config = &quic.Config{
+		Versions:                       []quic.Version{quic.Version1},
+		HandshakeIdleTimeout:           handshakeIdleTimeout,
+		MaxIdleTimeout:                 time.Minute,
+		KeepAlivePeriod:                options.KeepAlivePeriod,
+		InitialStreamReceiveWindow:     2 << 20,
+		MaxStreamReceiveWindow:         4 << 20,
+		InitialConnectionReceiveWindow: 8 << 20,
+		MaxConnectionReceiveWindow:     16 << 20,
+		MaxIncomingStreams:             4096,
+		MaxIncomingUniStreams:          16,
+		InitialPacketSize:              maxPacketBytes,
+		DisablePathMTUDiscovery:        true,
+		DisablePathManager:             true, // A migration would replace the congestion controller.
+		EnableDatagrams:                true, // for probes
+	}
+	if udpConn, ok := socket.(*net.UDPConn); ok {
+		e.transport.Conn = fragmentingSocket{udpConn}
+		// quic-go sets the don't-fragment bit on its first use of the socket. An empty write without an address is one.
+		_, _ = e.transport.WriteTo(nil, (*net.UDPAddr)(nil))
+		udpbatch.AllowFragmentation(udpConn)
+	}
+	return e
+}
+
+// Listen starts to accept handshakes. It may be called once.
+func (e *Endpoint) Listen(tlsConfig *tls.Config) (err error) {
+	if e.listener, err = e.transport.Listen(tlsConfig, e.config); err != nil {
+		return fmt.Errorf("listen for QUIC on %s: %w", e.socket.LocalAddr(), err)
+	}
+	return nil
+}
+
+// Accept returns the next connection that has completed its handshake.
+func (e *Endpoint) Accept(ctx context.Context) (*Conn, error) {
+	accepted, err := e.listener.Accept(ctx)
+	if err != nil {
+		return nil, err
+	}
+	accepted.Context().Value(releaseHandshakeKey{}).(func())()
+	return e.newConn(accepted), nil
+}
+
+// releaseHandshakeKey is the context key of the function that removes a connection from pendingHandshakeCount.
+type releaseHandshakeKey struct{}
+
+func (e *Endpoint) admitHandshake(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
+	release := sync.OnceFunc(func() { e.pendingHandshakeCount.Add(-1) })
+	if e.pendingHandshakeCount.Add(1) > maxPendingHandshakes {
+		release()
+		return nil, errors.New("too many pending handshakes")
+	}
+	context.AfterFunc(ctx, release)
+	return context.WithValue(ctx, releaseHandshakeKey{}, release), nil
+}
+
+// Close ends all connections without notifying their peers.
+func (e *Endpoint) Close() error { return e.transport.Close() }

@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"bytes"
+	"net"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/network/udpbatch"
+	"furrow.example/furrow/internal/platform"
+)
+
+// maxEarlyPackets bounds the packets that wait for their handshake to finish. A dialer sends its first packets right
+// behind its hello. If the hello is lost, a whole initial window waits, together with the probes that follow it.
+const maxEarlyPackets = 128
+
+// earlyPacket is a sealed packet that has arrived before the hello of its session.
+type earlyPacket struct {
+	udpbatch.Packet
+	arrivalTime time.Time
+}
+
+// handshakeSocket is the socket as QUIC sees it. The goroutine that reads it handles all other packets on the way.
+type handshakeSocket struct {
+	net.PacketConn
+	transport *Transport
+	unread    []udpbatch.Packet
+}
+
+func (s *handshakeSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	for len(s.unread) == 0 {
+		packets, err := s.transport.batchSocket.ReadPackets()
+		if err != nil {
+			return 0, nil, err
+		}
+		s.unread = s.transport.handlePackets(packets)
+	}
+	next := s.unread[0]
+	s.unread = s.unread[1:]
+	return copy(buffer, next.Data), net.UDPAddrFromAddrPort(next.Source), nil
+}
+
+// Package udpbatch has set the buffer sizes. quic-go prints a warning if a socket lacks these methods.
+
+func (*handshakeSocket) SetReadBuffer(int) error  { return nil }
+func (*handshakeSocket) SetWriteBuffer(int) error { return nil }
+
+// handlePackets returns the packets that belong to QUIC. It takes the mutex; the rest of this file needs it.
+func (t *Transport) handlePackets(packets []udpbatch.Packet) (quicPackets []udpbatch.Packet) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	now := time.Now()
+	for _, packet := range packets {
+		switch {
+		case len(packet.Data) < sessionIDEnd || len(packet.Data) > maxPacketBytes:
+		case packet.Data[0] == packetSealed:
+			t.handleSealedPacket(packet, now)
+		case packet.Data[0] == packetUnknownSession:
+			t.handleUnknownSession(readSessionID(packet.Data))
+		default:
+			quicPackets = append(quicPackets, packet)
+		}
+	}
+	t.scheduler.flush(now)
+	return quicPackets
+}
+
+func (t *Transport) handleSealedPacket(packet udpbatch.Packet, now time.Time) {
+	s := t.sessions[readSessionID(packet.Data)]
+	if s == nil || !s.isConfirmed() {
+		t.holdEarlyPacket(packet, now)
+		if s == nil { // The answer is no larger than the packet and is never answered, so it amplifies nothing.
+			packet.Data[0] = packetUnknownSession
+			t.writePackets(packet.Data[:sessionIDEnd], packet.Source)
+		}
+		return
+	}
+	number, plaintext, ok := s.openPacket(packet.Data)
+	if ok && !s.peer.received.isReplay(number) && t.content.decode(plaintext) {
+		if number >= s.peer.received.numbers.end() { // An older packet may come from an address that the peer has left.
+			s.address, s.isSuspect = packet.Source, false
+		}
+		s.peer.handleContent(number, &t.content, now)
+	}
+}
+
+func (t *Transport) handleUnknownSession(id sessionID) {
+	// Before the hello, this answer means only that a packet has overtaken the handshake.
+	if s := t.sessions[id]; s != nil && s.isConfirmed() && !s.isSuspect {
+		s.peer.suspectSessions() // A restart has ended the others too.
+		s.peer.skipDialBackoff()
+		s.peer.requireSession(heartbeatDialTimeout)
+	}
+}
+
+func (t *Transport) holdEarlyPacket(packet udpbatch.Packet, now time.Time) {
+	if len(t.earlyPackets) == maxEarlyPackets {
+		t.earlyPackets = dropPrefix(t.earlyPackets, 1)
+	}
+	packet.Data = bytes.Clone(packet.Data)
+	t.earlyPackets = append(t.earlyPackets, earlyPacket{packet, now})
+}
+
+// handleEarlyPackets needs confirmed to be in t.sessions. Each packet counts as received at its arrivalTime, because
+// congestion control would take the wait for the hello for a queue.
+func (t *Transport) handleEarlyPackets(confirmed *session) {
+	t.earlyPackets = slices.DeleteFunc(t.earlyPackets, func(packet earlyPacket) bool {
+		isMatch := readSessionID(packet.Data) == confirmed.id
+		if isMatch {
+			t.handleSealedPacket(packet.Packet, packet.arrivalTime)
+		}
+		return isMatch
+	})
+}
+
+func (p *peer) handleContent(packetNumber uint64, c *content, now time.Time) {
+	p.markActive()
+	p.recordHeard(now)
+	if c.flags&flagAck != 0 {
+		p.handleAck(c.ack, c.flags, now)
+	}
+	inbox := p.transport.inbox
+	if c.flags&flagHeartbeat != 0 && inbox.hasCapacity(platform.ClassHeartbeat, maxInboxBytes) {
+		inbox.push(delivery{from: p.member, service: c.heartbeat.service, payload: bytes.Clone(c.heartbeat.payload)}, platform.ClassHeartbeat)
+	}
+	for index := range c.fragments {
+		f := &c.fragments[index]
+		class := laneSettings[f.lane].class
+		deliver := func(message encodedMessage) {
+			inbox.push(delivery{from: p.member, service: message.service, payload: message.payload}, class)
+		}
+		if !inbox.hasCapacity(class, maxInboxBytes) || !p.reassemblers[f.lane].addFragment(f, deliver) {
+			return // Without an ack, the peer sends the fragments again.
+		}
+	}
+	p.received.add(packetNumber, c, now, computeAckDelay(p.estimateRTT()))
+}

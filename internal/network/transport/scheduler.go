@@ -1,0 +1,142 @@
+package transport
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/network/congestion"
+	"furrow.example/furrow/internal/platform"
+)
+
+// pacingBurst is how far the packets of a node may run ahead of its pacing rate. A backlog beyond it stays in the lanes,
+// where urgent messages can pass it, instead of in the queue of the radio.
+const pacingBurst = 5 * time.Millisecond
+
+// scheduler decides which peer sends next, and has the only timer for all retransmissions and acks.
+// The transport's mutex guards it.
+type scheduler struct {
+	uplink *congestion.Uplink
+	// activePeers are those with queued messages or a pending ack.
+	activePeers []*peer
+	// turnCount orders peer.lastTurns.
+	turnCount uint64
+	// pacedUntil is when the packets sent so far would have left at the pacing rate.
+	pacedUntil time.Time
+	// isPacing records that a peer had to wait for pacedUntil in the current flush.
+	isPacing bool
+
+	timer         *time.Timer
+	timerDeadline time.Time
+	isFlushPosted bool
+}
+
+// activate makes the next flush visit p. The messages of one iteration of the event loop share that flush.
+func (p *peer) activate() {
+	t := p.transport
+	p.markActive()
+	if !t.scheduler.isFlushPosted {
+		t.scheduler.isFlushPosted = true
+		t.post(t.handlePostedFlush)
+	}
+}
+
+func (p *peer) markActive() {
+	if !p.isActive {
+		p.isActive = true
+		p.transport.scheduler.activePeers = append(p.transport.scheduler.activePeers, p)
+	}
+	p.isReady = true
+}
+
+func (t *Transport) handlePostedFlush() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.scheduler.isFlushPosted = false
+	t.scheduler.flush(time.Now())
+}
+
+func (t *Transport) handleTimer() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() == nil {
+		t.scheduler.timerDeadline = time.Time{}
+		t.scheduler.flush(time.Now())
+	}
+}
+
+// flush sends everything that is due and allowed, and sets the timer for the rest.
+func (s *scheduler) flush(now time.Time) {
+	readyPeers := make([]*peer, 0, 16)
+	for _, p := range s.activePeers {
+		// An ack that is nearly due leaves now, which saves it a wakeup of its own.
+		if p.isReady || p.deadline.Sub(now) <= maxAckDelay/4 {
+			readyPeers = append(readyPeers, p)
+			p.runRecovery(now)
+		}
+	}
+	s.isPacing = false
+	for class := platform.ClassUrgent; class < classCount; class++ {
+		s.serveClass(readyPeers, class, now)
+	}
+	for _, p := range readyPeers {
+		p.sendAckIfDue(now)
+		p.deadline = selectEarlier(p.computeRecoveryTime(), p.received.ackDeadline)
+		_, p.isReady = p.findPendingLane()
+		p.isActive = p.isReady || !p.deadline.IsZero()
+	}
+	s.activePeers = slices.DeleteFunc(s.activePeers, func(p *peer) bool { return !p.isActive })
+	s.setTimer(now)
+}
+
+// serveClass gives each of peers one train of packets at a time, starting with the one that has waited longest.
+func (s *scheduler) serveClass(peers []*peer, class platform.Class, now time.Time) {
+	slices.SortFunc(peers, func(a, b *peer) int { return cmp.Compare(a.lastTurns[class], b.lastTurns[class]) })
+	for hasSent := true; hasSent; {
+		hasSent = false
+		for _, p := range peers {
+			if p.sendTrain(class, now) {
+				s.turnCount++
+				p.lastTurns[class], hasSent = s.turnCount, true
+			}
+		}
+	}
+}
+
+func (s *scheduler) hasPacingBudget(now time.Time) bool {
+	hasBudget := s.pacedUntil.Sub(now) < pacingBurst
+	s.isPacing = s.isPacing || !hasBudget
+	return hasBudget
+}
+
+func (s *scheduler) chargePacer(now time.Time, size int, roundTripTime time.Duration) {
+	// The limit keeps the traffic that ignores the pacer from blocking the rest for longer than the windows would.
+	debt := max(0, s.pacedUntil.Sub(now)) + s.uplink.ComputePacingDelay(size, roundTripTime)
+	s.pacedUntil = now.Add(min(debt, pacingBurst+roundTripTime/2))
+}
+
+func (s *scheduler) setTimer(now time.Time) {
+	var deadline time.Time
+	if s.isPacing {
+		deadline = s.pacedUntil.Add(-pacingBurst / 4)
+	}
+	for _, p := range s.activePeers {
+		deadline = selectEarlier(deadline, p.deadline)
+	}
+	switch {
+	case deadline.Equal(s.timerDeadline):
+	case deadline.IsZero():
+		s.timer.Stop()
+	default:
+		s.timer.Reset(deadline.Sub(now))
+	}
+	s.timerDeadline = deadline
+}
+
+// selectEarlier returns the earlier of two deadlines, where zero means none.
+func selectEarlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,106 @@
+package transport
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"net/netip"
+
+	"furrow.example/furrow/internal/model/ident"
+)
+
+// The formats of the packets outside QUIC. Sizes are in bytes.
+//
+//	sealed:           0x01 | session id (8) | packet number (uvarint) | encrypted content | tag (16)
+//	unknown session:  0x02 | session id (8)
+//
+// A sealed packet uses AES-128-GCM with one key for each direction. Its packet number is the nonce, and its header is
+// the additional data. Keys exist only in memory, so a restart cannot repeat a nonce.
+const (
+	packetSealed         = 0x01
+	packetUnknownSession = 0x02
+
+	sessionIDEnd   = 1 + 8
+	maxPacketBytes = 1472
+	tagBytes       = 16
+	keyBytes       = 16
+
+	sessionExporterLabel = "EXPORTER-furrow-datagram-v1"
+	sessionSecretBytes   = 8 + 2*keyBytes
+	// rekeyPacketCount is the confidentiality limit of AES-GCM in RFC 9001. A sender that reaches it dials again.
+	rekeyPacketCount = 1 << 23
+)
+
+type sessionID [8]byte
+
+func readSessionID(packet []byte) sessionID { return sessionID(packet[1:sessionIDEnd]) }
+
+// session holds the keys of one handshake. The transport's mutex guards it.
+type session struct {
+	id      sessionID
+	peer    *peer
+	address netip.AddrPort
+	// member is the process that holds the other end. It is zero until its hello arrives.
+	member ident.Member
+	// isSuspect means that the peer has probably lost the keys or moved. The evidence may be forged, so it causes a
+	// new handshake, but the session stays in use until that succeeds.
+	isSuspect bool
+
+	sealer, opener cipher.AEAD
+	nonce          [12]byte
+	sentCount      uint64
+}
+
+// newSession splits secret, which both ends have exported from their TLS connection.
+func newSession(p *peer, address netip.AddrPort, secret []byte, isDialer bool) *session {
+	s := &session{peer: p, address: address}
+	keys := secret[copy(s.id[:], secret):]
+	s.sealer, s.opener = newCipher(keys[:keyBytes]), newCipher(keys[keyBytes:])
+	if !isDialer {
+		s.sealer, s.opener = s.opener, s.sealer
+	}
+	return s
+}
+
+func newCipher(key []byte) cipher.AEAD {
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		panic(err) // keyBytes is a valid key size.
+	}
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(err) // AES has the block size that GCM needs.
+	}
+	return aead
+}
+
+func (s *session) isConfirmed() bool { return !s.member.IsZero() }
+
+func (s *session) isHealthy() bool { return !s.isSuspect && s.sentCount < rekeyPacketCount }
+
+func (s *session) appendHeader(buffer []byte, packetNumber uint64) []byte {
+	return binary.AppendUvarint(append(append(buffer, packetSealed), s.id[:]...), packetNumber)
+}
+
+// sealPacket encrypts in place the plaintext that follows header in its array, and returns the packet.
+// The caller must never use packetNumber again.
+func (s *session) sealPacket(header []byte, packetNumber uint64, plaintextBytes int) []byte {
+	s.sentCount++
+	plaintext := header[len(header) : len(header)+plaintextBytes]
+	ciphertext := s.sealer.Seal(plaintext[:0], s.buildNonce(packetNumber), plaintext, header)
+	return header[:len(header)+len(ciphertext)]
+}
+
+// openPacket decrypts packet in place. It fails if packet is forged or malformed.
+func (s *session) openPacket(packet []byte) (packetNumber uint64, plaintext []byte, ok bool) {
+	d := decoder{rest: packet[sessionIDEnd:]}
+	packetNumber = d.readUvarint(maxCounter)
+	header, ciphertext := packet[:len(packet)-len(d.rest)], d.rest
+	plaintext, err := s.opener.Open(ciphertext[:0], s.buildNonce(packetNumber), ciphertext, header)
+	return packetNumber, plaintext, err == nil
+}
+
+func (s *session) buildNonce(packetNumber uint64) []byte {
+	binary.BigEndian.PutUint64(s.nonce[4:], packetNumber)
+	return s.nonce[:]
+}

@@ -1,0 +1,233 @@
+package transport
+
+import (
+	"net/netip"
+	"time"
+
+	"furrow.example/furrow/internal/network/udpbatch"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// pingInterval is how often a heartbeat measures the round-trip time, if no other traffic does.
+	pingInterval = time.Second
+	// heartbeatDialTimeout is how long one heartbeat without a healthy session keeps the dial loop running.
+	heartbeatDialTimeout = time.Second
+	// A sender with a backlog requests an ack after each ackRequestBytes, or each quarter of a smaller window.
+	ackRequestBytes = 24 << 10
+)
+
+// findPendingLane returns the lane from which the next fragment comes.
+func (p *peer) findPendingLane() (id laneID, found bool) {
+	if p.queuedBytes == 0 || len(p.sessions) == 0 {
+		return 0, false
+	}
+	order := [...]laneID{laneExpress, laneUrgent, laneData, laneBulk, laneLarge}
+	if p.prefersLargeLane {
+		order[laneBulk], order[laneLarge] = laneLarge, laneBulk
+	}
+	for _, id := range order {
+		if _, found := p.lanes[id].peek(); found {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// findSendableLane is findPendingLane, subject to flow control and congestion control.
+func (p *peer) findSendableLane(maxClass platform.Class, now time.Time) (id laneID, found bool) {
+	id, found = p.findPendingLane()
+	class := laneSettings[id].class
+	switch {
+	case !found || class > maxClass:
+		return 0, false
+	case id == laneExpress, id == laneUrgent && p.hasShortUrgentLane():
+		return id, true
+	case id == laneBulk && p.flight.isBulkThrottled && p.path.BytesInFlight() > 0:
+		return 0, false
+	case (p.flight.isPaused || p.flight.backlog.isWaiting()) && class != platform.ClassUrgent, !p.path.CanSend(class == platform.ClassBulk):
+		return 0, false
+	default:
+		isUnpaced := p.path.BytesInFlight() == 0 || p.path.IsLight() && class != platform.ClassBulk
+		return id, isUnpaced || p.transport.scheduler.hasPacingBudget(now)
+	}
+}
+
+// sendTrain makes one write from the lanes up to maxClass, and reports whether they had anything sendable.
+func (p *peer) sendTrain(maxClass platform.Class, now time.Time) bool {
+	id, found := p.findSendableLane(maxClass, now)
+	if !found {
+		return false
+	}
+	w := p.startTrain(now)
+	for found {
+		w.startPacket(0)
+		// Any class may use the rest of a packet.
+		for ; found && w.hasCapacity(); id, found = p.findSendableLane(platform.ClassBulk, now) {
+			next, _ := p.lanes[id].peek()
+			p.lanes[id].advance(w.appendSpan(next))
+			if id >= laneBulk {
+				p.prefersLargeLane = id == laneBulk
+			}
+		}
+		p.flight.backlog.recordSent(now, len(w.plaintext))
+		p.unrequestedBytes = min(p.unrequestedBytes+len(w.plaintext), p.path.BytesInFlight())
+		if p.unrequestedBytes >= min(ackRequestBytes, p.path.WindowBytes()/4) {
+			p.unrequestedBytes = 0
+			w.plaintext[0] |= flagAckRequest
+		}
+		if !w.finishPacket() {
+			break
+		}
+		id, found = p.findSendableLane(maxClass, now)
+	}
+	w.flush()
+	return true
+}
+
+// sendProbe sends copies, which may be none, and requests an ack. A peer that has restarted answers that it has lost
+// the session.
+func (p *peer) sendProbe(copies []span, now time.Time) {
+	if len(p.sessions) == 0 {
+		return
+	}
+	w := p.startTrain(now)
+	w.startPacket(0)
+	for _, next := range copies {
+		for isComplete := false; !isComplete; isComplete = next.start == next.end {
+			if !w.hasCapacity() {
+				w.finishPacket()
+				w.startPacket(0)
+			}
+			next.start = w.appendSpan(next)
+		}
+	}
+	w.requestAck()
+	w.finishPacket()
+	w.flush()
+}
+
+func (p *peer) sendHeartbeat(message encodedMessage) {
+	if !p.hasHealthySession() {
+		p.requireSession(heartbeatDialTimeout)
+	}
+	if len(p.sessions) == 0 {
+		return
+	}
+	w := p.startTrain(time.Now())
+	w.startPacket(flagHeartbeat)
+	w.plaintext = append(append(w.plaintext, byte(message.service)), message.payload...)
+	if w.now.Sub(p.lastPingTime) >= pingInterval && w.now.Sub(p.flight.progressTime) >= pingInterval/2 {
+		w.requestAck()
+	}
+	w.finishPacket()
+	w.flush()
+}
+
+func (p *peer) sendAckIfDue(now time.Time) {
+	if deadline := p.received.ackDeadline; deadline.IsZero() || deadline.Sub(now) > computeAckDelay(p.estimateRTT())/4 {
+		return
+	}
+	if s := p.sendingSession(); s != nil && s.isConfirmed() {
+		w := p.startTrain(now)
+		w.startPacket(0)
+		w.finishPacket()
+		w.flush()
+		p.transport.stats.AckOnlyPacketCount++
+	}
+	p.received.ackDeadline = time.Time{}
+}
+
+// trainWriter builds consecutive packets to one peer in the transport's buffer, and passes them to the socket together.
+type trainWriter struct {
+	peer           *peer
+	session        *session
+	now            time.Time
+	maxPacketBytes int
+	// sealed holds the finished packets. The header and the plaintext of the next one follow it in the same array.
+	sealed, header, plaintext []byte
+}
+
+// startTrain needs a session.
+func (p *peer) startTrain(now time.Time) trainWriter {
+	s := p.sendingSession()
+	return trainWriter{peer: p, session: s, now: now, maxPacketBytes: udpbatch.ComputeMaxPacketBytes(s.address), sealed: p.transport.sendBuffer[:0]}
+}
+
+func (w *trainWriter) startPacket(flags byte) {
+	p, start := w.peer, len(w.sealed)
+	w.header = w.session.appendHeader(w.sealed[start:], p.nextPacketNumber)
+	w.plaintext = w.header[len(w.header) : len(w.header)+1 : w.maxPacketBytes-tagBytes]
+	w.plaintext[0] = flags
+
+	// A train repeats the last ack, which may have been lost. An unconfirmed session may lead to a new process, for
+	// which the received numbers mean nothing.
+	isAckUseful := !p.received.ackDeadline.IsZero() || start == 0 && w.now.Sub(p.received.arrivalTime) < pingInterval/2
+	if isAckUseful && w.session.isConfirmed() {
+		w.plaintext = p.received.takeAck(w.now).appendTo(w.plaintext)
+		w.plaintext[0] |= flagAck
+		if !p.transport.inbox.hasCapacity(platform.ClassData, pauseInboxBytes) {
+			w.plaintext[0] |= flagPaused
+		}
+		if w.now.Before(p.transport.bulkThrottleEndTime) {
+			w.plaintext[0] |= flagBulkThrottled
+		}
+	}
+}
+
+func (w *trainWriter) hasCapacity() bool {
+	return cap(w.plaintext)-len(w.plaintext) > maxFragmentHeaderBytes
+}
+
+// appendSpan adds as much of added as fits in the packet, and returns the offset at which that part ends.
+func (w *trainWriter) appendSpan(added span) (end uint64) {
+	p, message := w.peer, added.message
+	encoded := fragment{
+		lane:          message.lane,
+		service:       message.service,
+		sequence:      message.sequence,
+		firstSequence: min(message.sequence, p.lanes[message.lane].firstSequence),
+		messageSize:   uint64(len(message.payload)),
+		offset:        added.start,
+		data:          message.payload[added.start:added.end],
+	}
+	var dataBytes int
+	w.plaintext, dataBytes = encoded.appendTo(w.plaintext)
+	added.end = added.start + uint64(dataBytes)
+	p.recordSent(sentSpan{added, p.nextPacketNumber, w.now})
+	return added.end
+}
+
+func (w *trainWriter) requestAck() {
+	w.plaintext[0] |= flagAckRequest
+	w.peer.lastPingTime = w.now
+	w.peer.recordSent(sentSpan{packetNumber: w.peer.nextPacketNumber, sendTime: w.now})
+}
+
+// finishPacket seals the packet. If the same write cannot take another one, it flushes and reports false.
+func (w *trainWriter) finishPacket() (canContinue bool) {
+	p := w.peer
+	size := len(w.session.sealPacket(w.header, p.nextPacketNumber, len(w.plaintext)))
+	p.nextPacketNumber++
+	p.transport.stats.PacketCount++
+	p.transport.scheduler.chargePacer(w.now, size, p.estimateRTT())
+	w.sealed = w.sealed[:len(w.sealed)+size]
+	if canContinue = size == w.maxPacketBytes && len(w.sealed) < udpbatch.MaxSegmentCount*size; !canContinue {
+		w.flush()
+	}
+	return canContinue
+}
+
+func (w *trainWriter) flush() {
+	if len(w.sealed) > 0 {
+		w.peer.transport.writePackets(w.sealed, w.session.address)
+		w.sealed = w.sealed[:0]
+	}
+}
+
+func (t *Transport) writePackets(packets []byte, address netip.AddrPort) {
+	if t.ctx.Err() == nil {
+		// An error, such as a missing route, is packet loss.
+		_ = t.batchSocket.WriteSegments(packets, udpbatch.ComputeMaxPacketBytes(address), address)
+	}
+}

@@ -1,0 +1,98 @@
+package control
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
+	"furrow.example/furrow/internal/node/controlplane/control/view"
+	"furrow.example/furrow/internal/platform"
+)
+
+// chunkTimeout abandons a download. Chunks have the lowest priority, so it is much longer than a reply timeout.
+const chunkTimeout = 3 * time.Second
+
+// fetcher applies the entries and snapshots that peers send, and requests what the view is missing, from one peer at
+// a time. It does not repeat a Fetch: the next poll reveals the same gap again.
+type fetcher struct {
+	local
+	// busyUntil is the deadline of the outstanding request.
+	busyUntil time.Duration
+	// lagTimer is pending while entries that a peer has reported may still be in transit.
+	lagTimer platform.Timer
+	download *download
+}
+
+type download struct {
+	snapshotID uint64
+	data       []byte
+	// After deadline, another snapshot may replace this one.
+	deadline time.Duration
+}
+
+func newFetcher(shared local) *fetcher { return &fetcher{local: shared} }
+
+// notePosition fetches from peer unless the view reaches position within a reply timeout.
+func (f *fetcher) notePosition(peer string, position view.Position) {
+	if f.lagTimer == nil && !f.view.Position().Covers(position) {
+		f.lagTimer = f.env.Clock.AfterFunc(f.getReplyTimeout(), func() {
+			f.lagTimer = nil
+			f.fetchIfBehind(peer, position)
+		})
+	}
+}
+
+func (f *fetcher) fetchIfBehind(peer string, position view.Position) {
+	if f.env.Clock.Now() >= f.busyUntil && !f.view.Position().Covers(position) {
+		f.sendFetch(peer)
+	}
+}
+
+func (f *fetcher) sendFetch(peer string) {
+	f.busyUntil = f.env.Clock.Now() + f.getReplyTimeout()
+	fetch := &controlpb.Fetch{Position: f.view.Position().Encode()}
+	f.sendUrgent(peer, &controlpb.Envelope{Body: &controlpb.Envelope_Fetch{Fetch: fetch}})
+}
+
+func (f *fetcher) handleEntries(from string, message *controlpb.Entries) {
+	if base := view.DecodePosition(message.GetBase()); !f.view.Position().Covers(base) {
+		f.fetchIfBehind(from, base)
+		return
+	}
+	for _, entry := range message.GetEntries() {
+		f.view.Apply(entry)
+	}
+}
+
+func (f *fetcher) handleChunk(from string, chunk *controlpb.Chunk) {
+	now := f.env.Clock.Now()
+	if chunk.GetOffset() == 0 && (f.download == nil || now >= f.download.deadline) {
+		f.download = &download{snapshotID: chunk.GetSnapshotId()}
+	}
+	current := f.download
+	if current == nil || chunk.GetSnapshotId() != current.snapshotID || chunk.GetOffset() != uint64(len(current.data)) ||
+		len(current.data) > view.MaxSnapshotBytes {
+		return
+	}
+	current.data = append(current.data, chunk.GetData()...)
+	if !chunk.GetIsLast() {
+		current.deadline, f.busyUntil = now+chunkTimeout, now+chunkTimeout
+		f.requestChunk(from, current, len(current.data))
+		return
+	}
+	f.download = nil
+	if err := f.view.Install(current.data); err != nil {
+		f.env.Logger.Warn("ignoring received control snapshot", "from", from, "error", err)
+		return
+	}
+	f.sendFetch(from)
+}
+
+// requestChunk repeats its request until the download has passed offset or its deadline.
+func (f *fetcher) requestChunk(peer string, current *download, offset int) {
+	if f.download != current || len(current.data) != offset || f.env.Clock.Now() >= current.deadline {
+		return
+	}
+	request := &controlpb.ChunkRequest{SnapshotId: current.snapshotID, Offset: uint64(offset)}
+	f.sendUrgent(peer, &controlpb.Envelope{Body: &controlpb.Envelope_ChunkRequest{ChunkRequest: request}})
+	f.env.Clock.AfterFunc(2*f.getReplyTimeout(), func() { f.requestChunk(peer, current, offset) })
+}

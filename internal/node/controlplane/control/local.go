@@ -1,0 +1,76 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
+	"furrow.example/furrow/internal/node/controlplane/control/view"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+)
+
+// minReplyTimeout keeps a busy host from looking like a lossy network.
+const minReplyTimeout = 250 * time.Millisecond
+
+// local is what all parts of the service share: the environment and this node's view.
+type local struct {
+	env   platform.Env
+	view  *view.View
+	state *controlstate.State
+}
+
+func (l local) sendMessage(to string, class platform.Class, envelope *controlpb.Envelope) {
+	envelope.ClusterId = l.state.ClusterID()
+	if class == platform.ClassHeartbeat && envelope.SizeVT() > platform.MaxHeartbeatBytes {
+		class = platform.ClassUrgent
+	}
+	l.env.Network.Send(to, platform.ServiceControl, class, envelope)
+}
+
+func (l local) sendUrgent(to string, envelope *controlpb.Envelope) {
+	l.sendMessage(to, platform.ClassUrgent, envelope)
+}
+
+func (l local) sendToAddress(address string, envelope *controlpb.Envelope) {
+	envelope.ClusterId = l.state.ClusterID()
+	l.env.Network.SendToAddress(address, platform.ServiceControl, envelope)
+}
+
+// getReplyTimeout returns the time after which a message that needs no consensus counts as unanswered.
+func (l local) getReplyTimeout() time.Duration {
+	return max(minReplyTimeout, 2*platform.EstimateResponseTime(l.env.Network, ""))
+}
+
+// findVoterIndex returns the index of this incarnation among the voters of the view, or -1.
+func (l local) findVoterIndex() int { return slices.Index(l.state.Voters(), l.env.Self) }
+
+// listOtherVoters returns the names of the voters besides this node.
+func (l local) listOtherVoters() []string {
+	var names []string
+	for _, voter := range l.state.Voters() {
+		if voter.Name != l.env.Self.Name {
+			names = append(names, voter.Name)
+		}
+	}
+	return names
+}
+
+// isDown reports whether the named node is Down or has no record.
+func (l local) isDown(name string) bool {
+	node, found := l.state.Node(name)
+	return !found || node.Status == controlstate.NodeDown
+}
+
+// rotation visits the elements of a changing list in turn. A random initial value spreads nodes over the list.
+type rotation uint32
+
+// takeNext returns the next count elements, or all if there are fewer.
+func (r *rotation) takeNext(list []string, count int) []string {
+	var taken []string
+	for range min(count, len(list)) {
+		*r++
+		taken = append(taken, list[uint32(*r)%uint32(len(list))])
+	}
+	return taken
+}

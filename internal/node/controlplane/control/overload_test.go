@@ -1,0 +1,75 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform/sim"
+)
+
+func TestRetriesOfAWholeFleetDoNotOverloadTheTree(t *testing.T) {
+	c := startCluster(t, 1, 100, 5)
+	c.Link.BytesPerSecond = 128 << 10
+	var operations []controlstate.Operation
+	for index := range 50 {
+		operations = append(operations, controlstate.SetLoad{Task: ident.NewTaskID(1<<40, 0, index), Epoch: 1, KiBPerSecond: 100})
+	}
+	finishedCount := 0
+	var proposeUntilExecuted func(*Service, time.Duration)
+	proposeUntilExecuted = func(service *Service, timeout time.Duration) {
+		service.Propose(0, operations, timeout, func(_ []error, err error) {
+			if err != nil {
+				proposeUntilExecuted(service, 30*time.Second)
+			} else {
+				finishedCount++
+			}
+		})
+	}
+	startTime := c.Now()
+	for _, service := range c.listRunning() {
+		proposeUntilExecuted(service, 3*time.Second)
+	}
+	c.waitUntil(time.Minute, "every request has executed", func() bool { return finishedCount == len(c.listRunning()) })
+	c.waitForConvergence()
+	t.Log("duration:", c.Now()-startTime)
+	require.NoError(t, c.submit("n99", 1, newCreation(1)).err)
+}
+
+func TestResendsOfALongProposalBackOff(t *testing.T) {
+	c := startCluster(t, 1, 4, 3)
+	forwardCount := 0
+	c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool {
+		if envelope.GetForward() != nil {
+			forwardCount++
+		}
+		return envelope.GetForward() == nil
+	})
+	c.services["n3"].Propose(0, []controlstate.Operation{newCreation(1)}, 30*time.Second, nil)
+	c.RunFor(time.Minute)
+	require.InDelta(t, 8, forwardCount, 2)
+
+	usualCount := forwardCount
+	c.services["n3"].Propose(0, []controlstate.Operation{newCreation(1)}, 30*time.Second, nil)
+	for range 600 {
+		c.RunFor(100 * time.Millisecond)
+		c.services["n3"].requester.handleReconnect("n0")
+	}
+	require.LessOrEqual(t, forwardCount, 2*usualCount+1)
+}
+
+func TestBackoffEndsWithAnOutage(t *testing.T) {
+	for outage := 8 * time.Second; outage <= 12*time.Second; outage += time.Second {
+		c := startCluster(t, 1, 8, 5)
+		c.RunFor(2 * time.Second)
+		c.Isolate("n7")
+		c.services["n7"].Propose(0, []controlstate.Operation{newCreation(1)}, 30*time.Second, nil)
+		c.RunFor(outage)
+		c.Heal()
+		c.waitUntil(time.Second, "the proposal has executed", func() bool { return c.hasPipeline("n0", 1) })
+	}
+}

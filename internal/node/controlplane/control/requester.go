@@ -1,0 +1,259 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/epaxos"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// requiredCopyCount nodes fsync a submission before it is acknowledged.
+	requiredCopyCount = 3
+	// maxCopyCandidates is how many members besides the voters are asked to.
+	maxCopyCandidates = 5
+	// maxUnresolvedCount bounds the remembered ids of submissions that ended with OUTCOME_UNKNOWN.
+	maxUnresolvedCount = 4096
+)
+
+type callPhase int
+
+const (
+	// phaseChecking has sent the request nowhere, so it can still be refused.
+	phaseChecking callPhase = iota
+	// phaseProposing resends the request until the view has executed it.
+	phaseProposing
+	// phaseStoring has the results, and waits for durable copies.
+	phaseStoring
+	phaseDone
+)
+
+// call is one invocation of Propose or Submit.
+type call struct {
+	proposal
+	phase    callPhase
+	deadline time.Duration
+	done     func([]error, error)
+	// voter is the last receiver of the request.
+	voter         string
+	voterRotation rotation
+	// resendInterval doubles up to maxResendInterval, which is in proportion to the timeout.
+	resendInterval, maxResendInterval time.Duration
+	sendCount                         int
+	hasSkippedBackoff                 bool
+	// alarm expires at the next resend or at deadline.
+	alarm *platform.Alarm
+}
+
+// requester carries this node's requests to a voter. Requests are deduplicated at execution, so it may resend them to
+// any voter at any time.
+type requester struct {
+	local
+	group   *epaxos.Group
+	batcher *batcher
+	prober  *prober
+
+	calls     []*call
+	byteCount int
+	// unresolvedIDs holds the submissions that were sent and timed out, oldest first.
+	unresolvedIDs []uint64
+}
+
+func newRequester(shared local, group *epaxos.Group, batcher *batcher, prober *prober) *requester {
+	r := &requester{local: shared, group: group, batcher: batcher, prober: prober}
+	shared.env.Network.OnReconnect(r.handleReconnect)
+	return r
+}
+
+func (r *requester) startRequest(request controlstate.Request, timeout time.Duration, done func([]error, error)) {
+	for request.ID == 0 {
+		request.ID = r.env.Random.Uint64()
+	}
+	started := &call{proposal: newProposal(request), deadline: r.env.Clock.Now() + timeout, maxResendInterval: timeout / 6, done: done}
+	started.voterRotation = rotation(r.env.Random.Uint32())
+	started.alarm = platform.NewAlarm(r.env.Clock, func() { r.sendRequest(started) })
+	r.env.Clock.AfterFunc(0, func() {
+		r.calls = append(r.calls, started)
+		r.byteCount += started.byteCount
+		r.admitRequest(started, min(timeout, quorumTimeout))
+	})
+}
+
+func (r *requester) admitRequest(c *call, checkTimeout time.Duration) {
+	switch {
+	case r.state.HasExecuted(c.ID):
+		r.completeRequest(c)
+	case c.byteCount > maxRequestBytes:
+		r.refuseRequest(c, errcode.New(errcode.TooLarge, "the encoded request has %d bytes; the limit is %d", c.byteCount, maxRequestBytes))
+	case r.byteCount > maxQueueBytes:
+		r.refuseRequest(c, errcode.New(errcode.Backpressure, "node %q has more than %d bytes of pending requests", r.env.Self.Name, maxQueueBytes))
+	case !r.view.HasCluster():
+		r.refuseRequest(c, errcode.New(errcode.NoQuorum,
+			"node %q knows no cluster: check its join addresses, or bootstrap a new cluster", r.env.Self.Name))
+	case c.IsSubmission:
+		nodeCount := max(len(r.listMembers(requiredCopyCount)), len(r.group.Config().Voters))
+		r.group.CountResponders(min(nodeCount, requiredCopyCount), checkTimeout, func(responderCount int, hasQuorum bool) {
+			r.admitSubmission(c, responderCount, hasQuorum, checkTimeout)
+		})
+	default:
+		r.sendRequest(c)
+	}
+}
+
+// admitSubmission counts the voters that have answered, and not the members of the view: only votes outlast a rollback,
+// and two of three voters mark the third Down late, even after its return.
+func (r *requester) admitSubmission(c *call, responderCount int, hasQuorum bool, checkTimeout time.Duration) {
+	switch {
+	case r.state.HasExecuted(c.ID):
+		r.completeRequest(c)
+	case !hasQuorum:
+		r.refuseRequest(c, errcode.New(errcode.NoQuorum, "no majority of the voters %v answered within %s",
+			listNames(r.state.Voters()), checkTimeout))
+	case responderCount < requiredCopyCount:
+		r.refuseRequest(c, r.newMissingVotersError(responderCount))
+	default:
+		r.sendRequest(c)
+	}
+}
+
+func (r *requester) newMissingVotersError(responderCount int) error {
+	liveCount := responderCount
+	if responderCount == 1 { // A quorum of one is a founder, whose other members do not vote yet.
+		liveCount = len(r.listMembers(requiredCopyCount))
+	}
+	if liveCount == requiredCopyCount {
+		return errcode.New(errcode.Unavailable, "the cluster is still adding voters; a submission needs %d", requiredCopyCount)
+	}
+	return errcode.New(errcode.InsufficientReplicas, "the cluster has %d live nodes; a submission needs %d", liveCount, requiredCopyCount)
+}
+
+// listMembers returns the names of up to limit nodes that are not Down.
+func (r *requester) listMembers(limit int) []string {
+	var names []string
+	for _, node := range r.state.Nodes() {
+		if len(names) == limit {
+			break
+		}
+		if node.Status != controlstate.NodeDown {
+			names = append(names, node.Member.Name)
+		}
+	}
+	return names
+}
+
+// refuseRequest ends a call that has sent nothing. The refusal is definite only if no other call has sent the same request.
+func (r *requester) refuseRequest(c *call, cause error) {
+	hasSent := func(other *call) bool { return other.ID == c.ID && other.phase != phaseChecking }
+	if slices.Contains(r.unresolvedIDs, c.ID) || slices.ContainsFunc(r.calls, hasSent) {
+		cause = errcode.New(errcode.OutcomeUnknown,
+			"an earlier attempt of request %x may still take effect, and the cluster cannot accept a retry now", c.ID)
+	}
+	r.finishRequest(c, nil, cause)
+}
+
+func (r *requester) sendRequest(c *call) {
+	remaining := c.deadline - r.env.Clock.Now()
+	if c.phase == phaseProposing && remaining <= 0 {
+		r.abandonRequest(c, "was proposed, but not executed before its timeout")
+		return
+	}
+	c.phase = phaseProposing
+	c.sendCount++
+	// Each voter that receives the request proposes it, so resends add to the load of slow voters.
+	c.resendInterval = max(3*r.getReplyTimeout(), min(2*c.resendInterval, c.maxResendInterval))
+	c.alarm.Reset(min(remaining, c.resendInterval))
+	if r.batcher.canPropose() {
+		c.voter = r.env.Self.Name
+		r.batcher.enqueueRequest(c.proposal)
+		return
+	}
+	for _, c.voter = range c.voterRotation.takeNext(r.listUsableVoters(), 1) {
+		r.sendUrgent(c.voter, &controlpb.Envelope{Body: &controlpb.Envelope_Forward{Forward: &controlpb.Forward{Request: c.encoded}}})
+	}
+}
+
+// listUsableVoters returns the live voters. After a power loss no voter has joined yet, and then it returns all.
+func (r *requester) listUsableVoters() []string {
+	live := slices.DeleteFunc(slices.Clone(r.state.Voters()), func(voter ident.Member) bool { return !r.state.IsLive(voter) })
+	if len(live) == 0 {
+		return r.listOtherVoters()
+	}
+	return listNames(live)
+}
+
+// redirectCalls resends at once each request whose receiver has stopped voting.
+func (r *requester) redirectCalls() {
+	voters := listNames(r.state.Voters())
+	for _, c := range r.calls {
+		if c.phase == phaseProposing && !slices.Contains(voters, c.voter) {
+			c.alarm.Reset(0)
+		}
+	}
+}
+
+// handleReconnect interrupts a backoff whose cause was an outage. It does so once per call, because a full queue to a
+// slow voter also drops messages.
+func (r *requester) handleReconnect(name string) {
+	for _, c := range r.calls {
+		if c.phase == phaseProposing && c.sendCount > 1 && !c.hasSkippedBackoff && slices.Contains(r.listOtherVoters(), name) {
+			c.hasSkippedBackoff = true
+			c.alarm.FireWithin(r.getReplyTimeout())
+		}
+	}
+}
+
+func (r *requester) completeExecutedCalls() {
+	for _, c := range slices.Clone(r.calls) {
+		if c.phase == phaseProposing && r.state.HasExecuted(c.ID) {
+			r.completeRequest(c)
+		}
+	}
+}
+
+// completeRequest reports the results of an executed request. A submission also waits for three views, from any of which
+// a forced recovery can continue.
+func (r *requester) completeRequest(c *call) {
+	results, _ := r.state.FindResults(c.Request)
+	if !c.IsSubmission {
+		r.finishRequest(c, results, nil)
+		return
+	}
+	c.phase = phaseStoring
+	c.alarm.Stop()
+	r.prober.start(&survey{
+		targets:       slices.Concat([]string{r.env.Self.Name}, r.listOtherVoters(), r.listMembers(maxCopyCandidates)),
+		send:          r.sendUrgent,
+		requestID:     c.ID,
+		requiredCount: requiredCopyCount,
+		deadline:      c.deadline,
+		done: func(replies map[string]surveyReply) {
+			if len(replies) >= requiredCopyCount {
+				r.finishRequest(c, results, nil)
+			} else {
+				r.abandonRequest(c, "was executed, but fewer than three nodes stored it before its timeout")
+			}
+		},
+	})
+}
+
+func (r *requester) abandonRequest(c *call, reason string) {
+	if c.IsSubmission && !slices.Contains(r.unresolvedIDs, c.ID) {
+		r.unresolvedIDs = append(r.unresolvedIDs[max(0, len(r.unresolvedIDs)+1-maxUnresolvedCount):], c.ID)
+	}
+	r.finishRequest(c, nil, errcode.New(errcode.OutcomeUnknown, "request %x %s; a retry with the same request id is safe", c.ID, reason))
+}
+
+func (r *requester) finishRequest(c *call, results []error, err error) {
+	c.phase = phaseDone
+	c.alarm.Stop()
+	r.calls = slices.DeleteFunc(r.calls, func(other *call) bool { return other == c })
+	r.byteCount -= c.byteCount
+	if c.done != nil {
+		c.done(results, err)
+	}
+}

@@ -1,0 +1,135 @@
+package controlstate
+
+import (
+	"fmt"
+
+	"furrow.example/furrow/internal/model/ident"
+)
+
+// Join creates or replaces the record of a node. The node becomes Up, unless Node.Status is NodeDraining.
+// A non-zero Node.JoinCount must be the next join count, so that a delayed Join cannot displace a later incarnation.
+type Join struct{ Node Node }
+
+func (o Join) String() string             { return fmt.Sprintf("join node %s", o.Node.Member) }
+func (o Join) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Node.Member.Name)) }
+
+func (o Join) apply(state *State) verdict {
+	node := o.Node
+	previous, found := state.Node(node.Member.Name)
+	if !found {
+		previous = &Node{}
+	}
+	switch {
+	case node.Member.Name == "":
+		return invalidArgument
+	case state.IsRevoked(node.Member.Name):
+		return nodeRevoked
+	case node.JoinCount != 0 && node.JoinCount != previous.JoinCount+1:
+		return nodeRejoined
+	}
+	if node.Status != NodeDraining {
+		node.Status = NodeUp
+	}
+	node.JoinCount, node.Version = previous.JoinCount+1, previous.Version
+	state.storeNode(node)
+	return succeeded
+}
+
+// MarkDown declares one join of a member failed. It succeeds without effect if that join is already Down.
+type MarkDown struct {
+	Member    ident.Member
+	JoinCount uint64
+}
+
+func (o MarkDown) String() string {
+	return fmt.Sprintf("mark node %s down at join count %d", o.Member, o.JoinCount)
+}
+func (o MarkDown) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Member.Name)) }
+
+func (o MarkDown) apply(state *State) verdict {
+	node, result := state.matchNode(o.Member, o.JoinCount)
+	if result == succeeded {
+		state.setNodeStatus(*node, NodeDown)
+	}
+	return result
+}
+
+// Drain starts the planned departure of a member that is not Down.
+type Drain struct{ Member ident.Member }
+
+func (o Drain) String() string             { return fmt.Sprintf("drain node %s", o.Member) }
+func (o Drain) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Member.Name)) }
+
+func (o Drain) apply(state *State) verdict {
+	node, found := state.Node(o.Member.Name)
+	switch {
+	case !found:
+		return nodeNotFound
+	case node.Member != o.Member:
+		return nodeRejoined
+	case node.Status == NodeDown:
+		return nodeIsDown
+	}
+	state.setNodeStatus(*node, NodeDraining)
+	return succeeded
+}
+
+// Remove deletes the record of one join of a member that is Down or Draining. Tasks that name it are unchanged.
+type Remove struct {
+	Member    ident.Member
+	JoinCount uint64
+}
+
+func (o Remove) String() string {
+	return fmt.Sprintf("remove node %s at join count %d", o.Member, o.JoinCount)
+}
+func (o Remove) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Member.Name)) }
+
+func (o Remove) apply(state *State) verdict {
+	node, result := state.matchNode(o.Member, o.JoinCount)
+	switch {
+	case result != succeeded:
+		return result
+	case node.Status == NodeUp:
+		return nodeIsUp
+	}
+	state.nodes.remove(o.Member.Name)
+	state.change.Nodes = append(state.change.Nodes, o.Member.Name)
+	return succeeded
+}
+
+// Revoke locks a name out of the cluster permanently, and marks its node Down if it has a record.
+type Revoke struct{ Name string }
+
+func (o Revoke) String() string             { return fmt.Sprintf("revoke node %q", o.Name) }
+func (o Revoke) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Name)) }
+
+func (o Revoke) apply(state *State) verdict {
+	if o.Name == "" {
+		return invalidArgument
+	}
+	state.revokedNames.put(o.Name, struct{}{})
+	state.change.Nodes = append(state.change.Nodes, o.Name)
+	if node, found := state.Node(o.Name); found {
+		state.setNodeStatus(*node, NodeDown)
+	}
+	return succeeded
+}
+
+func (s *State) matchNode(member ident.Member, joinCount uint64) (*Node, verdict) {
+	node, found := s.Node(member.Name)
+	switch {
+	case !found:
+		return nil, nodeNotFound
+	case node.Member != member || node.JoinCount != joinCount:
+		return nil, nodeRejoined
+	}
+	return node, succeeded
+}
+
+func (s *State) setNodeStatus(node Node, status NodeStatus) {
+	if node.Status != status {
+		node.Status = status
+		s.storeNode(node)
+	}
+}

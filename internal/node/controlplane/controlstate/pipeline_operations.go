@@ -1,0 +1,129 @@
+package controlstate
+
+import (
+	"fmt"
+
+	"furrow.example/furrow/internal/model/ident"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// CreatePipeline creates a pipeline and its unplaced tasks, if both its id and its name are unused.
+type CreatePipeline struct {
+	ID   ident.PipelineID
+	Spec *furrowv1.PipelineSpec
+}
+
+func (o CreatePipeline) String() string { return fmt.Sprintf("create pipeline %q", o.Spec.GetName()) }
+
+func (o CreatePipeline) addKeys(keys *ConflictKeys) {
+	keys.addRead(allPipelineNamesKey)
+	keys.addWrite(hashPipelineName(o.Spec.GetName()))
+	keys.addWrite(hashPipeline(o.ID))
+}
+
+func (o CreatePipeline) apply(state *State) verdict {
+	pipeline := Pipeline{ID: o.ID, Spec: state.interner.internSpec(o.Spec), Revision: 1}
+	if result := state.checkNewPipeline(&pipeline); result != succeeded {
+		return result
+	}
+	state.storePipeline(pipeline)
+	for _, id := range pipeline.listAllTaskIDs() {
+		state.storeTask(Task{ID: id})
+	}
+	return succeeded
+}
+
+func (s *State) checkNewPipeline(pipeline *Pipeline) verdict {
+	_, isIDUsed := s.Pipeline(pipeline.ID)
+	_, isNameUsed := s.PipelineByName(pipeline.Spec.GetName())
+	switch {
+	case !pipeline.isAddressable():
+		return invalidArgument
+	case isIDUsed || isNameUsed:
+		return pipelineExists
+	}
+	return succeeded
+}
+
+// UpdatePipeline replaces the spec of a pipeline whose revision is Revision with one of the same topology.
+type UpdatePipeline struct {
+	ID       ident.PipelineID
+	Revision uint64
+	Spec     *furrowv1.PipelineSpec
+}
+
+func (o UpdatePipeline) String() string {
+	return fmt.Sprintf("update pipeline %q at revision %d", o.Spec.GetName(), o.Revision)
+}
+func (o UpdatePipeline) addKeys(keys *ConflictKeys) { keys.addWrite(hashPipeline(o.ID)) }
+
+func (o UpdatePipeline) apply(state *State) verdict {
+	pipeline, found := state.Pipeline(o.ID)
+	switch {
+	case !found:
+		return pipelineNotFound
+	case pipeline.Revision != o.Revision:
+		return revisionChanged
+	case !hasSameTopology(pipeline.Spec, o.Spec):
+		return topologyChanged
+	}
+	updated := *pipeline
+	updated.Spec, updated.Revision = state.interner.internSpec(o.Spec), o.Revision+1
+	state.storePipeline(updated)
+	return succeeded
+}
+
+// SetPaused pauses or resumes a pipeline.
+type SetPaused struct {
+	ID       ident.PipelineID
+	IsPaused bool
+}
+
+func (o SetPaused) String() string {
+	return fmt.Sprintf("set paused=%t on pipeline %x", o.IsPaused, o.ID)
+}
+func (o SetPaused) addKeys(keys *ConflictKeys) { keys.addWrite(hashPipeline(o.ID)) }
+
+func (o SetPaused) apply(state *State) verdict {
+	pipeline, found := state.Pipeline(o.ID)
+	if !found {
+		return pipelineNotFound
+	}
+	if updated := *pipeline; updated.IsPaused != o.IsPaused {
+		updated.IsPaused = o.IsPaused
+		state.storePipeline(updated)
+	}
+	return succeeded
+}
+
+// DeletePipeline deletes a pipeline and its tasks.
+type DeletePipeline struct{ ID ident.PipelineID }
+
+func (o DeletePipeline) String() string { return fmt.Sprintf("delete pipeline %x", o.ID) }
+
+func (o DeletePipeline) addKeys(keys *ConflictKeys) {
+	keys.addWrite(allPipelineNamesKey)
+	keys.addWrite(hashPipeline(o.ID))
+}
+
+func (o DeletePipeline) apply(state *State) verdict {
+	pipeline, found := state.Pipeline(o.ID)
+	if !found {
+		return pipelineNotFound
+	}
+	state.deletePipeline(pipeline)
+	return succeeded
+}
+
+// ReadPipeline changes nothing, and succeeds if the pipeline exists. Through consensus it is a linearizable read.
+type ReadPipeline struct{ ID ident.PipelineID }
+
+func (o ReadPipeline) String() string             { return fmt.Sprintf("read pipeline %x", o.ID) }
+func (o ReadPipeline) addKeys(keys *ConflictKeys) { keys.addRead(hashPipeline(o.ID)) }
+
+func (o ReadPipeline) apply(state *State) verdict {
+	if _, found := state.Pipeline(o.ID); !found {
+		return pipelineNotFound
+	}
+	return succeeded
+}

@@ -1,0 +1,149 @@
+package controlstate
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/ident/identpb"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
+)
+
+func (n *Node) encode() *controlstatepb.Node {
+	return &controlstatepb.Node{
+		Member: n.Member.Encode(), Address: n.Address, ApiAddress: n.APIAddress, Zone: n.Zone, Labels: n.Labels,
+		Cpu: n.CPU, MemoryBytes: n.MemoryBytes, DiskLimit: n.DiskLimit, Handlers: n.Handlers,
+		Status: uint32(n.Status), JoinCount: n.JoinCount, Version: n.Version,
+	}
+}
+
+func decodeNode(encoded *controlstatepb.Node) *Node {
+	return &Node{
+		Member:      ident.DecodeMember(encoded.GetMember()),
+		Address:     encoded.GetAddress(),
+		APIAddress:  encoded.GetApiAddress(),
+		Zone:        encoded.GetZone(),
+		Labels:      encoded.GetLabels(),
+		CPU:         encoded.GetCpu(),
+		MemoryBytes: encoded.GetMemoryBytes(),
+		DiskLimit:   encoded.GetDiskLimit(),
+		Handlers:    encoded.GetHandlers(),
+		Status:      NodeStatus(min(encoded.GetStatus(), uint32(NodeDown))),
+		JoinCount:   encoded.GetJoinCount(),
+		Version:     encoded.GetVersion(),
+	}
+}
+
+func (p *Pipeline) encode() *controlstatepb.Pipeline {
+	return &controlstatepb.Pipeline{
+		Id: uint64(p.ID), Spec: p.Spec, Revision: p.Revision, IsPaused: p.IsPaused, Version: p.Version,
+	}
+}
+
+func decodePipeline(encoded *controlstatepb.Pipeline) *Pipeline {
+	return &Pipeline{
+		ID:       ident.PipelineID(encoded.GetId()),
+		Spec:     encoded.GetSpec(),
+		Revision: encoded.GetRevision(),
+		IsPaused: encoded.GetIsPaused(),
+		Version:  encoded.GetVersion(),
+	}
+}
+
+// encodeRequiredMember encodes the zero Member as an empty message, for lists and oneofs, which cannot hold nil.
+func encodeRequiredMember(member ident.Member) *identpb.Member {
+	if member.IsZero() {
+		return &identpb.Member{}
+	}
+	return member.Encode()
+}
+
+// EncodeTasks returns the wire form of task records.
+func EncodeTasks(tasks []*Task) *controlstatepb.TaskList {
+	encoder := taskEncoder{
+		list:              &controlstatepb.TaskList{},
+		memberIndexes:     map[ident.Member]uint32{},
+		witnessSetIndexes: map[string]uint32{},
+	}
+	for _, task := range tasks {
+		encoder.list.Tasks = append(encoder.list.Tasks, &controlstatepb.TaskList_Task{
+			Id:                uint64(task.ID),
+			OwnerIndex:        encoder.internMember(task.Owner),
+			Epoch:             task.Epoch,
+			Standby:           task.Standby,
+			MoveId:            task.MoveID,
+			KibPerSecond:      task.KiBPerSecond,
+			WitnessGeneration: task.Witnesses.Generation,
+			WitnessSetIndex:   encoder.internWitnessSet(task.Witnesses.Members),
+			Version:           task.Version,
+		})
+	}
+	return encoder.list
+}
+
+type taskEncoder struct {
+	list              *controlstatepb.TaskList
+	memberIndexes     map[ident.Member]uint32
+	witnessSetIndexes map[string]uint32
+}
+
+func (e *taskEncoder) internMember(member ident.Member) uint32 {
+	index, found := e.memberIndexes[member]
+	if !found {
+		index = uint32(len(e.list.Members))
+		e.memberIndexes[member] = index
+		e.list.Members = append(e.list.Members, encodeRequiredMember(member))
+	}
+	return index
+}
+
+func (e *taskEncoder) internWitnessSet(members []ident.Member) uint32 {
+	memberIndexes := make([]uint32, len(members))
+	key := make([]byte, 0, 64)
+	for index, member := range members {
+		memberIndexes[index] = e.internMember(member)
+		key = binary.LittleEndian.AppendUint32(key, memberIndexes[index])
+	}
+	index, found := e.witnessSetIndexes[string(key)]
+	if !found {
+		index = uint32(len(e.list.WitnessSets))
+		e.witnessSetIndexes[string(key)] = index
+		e.list.WitnessSets = append(e.list.WitnessSets, &controlstatepb.TaskList_WitnessSet{MemberIndexes: memberIndexes})
+	}
+	return index
+}
+
+// DecodeTasks is the inverse of EncodeTasks.
+func DecodeTasks(list *controlstatepb.TaskList) ([]*Task, error) {
+	members := ident.DecodeMembers(list.GetMembers())
+	witnessSets := make([][]ident.Member, len(list.GetWitnessSets()))
+	for setIndex, set := range list.GetWitnessSets() {
+		if count := len(set.GetMemberIndexes()); count > 0 {
+			witnessSets[setIndex] = make([]ident.Member, count)
+		}
+		for index, memberIndex := range set.GetMemberIndexes() {
+			if memberIndex >= uint32(len(members)) {
+				return nil, fmt.Errorf("decode tasks: member index %d exceeds member count %d", memberIndex, len(members))
+			}
+			witnessSets[setIndex][index] = members[memberIndex]
+		}
+	}
+	tasks := make([]*Task, len(list.GetTasks()))
+	for index, task := range list.GetTasks() {
+		if task.GetOwnerIndex() >= uint32(len(members)) || task.GetWitnessSetIndex() >= uint32(len(witnessSets)) {
+			return nil, fmt.Errorf("decode tasks: owner index %d or witness set index %d is out of range",
+				task.GetOwnerIndex(), task.GetWitnessSetIndex())
+		}
+		tasks[index] = &Task{
+			ID:           ident.TaskID(task.GetId()),
+			Owner:        members[task.GetOwnerIndex()],
+			Epoch:        task.GetEpoch(),
+			Standby:      task.GetStandby(),
+			MoveID:       task.GetMoveId(),
+			KiBPerSecond: task.GetKibPerSecond(),
+			Witnesses:    WitnessSet{Generation: task.GetWitnessGeneration(), Members: witnessSets[task.GetWitnessSetIndex()]},
+			Version:      task.GetVersion(),
+		}
+	}
+	return tasks, nil
+}

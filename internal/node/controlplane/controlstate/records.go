@@ -1,0 +1,119 @@
+// Package controlstate is the replicated state machine of the control plane: the records of nodes, pipelines and
+// tasks, and the operations that change them.
+//
+// Consensus orders two requests only if their conflict keys overlap; all others execute in different orders on
+// different nodes. An operation may therefore depend only on the records that its keys name, and the state holds no
+// global counter. The configuration changes only at a barrier, which is ordered against everything.
+package controlstate
+
+import (
+	"cmp"
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// NodeStatus is a node's standing in the cluster. A removed node has no record.
+type NodeStatus uint8
+
+const (
+	// NodeUp may be given any role.
+	NodeUp NodeStatus = iota
+	// NodeDraining is running, and gives up its roles.
+	NodeDraining
+	// NodeDown was declared failed. If it is running, it joins again.
+	NodeDown
+)
+
+func (s NodeStatus) String() string {
+	return [...]string{NodeUp: "up", NodeDraining: "draining", NodeDown: "down"}[s]
+}
+
+// Node is the immutable record of a member.
+type Node struct {
+	Member      ident.Member
+	Address     string
+	APIAddress  string
+	Zone        string
+	Labels      map[string]string
+	CPU         float64
+	MemoryBytes int64
+	DiskLimit   int64
+	Handlers    []string
+	Status      NodeStatus
+	// JoinCount counts the joins under this name since the record was created. It keeps a delayed MarkDown from
+	// affecting a later join of the same incarnation.
+	JoinCount uint64
+	// Version counts the changes of this record.
+	Version uint64
+}
+
+// Pipeline is the immutable record of a submitted pipeline.
+type Pipeline struct {
+	ID   ident.PipelineID
+	Spec *furrowv1.PipelineSpec
+	// Revision starts at 1 and is raised by UpdatePipeline.
+	Revision uint64
+	IsPaused bool
+	// Version counts the changes of this record.
+	Version uint64
+}
+
+// WitnessSet names the nodes that store the manifest of a task's log.
+type WitnessSet struct {
+	// Generation is 0 until the log has been created.
+	Generation uint64
+	// Members is shared between records.
+	Members []ident.Member
+}
+
+// Task is the immutable record of one partition of a stage.
+type Task struct {
+	ID ident.TaskID
+	// Owner is zero while the task is unplaced.
+	Owner ident.Member
+	// Epoch is the fencing token: 0 until the first Assign, and raised by each. Its high 32 bits are the cluster
+	// generation at that Assign.
+	Epoch     uint64
+	Standby   string
+	Witnesses WitnessSet
+	// KiBPerSecond is the rate at which the task's log grows, as its owner last reported it. See Load.
+	KiBPerSecond uint32
+	// MoveID identifies the planned move that chose Standby. It is 0 if none did.
+	MoveID uint32
+	// Version counts the changes of this record.
+	Version uint64
+}
+
+// The bounds of Task.Load.
+const (
+	// MinLoad is the load of an idle or unmeasured task. It covers the costs that do not depend on the rate.
+	MinLoad = 16
+	// MaxLoad is the load of a task that deserves a node of its own.
+	MaxLoad = 32 * MinLoad
+)
+
+// Load returns the task's weight for placement, in KiB per second.
+func (t *Task) Load() int { return int(min(max(t.KiBPerSecond, MinLoad), MaxLoad)) }
+
+// Change names the records that were created, changed or deleted, sorted and without duplicates.
+type Change struct {
+	Nodes     []string
+	Pipelines []ident.PipelineID
+	Tasks     []ident.TaskID
+	// Tokens holds the ids of revoked API tokens.
+	Tokens []string
+	// Voters is set when the configuration epoch changed, even if the voters stayed the same.
+	Voters bool
+}
+
+// IsEmpty reports whether nothing changed.
+func (c Change) IsEmpty() bool {
+	return len(c.Nodes) == 0 && len(c.Pipelines) == 0 && len(c.Tasks) == 0 && len(c.Tokens) == 0 && !c.Voters
+}
+
+func sortUnique[T cmp.Ordered](values []T) []T {
+	slices.Sort(values)
+	return slices.Compact(values)
+}

@@ -1,0 +1,68 @@
+package controlstate
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// UpstreamTasks returns the tasks whose outputs the given task reads, sorted.
+func (s *State) UpstreamTasks(id ident.TaskID) []ident.TaskID {
+	return s.listAdjacentTasks(id, readsStage)
+}
+
+// DownstreamTasks returns the tasks that read the outputs of the given task, sorted.
+func (s *State) DownstreamTasks(id ident.TaskID) []ident.TaskID {
+	return s.listAdjacentTasks(id, func(own, other *furrowv1.StageSpec) bool { return readsStage(other, own) })
+}
+
+func (s *State) listAdjacentTasks(id ident.TaskID, isAdjacent func(own, other *furrowv1.StageSpec) bool) []ident.TaskID {
+	if _, found := s.Task(id); !found {
+		return nil
+	}
+	pipeline, _ := s.Pipeline(id.Pipeline())
+	own := pipeline.Spec.GetStages()[id.StageIndex()]
+	return pipeline.listTaskIDs(func(other *furrowv1.StageSpec) bool { return isAdjacent(own, other) })
+}
+
+func (p *Pipeline) listTaskIDs(isSelected func(*furrowv1.StageSpec) bool) []ident.TaskID {
+	var ids []ident.TaskID
+	for stageIndex, stage := range p.Spec.GetStages() {
+		if isSelected(stage) {
+			for partition := range countPartitions(stage) {
+				ids = append(ids, ident.NewTaskID(p.ID, stageIndex, partition))
+			}
+		}
+	}
+	return ids
+}
+
+func (p *Pipeline) listAllTaskIDs() []ident.TaskID {
+	return p.listTaskIDs(func(*furrowv1.StageSpec) bool { return true })
+}
+
+// isAddressable reports whether the pipeline has tasks, and each has its own TaskID. Package spec validates the rest
+// before a pipeline is proposed.
+func (p *Pipeline) isAddressable() bool {
+	stages := p.Spec.GetStages()
+	return p.ID != 0 && ident.NewTaskID(p.ID, 0, 0).Pipeline() == p.ID &&
+		len(stages) > 0 && len(stages) <= ident.MaxStages &&
+		!slices.ContainsFunc(stages, func(stage *furrowv1.StageSpec) bool {
+			return stage.GetParallelism() > ident.MaxParallelism
+		})
+}
+
+func readsStage(reader, source *furrowv1.StageSpec) bool {
+	return slices.Contains(reader.GetInputs(), source.GetName())
+}
+
+func countPartitions(stage *furrowv1.StageSpec) int { return int(max(1, stage.GetParallelism())) }
+
+func hasSameTopology(first, second *furrowv1.PipelineSpec) bool {
+	return first.GetName() == second.GetName() &&
+		slices.EqualFunc(first.GetStages(), second.GetStages(), func(a, b *furrowv1.StageSpec) bool {
+			return a.GetName() == b.GetName() && countPartitions(a) == countPartitions(b) &&
+				slices.Equal(a.GetInputs(), b.GetInputs())
+		})
+}

@@ -1,0 +1,50 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+)
+
+const (
+	auditInterval = 2 * time.Second
+	// auditTimeoutFactor is the number of timeouts for which an audit may go unanswered. It is generous because no
+	// observer agrees, and because a first contact needs a handshake.
+	auditTimeoutFactor = 3
+)
+
+// auditIfDue probes the nodes whose first decider is this node, and all voters, since those that audit each other
+// may fail together. This finds a node that failed before its first heartbeat or together with its observers, and
+// one that still sends heartbeats but receives nothing.
+func (d *decider) auditIfDue(now time.Duration) {
+	if now < d.nextAuditAt {
+		return
+	}
+	d.nextAuditAt = now + auditInterval
+	d.timing.updateLearnedTimeout(now)
+	if !d.isVoter() {
+		return
+	}
+	for _, node := range d.state.Nodes() {
+		if node.Status == controlstate.NodeDown || node.Member.Name == d.env.Self.Name {
+			continue
+		}
+		if slices.Contains(d.state.Voters(), node.Member) || slices.Contains(listDeciders(d.state, node.Member.Name, 1), d.env.Self.Name) {
+			d.openInvestigation(node, now)
+		}
+	}
+}
+
+// reportUnansweredAudit makes this node the accuser of a suspect that no observer reports. The verdict is left to
+// other voters, so that one bad link evicts nobody. Of a majority of the others, one is running if there is a quorum.
+func (d *decider) reportUnansweredAudit(current *investigation, now time.Duration, limits thresholds) {
+	silence := now - current.openedAt
+	if current.phase >= phaseDecided || silence < auditTimeoutFactor*limits.timeout || now < current.nextReportAt ||
+		!d.majority.isConfirmed(now) {
+		return
+	}
+	current.nextReportAt = now + reportInterval - probeInterval/2
+	suspect := current.node.Member
+	sendDatagram(d.env, newReport(suspect, silence, 0), listDeciders(d.state, suspect.Name, len(d.state.Voters())/2+2)...)
+}

@@ -1,0 +1,239 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector/detectorpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// A node that has just restarted votes mainly when most of the fleet has restarted too. Every node is then busy with
+// handshakes and recovery, and each false verdict adds to the load of the others. So for restartPeriod, such a voter
+// waits for at least restartTimeout.
+const (
+	restartPeriod  = 20 * time.Second
+	restartTimeout = 1200 * time.Millisecond
+)
+
+// decider investigates the suspects that are reported to this node while it is a voter.
+type decider struct {
+	env       platform.Env
+	state     *controlstate.State
+	timing    *timing
+	health    *healthTable
+	majority  majorityCheck
+	listeners []func(Verdict)
+
+	investigations []*investigation
+	// alarm is pending only while there are investigations.
+	alarm       *platform.Alarm
+	nextAuditAt time.Duration
+	startedAt   time.Duration
+}
+
+func newDecider(env platform.Env, state *controlstate.State, timing *timing, health *healthTable) *decider {
+	d := &decider{env: env, state: state, timing: timing, health: health, startedAt: env.Clock.Now()}
+	d.majority = majorityCheck{env: env, state: state, timing: timing}
+	d.alarm = platform.NewAlarm(env.Clock, d.advanceInvestigations)
+	d.nextAuditAt = env.Clock.Now() + auditInterval + time.Duration(env.Random.Int64N(int64(auditInterval)))
+	return d
+}
+
+func (d *decider) isVoter() bool { return slices.Contains(d.state.Voters(), d.env.Self) }
+
+func (d *decider) getThresholds() thresholds {
+	timeout := d.timing.getTimeout()
+	return thresholds{
+		timeout:          timeout,
+		suspicionTimeout: min(d.timing.getBaseline(), timeout) / 2,
+		responseTime:     d.timing.getResponseTime(),
+		reportLifetime:   2*reportInterval + probeInterval + d.timing.getJitterAllowance(),
+	}
+}
+
+func (d *decider) findInvestigation(name string) *investigation {
+	for _, candidate := range d.investigations {
+		if candidate.node.Member.Name == name {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// openInvestigation returns the investigation of this join of node, and creates it if there is none.
+func (d *decider) openInvestigation(node *controlstate.Node, now time.Duration) *investigation {
+	current := d.findInvestigation(node.Member.Name)
+	if current == nil {
+		current = &investigation{}
+		d.investigations = append(d.investigations, current)
+	} else if isSameJoin(current.node, node) {
+		return current
+	}
+	rank := max(0, slices.Index(RankVoters(d.state, node.Member.Name), d.env.Self.Name))
+	*current = investigation{node: node, rank: rank, openedAt: now, nextProbeAt: now, nextReportAt: now}
+	d.alarm.FireWithin(probeInterval)
+	return current
+}
+
+func (d *decider) handleReport(from ident.Member, report *detectorpb.Report) {
+	suspect := ident.DecodeMember(report.GetSuspect())
+	if !d.isVoter() || suspect.Name == d.env.Self.Name || !d.state.IsLive(suspect) {
+		return
+	}
+	now, limits := d.env.Clock.Now(), d.getThresholds()
+	node, _ := d.state.Node(suspect.Name)
+	current := d.openInvestigation(node, now)
+	// Overestimating the transit time would overestimate the silence.
+	transitTime := min(d.env.Network.RoundTripTime(""), d.env.Network.RoundTripTime(from.Name)) / 2
+	if from == d.env.Self {
+		transitTime = 0
+	}
+	heardAt := now - transitTime - decodeMilliseconds(report.GetSilenceMs())
+	current.addAccusation(accusation{accuser: from.Name, receivedAt: now, heardAt: heardAt})
+	current.observerCount = max(current.observerCount, int(min(report.GetObserverCount(), maxObserverCount)))
+	if from != d.env.Self || len(d.state.Voters()) == 1 { // A sole voter may have nobody to agree with.
+		current.recordRemoteReport(now, limits)
+	}
+	d.advanceInvestigation(current, now, limits)
+}
+
+func (d *decider) handleRefutation(suspect ident.Member) {
+	if current := d.findInvestigation(suspect.Name); current != nil && current.node.Member == suspect {
+		d.refuteInvestigation(current)
+	}
+}
+
+func (d *decider) handleProbeReply(from ident.Member, reply *detectorpb.ProbeReply) {
+	d.majority.recordReply(from.Name, d.env.Clock.Now())
+	current := d.findInvestigation(from.Name)
+	switch {
+	case current == nil:
+	case from != current.node.Member:
+		if reply.GetIncarnation() == current.node.Member.Incarnation && current.phase < phaseDecided {
+			d.reachVerdict(current) // The node has restarted, so the probed incarnation has ended.
+		}
+	case len(current.accusations) == 0: // An audit was answered.
+		d.investigations = slices.DeleteFunc(d.investigations, func(i *investigation) bool { return i == current })
+	default:
+		d.forwardRefutation(current)
+		d.refuteInvestigation(current)
+	}
+}
+
+// forwardRefutation informs the other voters that received the reports, which may have no link to the suspect.
+func (d *decider) forwardRefutation(current *investigation) {
+	recipientCount := deciderCount
+	if isAudit := current.observerCount == 0; isAudit || current.rank >= deciderCount {
+		recipientCount = len(d.state.Voters())
+	}
+	suspect := current.node.Member
+	isSelf := func(name string) bool { return name == d.env.Self.Name }
+	sendDatagram(d.env, newRefutation(suspect), slices.DeleteFunc(listDeciders(d.state, suspect.Name, recipientCount), isSelf)...)
+}
+
+func (d *decider) advanceInvestigations() {
+	now, limits := d.env.Clock.Now(), d.getThresholds()
+	if !d.isVoter() || d.majority.hasFailed(now) {
+		d.investigations = nil // Silence proves nothing to a node that may itself be cut off.
+	}
+	d.investigations = slices.DeleteFunc(d.investigations, func(i *investigation) bool {
+		if i.phase >= phaseDecided {
+			return now >= i.closeAt
+		}
+		return !d.state.IsLive(i.node.Member)
+	})
+	needsMajority := false
+	for _, current := range d.investigations {
+		d.advanceInvestigation(current, now, limits)
+		needsMajority = needsMajority || current.phase == phaseSuspected ||
+			current.phase == phaseOpen && now-current.openedAt > limits.timeout
+	}
+	if needsMajority {
+		d.majority.probeIfDue(now)
+	} else {
+		d.majority.stop()
+	}
+	if len(d.investigations) > 0 {
+		d.alarm.Reset(probeInterval)
+	}
+}
+
+func (d *decider) advanceInvestigation(current *investigation, now time.Duration, limits thresholds) {
+	if current.phase == phaseRefuted {
+		return
+	}
+	if current.phase == phaseOpen && current.supportsSuspicion(now, limits) {
+		current.phase = phaseSuspected
+		d.env.Logger.Info("node suspected", "node", current.node.Member.Name)
+		d.majority.probeIfDue(now)
+		d.announceHealth(current, Suspected)
+	}
+	if current.phase == phaseSuspected && current.supportsVerdict(now, limits) && !d.mayBeRecovering(current, now) && d.majority.isConfirmed(now) {
+		d.reachVerdict(current)
+	}
+	d.reportUnansweredAudit(current, now, limits)
+	if now >= current.nextProbeAt {
+		// Probes are sent when the alarm fires. The slack of half an interval keeps timer noise from skipping one.
+		current.nextProbeAt = now + max(probeInterval, limits.timeout/maxProbesPerTimeout) - probeInterval/2
+		if current.phase == phaseDecided || !current.isAccusedNow(now, limits) {
+			current.nextProbeAt = now + max(reportInterval, limits.responseTime*3/2)
+		}
+		sendDatagram(d.env, newProbe(current.node.Member, d.timing.learnedTimeout), current.node.Member.Name)
+	}
+}
+
+// mayBeRecovering is false for a suspect that an audit has found, which has sent no heartbeat since the restart.
+func (d *decider) mayBeRecovering(current *investigation, now time.Duration) bool {
+	own, found := d.state.Node(d.env.Self.Name)
+	return found && own.JoinCount > 1 && now-d.startedAt < restartPeriod &&
+		current.observerCount > 0 && current.getSilence(now) < restartTimeout
+}
+
+func (d *decider) reachVerdict(current *investigation) {
+	name := current.node.Member.Name
+	verdict := Verdict{Node: current.node, IsDuplicate: d.health.getHealth(name) == Failed}
+	current.phase, current.closeAt = phaseDecided, d.env.Clock.Now()+d.timing.getTimeout()
+	d.env.Logger.Info("node failed", "node", name)
+	d.announceHealth(current, Failed)
+	for _, listener := range d.listeners {
+		listener(verdict)
+	}
+}
+
+func (d *decider) refuteInvestigation(current *investigation) {
+	now, limits := d.env.Clock.Now(), d.getThresholds()
+	if current.phase == phaseRefuted {
+		return
+	}
+	// If the reports were interrupted, the silence may be this node's own.
+	if current.phase == phaseDecided || current.phase == phaseSuspected && current.isAccusedNow(now, limits) {
+		d.timing.recordSilence(silenceSample{name: current.node.Member.Name, duration: current.getSilence(now), endedAt: now})
+	}
+	if current.phase != phaseOpen {
+		d.announceHealth(current, Alive)
+	}
+	current.phase, current.closeAt = phaseRefuted, now+maxHeartbeatPeriod+limits.responseTime
+}
+
+// announceHealth sends a notice to this node and to those that depend on the suspect.
+func (d *decider) announceHealth(current *investigation, health Health) {
+	suspect := current.node
+	notice := &detectorpb.Notice{Member: suspect.Member.Encode(), JoinCount: suspect.JoinCount, Health: uint32(health)}
+	envelope := &detectorpb.Envelope{Message: &detectorpb.Envelope_Notice{Notice: notice}}
+	dependents := listDependents(d.state, suspect.Member.Name, current.phase == phaseDecided)
+	slices.Sort(dependents)
+	// Every decider announces a suspicion, which makes up for loss. Normally only the first announces the verdict.
+	class := platform.ClassHeartbeat
+	if health == Failed {
+		class = platform.ClassUrgent
+	}
+	for _, name := range slices.Compact(dependents) {
+		if name != suspect.Member.Name && name != d.env.Self.Name && d.health.getHealth(name) != Failed {
+			d.env.Network.Send(name, platform.ServiceDetector, class, envelope)
+		}
+	}
+	d.health.handleNotice(notice)
+}

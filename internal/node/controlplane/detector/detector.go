@@ -1,0 +1,127 @@
+// Package detector decides which nodes have failed, soon after the longest usual radio fade would have ended.
+//
+// Every node sends heartbeats to a few observers in turn. An observer that misses two reports the silence to the
+// node's deciders, which are three of the voters. A decider probes the suspect, and reaches a verdict when the
+// silence outlasts the timeout, the reports keep arriving, nobody has heard the suspect, and the decider itself
+// hears a majority of the voters. It sends notices to the nodes that depend on the suspect. A slow audit by the
+// voters finds the nodes that no observer reports.
+//
+// No safety property depends on a verdict being right.
+package detector
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector/detectorpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// Control is the part of control.Service that the detector uses.
+type Control interface {
+	State() *controlstate.State
+	Watch(listener func(controlstate.Change))
+}
+
+// Verdict is this node's decision that another node has failed.
+type Verdict struct {
+	// Node is the record of the join that failed.
+	Node *controlstate.Node
+	// IsDuplicate is set if a decider has announced the same verdict before, and is presumably acting on it.
+	IsDuplicate bool
+}
+
+// Detector is one node's part of the failure detector.
+type Detector struct {
+	env      platform.Env
+	timing   *timing
+	health   *healthTable
+	sender   *heartbeatSender
+	observer *observer
+	decider  *decider
+
+	// ticker is the only timer of a node that investigates no suspect.
+	ticker     *platform.Alarm
+	nextTickAt time.Duration
+}
+
+// New starts the detector.
+func New(env platform.Env, control Control) *Detector {
+	state := control.State()
+	d := &Detector{env: env, timing: newTiming(env), health: newHealthTable(env.Clock, state)}
+	d.sender = newHeartbeatSender(env, state)
+	d.observer = &observer{env: env, state: state, timing: d.timing}
+	d.decider = newDecider(env, state, d.timing, d.health)
+
+	control.Watch(d.handleChange)
+	platform.HandleMessages(env, platform.ServiceDetector, d.handleMessage)
+	d.ticker = platform.NewAlarm(env.Clock, d.runTick)
+	d.scheduleTick(env.Clock.Now() + time.Duration(env.Random.Int64N(int64(heartbeatInterval))))
+	return d
+}
+
+// Health returns what this node knows about the named node. A node receives notices only about the nodes that its
+// tasks and standbys depend on; it learns of other failures from the control state.
+func (d *Detector) Health(name string) Health { return d.health.getHealth(name) }
+
+// Watch adds a listener for changes of Health.
+func (d *Detector) Watch(listener func(name string, health Health)) {
+	d.health.listeners = append(d.health.listeners, listener)
+}
+
+// WatchVerdicts adds a listener for the verdicts that this node reaches as a decider. A verdict is repeated every
+// few seconds while its node stays silent and is not Down.
+func (d *Detector) WatchVerdicts(listener func(Verdict)) {
+	d.decider.listeners = append(d.decider.listeners, listener)
+}
+
+// FollowerTimeout returns how long an owner waits for a follower's acknowledgement before it replaces the follower:
+// the longest usual fade, a round trip to notice its end, and one to retransmit.
+func (d *Detector) FollowerTimeout() time.Duration {
+	return d.timing.getTimeout() + 2*d.timing.getResponseTime()
+}
+
+func (d *Detector) scheduleTick(deadline time.Duration) {
+	d.nextTickAt = deadline
+	d.ticker.Reset(deadline - d.env.Clock.Now())
+}
+
+func (d *Detector) runTick() {
+	now := d.env.Clock.Now()
+	if now-d.nextTickAt > 2*heartbeatInterval {
+		d.observer.holdReports(now)
+		d.timing.recordTickDelay(now-d.nextTickAt, now)
+		d.nextTickAt = now
+	}
+	d.scheduleTick(d.nextTickAt + heartbeatInterval)
+	d.sender.sendHeartbeat(now)
+	d.observer.reportSilences(now)
+	d.decider.auditIfDue(now)
+}
+
+func (d *Detector) handleChange(change controlstate.Change) {
+	for _, name := range change.Nodes {
+		d.sender.isChoiceStale = true
+		d.health.publishHealth(name)
+	}
+}
+
+func (d *Detector) handleMessage(from ident.Member, envelope *detectorpb.Envelope) {
+	switch message := envelope.GetMessage().(type) {
+	case *detectorpb.Envelope_Heartbeat:
+		d.observer.handleHeartbeat(from, message.Heartbeat)
+	case *detectorpb.Envelope_Report:
+		d.decider.handleReport(from, message.Report)
+	case *detectorpb.Envelope_Refutation:
+		d.decider.handleRefutation(ident.DecodeMember(message.Refutation.GetSuspect()))
+	case *detectorpb.Envelope_Probe:
+		timeout := decodeMilliseconds(message.Probe.GetLearnedTimeoutMs())
+		d.timing.recordAdvertisement(advertisement{voter: from.Name, timeout: timeout, receivedAt: d.env.Clock.Now()})
+		sendDatagram(d.env, newProbeReply(message.Probe), from.Name)
+	case *detectorpb.Envelope_ProbeReply:
+		d.decider.handleProbeReply(from, message.ProbeReply)
+	case *detectorpb.Envelope_Notice:
+		d.health.handleNotice(message.Notice)
+	}
+}

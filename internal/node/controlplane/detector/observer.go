@@ -1,0 +1,111 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector/detectorpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// maxHeartbeatPeriod is the longest time between two heartbeats to the same observer.
+	maxHeartbeatPeriod = maxObserverCount * heartbeatInterval
+	// reportInterval separates two reports of one accuser about one suspect.
+	reportInterval = 2 * heartbeatInterval
+)
+
+// subject is a node that sends its heartbeats to this one.
+type subject struct {
+	member        ident.Member
+	observerCount int
+	heardAt       time.Duration
+	isReported    bool
+	nextReportAt  time.Duration
+}
+
+func (s *subject) getPeriod() time.Duration {
+	return time.Duration(s.observerCount) * heartbeatInterval
+}
+
+// observer reports the subjects that fall silent. It learns its subjects from their heartbeats, not from the control
+// state, so views that differ cause no reports.
+type observer struct {
+	env    platform.Env
+	state  *controlstate.State
+	timing *timing
+
+	subjects []*subject
+	// heardAt is the time of the last heartbeat of any subject.
+	heardAt         time.Duration
+	resumeReportsAt time.Duration
+}
+
+// holdReports gives every subject time for another heartbeat, after this node was unable to receive them.
+func (o *observer) holdReports(now time.Duration) {
+	o.resumeReportsAt = now + maxHeartbeatPeriod + o.timing.getJitterAllowance()
+}
+
+// isIsolated reports whether all of several subjects are silent, which is more likely this node's fault than theirs.
+func (o *observer) isIsolated(now time.Duration) bool {
+	return len(o.subjects) > 1 && now-o.heardAt > maxHeartbeatPeriod+heartbeatInterval+o.timing.getJitterAllowance()
+}
+
+func (o *observer) handleHeartbeat(from ident.Member, heartbeat *detectorpb.Heartbeat) {
+	now := o.env.Clock.Now()
+	if o.isIsolated(now) {
+		o.holdReports(now)
+	}
+	o.heardAt = now
+
+	index := slices.IndexFunc(o.subjects, func(s *subject) bool { return s.member == from })
+	if index < 0 {
+		index, o.subjects = len(o.subjects), append(o.subjects, &subject{})
+	} else {
+		o.timing.recordHeartbeatGap(now-o.subjects[index].heardAt, o.subjects[index].getPeriod())
+	}
+	sender := o.subjects[index]
+	if sender.isReported {
+		sendDatagram(o.env, newRefutation(from), listDeciders(o.state, from.Name, deciderCount)...)
+	}
+	observerCount := int(min(heartbeat.GetObserverCount(), maxObserverCount))
+	*sender = subject{member: from, observerCount: observerCount, heardAt: now}
+	// One missing heartbeat is ordinary packet loss; two are worth a report.
+	sender.nextReportAt = now + 2*sender.getPeriod() + o.timing.getJitterAllowance()
+	if observerCount == 0 {
+		o.subjects = slices.Delete(o.subjects, index, index+1)
+	}
+}
+
+func (o *observer) reportSilences(now time.Duration) {
+	o.subjects = slices.DeleteFunc(o.subjects, func(s *subject) bool { return now >= s.nextReportAt && o.isExpired(s, now) })
+	if now < o.resumeReportsAt || o.isIsolated(now) {
+		return
+	}
+	for _, silent := range o.subjects {
+		if now >= silent.nextReportAt {
+			o.reportSilence(silent, now)
+		}
+	}
+}
+
+// isExpired reports whether further reports about a silent subject are useless. If no verdict has fallen after
+// several timeouts, there is no quorum or only this link is down; the audit covers the subject from then on.
+func (o *observer) isExpired(silent *subject, now time.Duration) bool {
+	node, found := o.state.Node(silent.member.Name)
+	isDown := found && node.Member == silent.member && node.Status == controlstate.NodeDown
+	return isDown || now-silent.heardAt > 5*o.timing.getTimeout()
+}
+
+func (o *observer) reportSilence(silent *subject, now time.Duration) {
+	silence, recipientCount := now-silent.heardAt, deciderCount
+	if silence > silent.getPeriod()+2*o.timing.getTimeout() {
+		recipientCount = 2 * deciderCount // The deciders may have failed together with the subject.
+	}
+	// Reports are sent on ticks. The slack of half a tick keeps timer noise from skipping one.
+	silent.isReported, silent.nextReportAt = true, now+reportInterval-heartbeatInterval/2
+	report := newReport(silent.member, silence, silent.observerCount)
+	sendDatagram(o.env, report, listDeciders(o.state, silent.member.Name, recipientCount)...)
+}

@@ -1,0 +1,95 @@
+package detector
+
+import (
+	"cmp"
+	"slices"
+
+	"furrow.example/furrow/internal/base/rendezvous"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+)
+
+const (
+	maxObserverCount = 4
+	deciderCount     = 3
+)
+
+// RankVoters returns the names of the live voters in the order in which they act on subject, which is a node's name
+// or any other key. A voter never acts on itself.
+func RankVoters(state *controlstate.State, subject string) []string {
+	names := make([]string, 0, len(state.Voters()))
+	for _, voter := range state.Voters() {
+		if voter.Name != subject && state.IsLive(voter) {
+			names = append(names, voter.Name)
+		}
+	}
+	key := rendezvous.NewKey("deciders", subject)
+	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(key.Score(a), key.Score(b)) })
+	return names
+}
+
+// listDeciders returns the first count voters that act on the suspect.
+func listDeciders(state *controlstate.State, suspect string, count int) []string {
+	names := RankVoters(state, suspect)
+	return names[:min(count, len(names))]
+}
+
+// chooseObservers returns the observers of the named node, each in another zone where possible. The choice depends
+// only on the membership, so nodes that joined early collect no more subjects than others.
+func chooseObservers(state *controlstate.State, name string) []ident.Member {
+	own, found := state.Node(name)
+	if !found {
+		return nil
+	}
+	key := rendezvous.NewKey("observers", name)
+	// The node's own zone fails together with it, so it comes after every other zone.
+	zoneUseCounts := map[string]int{own.Zone: maxObserverCount}
+	var observers []ident.Member
+	for range maxObserverCount {
+		var best *controlstate.Node
+		var bestUseCount int
+		var bestScore uint64
+		for _, node := range state.Nodes() {
+			if node == own || node.Status == controlstate.NodeDown || slices.Contains(observers, node.Member) {
+				continue
+			}
+			useCount, score := zoneUseCounts[node.Zone], key.Score(node.Member.Name)
+			if best == nil || cmp.Or(cmp.Compare(useCount, bestUseCount), cmp.Compare(score, bestScore)) < 0 {
+				best, bestUseCount, bestScore = node, useCount, score
+			}
+		}
+		if best == nil {
+			break
+		}
+		observers = append(observers, best.Member)
+		zoneUseCounts[best.Zone]++
+	}
+	return observers
+}
+
+// listDependents returns the nodes that react to the health of the named node, unsorted and with duplicates: the
+// standbys of its tasks, the voters, which must neither repeat the verdict nor assign tasks to it, and, if it has
+// failed, the owners of its tasks' neighbors and of the tasks whose standby it is.
+func listDependents(state *controlstate.State, name string, hasFailed bool) []string {
+	var names []string
+	for _, task := range state.TasksOwnedBy(name) {
+		names = append(names, task.Standby)
+	}
+	for _, voter := range state.Voters() {
+		names = append(names, voter.Name)
+	}
+	if !hasFailed {
+		return names
+	}
+	for _, task := range state.TasksOwnedBy(name) {
+		for _, id := range slices.Concat(state.UpstreamTasks(task.ID), state.DownstreamTasks(task.ID)) {
+			if neighbor, found := state.Task(id); found {
+				names = append(names, neighbor.Owner.Name)
+			}
+		}
+	}
+	for _, task := range state.TasksWithStandby(name) {
+		names = append(names, task.Owner.Name)
+	}
+	return names
+}

@@ -1,0 +1,119 @@
+package epaxos
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/node/controlplane/epaxos/epaxospb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// maxPostponedRounds bounds how long the owner of a ballot can postpone recovery by answering. It may be able to
+	// reach this voter but no quorum.
+	maxPostponedRounds = 48
+	// maxBackoffRounds bounds the random delay that separates competing recoveries.
+	maxBackoffRounds = 16
+	// Each recovery of an instance doubles the timeout of the next inquiry, up to maxInquiryDoublings times. Voters that
+	// are too busy to answer in time would otherwise abort each other's recoveries without end.
+	maxInquiryDoublings = 4
+	// stallCheckCount consecutive checks, half a round apart, outlast a commit on the slow path.
+	stallCheckCount = 6
+)
+
+// stall times another voter's attempt to decide an instance.
+type stall struct {
+	startedAt time.Duration
+	// heardAt is when the owner of the ballot last showed that it is working on the instance.
+	heardAt time.Duration
+	backoff time.Duration
+	// recoverAt is zero unless an inquiry is unanswered.
+	recoverAt time.Duration
+}
+
+// monitor decides when this voter recovers an instance. Recovery usually aborts the command of a live coordinator,
+// so the monitor first sends an inquiry to the owner of the promised ballot, and recovers only if none is answered.
+// That also fetches a lost Commit. The alarm runs only while some known instance is uncommitted.
+type monitor struct {
+	replica *replica
+	alarm   *platform.Alarm
+	// checkCount counts the consecutive checks that have found an uncommitted instance.
+	checkCount int
+}
+
+func newMonitor(r *replica) *monitor {
+	m := &monitor{replica: r}
+	m.alarm = platform.NewAlarm(r.env.Clock, m.checkInstances)
+	return m
+}
+
+// schedule must be called after each event that may have made an instance known.
+func (m *monitor) schedule() {
+	if r := m.replica; r.isVoting && !m.alarm.IsPending() && !r.log.committed.containsAll(r.log.known) {
+		m.alarm.Reset(0)
+	}
+}
+
+func (m *monitor) checkInstances() {
+	uncommitted := m.replica.log.listUncommitted()
+	if len(uncommitted) == 0 {
+		m.checkCount = 0
+		return
+	}
+	if m.checkCount++; m.checkCount%stallCheckCount == 0 {
+		m.replica.owner.handleStall()
+	}
+	round, isBlocked := estimateRound(m.replica.env), m.isOwnCommandBlocked()
+	m.alarm.Reset(round / 2)
+	for _, pending := range uncommitted {
+		if pending.attempt == nil {
+			m.checkInstance(pending, round, isBlocked)
+		}
+	}
+}
+
+func (m *monitor) checkInstance(target *instance, round time.Duration, isBlocked bool) {
+	r, now := m.replica, m.replica.env.Clock.Now()
+	if target.stall == nil {
+		maxBackoff := round * time.Duration(min(2*target.promisedBallot.counter, maxBackoffRounds))
+		backoff := time.Duration(r.env.Random.Int64N(int64(maxBackoff) + 1))
+		target.stall = &stall{startedAt: now, heardAt: now, backoff: backoff}
+	}
+	owner := target.promisedBallot.voter
+	if target.promisedBallot.isInitial() {
+		owner = target.id.Coordinator
+	}
+	// The voters act one round apart, starting after the owner, so that usually only one recovers. A voter whose own
+	// command cannot execute acts first.
+	rank := (r.self.index - owner + len(r.config.Voters)) % len(r.config.Voters)
+	if isBlocked {
+		rank = 0
+	}
+
+	switch timing := target.stall; {
+	case timing.recoverAt == 0 && now >= timing.heardAt+timing.backoff+round*time.Duration(1+rank):
+		timeout := estimateRoundTo(r.env, r.config.Voters[owner].Name) * 3 / 2
+		timing.recoverAt = now + timeout<<min(target.promisedBallot.counter, maxInquiryDoublings)
+		r.sendMessage(owner, target.newMessage(epaxospb.Kind_KIND_INQUIRE))
+	case timing.recoverAt != 0 && now >= timing.recoverAt:
+		r.beginRecovery(target)
+	}
+}
+
+// isOwnCommandBlocked reports whether an instance of this voter is committed but waits for a dependency.
+func (m *monitor) isOwnCommandBlocked() bool {
+	log, self := m.replica.log, m.replica.self.index
+	for offset := range uint64(proposalWindow) {
+		if own := log.findCommitted(InstanceID{self, log.executed[self] + 1 + offset}); own != nil && !own.isExecuted {
+			return true
+		}
+	}
+	return false
+}
+
+// postponeRecovery records that another voter is working on target.
+func (m *monitor) postponeRecovery(target *instance) {
+	env := m.replica.env
+	if target.stall != nil && env.Clock.Now() < target.stall.startedAt+maxPostponedRounds*estimateRound(env) {
+		target.stall.heardAt, target.stall.recoverAt = env.Clock.Now(), 0
+	}
+}

@@ -1,0 +1,116 @@
+package epaxos
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/epaxos/epaxospb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// CheckQuorum reports whether a quorum of voters answers within timeout. Two of three count, although they first wait
+// for the third. It proposes nothing, and works on any node that knows a configuration.
+func (g *Group) CheckQuorum(timeout time.Duration, done func(hasQuorum bool)) {
+	g.CountResponders(0, timeout, func(_ int, hasQuorum bool) { done(hasQuorum) })
+}
+
+// CountResponders is CheckQuorum that also waits for minCount voters.
+func (g *Group) CountResponders(minCount int, timeout time.Duration, done func(responderCount int, hasQuorum bool)) {
+	isSufficient := func(result *probeResult) bool { return result.hasQuorum() && len(result.replies) >= minCount }
+	g.beginProbe(g.Config, timeout, isSufficient, func(result *probeResult) { done(len(result.replies), result.hasQuorum()) })
+}
+
+// probeAllVoters waits until all voters of config have answered, or timeout has passed.
+func (g *Group) probeAllVoters(config Config, timeout time.Duration, done func(*probeResult)) {
+	hasAllReplies := func(result *probeResult) bool { return len(result.replies) == len(config.Voters) }
+	g.beginProbe(func() Config { return config }, timeout, hasAllReplies, done)
+}
+
+// progress is the durable state of a voter at some time after the start of a probe.
+type progress struct {
+	member           ident.Member
+	committed, known prefixSet
+}
+
+// probeResult holds the replies of the voters of one configuration. It is the zero value until the first reply.
+type probeResult struct {
+	config     Config
+	responders tally
+	// replies is keyed by the index of the voter.
+	replies map[int]progress
+}
+
+func (r *probeResult) hasQuorum() bool {
+	sizes := newQuorums(len(r.config.Voters))
+	sizes.regular = sizes.majority
+	return len(r.replies) > 0 && sizes.isQuorum(r.responders)
+}
+
+// probe polls the voters of a configuration until their replies suffice or its deadline passes.
+type probe struct {
+	// getConfig returns that configuration. The result starts over when it changes.
+	getConfig                func() Config
+	result                   probeResult
+	isSufficient             func(*probeResult) bool
+	done                     func(*probeResult)
+	retransmission, deadline *platform.Alarm
+}
+
+func (g *Group) beginProbe(
+	getConfig func() Config, timeout time.Duration, isSufficient func(*probeResult) bool, done func(*probeResult),
+) {
+	// A random nonce excludes the replies to earlier incarnations.
+	nonce, retryCount := g.env.Random.Uint64(), 0
+	started := &probe{getConfig: getConfig, isSufficient: isSufficient, done: done}
+	broadcast := func() {
+		config, body := getConfig(), &epaxospb.Envelope_Probe{Probe: &epaxospb.Probe{Nonce: nonce}}
+		for _, member := range config.Voters {
+			g.sendMessage(member.Name, platform.ClassUrgent, &epaxospb.Envelope{Epoch: config.Epoch, Body: body})
+		}
+		started.retransmission.Reset(computeRetryInterval(g.env, retryCount))
+		retryCount++
+	}
+	started.retransmission = platform.NewAlarm(g.env.Clock, broadcast)
+	started.deadline = platform.NewAlarm(g.env.Clock, func() { g.endProbe(nonce) })
+	started.deadline.Reset(timeout)
+	g.probes[nonce] = started
+	broadcast()
+}
+
+func (g *Group) endProbe(nonce uint64) {
+	ended := g.probes[nonce]
+	delete(g.probes, nonce)
+	ended.retransmission.Stop()
+	ended.deadline.Stop()
+	ended.done(&ended.result)
+}
+
+func (g *Group) answerProbe(to string, request *epaxospb.Probe) {
+	log := g.replica.log
+	reply := &epaxospb.ProbeReply{Nonce: request.GetNonce(), Committed: slices.Clone(log.committed), Known: slices.Clone(log.known)}
+	envelope := &epaxospb.Envelope{Epoch: log.epoch, Body: &epaxospb.Envelope_ProbeReply{ProbeReply: reply}}
+	g.env.Store.Sync(func() { g.sendMessage(to, platform.ClassUrgent, envelope) })
+}
+
+func (g *Group) handleProbeReply(sender ident.Member, epoch uint64, reply *epaxospb.ProbeReply) {
+	current := g.probes[reply.GetNonce()]
+	if current == nil {
+		return
+	}
+	config := current.getConfig()
+	from, isVoter := config.findVoter(sender)
+	if epoch != config.Epoch || !isVoter ||
+		len(reply.GetCommitted()) != len(config.Voters) || len(reply.GetKnown()) != len(config.Voters) {
+		return
+	}
+	result := &current.result
+	if result.config.Epoch != epoch {
+		*result = probeResult{config: config, replies: map[int]progress{}}
+	}
+	result.responders.add(from)
+	result.replies[from.index] = progress{member: sender, committed: reply.GetCommitted(), known: reply.GetKnown()}
+	if current.isSufficient(result) {
+		g.endProbe(reply.GetNonce())
+	}
+}

@@ -1,0 +1,132 @@
+package epaxos
+
+import (
+	"maps"
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+)
+
+const (
+	// restartProbeRounds is how long a restarted voter waits for the other voters before it counts them as absent.
+	restartProbeRounds = 10
+	// restartPauseRounds separates its probes.
+	restartPauseRounds = 6
+)
+
+// restart runs on a restarted voter until its configuration ends.
+//
+// The voter's disk may be an old copy, so it does not vote while a quorum of unrestarted voters answers: those
+// can replace it. Otherwise it waits for an enlarged quorum, copies all commits of that quorum, and only then votes.
+// The only command that it proposes is a Reconfigure to the voters that answer, under their current incarnations.
+// A configuration thus resumes unattended after all of its voters have lost power.
+type restart struct {
+	group   *Group
+	replica *replica
+	// eligibleCount counts the probes after which this voter could have proposed the Reconfigure.
+	eligibleCount     int
+	hasSkippedIndexes bool
+	// nextVoters is not nil while a Reconfigure waits for the proposal window.
+	nextVoters []ident.Member
+}
+
+func newRestart(g *Group) *restart {
+	s := &restart{group: g, replica: g.replica}
+	g.env.Clock.AfterFunc(0, s.probeVoters)
+	return s
+}
+
+func (s *restart) probeVoters() {
+	g := s.group
+	if g.restart != s {
+		return
+	}
+	g.probeAllVoters(s.replica.config, restartProbeRounds*estimateRound(g.env), func(result *probeResult) {
+		if g.restart == s {
+			s.handleProbeResult(result)
+			g.env.Clock.AfterFunc(restartPauseRounds*estimateRound(g.env), s.probeVoters)
+		}
+	})
+}
+
+func (s *restart) handleProbeResult(result *probeResult) {
+	r := s.replica
+	s.nextVoters = nil
+	if result.responders.unrestarted.count() >= r.quorums.regular || !r.quorums.isQuorum(result.responders) || !s.mergeProgress(result) {
+		return
+	}
+	if !r.isVoting {
+		r.env.Logger.Info("voting as a restarted voter", "epoch", r.config.Epoch, "responders", len(result.replies))
+		r.counters.RestartActivations++
+		r.isVoting = true
+	}
+	r.monitor.schedule()
+
+	// The restarted voters propose one probe apart, in the order of the configuration, so that usually only one does.
+	var voters []ident.Member
+	rank := 0
+	for index, member := range r.config.Voters {
+		reply, hasReplied := result.replies[index]
+		if !hasReplied {
+			if len(result.replies) <= maxRollbacks { // The responders alone would not outlast maxRollbacks losses.
+				voters = append(voters, member)
+			}
+			continue
+		}
+		voters = append(voters, reply.member)
+		if index < r.self.index && !result.responders.unrestarted.contains(index) {
+			rank++
+		}
+	}
+	s.eligibleCount++
+	if s.eligibleCount > rank {
+		s.skipUsedIndexes()
+		s.nextVoters = voters
+		s.submitReconfigure()
+	}
+}
+
+// mergeProgress requests the commits of the responders. Once this voter has them all, it also adopts their knowledge
+// of the uncommitted instances.
+func (s *restart) mergeProgress(result *probeResult) (isCaughtUp bool) {
+	r := s.replica
+	requested, known := slices.Clone(r.log.committed), slices.Clone(r.log.known)
+	for _, index := range slices.Sorted(maps.Keys(result.replies)) {
+		reply := result.replies[index]
+		known.addAll(reply.known)
+		if !requested.containsAll(reply.committed) {
+			requested.addAll(reply.committed)
+			r.catchUp.sendStatus(index, true)
+		}
+	}
+	if !r.log.committed.containsAll(requested) || !r.log.isValidPrefixSet(known) {
+		return false
+	}
+	r.log.known = known
+	return true
+}
+
+// skipUsedIndexes moves this voter's next index beyond all that its earlier incarnations may have used. Whatever
+// they executed is known to the quorum just merged, and they proposed at most proposalWindow further. The skipped
+// instances must commit before the window admits a proposal, which extends the argument to later incarnations.
+func (s *restart) skipUsedIndexes() {
+	if s.hasSkippedIndexes {
+		return
+	}
+	s.hasSkippedIndexes = true
+	r := s.replica
+	r.log.known[r.self.index] += proposalWindow
+	for _, pending := range r.log.listUncommitted() {
+		if pending.attempt == nil {
+			r.beginRecovery(pending)
+		}
+	}
+	r.monitor.schedule()
+}
+
+func (s *restart) submitReconfigure() {
+	if s.nextVoters != nil && s.replica.canPropose() {
+		s.replica.proposeCommand(Command{Voters: s.nextVoters})
+		s.nextVoters = nil
+	}
+}

@@ -1,0 +1,116 @@
+package placement
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+)
+
+// The costs of an owner.
+const (
+	costOwnerNeighborZone  = 10 * controlstate.MinLoad
+	costOwnerPerSharedTask = 100 * controlstate.MinLoad
+	// standbyLoadDivisor discounts the roles that use mostly the downlink.
+	standbyLoadDivisor = 4
+)
+
+// ChooseOwner returns the node to which task should be assigned, or nil if none can run it. It prefers the nodes that
+// probably hold the task's log: the standby, a consumer's owner, and the restarted owner itself.
+func (p *Planner) ChooseOwner(task *controlstate.Task) *controlstate.Node {
+	for _, name := range p.listLikelyReplicas(task) {
+		if node, found := p.state.Node(name); found && node.Member != task.Owner && p.getCondition(name) != Failed && p.CanOwn(name, task) {
+			return node
+		}
+	}
+	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool { return node.Member != task.Owner }))
+}
+
+// ChooseLessLoadedOwner is ChooseEquallySpreadOwner among the stable nodes whose owned load is at most maxLoad.
+func (p *Planner) ChooseLessLoadedOwner(task *controlstate.Task, maxLoad int) *controlstate.Node {
+	return p.ChooseEquallySpreadOwner(task, func(name string) bool { return p.getCondition(name) == Stable && p.GetOwnedLoad(name) <= maxLoad })
+}
+
+// ChooseEquallySpreadOwner returns another allowed node on which task would be spread at least as well as now, or nil.
+// The task's owner must have a record.
+func (p *Planner) ChooseEquallySpreadOwner(task *controlstate.Task, isAllowed func(name string) bool) *controlstate.Node {
+	owner, _ := p.state.Node(task.Owner.Name)
+	rateConflict := p.newOwnerConflictRater(task)
+	currentConflict := rateConflict(owner)
+	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool {
+		return node != owner && isAllowed(node.Member.Name) && rateConflict(node) <= currentConflict
+	}))
+}
+
+// GetOwnedLoad returns the total load of the tasks of the named node, planned ones included.
+func (p *Planner) GetOwnedLoad(name string) int { return p.getLoad(name).owned }
+
+// GetStandbyLoad returns the total load of the tasks whose standby is the named node, planned ones included.
+func (p *Planner) GetStandbyLoad(name string) int { return p.getLoad(name).standby }
+
+// ComputeMeanLoad returns the mean of GetOwnedLoad over the nodes that are eligible for task.
+func (p *Planner) ComputeMeanLoad(task *controlstate.Task) float64 {
+	nodes, sum := p.listEligibleNodes(FindStage(p.state, task.ID)), 0
+	for _, node := range nodes {
+		sum += p.GetOwnedLoad(node.Member.Name)
+	}
+	return float64(sum) / float64(max(1, len(nodes)))
+}
+
+func (p *Planner) listLikelyReplicas(task *controlstate.Task) []string {
+	if task.Owner.IsZero() {
+		return nil
+	}
+	names := []string{task.Standby}
+	if p.state.IsLive(task.Owner) && p.getCondition(task.Owner.Name) != Failed {
+		return names // A planned move has the time to copy the log to a better node.
+	}
+	for _, id := range listConsumers(p.state, task.ID) {
+		consumer, _ := p.state.Task(id)
+		names = append(names, consumer.Owner.Name)
+	}
+	if node, found := p.state.Node(task.Owner.Name); found && node.Member.IsRestartOf(task.Owner) {
+		if !p.hasFleetRestarted(task) {
+			return append(names, task.Owner.Name)
+		}
+		// The standby has nothing prepared either, and this way no log of the fleet needs a repair.
+		return slices.Insert(names, 0, task.Owner.Name)
+	}
+	return names
+}
+
+// hasFleetRestarted takes the witnesses of task as a sample of the fleet.
+func (p *Planner) hasFleetRestarted(task *controlstate.Task) bool {
+	ended := slices.DeleteFunc(slices.Clone(task.Witnesses.Members), p.state.IsLive)
+	return 2*len(ended) > len(task.Witnesses.Members)
+}
+
+func (p *Planner) newOwnerSearch(task *controlstate.Task, isAllowed func(*controlstate.Node) bool) search {
+	stage, rateConflict := FindStage(p.state, task.ID), p.newOwnerConflictRater(task)
+	return search{task: task, role: "owner", rateNode: func(node *controlstate.Node) (rating, bool) {
+		if !isAllowed(node) || !p.hasCapacity(node, task, stage) {
+			return rating{}, false
+		}
+		load := p.getLoad(node.Member.Name)
+		return rating{rateConflict(node), load.owned + load.standby/standbyLoadDivisor}, true
+	}}
+}
+
+// newOwnerConflictRater returns the conflict cost of making a node the owner of task. The owner holds a replica of
+// each producer's log and each consumer's owner one of this log, so all of them belong in different zones.
+func (p *Planner) newOwnerConflictRater(task *controlstate.Task) func(*controlstate.Node) int {
+	var zones []string
+	for _, id := range p.listProducers(task.ID) {
+		zones = append(zones, p.listZones(p.Task(id).Owner.Name, p.Task(id).Standby)...)
+	}
+	for _, id := range listConsumers(p.state, task.ID) {
+		zones = append(zones, p.listZones(p.Task(id).Owner.Name)...)
+	}
+	ownerCounts := p.getOwnerCounts(task.ID.Pipeline())
+	return func(node *controlstate.Node) int {
+		sharedCount := ownerCounts[node.Member.Name]
+		if node.Member.Name == task.Owner.Name {
+			sharedCount--
+		}
+		return sharedCount*costOwnerPerSharedTask + costIf(slices.Contains(zones, node.Zone), costOwnerNeighborZone)
+	}
+}

@@ -1,0 +1,101 @@
+// Package placement chooses nodes for roles.
+//
+// A Planner chooses the owners and standbys that the scheduler proposes; it is a pure function of the control state.
+// A Policy chooses the followers and witnesses of this node's own logs; it needs no quorum and tolerates a stale view.
+//
+// Both spread the copies of a task over three zones, and otherwise prefer the nodes whose radios carry the least.
+package placement
+
+import (
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/platform"
+)
+
+// Control is the part of control.Service that a Policy uses.
+type Control interface {
+	State() *controlstate.State
+	Watch(listener func(controlstate.Change))
+}
+
+// Detector is the part of detector.Detector that a Policy uses.
+type Detector interface {
+	Health(name string) detector.Health
+}
+
+// Policy chooses the followers and witnesses of the logs that this node owns.
+type Policy struct {
+	env      platform.Env
+	state    *controlstate.State
+	detector Detector
+
+	// The remaining fields are derived from the membership on first use after it has changed.
+	isMembershipChanged bool
+	hasSeveralZones     bool
+	witnesses           []ident.Member
+	// witnessCandidateCount is the number of nodes that were Up when the witnesses were chosen.
+	witnessCandidateCount int
+}
+
+// New returns this node's Policy. Call it before other listeners of control use the Policy.
+func New(env platform.Env, control Control, detector Detector) *Policy {
+	policy := &Policy{env: env, state: control.State(), detector: detector, isMembershipChanged: true}
+	control.Watch(func(change controlstate.Change) {
+		policy.isMembershipChanged = policy.isMembershipChanged || len(change.Nodes) > 0
+	})
+	return policy
+}
+
+func (p *Policy) refreshMembership() {
+	if !p.isMembershipChanged {
+		return
+	}
+	p.isMembershipChanged = false
+	upNodes := ListUpNodes(p.state)
+	p.hasSeveralZones = spansSeveralZones(upNodes)
+	if p.needsNewWitnesses(len(upNodes)) {
+		p.witnesses, p.witnessCandidateCount = chooseWitnesses(p.state, upNodes, p.env.Self.Name), len(upNodes)
+	}
+}
+
+// ListUpNodes returns the nodes that may be given roles, sorted by name.
+func ListUpNodes(state *controlstate.State) []*controlstate.Node {
+	nodes := make([]*controlstate.Node, 0, len(state.Nodes()))
+	for _, node := range state.Nodes() {
+		if node.Status == controlstate.NodeUp {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+func spansSeveralZones(nodes []*controlstate.Node) bool {
+	for _, node := range nodes {
+		if node.Zone != nodes[0].Zone {
+			return true
+		}
+	}
+	return false
+}
+
+// costIf returns cost if condition holds, and otherwise zero.
+func costIf(condition bool, cost int) int {
+	if condition {
+		return cost
+	}
+	return 0
+}
+
+// cheapest tracks the node with the lowest cost, and among equal costs the lowest tiebreak.
+type cheapest struct {
+	node     *controlstate.Node
+	cost     int
+	tiebreak uint64
+}
+
+func (c *cheapest) offer(node *controlstate.Node, cost int, tiebreak uint64) {
+	if c.node == nil || cost < c.cost || cost == c.cost && tiebreak < c.tiebreak {
+		*c = cheapest{node: node, cost: cost, tiebreak: tiebreak}
+	}
+}

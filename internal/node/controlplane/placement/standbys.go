@@ -1,0 +1,91 @@
+package placement
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+)
+
+// The costs of a standby.
+const (
+	costStandbyOwnsPipelineTask = 4 * controlstate.MinLoad
+	costStandbyConsumerZone     = 10 * controlstate.MinLoad
+	costStandbyIsConsumer       = 30 * controlstate.MinLoad
+	costStandbyOwnerZone        = 200 * controlstate.MinLoad
+	costStandbyNoCapacity       = 400 * controlstate.MinLoad
+	// costStandbyPerCopy spreads the repairs after one failure, which the emptiest node would otherwise receive alone.
+	costStandbyPerCopy = 6 * controlstate.MinLoad
+	// sameOwnerLoadFactor weighs the tasks that a standby would take over in the same failover, which compete for its link.
+	sameOwnerLoadFactor = 3
+)
+
+// ChooseStandby returns the name of the best standby for task, or "" if only its owner is eligible. The task's
+// planned owner must have a record.
+func (p *Planner) ChooseStandby(task *controlstate.Task) string {
+	return p.ChooseStandbyAmong(task, func(string) bool { return true })
+}
+
+// ChooseStandbyAmong is ChooseStandby among the allowed nodes.
+func (p *Planner) ChooseStandbyAmong(task *controlstate.Task, isAllowed func(name string) bool) string {
+	owner, _ := p.state.Node(task.Owner.Name)
+	stage, ownerCounts := FindStage(p.state, task.ID), p.getOwnerCounts(task.ID.Pipeline())
+	sameOwnerLoads := p.getStandbyLoads(owner.Member.Name)
+	consumer := ""
+	if consumers := listConsumers(p.state, task.ID); len(consumers) > 0 {
+		consumer = p.Task(consumers[0]).Owner.Name
+	}
+	consumerZones := p.listZones(consumer)
+
+	rateNode := func(node *controlstate.Node) (rating, bool) {
+		name := node.Member.Name
+		load := p.getLoad(name)
+		return rating{
+			conflict: costIf(!p.hasCapacity(node, task, stage), costStandbyNoCapacity) +
+				costIf(node.Zone == owner.Zone, costStandbyOwnerZone) +
+				costIf(name == consumer, costStandbyIsConsumer) +
+				costIf(slices.Contains(consumerZones, node.Zone), costStandbyConsumerZone) +
+				costIf(ownerCounts[name] > 0, costStandbyOwnsPipelineTask),
+			load: load.owned + load.standby + sameOwnerLoadFactor*sameOwnerLoads[name] + load.newStandbyCount*costStandbyPerCopy,
+		}, node != owner && isAllowed(name)
+	}
+	if node := p.runSearch(search{task: task, role: "standby", rateNode: rateNode}); node != nil {
+		return node.Member.Name
+	}
+	return ""
+}
+
+// StandbyGrade orders the standbys of a task by how much of a failover they can take. Only a higher grade is worth
+// the repair that replacing a standby causes.
+type StandbyGrade uint8
+
+const (
+	// StandbyIneligible is the grade of a node that is absent, draining or unable to run the task, and of "".
+	StandbyIneligible StandbyGrade = iota
+	// StandbyFull is the grade of a node without the capacity for the task.
+	StandbyFull
+	// StandbySameZone is the grade of a node that fails together with the owner's zone.
+	StandbySameZone
+	// StandbyIndependent is the highest grade.
+	StandbyIndependent
+)
+
+// GradeStandby returns the grade of the named node as the standby of task.
+func (p *Planner) GradeStandby(task *controlstate.Task, name string) StandbyGrade {
+	node, found := p.state.Node(name)
+	stage := FindStage(p.state, task.ID)
+	switch {
+	case !found || name == task.Owner.Name || !isEligible(node, stage):
+		return StandbyIneligible
+	case !p.hasCapacity(node, task, stage):
+		return StandbyFull
+	case slices.Contains(p.listZones(task.Owner.Name), node.Zone) && spansSeveralZones(p.state.Nodes()):
+		return StandbySameZone
+	default:
+		return StandbyIndependent
+	}
+}
+
+// CanKeepStandby reports whether the named node has the highest grade as the standby of task, and has not failed.
+func (p *Planner) CanKeepStandby(task *controlstate.Task, name string) bool {
+	return p.GradeStandby(task, name) == StandbyIndependent && p.getCondition(name) != Failed
+}

@@ -1,0 +1,94 @@
+package placement
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/base/rendezvous"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+)
+
+const (
+	maxWitnessCount = 11
+	minWitnessCount = 3
+	// minTolerantWitnessCount is the size from which a set tolerates one absent, draining or restarted member.
+	minTolerantWitnessCount = 7
+)
+
+// The costs of a witness.
+const (
+	costWitnessVoter         = 1
+	costWitnessPerZoneMember = 2
+	// costWitnessVoterMajority keeps the loss of the control plane's quorum from also stopping follower replacement.
+	costWitnessVoterMajority = 100
+	// costWitnessOwner is highest because the owner is absent whenever a failover needs the witnesses.
+	costWitnessOwner = 1000
+)
+
+// ChooseWitnesses returns the witnesses that this node prefers for its logs, sorted: 11, or all nodes of a smaller
+// cluster. The caller must not modify the result. It stays the same until two members are stale (one, in a small
+// set) or the cluster has grown, because each change costs a consensus command.
+func (p *Policy) ChooseWitnesses() []ident.Member {
+	p.refreshMembership()
+	return p.witnesses
+}
+
+func (p *Policy) needsNewWitnesses(upCount int) bool {
+	validCount := countUpMembers(p.state, p.witnesses)
+	switch {
+	case upCount < minWitnessCount && len(p.witnesses) >= minWitnessCount:
+		return false // A smaller set could not make a manifest durable.
+	case len(p.witnesses) < maxWitnessCount && upCount > validCount:
+		return true // An incomplete set takes every node.
+	case HasTooManyStaleWitnesses(p.state, p.witnesses):
+		return true
+	default:
+		// A set from a much smaller cluster consists of the same early nodes as every other set of that time.
+		return upCount >= 2*p.witnessCandidateCount
+	}
+}
+
+// HasTooManyStaleWitnesses reports whether a set must be replaced because members are absent, draining or restarted.
+func HasTooManyStaleWitnesses(state *controlstate.State, witnesses []ident.Member) bool {
+	staleCount := len(witnesses) - countUpMembers(state, witnesses)
+	return staleCount > 1 || staleCount == 1 && len(witnesses) < minTolerantWitnessCount
+}
+
+func countUpMembers(state *controlstate.State, members []ident.Member) (count int) {
+	for _, member := range members {
+		if node, found := state.Node(member.Name); found && node.Member == member && node.Status == controlstate.NodeUp {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseWitnesses consumes candidates.
+func chooseWitnesses(state *controlstate.State, candidates []*controlstate.Node, owner string) []ident.Member {
+	key := rendezvous.NewKey("witnesses", owner)
+	isVoter := map[string]bool{}
+	for _, voter := range state.Voters() {
+		isVoter[voter.Name] = true
+	}
+	var witnesses []ident.Member
+	zoneCounts, voterCount := map[string]int{}, 0
+	for len(witnesses) < maxWitnessCount && len(candidates) > 0 {
+		var best cheapest
+		for _, node := range candidates {
+			name := node.Member.Name
+			cost := zoneCounts[node.Zone]*costWitnessPerZoneMember + costIf(name == owner, costWitnessOwner)
+			if isVoter[name] {
+				cost += costWitnessVoter + costIf(voterCount >= maxWitnessCount/2, costWitnessVoterMajority)
+			}
+			best.offer(node, cost, key.Score(name))
+		}
+		witnesses = append(witnesses, best.node.Member)
+		zoneCounts[best.node.Zone]++
+		if isVoter[best.node.Member.Name] {
+			voterCount++
+		}
+		candidates = slices.DeleteFunc(candidates, func(node *controlstate.Node) bool { return node == best.node })
+	}
+	slices.SortFunc(witnesses, ident.Member.Compare)
+	return witnesses
+}

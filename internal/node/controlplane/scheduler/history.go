@@ -1,0 +1,92 @@
+package scheduler
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// Each rejoin adds rejoinPenalty to a node's penalty, which runs down in real time. The node is flapping while
+	// the penalty exceeds that of a single rejoin.
+	rejoinPenalty    = 2 * time.Minute
+	maxRejoinPenalty = 5 * rejoinPenalty
+)
+
+// membershipHistory holds when this node saw the membership change. The control state has no timestamps, because
+// clocks differ. A node that starts sees every member as new, which only postpones removals and rebalancing.
+type membershipHistory struct {
+	clock platform.Clock
+	state *controlstate.State
+	nodes map[string]nodeHistory
+
+	changedAt time.Duration
+	// failedAt is when a node last went down or restarted, if hasFailure is set.
+	failedAt   time.Duration
+	hasFailure bool
+}
+
+type nodeHistory struct {
+	joinCount uint64
+	isDown    bool
+	// since is when joinCount or isDown last changed.
+	since        time.Duration
+	penaltyUntil time.Duration
+}
+
+func newMembershipHistory(clock platform.Clock, state *controlstate.State) *membershipHistory {
+	history := &membershipHistory{clock: clock, state: state, nodes: map[string]nodeHistory{}}
+	for _, node := range state.Nodes() {
+		history.recordChange(node.Member.Name)
+	}
+	return history
+}
+
+func (h *membershipHistory) recordChange(name string) {
+	node, found := h.state.Node(name)
+	if !found {
+		delete(h.nodes, name)
+		return
+	}
+	now, isDown := h.clock.Now(), node.Status == controlstate.NodeDown
+	entry, isKnown := h.nodes[name]
+	hasRejoined := isKnown && entry.joinCount != node.JoinCount
+	if isKnown && !hasRejoined && entry.isDown == isDown {
+		return
+	}
+	if isKnown && !entry.isDown {
+		h.failedAt, h.hasFailure = now, true
+	}
+	if hasRejoined {
+		entry.penaltyUntil = min(max(now, entry.penaltyUntil)+rejoinPenalty, now+maxRejoinPenalty)
+	}
+	entry.joinCount, entry.isDown, entry.since = node.JoinCount, isDown, now
+	h.nodes[name], h.changedAt = entry, now
+}
+
+func (h *membershipHistory) getUptime(name string) time.Duration {
+	if entry, found := h.nodes[name]; found && !entry.isDown {
+		return h.clock.Now() - entry.since
+	}
+	return 0
+}
+
+func (h *membershipHistory) getDowntime(name string) time.Duration {
+	if entry := h.nodes[name]; entry.isDown {
+		return h.clock.Now() - entry.since
+	}
+	return 0
+}
+
+func (h *membershipHistory) isFlapping(name string) bool {
+	return h.nodes[name].penaltyUntil-h.clock.Now() > rejoinPenalty
+}
+
+func (h *membershipHistory) hasFailureWithin(window time.Duration) bool {
+	return h.hasFailure && h.clock.Now()-h.failedAt < window
+}
+
+func (h *membershipHistory) hasChangeWithin(window time.Duration) bool {
+	return h.clock.Now()-h.changedAt < window
+}

@@ -1,0 +1,113 @@
+package scheduler
+
+import (
+	"time"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+)
+
+const (
+	// maxReadinessTimeout is how long the target of a move may take to copy the task's log and to start its instance.
+	maxReadinessTimeout   = time.Minute
+	readinessPollInterval = 500 * time.Millisecond
+)
+
+// StandbyCheck asks the named node whether it is ready to take over task.
+type StandbyCheck func(node string, task ident.TaskID, done func(isReady bool))
+
+// move is a planned migration.
+type move struct {
+	task   ident.TaskID
+	target string
+	// If the target is not ready by deadline, an optional move ends. Any other proceeds, and the new owner reads what it
+	// lacks from the other replicas, which only prolongs the interruption.
+	deadline   time.Duration
+	isOptional bool
+}
+
+// mover performs a move as a failover to the standby: it makes the target the standby, waits until that is ready, and
+// makes it the owner. A move that stops halfway leaves only another standby.
+type mover struct {
+	*view
+	checkStandby StandbyCheck
+}
+
+func (m *mover) startMove(planned move, done func(error)) {
+	task, target, err := m.validateMove(planned)
+	switch {
+	case err != nil || task.Owner == target.Member:
+		done(err)
+	case !m.state.IsLive(task.Owner):
+		m.finishMove(task, target, done)
+	default:
+		change := controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: planned.target, MoveID: max(1, m.env.Random.Uint32())}
+		m.submitOperation(change, func(err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			m.pollTarget(planned, task.Epoch, done)
+		})
+	}
+}
+
+func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error)) {
+	m.checkStandby(planned.target, planned.task, func(isReady bool) {
+		task, target, err := m.validateMove(planned)
+		switch {
+		case err != nil || task.Owner == target.Member:
+			done(err)
+		case task.Epoch != expectedEpoch:
+			done(errcode.New(errcode.Conflict, "move task %s: it was assigned to node %q during the move", task.ID, task.Owner.Name))
+		case task.Standby != planned.target:
+			done(errcode.New(errcode.Conflict, "move task %s: node %q became its standby during the move", task.ID, task.Standby))
+		case isReady:
+			m.finishMove(task, target, done)
+		case m.env.Clock.Now() < planned.deadline:
+			m.env.Clock.AfterFunc(readinessPollInterval, func() { m.pollTarget(planned, expectedEpoch, done) })
+		case planned.isOptional:
+			done(errcode.New(errcode.Unavailable, "move task %s: node %q did not become ready", task.ID, planned.target))
+		default:
+			m.finishMove(task, target, done)
+		}
+	})
+}
+
+func (m *mover) finishMove(task *controlstate.Task, target *controlstate.Node, done func(error)) {
+	assignment := newPlan(m.state, m.getCondition, nil).assignTask(task, target.Member)
+	m.submitOperation(assignment.operation, func(err error) {
+		if err == nil {
+			m.logAssignment(task, target.Member.Name, true)
+		}
+		done(err)
+	})
+}
+
+func (m *mover) validateMove(planned move) (*controlstate.Task, *controlstate.Node, error) {
+	task, found := m.state.Task(planned.task)
+	if !found {
+		return nil, nil, errcode.New(errcode.NotFound, "move task %s: the task does not exist", planned.task)
+	}
+	target, found := m.state.Node(planned.target)
+	if !found {
+		return nil, nil, errcode.New(errcode.NotFound, "move task %s: node %q does not exist", task.ID, planned.target)
+	}
+	if target.Status != controlstate.NodeUp {
+		return nil, nil, errcode.New(errcode.InvalidArgument, "move task %s: node %q is %s", task.ID, planned.target, target.Status)
+	}
+	if requirement := m.newPlanner().FindUnmetRequirement(task, []*controlstate.Node{target}); requirement != "" {
+		return nil, nil, errcode.New(errcode.InvalidArgument, "move task %s: node %q does not have %s", task.ID, planned.target, requirement)
+	}
+	return task, target, nil
+}
+
+func (m *mover) submitOperation(operation controlstate.Operation, done func(error)) {
+	m.control.Submit(m.env.Random.Uint64(), []controlstate.Operation{operation}, proposalTimeout, func(results []error, err error) {
+		if err == nil {
+			err = results[0]
+		}
+		done(err)
+	})
+}

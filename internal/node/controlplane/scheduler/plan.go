@@ -1,0 +1,130 @@
+package scheduler
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/placement"
+)
+
+// step is one planned operation.
+type step struct {
+	operation controlstate.Operation
+	// task is the record that the operation changes, or nil if it changes a node.
+	task *controlstate.Task
+	// isFailover is set for the Assign of a task whose owner was lost.
+	isFailover bool
+}
+
+// plan computes the operations that give each reviewed task a running owner and a standby. It is a pure function of
+// the state, the nodes' conditions and the calls made to it.
+type plan struct {
+	state   *controlstate.State
+	planner *placement.Planner
+	// failedNode is the node that this plan marks down, or "".
+	failedNode string
+	// isPending reports whether a proposal that changes a task is in flight.
+	isPending func(*controlstate.Task) bool
+	// mayBeMoving, if not nil, reports whether a move may need a task's standby to stay in the owner's zone.
+	mayBeMoving func(ident.TaskID) bool
+
+	nodeSteps  []step
+	tasks      []*controlstate.Task
+	isReviewed map[ident.TaskID]bool
+}
+
+func newPlan(state *controlstate.State, getCondition func(string) placement.Condition, isPending func(*controlstate.Task) bool) *plan {
+	return &plan{state: state, planner: placement.NewPlanner(state, getCondition), isPending: isPending, isReviewed: map[ident.TaskID]bool{}}
+}
+
+// markDown declares node failed and reviews its roles. Its condition must be Failed.
+func (p *plan) markDown(node *controlstate.Node) {
+	p.failedNode = node.Member.Name
+	p.nodeSteps = append(p.nodeSteps, step{operation: controlstate.MarkDown{Member: node.Member, JoinCount: node.JoinCount}})
+	p.reviewNodes(p.failedNode)
+}
+
+func (p *plan) removeNode(node *controlstate.Node) {
+	p.nodeSteps = append(p.nodeSteps, step{operation: controlstate.Remove{Member: node.Member, JoinCount: node.JoinCount}})
+}
+
+func (p *plan) reviewNodes(names ...string) {
+	for _, name := range names {
+		p.reviewTasks(p.state.TasksOwnedBy(name))
+		p.reviewTasks(p.state.TasksWithStandby(name))
+	}
+}
+
+func (p *plan) reviewPipelines(ids ...ident.PipelineID) {
+	for _, id := range ids {
+		p.reviewTasks(p.state.TasksOfPipeline(id))
+	}
+}
+
+func (p *plan) reviewTasks(tasks []*controlstate.Task) {
+	for _, task := range tasks {
+		isUrgent := p.failedNode != "" && task.Owner.Name == p.failedNode
+		if !p.isReviewed[task.ID] && (isUrgent || !p.isPending(task)) {
+			p.isReviewed[task.ID] = true
+			p.tasks = append(p.tasks, task)
+		}
+	}
+}
+
+// computeSteps ends the plan. All owners are chosen first, because a standby avoids the zone of the consumer's owner.
+func (p *plan) computeSteps() []step {
+	for _, task := range p.tasks {
+		if p.hasRunningOwner(task) && p.planner.CanOwn(task.Owner.Name, task) {
+			continue
+		}
+		// Without another eligible node the task stays assigned, and resumes when its owner returns.
+		if owner := p.planner.ChooseOwner(task); owner != nil {
+			p.planner.SetRoles(task.ID, owner.Member, "")
+		}
+	}
+	steps := slices.Clone(p.nodeSteps)
+	for _, task := range p.tasks {
+		if owner := p.planner.Task(task.ID).Owner; owner != task.Owner {
+			steps = append(steps, p.assignTask(task, owner))
+		} else if standby := p.reviewStandby(task); standby != task.Standby {
+			p.planner.SetRoles(task.ID, task.Owner, standby)
+			steps = append(steps, step{operation: controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: standby}, task: task})
+		}
+	}
+	return steps
+}
+
+// hasRunningOwner trusts the state over the notices of other deciders, who propose their own failovers.
+func (p *plan) hasRunningOwner(task *controlstate.Task) bool {
+	return p.state.IsLive(task.Owner) && task.Owner.Name != p.failedNode
+}
+
+func (p *plan) assignTask(task *controlstate.Task, owner ident.Member) step {
+	isFailover := !task.Owner.IsZero() && !p.hasRunningOwner(task)
+	p.planner.SetRoles(task.ID, owner, "")
+	standby := task.Standby // It holds the log, so any other costs a repair.
+	if planned := p.planner.Task(task.ID); !p.planner.CanKeepStandby(planned, standby) {
+		standby = p.planner.ChooseStandby(planned)
+	}
+	p.planner.SetRoles(task.ID, owner, standby)
+	operation := controlstate.Assign{Task: task.ID, Epoch: task.Epoch, Owner: owner, Standby: standby}
+	return step{operation: operation, task: task, isFailover: isFailover}
+}
+
+// reviewStandby returns the standby that a task which keeps its owner should have.
+func (p *plan) reviewStandby(task *controlstate.Task) string {
+	grade := placement.StandbyIneligible
+	if task.Standby != p.failedNode {
+		grade = p.planner.GradeStandby(task, task.Standby)
+	}
+	if grade == placement.StandbyIndependent || !p.hasRunningOwner(task) ||
+		grade == placement.StandbySameZone && p.mayBeMoving != nil && p.mayBeMoving(task.ID) {
+		return task.Standby
+	}
+	replacement := p.planner.ChooseStandby(task)
+	if grade == placement.StandbyIneligible || p.planner.GradeStandby(task, replacement) > grade {
+		return replacement
+	}
+	return task.Standby
+}

@@ -1,0 +1,89 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// voterReviewDelay lets the joins of nodes that start together share one reconfiguration.
+	voterReviewDelay    = 100 * time.Millisecond
+	voterReviewInterval = 5 * time.Second
+	// backoffsPerReconfiguration is the number of backoffs within which a reconfiguration normally completes.
+	backoffsPerReconfiguration = 4
+	// maxDeferral bounds how long failovers postpone a reconfiguration.
+	maxDeferral = 2 * time.Second
+	// shrinkDeferral is how long a failed voter without a replacement may return. Fewer voters tolerate fewer losses.
+	shrinkDeferral = 10 * time.Second
+)
+
+// voterKeeper reconfigures the voters whenever they differ from chooseVoters.
+type voterKeeper struct {
+	*view
+	proposer *proposer
+	alarm    *platform.Alarm
+
+	// outdatedEpoch is the configuration that this node has found outdated since outdatedAt, or zero.
+	outdatedEpoch uint64
+	outdatedAt    time.Duration
+	nextAttemptAt time.Duration
+}
+
+func newVoterKeeper(shared *view, proposer *proposer) *voterKeeper {
+	keeper := &voterKeeper{view: shared, proposer: proposer}
+	keeper.alarm = platform.NewAlarm(shared.env.Clock, keeper.reviewVoters)
+	keeper.scheduleReview()
+	return keeper
+}
+
+func (k *voterKeeper) scheduleReview() { k.alarm.FireWithin(voterReviewDelay) }
+
+func (k *voterKeeper) reviewVoters() {
+	if !slices.Contains(k.state.Voters(), k.env.Self) {
+		return
+	}
+	newVoters, isChanged := k.findNewVoters()
+	if !isChanged {
+		k.outdatedEpoch = 0
+		k.alarm.Reset(voterReviewInterval)
+		return
+	}
+	now, attemptTime := k.env.Clock.Now(), backoffsPerReconfiguration*k.getBackoff()
+	if k.outdatedEpoch != k.state.ConfigEpoch() {
+		k.outdatedEpoch, k.outdatedAt = k.state.ConfigEpoch(), now
+		k.nextAttemptAt = now + time.Duration(k.rankSelf("/voters"))*attemptTime
+	}
+	k.alarm.Reset(k.getBackoff())
+	if k.shouldDefer(now, len(newVoters) < len(k.state.Voters())) {
+		k.nextAttemptAt = max(k.nextAttemptAt, now+time.Duration(k.rankSelf("/voters"))*attemptTime)
+		return
+	}
+	if now < k.nextAttemptAt || !k.canAct() {
+		return
+	}
+	k.nextAttemptAt = now + proposalTimeout
+	// The check keeps barriers that cannot commit from accumulating.
+	k.control.CheckQuorum(func(hasQuorum bool) {
+		if voters, isChanged := k.findNewVoters(); hasQuorum && isChanged && k.outdatedEpoch == k.state.ConfigEpoch() {
+			k.control.Reconfigure(voters)
+		}
+	})
+}
+
+func (k *voterKeeper) findNewVoters() (voters []ident.Member, isChanged bool) {
+	voters = chooseVoters(k.state, k.getCondition, k.history.getUptime)
+	return voters, !slices.Equal(voters, slices.SortedFunc(slices.Values(k.state.Voters()), ident.Member.Compare))
+}
+
+// shouldDefer reports whether the quorum would survive the loss of another voter, and there is a reason to wait:
+// failovers are probably in progress, which the barrier would delay, or a failed node may return.
+func (k *voterKeeper) shouldDefer(now time.Duration, isShrinking bool) bool {
+	isBusy := k.proposer.pendingFailoverCount > 0 || k.history.hasFailureWithin(2*k.getBackoff())
+	hasSpareVoter := 2*(len(detector.RankVoters(k.state, ""))-1) > len(k.state.Voters())
+	mayRegrow := isShrinking && k.history.hasFailureWithin(shrinkDeferral)
+	return hasSpareVoter && (isBusy && now-k.outdatedAt < maxDeferral || mayRegrow && now-k.outdatedAt < shrinkDeferral)
+}

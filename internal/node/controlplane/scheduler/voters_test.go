@@ -1,0 +1,95 @@
+package scheduler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/control/controltest"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/placement"
+)
+
+func TestCountVoters(t *testing.T) {
+	for nodeCount, expected := range map[int]int{0: 1, 1: 1, 2: 1, 3: 3, 4: 4, 6: 5, 8: 7, 9: 9, 32: 9, 33: 11, 44: 13, 45: 15, 600: 15} {
+		require.Equal(t, expected, CountVoters(nodeCount), "%d nodes", nodeCount)
+	}
+}
+
+// Voters disagree about uptimes, so each must accept the choice of another, or they would reconfigure forever.
+func TestChooseVotersAcceptsItsOwnResult(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		state, uptimes := controlstate.NewState(), map[string]time.Duration{}
+		var members []ident.Member
+		for index := range rapid.IntRange(1, 60).Draw(t, "nodeCount") {
+			member := ident.Member{Name: fmt.Sprint("n", index), Incarnation: 1}
+			members = append(members, member)
+			uptimes[member.Name] = time.Duration(rapid.IntRange(0, 60).Draw(t, "uptime")) * time.Second
+			state.Apply(controlstate.Join{Node: controlstate.Node{Member: member, Zone: fmt.Sprint(rapid.IntRange(0, 5).Draw(t, "zone"))}})
+			switch rapid.IntRange(0, 9).Draw(t, "status") {
+			case 8:
+				state.Apply(controlstate.Drain{Member: member})
+			case 9:
+				state.Apply(controlstate.MarkDown{Member: member, JoinCount: 1})
+			}
+		}
+		state.Reconfigure(members[:CountVoters(rapid.IntRange(1, len(members)).Draw(t, "previousNodeCount"))])
+		getCondition := func(string) placement.Condition { return placement.Stable }
+		voters := chooseVoters(state, getCondition, func(name string) time.Duration { return uptimes[name] })
+		require.Contains(t, []int{1, 3, 4, 5, 7, 9, 11, 13, 15}, len(voters))
+		state.Reconfigure(voters)
+		require.Equal(t, voters, chooseVoters(state, getCondition, func(name string) time.Duration { return uptimes[name] }))
+		require.Equal(t, voters, chooseVoters(state, getCondition, func(string) time.Duration { return 0 }))
+	})
+}
+
+func TestVotersSpreadOverZonesAndAreReplacedAfterFailover(t *testing.T) {
+	fleet := startFleet(t, 1, 48, 5, nil)
+	voters, zoneCounts := fleet.state.Voters(), map[string]int{}
+	for _, voter := range voters {
+		zoneCounts[fleet.getNode(voter.Name).Zone]++
+	}
+	require.Equal(t, map[string]int{"z0": 3, "z1": 3, "z2": 3, "z3": 3, "z4": 3}, zoneCounts)
+
+	epoch := fleet.state.ConfigEpoch()
+	fleet.Disconnect(voters[0].Name, voters[1].Name, voters[2].Name, voters[3].Name)
+	fleet.waitUntil(time.Second, func() bool { return !fleet.areAllVotersLive() })
+	require.Greater(t, fleet.waitUntil(2*time.Second, fleet.areAllVotersLive), 2*minBackoff)
+	require.Equal(t, epoch+1, fleet.state.ConfigEpoch())
+	require.Len(t, fleet.state.Voters(), 15)
+	require.Subset(t, fleet.state.Voters(), voters[4:])
+}
+
+func TestThreeNodesKeepAbsentVoterAndRefreshItAfterRestart(t *testing.T) {
+	fleet := startFleet(t, 1, 3, 3, nil)
+	voters := fleet.state.Voters()
+	fleet.Host("n001").Crash()
+	fleet.RunFor(10 * time.Second)
+	require.Equal(t, voters, fleet.state.Voters())
+	fleet.Host("n001").Start()
+	fleet.waitUntil(500*time.Millisecond, fleet.areAllVotersLive)
+	require.Len(t, fleet.state.Voters(), 3)
+}
+
+func TestFailedNodeDoesNotReplaceAbsentVoter(t *testing.T) {
+	members := []ident.Member{{Name: "n1"}, {Name: "n2"}, {Name: "n3"}, {Name: "n4"}}
+	authority := controltest.NewAuthority()
+	for _, member := range members {
+		require.NoError(t, authority.Apply(controlstate.Join{Node: controlstate.Node{Member: member, Address: member.Name}})[0])
+	}
+	state := authority.State()
+	state.Reconfigure(members[:3])
+	absent, _ := state.Node("n3")
+	require.NoError(t, authority.Apply(controlstate.MarkDown{Member: absent.Member, JoinCount: absent.JoinCount})[0])
+
+	conditions := map[string]placement.Condition{"n4": placement.Failed}
+	getCondition := func(name string) placement.Condition { return conditions[name] }
+	getUptime := func(string) time.Duration { return minVoterUptime }
+	require.Equal(t, members[:3], chooseVoters(state, getCondition, getUptime))
+	conditions["n4"] = placement.Flapping
+	require.Contains(t, chooseVoters(state, getCondition, getUptime), members[3])
+}

@@ -1,0 +1,80 @@
+package artifact
+
+import (
+	"math"
+	"regexp"
+	"strconv"
+
+	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// chunkBytes is part of the disk and wire formats.
+	chunkBytes    = 64 << 10
+	manifestIndex = 0
+)
+
+var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+// blob is an archive in the store: one stream of chunks, and a manifest that is written after them. Writes become
+// durable in order, so a stream with a manifest is complete.
+type blob struct {
+	store     platform.Store
+	stream    platform.Stream
+	hash      string
+	sizeBytes int64
+}
+
+func newBlob(store platform.Store, hash string, sizeBytes int64) blob {
+	stream := platform.Stream{Space: platform.SpaceArtifact}
+	for index := range stream.ID {
+		stream.ID[index], _ = strconv.ParseUint(hash[16*index:][:16], 16, 64) // hash matches hashPattern.
+	}
+	return blob{store: store, stream: stream, hash: hash, sizeBytes: sizeBytes}
+}
+
+// loadCopies returns the complete archives in store, and deletes interrupted downloads.
+func loadCopies(store platform.Store) (copies []*localCopy) {
+	for _, stream := range store.ListStreams(platform.SpaceArtifact) {
+		var manifest artifactpb.Manifest
+		if value, _ := store.Get(stream, manifestIndex); manifest.UnmarshalVT(value) == nil && hashPattern.MatchString(manifest.Hash) {
+			copies = append(copies, &localCopy{blob: newBlob(store, manifest.Hash, manifest.SizeBytes), unusedCount: manifest.UnusedCount})
+		} else {
+			store.Delete(stream, 0, math.MaxUint64)
+		}
+	}
+	return copies
+}
+
+func hasCapacity(store platform.Store, byteCount int64) bool {
+	usage := store.Usage()
+	return byteCount <= usage.CapacityBytes-usage.LiveBytes
+}
+
+func (b blob) countChunks() uint64 { return uint64((b.sizeBytes + chunkBytes - 1) / chunkBytes) }
+
+// getChunkRange returns the byte offsets of a chunk, for 1 <= index <= countChunks.
+func (b blob) getChunkRange(index uint64) (start, end int64) {
+	start = int64(index-1) * chunkBytes
+	return start, min(start+chunkBytes, b.sizeBytes)
+}
+
+// readChunk returns nil if the chunk is not stored.
+func (b blob) readChunk(index uint64) []byte {
+	if index == manifestIndex {
+		return nil
+	}
+	data, _ := b.store.Get(b.stream, index)
+	return data
+}
+
+func (b blob) writeManifest(unusedCount uint32) {
+	b.store.Put(b.stream, manifestIndex, platform.Encode(&artifactpb.Manifest{Hash: b.hash, SizeBytes: b.sizeBytes, UnusedCount: unusedCount}))
+}
+
+func (b blob) deleteRecords() {
+	if b.sizeBytes > 0 {
+		b.store.Delete(b.stream, 0, math.MaxUint64)
+	}
+}

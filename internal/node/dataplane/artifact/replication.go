@@ -1,0 +1,111 @@
+package artifact
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	offerInterval       = 250 * time.Millisecond
+	maxUnansweredOffers = int(responseTimeout / offerInterval)
+)
+
+// replication offers a local archive to its holders, which may include this node, until all have stored it. It
+// replaces a holder that is full or silent, and sends nothing while the holders stay the same.
+type replication struct {
+	service *Service
+	hash    string
+	alarm   *platform.Alarm
+	waiters []func(error)
+	holders []ident.Member
+	// peers is keyed by incarnation, because a restarted node may have lost its copy.
+	peers map[ident.Member]peerState
+}
+
+type peerState struct {
+	status          artifactpb.Status
+	unansweredCount int
+}
+
+func (p peerState) isExcluded() bool {
+	return p.status == artifactpb.Status_STATUS_DISK_FULL || p.unansweredCount > maxUnansweredOffers
+}
+
+// getReplication requires a local copy.
+func (s *Service) getReplication(hash string) *replication {
+	if s.replications[hash] == nil {
+		r := &replication{service: s, hash: hash, peers: map[ident.Member]peerState{}}
+		r.alarm = platform.NewAlarm(s.env.Clock, r.sendOffers)
+		s.replications[hash] = r
+	}
+	return s.replications[hash]
+}
+
+// restart discards all answers, and calls done when three holders have confirmed again.
+func (r *replication) restart(done func(error)) {
+	clear(r.peers)
+	r.waiters = append(r.waiters, done)
+	r.alarm.Reset(0)
+}
+
+// retryExcludedPeers makes full and silent nodes eligible again.
+func (r *replication) retryExcludedPeers() {
+	maps.DeleteFunc(r.peers, func(_ ident.Member, peer peerState) bool { return peer.isExcluded() })
+	r.alarm.FireWithin(offerInterval)
+}
+
+func (r *replication) sendOffers() {
+	s := r.service
+	if _, isReferenced := s.references[r.hash]; !isReferenced && len(r.waiters) == 0 {
+		delete(s.replications, r.hash)
+		return
+	}
+	r.holders = chooseHolders(s.control.State(), r.hash, func(member ident.Member) bool { return r.peers[member].isExcluded() })
+	// A former holder may delete its copy.
+	maps.DeleteFunc(r.peers, func(member ident.Member, peer peerState) bool {
+		return !peer.isExcluded() && !slices.Contains(r.holders, member)
+	})
+	offer := &artifactpb.Envelope{Hash: r.hash, Body: &artifactpb.Envelope_OfferedBytes{OfferedBytes: s.copies[r.hash].sizeBytes}}
+	for _, holder := range r.holders {
+		if r.isUnconfirmed(holder) {
+			r.peers[holder] = peerState{unansweredCount: r.peers[holder].unansweredCount + 1}
+			s.sendMessage(holder.Name, offer)
+			r.alarm.FireWithin(offerInterval)
+		}
+	}
+	if !r.alarm.IsPending() {
+		r.notifyWaiters()
+	}
+}
+
+func (r *replication) isUnconfirmed(holder ident.Member) bool {
+	return r.peers[holder].status != artifactpb.Status_STATUS_STORED
+}
+
+func (r *replication) handleStatus(from ident.Member, status artifactpb.Status) {
+	if slices.Contains(r.holders, from) && r.isUnconfirmed(from) {
+		r.peers[from] = peerState{status: status}
+		if !slices.ContainsFunc(r.holders, r.isUnconfirmed) {
+			r.alarm.Reset(0)
+		}
+	}
+}
+
+func (r *replication) notifyWaiters() {
+	var err error
+	if len(r.holders) < holderCount {
+		err = errcode.New(errcode.InsufficientReplicas, "artifact %s is stored on %d nodes, expected %d; the others are unreachable or full",
+			r.hash, len(r.holders), holderCount)
+	}
+	waiters := r.waiters
+	r.waiters = nil
+	for _, done := range waiters {
+		done(err)
+	}
+}

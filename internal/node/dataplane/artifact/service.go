@@ -1,0 +1,203 @@
+// Package artifact distributes the code archives of stages. It treats them as bytes named by their SHA-256.
+//
+// An archive that a pipeline references is stored on three holders, which every node computes from its view, and on the
+// owners and standbys of the tasks that run it. Each node with a copy offers it to the holders (replication.go). A node
+// that lacks a copy pulls it (download.go), and a node that no longer needs one deletes it (collect.go).
+package artifact
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/archive"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// reconcileDelay combines changes of the view, and keeps their processing off the failover path.
+const reconcileDelay = 200 * time.Millisecond
+
+// Control is the part of the control plane that the service uses.
+type Control interface {
+	State() *controlstate.State
+	Watch(watcher func(controlstate.Change))
+	IsConnected() bool
+}
+
+// Service is the artifact state machine of one node.
+type Service struct {
+	env     platform.Env
+	control Control
+
+	copies       map[string]*localCopy
+	downloads    map[string]*download
+	replications map[string]*replication
+	// references maps each referenced hash to a pipeline that references it.
+	references map[string]ident.PipelineID
+	// isNeeded holds the hashes of the tasks of which this node is the owner or the standby.
+	isNeeded        map[string]bool
+	hasNewPipelines bool
+	reconcileAlarm  *platform.Alarm
+	collectAlarm    *platform.Alarm
+}
+
+// New loads the stored archives and starts the service.
+func New(env platform.Env, control Control) *Service {
+	s := &Service{
+		env: env, control: control, copies: map[string]*localCopy{}, downloads: map[string]*download{}, replications: map[string]*replication{},
+	}
+	s.reconcileAlarm = platform.NewAlarm(env.Clock, s.reconcileArtifacts)
+	s.collectAlarm = platform.NewAlarm(env.Clock, s.collectCopies)
+	for _, loaded := range loadCopies(env.Store) {
+		s.copies[loaded.hash] = loaded
+		s.collectAlarm.FireWithin(collectionInterval)
+	}
+	platform.HandleMessages(env, platform.ServiceArtifact, s.handleEnvelope)
+	control.Watch(s.handleChange)
+	return s
+}
+
+// Upload stores content, whose SHA-256 the caller has computed as hash, and then acts as Replicate.
+func (s *Service) Upload(hash string, content []byte, done func(error)) {
+	s.Replicate(hash, done)
+	if current := s.downloads[hash]; current != nil {
+		current.provideContent(content)
+	}
+}
+
+// Replicate calls done when three nodes have fsynced the archive and restarted its RetentionPeriod.
+func (s *Service) Replicate(hash string, done func(error)) {
+	s.Fetch(hash, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		s.getReplication(hash).restart(done)
+	})
+}
+
+// Fetch calls done, possibly at once, when this node has the archive. The errors are DATA_UNAVAILABLE if no reachable
+// node has it, and BACKPRESSURE if the disk is full. hash must be a hexadecimal SHA-256.
+func (s *Service) Fetch(hash string, done func(error)) {
+	if existing := s.copies[hash]; existing != nil {
+		existing.setUnusedCount(0)
+		done(nil)
+		return
+	}
+	current := s.getDownload(hash)
+	current.waiters = append(current.waiters, done)
+}
+
+// ReadChunk returns a part of a local archive, which the caller must not modify. Indexes count from 1. It returns nil
+// after the last chunk, or if this node has no copy.
+func (s *Service) ReadChunk(hash string, index uint64) []byte {
+	if existing := s.copies[hash]; existing != nil {
+		return existing.readChunk(index)
+	}
+	return nil
+}
+
+func (s *Service) handleChange(change controlstate.Change) {
+	s.hasNewPipelines = s.hasNewPipelines || len(change.Pipelines) > 0
+	if len(s.references) > 0 || slices.ContainsFunc(change.Pipelines, s.hasArtifacts) {
+		s.reconcileAlarm.FireWithin(reconcileDelay)
+	}
+}
+
+func (s *Service) hasArtifacts(id ident.PipelineID) bool {
+	pipeline, found := s.control.State().Pipeline(id)
+	return found && len(ListHashes(pipeline.Spec)) > 0
+}
+
+// reconcileArtifacts starts the downloads and offers that the view calls for.
+func (s *Service) reconcileArtifacts() {
+	state := s.control.State()
+	if s.hasNewPipelines {
+		s.hasNewPipelines, s.references = false, map[string]ident.PipelineID{}
+		for _, pipeline := range state.Pipelines() {
+			for _, hash := range ListHashes(pipeline.Spec) {
+				s.references[hash] = pipeline.ID
+			}
+		}
+	}
+	s.isNeeded = map[string]bool{}
+	for _, task := range slices.Concat(state.TasksOwnedBy(s.env.Self.Name), state.TasksWithStandby(s.env.Self.Name)) {
+		if hash := getTaskHash(state, task.ID); hash != "" {
+			s.isNeeded[hash] = true
+		}
+	}
+	for _, hash := range slices.Sorted(maps.Keys(s.references)) {
+		if s.copies[hash] != nil {
+			s.getReplication(hash).alarm.FireWithin(offerInterval)
+		} else if s.isNeeded[hash] {
+			s.getDownload(hash)
+		}
+	}
+}
+
+func (s *Service) handleEnvelope(from ident.Member, envelope *artifactpb.Envelope) {
+	hash := envelope.GetHash()
+	if !hashPattern.MatchString(hash) {
+		return
+	}
+	switch body := envelope.GetBody().(type) {
+	case *artifactpb.Envelope_Query:
+		if existing := s.copies[hash]; existing != nil {
+			s.sendMessage(from.Name, &artifactpb.Envelope{Hash: hash, Body: &artifactpb.Envelope_AvailableBytes{AvailableBytes: existing.sizeBytes}})
+		}
+	case *artifactpb.Envelope_AvailableBytes:
+		if current := s.downloads[hash]; current != nil && isValidSize(body.AvailableBytes) {
+			current.considerSource(from.Name, body.AvailableBytes)
+		}
+	case *artifactpb.Envelope_OfferedBytes:
+		if isValidSize(body.OfferedBytes) {
+			s.handleOffer(from.Name, hash, body.OfferedBytes)
+		}
+	case *artifactpb.Envelope_Status:
+		if current := s.replications[hash]; current != nil {
+			current.handleStatus(from, body.Status)
+		}
+	case *artifactpb.Envelope_ChunkRequest:
+		s.sendChunk(from.Name, hash, body.ChunkRequest)
+	case *artifactpb.Envelope_Chunk:
+		if current := s.downloads[hash]; current != nil && current.source == from.Name {
+			current.storeChunk(body.Chunk.GetIndex(), body.Chunk.GetData())
+		}
+	}
+}
+
+func (s *Service) handleOffer(from, hash string, sizeBytes int64) {
+	reply := func(status artifactpb.Status) {
+		s.sendMessage(from, &artifactpb.Envelope{Hash: hash, Body: &artifactpb.Envelope_Status{Status: status}})
+	}
+	if existing := s.copies[hash]; existing != nil {
+		existing.setUnusedCount(0)
+		s.env.Store.Sync(func() { reply(artifactpb.Status_STATUS_STORED) })
+		return
+	}
+	s.getDownload(hash).considerSource(from, sizeBytes)
+	if s.downloads[hash] == nil {
+		reply(artifactpb.Status_STATUS_DISK_FULL)
+	} else {
+		reply(artifactpb.Status_STATUS_DOWNLOADING)
+	}
+}
+
+func (s *Service) sendChunk(to, hash string, index uint64) {
+	if s.env.Network.QueuedBytes(to) > maxQueuedBytes {
+		return
+	}
+	if data := s.ReadChunk(hash, index); data != nil {
+		body := &artifactpb.Envelope_Chunk{Chunk: &artifactpb.Chunk{Index: index, Data: data}}
+		s.env.Network.Send(to, platform.ServiceArtifact, platform.ClassBulk, &artifactpb.Envelope{Hash: hash, Body: body})
+	}
+}
+
+func (s *Service) sendMessage(to string, envelope *artifactpb.Envelope) {
+	s.env.Network.Send(to, platform.ServiceArtifact, platform.ClassData, envelope)
+}
+
+func isValidSize(sizeBytes int64) bool { return sizeBytes > 0 && sizeBytes <= archive.MaxBytes }

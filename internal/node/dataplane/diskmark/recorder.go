@@ -1,0 +1,117 @@
+package diskmark
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/base/rendezvous"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/diskmark/diskmarkpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// markInterval is the least time between two marks, and the longest that a write waits for one.
+	markInterval = time.Second
+	// observerCount leaves a majority after two losses.
+	observerCount = 5
+)
+
+// recorder writes this incarnation's marks, and sends them to its observers. An idle node writes and sends none.
+type recorder struct {
+	env   platform.Env
+	state *controlstate.State
+	// alarm is pending for markInterval after each mark or retransmission.
+	alarm *platform.Alarm
+
+	counter           uint64
+	hasUnmarkedWrites bool
+	observers         []ident.Member
+	// unacknowledged holds the observers that have not stored counter.
+	unacknowledged []ident.Member
+}
+
+func newRecorder(env platform.Env, state *controlstate.State) *recorder {
+	r := &recorder{env: env, state: state}
+	r.alarm = platform.NewAlarm(env.Clock, r.advanceMark)
+	if marks := loadHistory(env.Store, env.Self.Disk).Marks; len(marks) > 0 {
+		r.observers = ident.DecodeMembers(marks[len(marks)-1].Observers)
+	}
+	r.storeOwnMark()
+	return r
+}
+
+// NoteWrite makes the next mark cover the writes that the store has accepted so far.
+func (r *recorder) NoteWrite() {
+	r.hasUnmarkedWrites = true
+	if !r.alarm.IsPending() {
+		r.alarm.Reset(0)
+	}
+}
+
+func (r *recorder) advanceMark() {
+	receivers := slices.DeleteFunc(slices.Clone(r.unacknowledged), r.isUnusable)
+	if r.hasUnmarkedWrites {
+		// A copy of this disk from before the mark names the previous observers, so they receive the mark too.
+		previous := r.observers
+		r.hasUnmarkedWrites, r.counter, r.observers = false, r.counter+1, r.chooseObservers()
+		r.unacknowledged = slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(previous, r.observers)), ident.Member.Compare))
+		receivers = slices.Clone(r.unacknowledged)
+		r.storeOwnMark()
+	}
+	if len(receivers) == 0 {
+		return
+	}
+	r.alarm.Reset(markInterval)
+	// An observer must never have a mark that a power loss can remove from this disk.
+	envelope := &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_StoreCounter{StoreCounter: r.counter}}
+	r.env.Store.Sync(func() {
+		for _, observer := range receivers {
+			sendEnvelope(r.env, observer.Name, envelope)
+		}
+	})
+}
+
+func (r *recorder) handleStored(from ident.Member, mark *diskmarkpb.Mark) {
+	if mark.GetIncarnation() == r.env.Self.Incarnation && mark.GetCounter() == r.counter {
+		r.unacknowledged = slices.DeleteFunc(r.unacknowledged, from.HasSameDisk)
+	}
+}
+
+func (r *recorder) storeOwnMark() {
+	self := r.env.Self
+	storeMark(r.env.Store, self.Disk, &diskmarkpb.Mark{Incarnation: self.Incarnation, Counter: r.counter, Observers: ident.EncodeMembers(r.observers)})
+}
+
+// chooseObservers replaces the unusable observers. Where there is no replacement, one that is only Down stays: after
+// a power loss of the whole cluster, it returns with the marks of earlier incarnations.
+func (r *recorder) chooseObservers() []ident.Member {
+	chosen := slices.DeleteFunc(slices.Clone(r.observers), r.isUnusable)
+	if len(chosen) == observerCount {
+		return chosen
+	}
+	key := rendezvous.NewKey("disk marks", r.env.Self.Name)
+	rankByHistory := func(node *controlstate.Node) int {
+		if slices.ContainsFunc(r.observers, node.Member.HasSameDisk) {
+			return 0
+		}
+		return 1
+	}
+	ranked := slices.SortedFunc(slices.Values(r.state.Nodes()), func(a, b *controlstate.Node) int {
+		return cmp.Or(cmp.Compare(a.Status, b.Status), cmp.Compare(rankByHistory(a), rankByHistory(b)),
+			cmp.Compare(key.Score(a.Member.Name), key.Score(b.Member.Name)))
+	})
+	for _, node := range ranked {
+		if len(chosen) < observerCount && node.Member.Name != r.env.Self.Name && !slices.ContainsFunc(chosen, node.Member.HasSameDisk) {
+			chosen = append(chosen, node.Member)
+		}
+	}
+	return chosen
+}
+
+func (r *recorder) isUnusable(observer ident.Member) bool {
+	node, found := r.state.Node(observer.Name)
+	return !found || !node.Member.HasSameDisk(observer) || node.Status == controlstate.NodeDown
+}

@@ -1,0 +1,157 @@
+package diskmark
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/control/controltest"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
+)
+
+// cluster has the subject n0 and its five observers. n1 verifies.
+type cluster struct {
+	*sim.World
+	subject  *sim.Host
+	services map[string]*Service
+}
+
+func startCluster() *cluster {
+	c, authority := &cluster{World: sim.NewWorld(1), services: map[string]*Service{}}, controltest.NewAuthority()
+	for index := range observerCount + 1 {
+		c.AddHost(fmt.Sprint("n", index), func(env platform.Env) {
+			c.services[env.Self.Name] = New(env, authority.Join(env, controlstate.Node{}).State())
+		}).Start()
+	}
+	c.subject = c.Host("n0")
+	c.write()
+	return c
+}
+
+func (c *cluster) write() {
+	c.RunFor(markInterval)
+	c.services["n0"].NoteWrite()
+	c.RunFor(2 * markInterval)
+}
+
+func (c *cluster) restartAll() {
+	for _, host := range c.Hosts() {
+		host.Crash()
+		host.Start()
+	}
+}
+
+func (c *cluster) verifySubject(earlier ident.Member) (verdict Verdict) {
+	for range 5 {
+		verdict = c.services["n1"].VerifyDisk(earlier, c.subject.Env().Self)
+		c.RunFor(queryInterval)
+	}
+	return verdict
+}
+
+func TestIntactDiskNeedsAMajorityOfObservers(t *testing.T) {
+	for absentCount, expected := range []Verdict{Intact, Intact, Intact, Unknown} {
+		c := startCluster()
+		first := c.subject.Env().Self
+		c.restartAll()
+		for _, host := range c.Hosts()[2 : 2+absentCount] {
+			host.WipeDisk()
+			host.Start()
+		}
+		require.Equal(t, expected, c.verifySubject(first), "%d wiped observers", absentCount)
+	}
+}
+
+func TestPowerLossDuringAMarkIsNoRollback(t *testing.T) {
+	for delay := time.Duration(0); delay < 60*time.Millisecond; delay += 3 * time.Millisecond {
+		c := startCluster()
+		first := c.subject.Env().Self
+		c.services["n0"].NoteWrite()
+		c.RunFor(delay)
+		c.subject.RestoreDisk(c.subject.CopyDisk())
+		c.subject.Start()
+		require.Equal(t, Intact, c.verifySubject(first), "power loss after %v", delay)
+	}
+}
+
+func TestMarksDuringTheVerificationAreNoRollback(t *testing.T) {
+	c := startCluster()
+	first := c.subject.Env().Self
+	c.restartAll()
+	for _, host := range c.Hosts()[2:] {
+		c.Block(host.Name, "n1")
+	}
+	require.Equal(t, Unknown, c.verifySubject(first))
+	c.write()
+	c.Heal()
+	require.Equal(t, Intact, c.verifySubject(first))
+}
+
+func TestRollbackStaysDetectableAndSparesLaterIncarnations(t *testing.T) {
+	c := startCluster()
+	first, image := c.subject.Env().Self, c.subject.CopyDisk()
+	c.write()
+	c.subject.RestoreDisk(image)
+	c.restartAll()
+	second := c.subject.Env().Self
+	require.Equal(t, RolledBack, c.verifySubject(first))
+
+	for range 3 {
+		c.write()
+	}
+	c.restartAll()
+	require.Equal(t, RolledBack, c.verifySubject(first))
+	require.Equal(t, Intact, c.verifySubject(second))
+}
+
+func TestRollbackOfAWholeIncarnationIsDetected(t *testing.T) {
+	c := startCluster()
+	first, image := c.subject.Env().Self, c.subject.CopyDisk()
+	c.restartAll()
+	second := c.subject.Env().Self
+	c.write()
+	c.subject.RestoreDisk(image)
+	c.subject.Start()
+	require.Equal(t, RolledBack, c.verifySubject(first))
+	require.Equal(t, RolledBack, c.verifySubject(second))
+}
+
+func TestLostMarkIsRepeatedAndIdleNodeSendsNothing(t *testing.T) {
+	c := startCluster()
+	c.Isolate("n0")
+	c.write()
+	c.Heal()
+	c.RunFor(2 * markInterval)
+	require.EqualValues(t, 2, loadHistory(c.Host("n1").Env().Store, c.subject.Env().Self.Disk).Marks[0].Counter)
+
+	traffic := c.Traffic()
+	c.RunFor(time.Minute)
+	require.Equal(t, traffic, c.Traffic())
+}
+
+func TestDownObserverIsNotReplacedByAnotherDownNode(t *testing.T) {
+	world, authority := sim.NewWorld(1), controltest.NewAuthority()
+	var subject *Service
+	for index := range 3 * observerCount {
+		world.AddHost(fmt.Sprint("n", index), func(env platform.Env) {
+			subject = New(env, authority.Join(env, controlstate.Node{}).State())
+		}).Start()
+	}
+	world.RunFor(time.Second)
+	var others []ident.Member
+	for _, node := range subject.state.Nodes() {
+		if node.Member != subject.env.Self {
+			node.Status = controlstate.NodeDown
+			others = append(others, node.Member)
+		}
+	}
+	for _, observers := range [][]ident.Member{others[:observerCount], others[observerCount : 2*observerCount]} {
+		subject.observers = observers
+		require.ElementsMatch(t, observers, subject.chooseObservers())
+	}
+}

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/proxy"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+// subscriptionBytes is the credit of a Subscription.
+const subscriptionBytes = 1 << 20
+
+// Output selects what a consumer reads.
+type Output steplog.Edge
+
+// The outputs of a task that clients can read.
+const (
+	OutputResults     = Output(steplog.ResultEdge)
+	OutputDeadLetters = Output(steplog.DeadLetterEdge)
+)
+
+// Result is a committed output of a final stage, or a dead letter.
+type Result struct {
+	// Sequence counts the task's results, or its dead letters, from 1.
+	Sequence uint64
+	ID, Key  string
+	Payload  []byte
+	// Epoch is the epoch of the instance that emitted the result.
+	Epoch uint64
+}
+
+// Size returns the credit that the result uses until it is passed to Subscription.Release.
+func (r Result) Size() int { return steplog.Message{Key: r.Key, Payload: r.Payload}.Size() }
+
+// Subscription is a consumer's stream of results from one task.
+type Subscription struct {
+	task        ident.TaskID
+	idPrefix    steplog.MessageIDPrefix
+	deliver     func(results []Result, endSequence uint64, err error)
+	endSequence uint64
+	cancelOpen  func()
+	// stream is nil until the consumer's cursor is open.
+	stream *proxy.Subscription
+}
+
+// Consume registers a consumer durably, and delivers a task's results after afterSequence, or after the consumer's
+// cursor if that is nil. A new consumer's cursor precedes the oldest result that is not acknowledged by all others.
+//
+// endSequence is the last result that is known to be committed. results is empty only with an error, which ends the
+// subscription, and in the first call if no result is waiting.
+func (g *Gateway) Consume(task ident.TaskID, output Output, consumer string, afterSequence *uint64, deliver func(results []Result, endSequence uint64, err error)) *Subscription {
+	edge := steplog.Edge(output)
+	s := &Subscription{task: task, idPrefix: steplog.NewMessageIDPrefix(task, edge), deliver: deliver}
+	if err := checkName("consumer", consumer); err != nil {
+		s.cancelOpen = g.failLater(err, s.fail)
+		return s
+	}
+	open := &proxypb.OpenCursor{Edge: uint32(edge), Consumer: consumer}
+	if afterSequence != nil {
+		open.AfterSequence = new(*afterSequence)
+	}
+	content := &proxypb.Request{Operation: &proxypb.Request_OpenCursor{OpenCursor: open}}
+	s.cancelOpen = g.sendRequest(task, content, func(reply *proxypb.Reply, err error) {
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		start := steplog.DecodePosition(reply.Position)
+		s.endSequence = reply.EndSequence
+		s.stream = g.proxy.Subscribe(proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: subscriptionBytes, Receive: s.receiveBatch})
+		if start.Sequence == s.endSequence {
+			deliver(nil, s.endSequence, nil)
+		}
+	})
+	return s
+}
+
+// Release grants credit for results of the given total Size, which the caller has passed on.
+func (s *Subscription) Release(bytes int) {
+	if s.stream != nil {
+		s.stream.GrantCredit(bytes)
+	}
+}
+
+// Close ends the subscription. The consumer stays registered.
+func (s *Subscription) Close() {
+	s.cancelOpen()
+	if s.stream != nil {
+		s.stream.Close()
+	}
+}
+
+func (s *Subscription) receiveBatch(batch proxy.Batch) {
+	switch {
+	case batch.Err != nil:
+		s.fail(batch.Err)
+	case batch.TrimmedSequence != 0:
+		s.fail(errcode.New(errcode.Conflict, "task %s has trimmed the results up to sequence %d, which all its consumers acknowledged",
+			s.task, batch.TrimmedSequence))
+	case len(batch.Messages) > 0:
+		results := make([]Result, len(batch.Messages))
+		for index, message := range batch.Messages {
+			id := s.idPrefix.FormatID(message.Sequence)
+			results[index] = Result{Sequence: message.Sequence, ID: id, Key: message.Key, Payload: message.Payload, Epoch: message.Epoch}
+		}
+		s.endSequence = max(s.endSequence, s.stream.EndSequence())
+		s.deliver(results, s.endSequence, nil)
+	}
+}
+
+func (s *Subscription) fail(err error) {
+	s.Close()
+	s.deliver(nil, s.endSequence, err)
+}
+
+// Acknowledge moves a consumer's cursor forward to sequence. done(nil) means that the cursor has committed.
+func (g *Gateway) Acknowledge(task ident.TaskID, output Output, consumer string, sequence uint64, done func(error)) (cancel func()) {
+	position := &steplogpb.Position{Sequence: sequence}
+	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, Position: position}, done)
+}
+
+// DeleteConsumer removes a consumer's cursor, so that it retains no results while other consumers exist.
+func (g *Gateway) DeleteConsumer(task ident.TaskID, output Output, consumer string, done func(error)) (cancel func()) {
+	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, IsDeleted: true}, done)
+}
+
+func (g *Gateway) setCursor(task ident.TaskID, cursor *steplogpb.Cursor, done func(error)) (cancel func()) {
+	if err := checkName("consumer", cursor.Consumer); err != nil {
+		return g.failLater(err, done)
+	}
+	content := &proxypb.Request{Operation: &proxypb.Request_SetCursor{SetCursor: cursor}}
+	return g.sendRequest(task, content, func(_ *proxypb.Reply, err error) { done(err) })
+}

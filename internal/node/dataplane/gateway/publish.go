@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/producerhash"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/task"
+)
+
+// requestBytes is the size at which a call of Publish is split into several requests.
+const requestBytes = 256 << 10
+
+// Message is a published message.
+type Message struct {
+	Key     string
+	Payload []byte
+}
+
+// ProducerPosition is the last committed message of one producer in one partition.
+type ProducerPosition struct {
+	// Sequence counts the producer's messages to the partition from 1. It is 0 for an unknown producer.
+	Sequence uint64
+	// Hash is the running hash of package producerhash.
+	Hash uint64
+}
+
+type producerKey struct {
+	task     ident.TaskID
+	producer string
+}
+
+// Publish sends consecutive messages of a producer to a task without inputs. The caller must not modify their
+// payloads before done. previousHash, if not nil, is the running hash before the first of them.
+//
+// done(nil) means that the messages have committed, in this call or an earlier one. Calls for one task and producer
+// take effect and complete in order, and an error also ends those that follow. After an error or a cancellation the
+// messages may still commit; repeating the call is always safe.
+func (g *Gateway) Publish(id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, messages []Message, done func(error)) (cancel func()) {
+	if err := g.checkPublish(producer, firstSequence, messages); err != nil {
+		return g.failLater(err, done)
+	}
+	key := producerKey{id, producer}
+	if g.producers[key] == nil {
+		g.producers[key] = g.newRequestQueue(id, producer)
+	}
+	queue := g.producers[key]
+
+	var requests []*request
+	cancel = func() {
+		for _, queued := range requests {
+			queued.cancel()
+		}
+	}
+	publishes := splitMessages(producer, firstSequence, previousHash, messages)
+	for index, publish := range publishes {
+		content := &proxypb.Request{Operation: &proxypb.Request_Publish{Publish: publish}}
+		requests = append(requests, queue.add(content, func(_ *proxypb.Reply, err error) {
+			if err != nil {
+				cancel()
+			}
+			if err != nil || index == len(publishes)-1 {
+				done(err)
+			}
+		}))
+	}
+	queue.advanceRequests()
+	return cancel
+}
+
+func (g *Gateway) checkPublish(producer string, firstSequence uint64, messages []Message) error {
+	if firstSequence == 0 {
+		return errcode.New(errcode.InvalidArgument, "first sequence is 0, expected at least 1")
+	}
+	for _, message := range messages {
+		if len(message.Payload) > task.MaxMessageBytes {
+			return errcode.New(errcode.TooLarge, "payload has %d bytes, limit %d", len(message.Payload), task.MaxMessageBytes)
+		}
+		if len(message.Key) > task.MaxKeyBytes {
+			return errcode.New(errcode.TooLarge, "key has %d bytes, limit %d", len(message.Key), task.MaxKeyBytes)
+		}
+	}
+	if g.queuedBytes >= maxQueuedBytes {
+		return errcode.New(errcode.Backpressure, "node %s holds %d bytes of unacknowledged messages, limit %d", g.env.Self.Name, g.queuedBytes, maxQueuedBytes)
+	}
+	return checkName("producer", producer)
+}
+
+// splitMessages returns at least one request. Each has a previous hash if the first one's is known.
+func splitMessages(producer string, firstSequence uint64, previousHash *uint64, messages []Message) []*proxypb.Publish {
+	current := &proxypb.Publish{Producer: producer, FirstSequence: firstSequence}
+	if previousHash != nil {
+		current.PreviousHash = new(*previousHash)
+	}
+	publishes := []*proxypb.Publish{current}
+	currentBytes := 0
+	for _, message := range messages {
+		size := steplog.Message{Key: message.Key, Payload: message.Payload}.Size()
+		if currentBytes > 0 && currentBytes+size > requestBytes {
+			current, currentBytes = continuePublish(current), 0
+			publishes = append(publishes, current)
+		}
+		current.Messages = append(current.Messages, &proxypb.Message{Key: []byte(message.Key), Payload: message.Payload})
+		currentBytes += size
+	}
+	return publishes
+}
+
+func continuePublish(previous *proxypb.Publish) *proxypb.Publish {
+	next := &proxypb.Publish{Producer: previous.Producer, FirstSequence: previous.FirstSequence + uint64(len(previous.Messages))}
+	if previous.PreviousHash != nil || previous.FirstSequence == 1 {
+		hash := previous.GetPreviousHash()
+		for _, message := range previous.Messages {
+			hash = producerhash.Extend(hash, string(message.Key), message.Payload)
+		}
+		next.PreviousHash = &hash
+	}
+	return next
+}
+
+// GetProducerPosition returns a position that includes every message that was acknowledged before the call.
+func (g *Gateway) GetProducerPosition(id ident.TaskID, producer string, done func(ProducerPosition, error)) (cancel func()) {
+	content := &proxypb.Request{Operation: &proxypb.Request_GetProducer{GetProducer: producer}}
+	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) {
+		done(ProducerPosition{Sequence: reply.GetProducer().GetSequence(), Hash: reply.GetProducer().GetHash()}, err)
+	})
+}
+
+// ForgetProducer declares that a producer has finished. The task evicts its position after many more have finished.
+func (g *Gateway) ForgetProducer(id ident.TaskID, producer string) {
+	if checkName("producer", producer) == nil {
+		content := &proxypb.Request{Operation: &proxypb.Request_ForgetProducer{ForgetProducer: producer}}
+		g.sendRequest(id, content, func(*proxypb.Reply, error) {})
+	}
+}

@@ -1,0 +1,269 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/proxy"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// windowBytes bounds the unanswered requests of one queue. One request may exceed it.
+	windowBytes = 8 << 20
+	// maxOrderedBytes is the largest request that the network keeps in order with later ones.
+	maxOrderedBytes = 500 << 10
+	// minPollTimeout is the floor of the time after which the owner is asked about the oldest request.
+	minPollTimeout = 250 * time.Millisecond
+	// transferTimePerByte extends that time for a request that a poll could overtake. It allows for 1 Mbit/s.
+	transferTimePerByte = 8 * time.Microsecond
+	// stallTimeout is how long a request waits for a task that says it cannot make progress, or has no owner.
+	stallTimeout = 3 * time.Second
+	// producerIdleTimeout is how long an idle queue remembers what its producer was acknowledged.
+	producerIdleTimeout = time.Minute
+)
+
+// request is one message to a task's owner, and its outcome.
+type request struct {
+	queue   *requestQueue
+	content *proxypb.Request
+	bytes   int
+	// done is nil after a cancellation.
+	done      func(*proxypb.Reply, error)
+	startTime time.Duration
+	isSent    bool
+	// reply is not nil if the request is complete, or if the owner asks for it again.
+	reply *proxypb.Reply
+}
+
+func (r *request) isComplete() bool { return r.reply.GetOutcome() == proxypb.Outcome_OUTCOME_COMPLETE }
+
+// cancel suppresses done. The request is still sent while a later one of its queue depends on it.
+func (r *request) cancel() {
+	r.done = nil
+	q := r.queue
+	if len(q.requests) == 0 {
+		return
+	}
+	for len(q.requests) > 0 && q.requests[len(q.requests)-1].done == nil {
+		q.remove(len(q.requests) - 1)
+	}
+	q.advanceRequests()
+}
+
+// requestQueue sends requests to one task in order, and reports their outcomes in order. After a timeout it only asks
+// whether the owner holds the oldest request, so a slow task is never sent the same payload twice.
+type requestQueue struct {
+	gateway *Gateway
+	task    ident.TaskID
+	// producer is empty for a queue of one request that is not a publish.
+	producer             string
+	acknowledgedSequence uint64
+
+	location proxy.Location
+	requests []*request
+	// The first sentCount requests were sent to location. Their size is sentBytes.
+	sentCount, sentBytes int
+	pollCount            int
+	alarm                *platform.Alarm
+}
+
+func (g *Gateway) newRequestQueue(task ident.TaskID, producer string) *requestQueue {
+	q := &requestQueue{gateway: g, task: task, producer: producer}
+	q.alarm = platform.NewAlarm(g.env.Clock, q.handleTimeout)
+	g.queues[task] = append(g.queues[task], q)
+	return q
+}
+
+// add queues a request for the next advance.
+func (q *requestQueue) add(content *proxypb.Request, done func(*proxypb.Reply, error)) *request {
+	added := &request{queue: q, content: content, bytes: content.SizeVT(), done: done, startTime: q.gateway.env.Clock.Now()}
+	if len(q.requests) == 0 {
+		q.alarm.Stop() // Its deadline is the idle timeout.
+	}
+	q.requests = append(q.requests, added)
+	q.gateway.queuedBytes += added.bytes
+	return added
+}
+
+// remove removes the first or the last request.
+func (q *requestQueue) remove(index int) *request {
+	removed := q.requests[index]
+	q.requests[index] = nil
+	if index == 0 {
+		q.requests = q.requests[1:]
+	} else {
+		q.requests = q.requests[:index]
+	}
+	q.gateway.queuedBytes -= removed.bytes
+	q.markUnsent(removed)
+	return removed
+}
+
+func (q *requestQueue) markUnsent(r *request) {
+	if r.isSent {
+		r.isSent = false
+		q.sentCount--
+		q.sentBytes -= r.bytes
+		delete(q.gateway.sent, r.content.Id)
+	}
+}
+
+// advanceRequests sends what the window allows, starting again from the oldest request if the owner lacks it.
+func (q *requestQueue) advanceRequests() {
+	if len(q.requests) == 0 {
+		if q.producer == "" {
+			q.close()
+		} else {
+			q.alarm.Reset(producerIdleTimeout)
+		}
+		return
+	}
+	location := q.gateway.proxy.Locate(q.task)
+	if oldest := q.requests[0]; location != q.location || oldest.reply != nil && !oldest.isComplete() {
+		q.location, q.pollCount = location, 0
+		q.alarm.Stop()
+		for _, r := range q.requests {
+			q.markUnsent(r)
+		}
+	}
+	for q.sentCount < len(q.requests) && q.sentBytes < windowBytes {
+		if q.sentCount > 0 && max(q.requests[q.sentCount-1].bytes, q.requests[q.sentCount].bytes) > maxOrderedBytes {
+			break
+		}
+		q.sendRequest(q.requests[q.sentCount])
+	}
+	if !q.alarm.IsPending() {
+		q.alarm.Reset(q.getPollTimeout())
+	}
+}
+
+// sendRequest gives each transmission its own id, so that a late reply to an earlier one causes no further resend.
+func (q *requestQueue) sendRequest(r *request) {
+	if publish := r.content.GetPublish(); publish != nil {
+		publish.IsOldest, publish.AcknowledgedSequence = q.sentCount == 0, q.acknowledgedSequence
+	}
+	r.content.Id, r.isSent, r.reply = q.gateway.env.Random.Uint64(), true, nil
+	q.sentCount++
+	q.sentBytes += r.bytes
+	q.gateway.sent[r.content.Id] = r
+	q.sendToOwner(r.content)
+}
+
+func (q *requestQueue) sendToOwner(content *proxypb.Request) {
+	q.gateway.proxy.SendToOwner(q.task, q.location, platform.ClassData, &proxypb.Envelope{Body: &proxypb.Envelope_Request{Request: content}})
+}
+
+func (q *requestQueue) getPollTimeout() time.Duration {
+	oldest := q.requests[0]
+	initialTimeout := max(minPollTimeout, 6*q.gateway.env.Network.RoundTripTime(q.location.Node))
+	timeout := proxy.BackOff(initialTimeout, q.pollCount)
+	// Only the reply to a poll reports a stall, so the backoff must not extend past stallTimeout.
+	if remaining := oldest.startTime + stallTimeout - q.gateway.env.Clock.Now(); remaining > 0 {
+		timeout = min(timeout, max(remaining, initialTimeout))
+	}
+	if oldest.bytes > maxOrderedBytes && q.pollCount == 0 && q.location.Node != "" {
+		timeout += time.Duration(oldest.bytes) * transferTimePerByte
+	}
+	return timeout
+}
+
+func (q *requestQueue) handleTimeout() {
+	if len(q.requests) == 0 {
+		q.close()
+		return
+	}
+	if err := q.checkPlacement(); err != nil {
+		q.failAll(err)
+		return
+	}
+	q.pollCount++
+	q.sendToOwner(&proxypb.Request{Id: q.requests[0].content.Id})
+	q.advanceRequests()
+}
+
+// checkPlacement returns an error if the task does not exist, or has had no live owner for too long.
+func (q *requestQueue) checkPlacement() error {
+	if _, found := q.gateway.control.State().Task(q.task); !found {
+		return proxy.NewNotFoundError(q.task)
+	}
+	if q.location.Node == "" && q.isStalled() {
+		return errcode.New(errcode.Unavailable, "task %s is not placed on any node", q.task)
+	}
+	// Two of three voters need longer than stallTimeout to assign an owner that would report this.
+	if g := q.gateway; q.isStalled() && g.detector.Health(q.location.Node) == detector.Failed {
+		isFailed := func(node *controlstate.Node) bool { return g.detector.Health(node.Member.Name) == detector.Failed }
+		if live := slices.DeleteFunc(slices.Clone(g.control.State().Nodes()), isFailed); len(live) < manifest.ReplicaCount {
+			return errcode.New(errcode.InsufficientReplicas, "%d of the required %d nodes can store the log", len(live), manifest.ReplicaCount)
+		}
+	}
+	return nil
+}
+
+func (q *requestQueue) isStalled() bool {
+	return q.gateway.env.Clock.Now()-q.requests[0].startTime >= stallTimeout
+}
+
+func (q *requestQueue) handleReply(answered *request, reply *proxypb.Reply) {
+	if reply.Outcome == proxypb.Outcome_OUTCOME_PENDING {
+		if reply.Error != nil && q.isStalled() {
+			q.failAll(proxy.DecodeError(reply.Error))
+		}
+		return
+	}
+	if !answered.isComplete() {
+		answered.reply = reply
+	}
+	if answered != q.requests[0] { // The oldest request or its reply was probably lost.
+		q.alarm.FireWithin(q.gateway.env.Network.RoundTripTime(q.location.Node))
+		return
+	}
+
+	for len(q.requests) > 0 && q.requests[0].isComplete() {
+		if err := proxy.DecodeError(q.requests[0].reply.Error); err != nil {
+			q.failAll(err)
+			return
+		}
+		completed := q.remove(0)
+		q.pollCount = 0
+		q.alarm.Stop()
+		if publish := completed.content.GetPublish(); publish != nil {
+			q.acknowledgedSequence = max(q.acknowledgedSequence, publish.FirstSequence-1+uint64(len(publish.Messages)))
+		}
+		if completed.done != nil {
+			completed.done(completed.reply, nil)
+		}
+	}
+	q.advanceRequests()
+}
+
+// failAll ends the oldest request with err, and all later ones, which cannot be accepted without it.
+func (q *requestQueue) failAll(err error) {
+	var failed []*request
+	for len(q.requests) > 0 {
+		failed = append(failed, q.remove(0))
+	}
+	q.pollCount = 0
+	q.advanceRequests()
+	for _, r := range failed {
+		if r.done != nil {
+			r.done(nil, err)
+		}
+	}
+}
+
+func (q *requestQueue) close() {
+	g := q.gateway
+	q.alarm.Stop()
+	delete(g.producers, producerKey{q.task, q.producer})
+	g.queues[q.task] = slices.DeleteFunc(g.queues[q.task], func(other *requestQueue) bool { return other == q })
+	if len(g.queues[q.task]) == 0 {
+		delete(g.queues, q.task)
+	}
+}

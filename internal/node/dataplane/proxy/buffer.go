@@ -1,0 +1,109 @@
+package proxy
+
+import (
+	"fmt"
+	"math"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/platform"
+)
+
+// cacheStreamKind is the first id component of the streams in platform.SpaceCache that hold prefetched inputs.
+const cacheStreamKind = 0x696e707574 // "input"
+
+// The cache grows up to the first percentage of the disk's capacity, and must be deleted above the second. Both are
+// below the level at which logs report disk pressure.
+const (
+	cacheGrowthPercent   = 40
+	cacheEvictionPercent = 50
+)
+
+// messageBuffer is a queue of consecutive messages. A prefix of it may be on disk.
+type messageBuffer struct {
+	store  platform.Store
+	stream platform.Stream
+	// The records of stream from diskStart up to diskEnd, exclusive, precede memory.
+	diskStart, diskEnd uint64
+	memory             []steplog.Message
+}
+
+func newMessageBuffer(store platform.Store, consumer, upstream ident.TaskID) messageBuffer {
+	id := [3]uint64{cacheStreamKind, uint64(consumer), uint64(upstream)}
+	return messageBuffer{store: store, stream: platform.Stream{Space: platform.SpaceCache, ID: id}}
+}
+
+// DeleteCache deletes the inputs that an earlier run of this node prefetched.
+func DeleteCache(store platform.Store) {
+	for _, stream := range store.ListStreams(platform.SpaceCache) {
+		if stream.ID[0] == cacheStreamKind {
+			store.Delete(stream, 0, math.MaxUint64)
+		}
+	}
+}
+
+// HasCacheRoom reports whether more inputs may be cached.
+func HasCacheRoom(store platform.Store) bool { return isDiskBelow(store, cacheGrowthPercent) }
+
+// MustEvictCache reports whether logs need the space that cached inputs use.
+func MustEvictCache(store platform.Store) bool { return !isDiskBelow(store, cacheEvictionPercent) }
+
+func isDiskBelow(store platform.Store, percent int64) bool {
+	usage := store.Usage()
+	return usage.LiveBytes < usage.CapacityBytes/100*percent
+}
+
+func (b *messageBuffer) length() uint64 { return b.diskEnd - b.diskStart + uint64(len(b.memory)) }
+
+func (b *messageBuffer) push(messages []steplog.Message) { b.memory = append(b.memory, messages...) }
+
+// pop removes count messages, from 1 to length. It returns the last of them, and the size of those in memory.
+func (b *messageBuffer) pop(count uint64) (last steplog.Message, memoryBytes int) {
+	if diskCount := min(count, b.diskEnd-b.diskStart); diskCount > 0 {
+		b.diskStart += diskCount
+		count -= diskCount
+		value, found := b.store.Get(b.stream, b.diskStart-1)
+		var part proxypb.Part
+		if err := part.UnmarshalVT(value); err != nil || !found {
+			panic(fmt.Sprintf("read cached input %d of stream %v: found %t, error %v", b.diskStart-1, b.stream, found, err))
+		}
+		last = decodePart(&part)
+		b.store.Delete(b.stream, b.diskStart-diskCount, b.diskStart)
+	}
+	if count > 0 {
+		last = b.memory[count-1]
+	}
+	return last, b.removeFromMemory(int(count))
+}
+
+// clear removes all messages, and returns the size of those in memory.
+func (b *messageBuffer) clear() (memoryBytes int) {
+	if b.length() > 0 {
+		_, memoryBytes = b.pop(b.length())
+	}
+	return memoryBytes
+}
+
+// spillToDisk moves messages from memory to disk, and returns their size. It stops at one that exceeds a stored value.
+func (b *messageBuffer) spillToDisk() (memoryBytes int) {
+	count := 0
+	for ; count < len(b.memory) && HasCacheRoom(b.store); count++ {
+		part := encodePart(b.memory[count])
+		if part.SizeVT() > platform.MaxValueBytes {
+			break
+		}
+		b.store.Put(b.stream, b.diskEnd, platform.Encode(part))
+		b.diskEnd++
+	}
+	return b.removeFromMemory(count)
+}
+
+func (b *messageBuffer) removeFromMemory(count int) (memoryBytes int) {
+	for _, message := range b.memory[:count] {
+		memoryBytes += message.Size()
+	}
+	clear(b.memory[:count])
+	b.memory = b.memory[count:]
+	return memoryBytes
+}

@@ -1,0 +1,290 @@
+package proxy
+
+import (
+	"math"
+	"slices"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+)
+
+const (
+	// inboxBytes is the credit that the edges of one task share.
+	inboxBytes = 2 << 20
+	// minWindowBytes is the least credit of an edge, however many there are.
+	minWindowBytes = 16 << 10
+)
+
+// Inbox buffers the messages from all upstream tasks of one task. A standby opens it to prefetch, and hands it to
+// the task when it is assigned, with its subscriptions and their messages.
+type Inbox struct {
+	proxy       *Proxy
+	consumer    ident.TaskID
+	epoch       uint64
+	windowBytes int
+	onChange    func()
+	isCaching   bool
+
+	inputs     []*input
+	byUpstream map[ident.TaskID]*input
+	// ready holds every input that has a message, in the order of their turns.
+	ready []*input
+}
+
+// input is the receiving end of one edge.
+type input struct {
+	upstream     ident.TaskID
+	idPrefix     steplog.MessageIDPrefix
+	subscription *Subscription
+	// position precedes the first message of buffer.
+	position steplog.Position
+	buffer   messageBuffer
+	released steplog.Position
+	// retention is the upstream's last request for a release.
+	retention *proxypb.Retention
+	// hasGap means that a trim moved position, so that the buffer does not continue what the task has consumed.
+	hasGap  bool
+	refusal error
+	isReady bool
+}
+
+// Input is a message with its origin.
+type Input struct {
+	steplog.Message
+	Upstream ident.TaskID
+	ID       string
+}
+
+// NewInbox returns the Inbox of consumer. It receives nothing before the first Seek.
+func (p *Proxy) NewInbox(consumer ident.TaskID) *Inbox {
+	upstreams := p.config.Control.State().UpstreamTasks(consumer)
+	b := &Inbox{
+		proxy:       p,
+		consumer:    consumer,
+		windowBytes: max(minWindowBytes, inboxBytes/max(2, len(upstreams))),
+		onChange:    func() {},
+		byUpstream:  make(map[ident.TaskID]*input, len(upstreams)),
+	}
+	for _, upstream := range upstreams {
+		in := &input{
+			upstream: upstream,
+			idPrefix: steplog.NewMessageIDPrefix(upstream, steplog.EdgeTo(consumer)),
+			buffer:   newMessageBuffer(p.env.Store, consumer, upstream),
+		}
+		b.inputs = append(b.inputs, in)
+		b.byUpstream[upstream] = in
+	}
+	return b
+}
+
+// Acquire makes the Inbox that of the task's owner in epoch. onChange runs after each delivery.
+func (b *Inbox) Acquire(epoch uint64, onChange func()) {
+	b.epoch, b.onChange, b.isCaching = epoch, onChange, false
+	for _, in := range b.inputs {
+		if in.subscription != nil {
+			in.subscription.config.ConsumerEpoch = epoch
+			in.subscription.sendProgress() // Stops the deliveries to the previous owner.
+		}
+	}
+}
+
+// EnableCache moves messages to the disk while it has room, so that the Inbox can hold more than its credit.
+func (b *Inbox) EnableCache() {
+	b.isCaching = true
+	for _, in := range b.inputs {
+		if in.subscription != nil {
+			in.subscription.GrantCredit(in.buffer.spillToDisk())
+		}
+	}
+}
+
+// HasUpstream reports whether the task reads other tasks.
+func (b *Inbox) HasUpstream() bool { return len(b.inputs) > 0 }
+
+// Seek makes the message after each position the next one of its upstream task. It keeps what is buffered, if it can.
+func (b *Inbox) Seek(positions steplog.InputPositions) {
+	for _, in := range b.inputs {
+		target := positions[in.upstream]
+		if !in.skipTo(target) {
+			in.close()
+			in.refusal = nil
+			in.subscription = b.proxy.Subscribe(SubscriptionConfig{
+				Task:          in.upstream,
+				Edge:          steplog.EdgeTo(b.consumer),
+				After:         target,
+				WindowBytes:   b.windowBytes,
+				ConsumerEpoch: b.epoch,
+				Released:      in.released,
+				Receive:       func(batch Batch) { b.receiveBatch(in, batch) },
+			})
+		}
+		in.position, in.hasGap = target, false
+		b.markReady(in)
+	}
+}
+
+// TakeFrom removes the next message of one upstream task.
+func (b *Inbox) TakeFrom(upstream ident.TaskID) (Input, bool) {
+	in := b.byUpstream[upstream]
+	if in == nil || in.hasGap || in.buffer.length() == 0 {
+		return Input{}, false
+	}
+	message, memoryBytes := in.buffer.pop(1)
+	in.position = message.Position
+	in.subscription.GrantCredit(memoryBytes)
+	return Input{Message: message, Upstream: upstream, ID: in.idPrefix.FormatID(message.Sequence)}, true
+}
+
+// IsExhausted reports whether every message that an upstream task is known to have committed was taken.
+func (b *Inbox) IsExhausted(upstream ident.TaskID) bool {
+	in := b.byUpstream[upstream]
+	return in != nil && in.subscription != nil && in.subscription.isEndKnown && in.position.Sequence == in.subscription.EndSequence()
+}
+
+// TakeAny removes the next message. Upstream tasks that have one take turns.
+func (b *Inbox) TakeAny() (Input, bool) {
+	for len(b.ready) > 0 {
+		in := b.ready[0]
+		b.ready, in.isReady = b.ready[1:], false
+		if next, found := b.TakeFrom(in.upstream); found {
+			b.markReady(in)
+			return next, true
+		}
+	}
+	return Input{}, false
+}
+
+// Release lets upstream tasks trim the messages up to positions. Unless isUrgent, it sends no message of its own,
+// and reaches them with the next credit or acknowledgement.
+func (b *Inbox) Release(positions steplog.InputPositions, isUrgent bool) {
+	for _, in := range b.inputs {
+		position := positions[in.upstream]
+		if position.Sequence <= in.released.Sequence {
+			continue
+		}
+		in.released, in.retention = position, nil
+		if in.subscription != nil {
+			in.subscription.config.Released = position
+			if isUrgent {
+				in.subscription.sendProgress()
+			}
+		}
+	}
+}
+
+// SetCheckpointInterval tells upstream tasks, with the next release, how much the task prefers to read between two.
+func (b *Inbox) SetCheckpointInterval(byteCount int64) {
+	for _, in := range b.inputs {
+		if in.subscription != nil {
+			in.subscription.config.CheckpointIntervalBytes = uint32(min(byteCount, math.MaxUint32))
+		}
+	}
+}
+
+// ReleaseDemand summarizes the upstream tasks that wait for the release of messages that were taken.
+type ReleaseDemand struct {
+	// IsDiskFilling means that a disk of one of them is filling.
+	IsDiskFilling bool
+	// IsBlocked means that one of them has stopped, and has no further message for this task.
+	IsBlocked bool
+	// RetainedBytes is the largest log among those that have no further message for this task.
+	RetainedBytes int64
+}
+
+// GetReleaseDemand returns what upstream tasks would gain from a checkpoint now.
+func (b *Inbox) GetReleaseDemand() ReleaseDemand {
+	var demand ReleaseDemand
+	for _, in := range b.inputs {
+		if in.retention == nil || in.position.Sequence <= in.released.Sequence {
+			continue
+		}
+		demand.IsDiskFilling = demand.IsDiskFilling || in.retention.Pressure != proxypb.Pressure_PRESSURE_UNSPECIFIED
+		if b.IsExhausted(in.upstream) {
+			demand.IsBlocked = demand.IsBlocked || in.retention.Pressure == proxypb.Pressure_PRESSURE_BLOCKED
+			demand.RetainedBytes = max(demand.RetainedBytes, in.retention.RetainedBytes)
+		}
+	}
+	return demand
+}
+
+// CountBacklog returns the number of committed messages that are known and have not been taken.
+func (b *Inbox) CountBacklog() uint64 {
+	var count uint64
+	for _, in := range b.inputs {
+		if in.subscription != nil {
+			count += in.subscription.EndSequence() - in.position.Sequence
+		}
+	}
+	return count
+}
+
+// IsReceiving reports whether an upstream task has yet to answer, or to send committed messages for which it has credit.
+func (b *Inbox) IsReceiving() bool {
+	return slices.ContainsFunc(b.inputs, func(in *input) bool { return in.subscription != nil && in.subscription.isReceiving() })
+}
+
+// Err returns a DataUnavailable error if an upstream log does not hold the next message.
+func (b *Inbox) Err() error {
+	for _, in := range b.inputs {
+		if in.hasGap {
+			return errcode.New(errcode.DataUnavailable, "task %s has trimmed the inputs up to sequence %d", in.upstream, in.position.Sequence)
+		}
+		if in.refusal != nil {
+			return in.refusal
+		}
+	}
+	return nil
+}
+
+// Close ends all subscriptions, and deletes cached messages.
+func (b *Inbox) Close() {
+	for _, in := range b.inputs {
+		in.close()
+	}
+}
+
+func (b *Inbox) receiveBatch(in *input, batch Batch) {
+	in.refusal = batch.Err
+	if batch.Retention != nil {
+		in.retention = batch.Retention
+	}
+	if batch.TrimmedSequence != 0 {
+		in.subscription.GrantCredit(in.buffer.clear())
+		in.position, in.hasGap = steplog.Position{Sequence: batch.TrimmedSequence}, true
+	}
+	in.buffer.push(batch.Messages)
+	if b.isCaching {
+		in.subscription.GrantCredit(in.buffer.spillToDisk())
+	}
+	b.markReady(in)
+	b.onChange()
+}
+
+func (b *Inbox) markReady(in *input) {
+	if !in.isReady && in.buffer.length() > 0 {
+		b.ready, in.isReady = append(b.ready, in), true
+	}
+}
+
+// skipTo discards buffered messages up to target, and reports whether the buffer then continues target.
+func (in *input) skipTo(target steplog.Position) bool {
+	if in.subscription == nil || target.Sequence < in.position.Sequence || target.Sequence-in.position.Sequence > in.buffer.length() {
+		return false
+	}
+	if target.Sequence == in.position.Sequence {
+		return in.hasGap || in.position == target
+	}
+	last, memoryBytes := in.buffer.pop(target.Sequence - in.position.Sequence)
+	in.subscription.GrantCredit(memoryBytes)
+	return last.Position == target
+}
+
+func (in *input) close() {
+	if in.subscription != nil {
+		in.subscription.Close()
+	}
+	in.subscription, in.retention = nil, nil
+	in.buffer.clear()
+}

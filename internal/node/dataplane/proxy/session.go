@@ -1,0 +1,233 @@
+package proxy
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// deliveryBytes is the size at which a delivery is full, and the largest range of a payload. Deliveries therefore
+	// stay below the size up to which the network keeps messages in order.
+	deliveryBytes = 128 << 10
+	// minReferenceBytes is the smallest payload for which a reference is worth a disk read.
+	minReferenceBytes = 128
+	// minProbeTimeout is the floor of the idle time after which unacknowledged deliveries are probed. It can be long,
+	// because the next delivery also exposes a loss, and because the network reports when it has dropped messages.
+	minProbeTimeout = time.Second
+	// maxProbeCount is the number of unanswered probes after which the session of a failed node is suspended.
+	maxProbeCount = 3
+	// suspensionTimeout is the time after which a suspended session ends. Ending it at once would strand a subscriber
+	// that has failed only in this node's outdated control state.
+	suspensionTimeout = time.Hour
+)
+
+// session is the owner's side of one generation of a Subscription. It never resends: the subscriber detects a missing
+// delivery from the ordinal of a later one, which may be an empty probe, and subscribes again.
+type session struct {
+	outbox         *Outbox
+	edge           *outgoingEdge
+	subscriber     ident.Member
+	id, generation uint64
+	consumerEpoch  uint64
+	payloadIndex   uint64
+	feed           *feed
+	// payloadOffset is how much of the feed's first message has been sent.
+	payloadOffset int
+	// released takes effect only when the feed has verified that the subscriber read this log.
+	released steplog.Position
+
+	sentBytes, creditLimit uint64
+	// The subscriber must acknowledge the first requiredCount of deliveryCount deliveries.
+	deliveryCount, requiredCount, acknowledgedCount uint64
+	// The subscriber has been asked to acknowledge the first requestedCount deliveries without delay.
+	requestedCount uint64
+
+	// The next delivery carries these, and is sent for their sake even if it has no message.
+	needsConfirmation, needsProgress bool
+	retention                        *proxypb.Retention
+
+	probeAlarm                         *platform.Alarm
+	probeCount                         int
+	isScheduled, isSuspended, isClosed bool
+}
+
+func newSession(outbox *Outbox, subscriber ident.Member, subscribe *proxypb.Subscribe) *session {
+	s := &session{
+		outbox:       outbox,
+		edge:         outbox.getEdge(steplog.Edge(subscribe.Edge)),
+		subscriber:   subscriber,
+		id:           subscribe.Progress.Subscription,
+		generation:   subscribe.Progress.Generation,
+		payloadIndex: subscribe.PayloadIndex,
+	}
+	s.feed = newFeed(outbox, s.edge, steplog.DecodePosition(subscribe.After), func() { outbox.scheduleSession(s) })
+	s.probeAlarm = platform.NewAlarm(outbox.proxy.env.Clock, s.probeSubscriber)
+	return s
+}
+
+func (s *session) close() {
+	s.isClosed = true
+	s.probeAlarm.Stop()
+}
+
+func (s *session) getCredit() uint64 {
+	if s.isSuspended {
+		return 0
+	}
+	return s.creditLimit - min(s.creditLimit, s.sentBytes)
+}
+
+// resume records a sign that the subscriber is reachable.
+func (s *session) resume() {
+	if s.isSuspended {
+		s.probeAlarm.Stop()
+	}
+	s.probeCount, s.isSuspended = 0, false
+}
+
+func (s *session) handleProgress(progress *proxypb.Progress) {
+	if progress.Generation != s.generation {
+		return
+	}
+	s.resume()
+	s.outbox.consumerIntervalBytes = max(s.outbox.consumerIntervalBytes, int64(progress.CheckpointIntervalBytes))
+	s.creditLimit = max(s.creditLimit, progress.CreditLimit)
+	s.acknowledgedCount = max(s.acknowledgedCount, progress.DeliveryCount)
+	if progress.Released.GetSequence() > s.released.Sequence {
+		s.released = steplog.DecodePosition(progress.Released)
+	}
+	if progress.ConsumerEpoch > s.consumerEpoch {
+		s.consumerEpoch = progress.ConsumerEpoch
+		s.outbox.removeReplacedSessions(s.edge, s.consumerEpoch)
+	}
+	s.outbox.scheduleSession(s)
+}
+
+// advanceDelivery sends what the credit allows, and reads the log for more.
+func (s *session) advanceDelivery() {
+	if s.isSuspended {
+		return
+	}
+	s.feed.fillQueue(s.getCredit())
+	if s.feed.err != nil {
+		s.sendDelivery(&proxypb.Delivery{Error: EncodeError(s.feed.err)})
+		s.outbox.removeSession(s)
+		s.outbox.onDataLoss(s.feed.err)
+		return
+	}
+	if !s.feed.isVerified {
+		return
+	}
+	if !s.edge.id.IsClientEdge() {
+		s.outbox.Release(s.edge.id, s.released)
+	}
+
+	previousCount := s.deliveryCount
+	for s.hasSendableMessage() || s.needsConfirmation || s.needsProgress || s.feed.trimmedSequence != 0 {
+		s.sendDelivery(s.buildDelivery())
+		s.feed.fillQueue(s.getCredit())
+	}
+	if s.hasCreditedMessage() {
+		if s.requestedCount < s.requiredCount { // The last delivery left before this message had to wait for it.
+			s.needsProgress = true
+			s.sendDelivery(s.buildDelivery())
+		}
+		s.outbox.scheduleSessionAfter(s, platform.CongestionPollInterval)
+	}
+
+	// A session without credit is probed too, because the message that grants more may have been lost.
+	isStalled := s.getCredit() == 0 && s.feed.hasMore()
+	if s.acknowledgedCount >= s.requiredCount && !isStalled {
+		s.probeAlarm.Stop()
+	} else if s.deliveryCount != previousCount || !s.probeAlarm.IsPending() {
+		roundTripTime := s.outbox.proxy.env.Network.RoundTripTime(s.subscriber.Name)
+		s.probeAlarm.Reset(BackOff(max(minProbeTimeout, 8*roundTripTime), s.probeCount))
+	}
+}
+
+func (s *session) probeSubscriber() {
+	s.probeCount++
+	switch {
+	case s.isSuspended:
+		s.outbox.removeSession(s)
+	case s.probeCount > maxProbeCount && !s.outbox.proxy.config.Control.State().IsLive(s.subscriber):
+		s.isSuspended = true
+		s.probeAlarm.Reset(suspensionTimeout)
+	default:
+		s.needsProgress = true
+		s.advanceDelivery()
+	}
+}
+
+func (s *session) hasCreditedMessage() bool { return len(s.feed.queue) > 0 && s.getCredit() > 0 }
+
+// hasSendableMessage allows one delivery of payloads at a time on a congested path.
+func (s *session) hasSendableMessage() bool {
+	return s.hasCreditedMessage() && (s.acknowledgedCount >= s.requiredCount || s.canSendReference(s.feed.queue[0]) ||
+		!s.outbox.proxy.env.Network.IsCongested(s.subscriber.Name))
+}
+
+func (s *session) canSendReference(message steplog.Message) bool {
+	return s.payloadOffset == 0 && len(message.Payload) >= minReferenceBytes &&
+		message.Index > s.payloadIndex && s.outbox.log.HasReplica(s.subscriber.Name, message.Index)
+}
+
+func (s *session) buildDelivery() *proxypb.Delivery {
+	delivery := &proxypb.Delivery{TrimmedSequence: s.feed.trimmedSequence, NeedsProgress: s.needsProgress, Retention: s.retention}
+	s.feed.trimmedSequence, s.needsConfirmation, s.needsProgress, s.retention = 0, false, false, nil
+	if s.outbox.isCommitted {
+		delivery.EndSequence = new(s.edge.end.Sequence)
+	}
+	for start := s.sentBytes; s.hasSendableMessage() && s.sentBytes-start < deliveryBytes; {
+		delivery.Parts = append(delivery.Parts, s.takePart())
+	}
+	if len(delivery.Parts) > 0 || delivery.TrimmedSequence != 0 {
+		s.requiredCount = s.deliveryCount + 1
+		delivery.NeedsProgress = delivery.NeedsProgress || s.hasCreditedMessage() && !s.hasSendableMessage()
+	}
+	return delivery
+}
+
+// takePart returns the next part of the feed's first message, and charges it to the credit.
+func (s *session) takePart() *proxypb.Part {
+	message := s.feed.queue[0]
+	part := &proxypb.Part{Sequence: message.Sequence, Index: message.Index, Epoch: message.Epoch}
+	part.IsReference = s.canSendReference(message)
+	if part.IsReference {
+		s.sentBytes += uint64(message.Size())
+		s.feed.pop()
+		return part
+	}
+
+	if s.payloadOffset == 0 {
+		part.Key = []byte(message.Key)
+		s.sentBytes += uint64(message.Size() - len(message.Payload))
+	}
+	end := min(len(message.Payload), s.payloadOffset+deliveryBytes)
+	part.Payload, part.PayloadOffset = message.Payload[s.payloadOffset:end], uint64(s.payloadOffset)
+	part.IsContinued = end < len(message.Payload)
+	s.sentBytes += uint64(len(part.Payload))
+	s.payloadOffset = end
+	if !part.IsContinued {
+		s.payloadOffset = 0
+		s.feed.pop()
+	}
+	return part
+}
+
+func (s *session) sendDelivery(delivery *proxypb.Delivery) {
+	delivery.Subscription, delivery.Generation, delivery.Ordinal = s.id, s.generation, s.deliveryCount
+	s.deliveryCount++
+	if delivery.NeedsProgress {
+		s.requestedCount = s.deliveryCount
+	}
+	s.outbox.proxy.env.Network.Send(s.subscriber.Name, SelectService(s.edge.id), platform.ClassData, &proxypb.Envelope{
+		Task:  uint64(s.outbox.task),
+		Epoch: s.outbox.epoch,
+		Body:  &proxypb.Envelope_Delivery{Delivery: delivery},
+	})
+}

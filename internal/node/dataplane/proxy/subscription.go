@@ -1,0 +1,222 @@
+package proxy
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// minSubscribeTimeout is the floor of the wait for a subscription's first delivery, or for a missing one.
+	minSubscribeTimeout = 150 * time.Millisecond
+	// maxReorderDistance bounds the number of deliveries that wait for an earlier one. Credit bounds their bytes.
+	maxReorderDistance = 1024
+)
+
+// Batch is what one delivery adds to a subscription. The first batch may be empty.
+type Batch struct {
+	// TrimmedSequence, if not 0, means that the messages up to it no longer exist, and that Messages follows it.
+	TrimmedSequence uint64
+	// Messages continues the earlier batches without a gap.
+	Messages []steplog.Message
+	// Retention is not nil if the producing task waits for a release.
+	Retention *proxypb.Retention
+	// Err means that the owner has refused the subscription. The task's next owner is asked again.
+	Err error
+}
+
+// SubscriptionConfig selects the messages of a Subscription.
+type SubscriptionConfig struct {
+	Task ident.TaskID
+	Edge steplog.Edge
+	// After is the last message that the subscriber already has.
+	After steplog.Position
+	// WindowBytes bounds the messages that are in transit or unconsumed. One message may exceed it.
+	WindowBytes int
+	// ConsumerEpoch is the epoch of the consuming task, if this node owns it.
+	ConsumerEpoch uint64
+	// Released is the position up to which the consuming task never needs a message again.
+	Released steplog.Position
+	// CheckpointIntervalBytes is how much the consuming task prefers to read between two releases.
+	CheckpointIntervalBytes uint32
+	Receive                 func(Batch)
+}
+
+// Subscription receives the messages of one edge in order. Each resubscription starts a new generation, in which
+// deliveries and credit count from zero.
+type Subscription struct {
+	proxy  *Proxy
+	config SubscriptionConfig
+	id     uint64
+	// assembler holds the last message that was passed to Receive.
+	assembler       assembler
+	endSequence     uint64
+	isEndKnown      bool
+	unconsumedBytes int
+	// payloadIndex is the last record that this node was wrongly assumed to hold.
+	payloadIndex uint64
+	// alarm is pending while the generation has no delivery, or lacks one.
+	alarm    *platform.Alarm
+	isClosed bool
+
+	generation    uint64
+	location      Location
+	retryCount    int
+	deliveryCount uint64
+	receivedBytes uint64
+	grantedBytes  uint64
+	reordered     map[uint64]*proxypb.Delivery
+}
+
+// Subscribe starts a subscription. config.Receive never runs from within a call to the Subscription.
+func (p *Proxy) Subscribe(config SubscriptionConfig) *Subscription {
+	s := &Subscription{proxy: p, config: config, id: p.env.Random.Uint64(), reordered: map[uint64]*proxypb.Delivery{}}
+	s.assembler = assembler{
+		replica:  steplog.LocalReplica{Replicas: p.config.Replicas, Task: config.Task},
+		edge:     config.Edge,
+		position: config.After,
+	}
+	s.alarm = platform.NewAlarm(p.env.Clock, s.handleTimeout)
+	p.subscriptions[config.Task] = append(p.subscriptions[config.Task], s)
+	s.resubscribe()
+	return s
+}
+
+// EndSequence returns the highest sequence number of the edge that is known to be committed.
+func (s *Subscription) EndSequence() uint64 { return max(s.endSequence, s.assembler.position.Sequence) }
+
+func (s *Subscription) isReceiving() bool {
+	return s.deliveryCount == 0 || s.assembler.position.Sequence < s.endSequence && s.receivedBytes < s.grantedBytes
+}
+
+// GrantCredit reports that messages of the given total Size have been consumed.
+func (s *Subscription) GrantCredit(bytes int) {
+	s.unconsumedBytes = max(0, s.unconsumedBytes-bytes)
+	if !s.isClosed && s.getCreditLimit() >= s.grantedBytes+uint64(s.config.WindowBytes/2) {
+		s.sendProgress()
+	}
+}
+
+// Close ends the subscription. Receive does not run afterwards.
+func (s *Subscription) Close() {
+	if s.isClosed {
+		return
+	}
+	s.isClosed = true
+	s.alarm.Stop()
+	task := s.config.Task
+	s.proxy.subscriptions[task] = slices.DeleteFunc(s.proxy.subscriptions[task], func(other *Subscription) bool { return other == s })
+	if len(s.proxy.subscriptions[task]) == 0 {
+		delete(s.proxy.subscriptions, task)
+	}
+	s.proxy.sendUnsubscribe(task, s.location, s.id)
+}
+
+func (s *Subscription) resubscribe() {
+	s.generation++
+	s.location = s.proxy.Locate(s.config.Task)
+	s.retryCount, s.deliveryCount, s.receivedBytes, s.grantedBytes = 0, 0, 0, 0
+	clear(s.reordered)
+	s.assembler.discardPartial()
+	s.sendSubscribe()
+}
+
+func (s *Subscription) sendSubscribe() {
+	if s.location.Node == "" {
+		s.alarm.Stop()
+		return
+	}
+	subscribe := &proxypb.Subscribe{
+		Edge:         uint32(s.config.Edge),
+		After:        s.assembler.position.Encode(),
+		PayloadIndex: s.payloadIndex,
+		Progress:     s.buildProgress(),
+	}
+	envelope := &proxypb.Envelope{Body: &proxypb.Envelope_Subscribe{Subscribe: subscribe}}
+	s.proxy.SendToOwner(s.config.Task, s.location, platform.ClassUrgent, envelope)
+	s.alarm.Reset(BackOff(s.getTimeout(), s.retryCount))
+}
+
+func (s *Subscription) getTimeout() time.Duration {
+	return max(minSubscribeTimeout, 3*s.proxy.env.Network.RoundTripTime(s.location.Node))
+}
+
+func (s *Subscription) handleTimeout() {
+	if len(s.reordered) > 0 {
+		s.resubscribe()
+		return
+	}
+	s.retryCount++
+	s.sendSubscribe()
+}
+
+// getCreditLimit ignores the parts of an incomplete message, so that a message may be larger than the window.
+func (s *Subscription) getCreditLimit() uint64 {
+	return s.receivedBytes + uint64(max(0, s.config.WindowBytes-s.unconsumedBytes))
+}
+
+func (s *Subscription) buildProgress() *proxypb.Progress {
+	s.grantedBytes = max(s.grantedBytes, s.getCreditLimit())
+	return &proxypb.Progress{
+		Subscription:  s.id,
+		Generation:    s.generation,
+		DeliveryCount: s.deliveryCount,
+		CreditLimit:   s.grantedBytes,
+		Released:      s.config.Released.Encode(),
+		ConsumerEpoch: s.config.ConsumerEpoch,
+
+		CheckpointIntervalBytes: s.config.CheckpointIntervalBytes,
+	}
+}
+
+func (s *Subscription) sendProgress() {
+	envelope := &proxypb.Envelope{Body: &proxypb.Envelope_Progress{Progress: s.buildProgress()}}
+	s.proxy.SendToOwner(s.config.Task, s.location, platform.ClassData, envelope)
+}
+
+func (s *Subscription) handleDelivery(delivery *proxypb.Delivery) {
+	isInWindow := delivery.Ordinal >= s.deliveryCount && delivery.Ordinal-s.deliveryCount < maxReorderDistance
+	if delivery.Generation != s.generation || !isInWindow {
+		return
+	}
+	s.reordered[delivery.Ordinal] = delivery
+	for next := s.reordered[s.deliveryCount]; next != nil && !s.isClosed; next = s.reordered[s.deliveryCount] {
+		delete(s.reordered, s.deliveryCount)
+		s.deliveryCount++
+		s.alarm.Stop()
+		s.acceptDelivery(next)
+	}
+	if len(s.reordered) > 0 && !s.isClosed {
+		s.alarm.FireWithin(s.getTimeout())
+	}
+}
+
+func (s *Subscription) acceptDelivery(delivery *proxypb.Delivery) {
+	batch := Batch{Retention: delivery.Retention, Err: DecodeError(delivery.Error)}
+	s.endSequence, s.isEndKnown = max(s.endSequence, delivery.GetEndSequence()), delivery.EndSequence != nil
+	if delivery.TrimmedSequence > s.assembler.position.Sequence {
+		batch.TrimmedSequence = delivery.TrimmedSequence
+		s.assembler.position = steplog.Position{Sequence: delivery.TrimmedSequence}
+	}
+
+	messages, creditBytes, isIntact := s.assembler.addParts(delivery.Parts)
+	batch.Messages = messages
+	s.receivedBytes += uint64(creditBytes)
+	for _, message := range messages {
+		s.unconsumedBytes += message.Size()
+	}
+	switch {
+	case !isIntact:
+		s.payloadIndex = delivery.Parts[len(delivery.Parts)-1].Index
+		s.resubscribe()
+	case delivery.NeedsProgress:
+		s.sendProgress()
+	default:
+		s.GrantCredit(0)
+	}
+	s.config.Receive(batch)
+}

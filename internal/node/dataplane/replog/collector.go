@@ -1,0 +1,169 @@
+package replog
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/replog/replica"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/node/dataplane/replog/witness"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// sweepInterval is the period of the one timer that serves all replicas and witness records of a node.
+	sweepInterval = 4 * time.Second
+	// fullSweepInterval bounds the time for which a lost Release or a delayed write occupies a disk.
+	fullSweepInterval = 2 * time.Minute
+	// tombstoneLifetime is how long the requests of a deleted pipeline are rejected. Later ones leave records that the
+	// next full sweep deletes.
+	tombstoneLifetime = time.Hour
+)
+
+// collector gathers the evidence on which stored data is deleted. Its timers only decide when to ask.
+type collector struct {
+	env       platform.Env
+	control   Control
+	outbox    *outbox
+	replicas  *replica.Store
+	witnesses *witness.Store
+
+	alarm             *platform.Alarm
+	fullSweepDeadline time.Duration
+	// mayHoldUnknownPipeline is false if every stored task belonged to a pipeline of the view at the last sweep.
+	mayHoldUnknownPipeline bool
+	isConfirming           map[ident.PipelineID]bool
+	deletionTimes          map[ident.PipelineID]time.Duration
+}
+
+func newCollector(env platform.Env, control Control, outbox *outbox, replicas *replica.Store, witnesses *witness.Store) *collector {
+	c := &collector{
+		env:           env,
+		control:       control,
+		outbox:        outbox,
+		replicas:      replicas,
+		witnesses:     witnesses,
+		isConfirming:  map[ident.PipelineID]bool{},
+		deletionTimes: map[ident.PipelineID]time.Duration{},
+	}
+	c.alarm = platform.NewAlarm(env.Clock, c.sweepRecords)
+	c.alarm.Reset(reviewDelay)
+	control.Watch(c.handleControlChange)
+	return c
+}
+
+func (c *collector) isDeleted(pipeline ident.PipelineID) bool {
+	_, found := c.deletionTimes[pipeline]
+	return found
+}
+
+func (c *collector) handleControlChange(change controlstate.Change) {
+	if slices.Contains(change.Nodes, c.env.Self.Name) {
+		c.fullSweepDeadline = 0 // This node was away, so it may have missed any Release.
+		c.alarm.FireWithin(reviewDelay)
+	}
+	if slices.ContainsFunc(change.Pipelines, c.isUnknown) {
+		c.mayHoldUnknownPipeline = true
+		c.alarm.FireWithin(reviewDelay)
+	}
+}
+
+func (c *collector) sweepRecords() {
+	c.alarm.Reset(sweepInterval)
+	if !c.control.IsMember() {
+		return
+	}
+	now := c.env.Clock.Now()
+	isFullSweep := now >= c.fullSweepDeadline
+	if isFullSweep {
+		c.fullSweepDeadline = now + fullSweepInterval
+		maps.DeleteFunc(c.deletionTimes, func(_ ident.PipelineID, deletionTime time.Duration) bool {
+			return now-deletionTime > tombstoneLifetime
+		})
+	}
+	c.releaseManifests()
+	c.contactOwners(isFullSweep)
+	if isFullSweep || c.mayHoldUnknownPipeline {
+		c.confirmDeletions()
+	}
+}
+
+// releaseManifests takes its evidence from the view, which holds only committed witness sets.
+func (c *collector) releaseManifests() {
+	isSelf := func(member ident.Member) bool { return member.Name == c.env.Self.Name }
+	for _, id := range c.witnesses.ListTasksWithManifest() {
+		switch task, found := c.control.State().Task(id); {
+		case !found:
+			c.mayHoldUnknownPipeline = true
+		case !slices.ContainsFunc(task.Witnesses.Members, isSelf):
+			c.witnesses.Release(id, task.Witnesses.Generation)
+		}
+	}
+}
+
+// contactOwners asks the current owners about the replicas that may have been replaced, and tells them of a filling
+// disk: the owner of an idle log gets no acknowledgement that could.
+func (c *collector) contactOwners(isFullSweep bool) {
+	isFilling := computeFillLevel(c.env.Store.Usage()) > 0
+	for _, id := range c.replicas.ListTasksWithEntries() {
+		switch task, found := c.control.State().Task(id); {
+		case !found:
+			c.mayHoldUnknownPipeline = true
+		case !c.control.State().IsLive(task.Owner):
+		case isFullSweep || !c.appearsCurrent(task):
+			inquiry := &replogpb.Message_Inquiry{Inquiry: &replogpb.Inquiry{}}
+			c.outbox.queueMessage(task.Owner.Name, platform.ClassData, &replogpb.Message{Task: uint64(id), Body: inquiry})
+		case isFilling:
+			c.outbox.sendUsage(task.Owner.Name)
+		}
+	}
+}
+
+// appearsCurrent reports whether the current owner of task has made this incarnation a replica.
+func (c *collector) appearsCurrent(task *controlstate.Task) bool {
+	known, _ := c.replicas.GetOrCreate(task.ID).KnownManifest()
+	return known != nil && known.Version.Epoch >= task.Epoch
+}
+
+// confirmDeletions asks consensus about each stored pipeline that the view lacks: the view may be behind.
+func (c *collector) confirmDeletions() {
+	c.mayHoldUnknownPipeline = false
+	for _, task := range c.listStoredTasks() {
+		pipeline := task.Pipeline()
+		if !c.isUnknown(pipeline) {
+			continue
+		}
+		c.mayHoldUnknownPipeline = true
+		if !c.isConfirming[pipeline] {
+			c.isConfirming[pipeline] = true
+			c.control.ConfirmDeleted(pipeline, func(isDeleted bool) {
+				delete(c.isConfirming, pipeline)
+				if isDeleted {
+					c.deletePipeline(pipeline)
+				}
+			})
+		}
+	}
+}
+
+func (c *collector) deletePipeline(pipeline ident.PipelineID) {
+	c.deletionTimes[pipeline] = c.env.Clock.Now()
+	for _, task := range c.listStoredTasks() {
+		if task.Pipeline() == pipeline {
+			c.replicas.Delete(task)
+			c.witnesses.Delete(task)
+		}
+	}
+}
+
+func (c *collector) isUnknown(pipeline ident.PipelineID) bool {
+	_, found := c.control.State().Pipeline(pipeline)
+	return !found
+}
+
+func (c *collector) listStoredTasks() []ident.TaskID {
+	return append(c.replicas.ListTasks(), c.witnesses.ListTasks()...)
+}

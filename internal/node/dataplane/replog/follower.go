@@ -1,0 +1,154 @@
+package replog
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
+)
+
+// follower is what an owner tracks of one node for as long as it stays in the replica set.
+type follower struct {
+	member ident.Member
+	// joinCounter is the version counter at which the node joined. Replies to earlier writes do not count, because the
+	// node may have been released in between.
+	joinCounter uint64
+	hasAnswered bool
+
+	// held is fsynced on the follower. sent is held and what is in flight.
+	held, sent manifest.Extents
+	// tail carries the entries of the last segment, and repair those of closed segments.
+	tail, repair transfer
+	repairWindow repairWindow
+	// sentNotice and acknowledgedNotice track what writes carry besides entries.
+	sentNotice, acknowledgedNotice notice
+	// announcedBytes is content.committedBytes at the last write.
+	announcedBytes int64
+	// noticeDeadline, if not zero, is when a write without entries is sent unless another write precedes it.
+	noticeDeadline time.Duration
+	// needsWrite forces a write, and awaitsReply is set from a write on the tail until the next reply.
+	needsWrite, awaitsReply bool
+
+	// progressTime is when the follower last acknowledged something new, or the owner began to wait.
+	progressTime time.Duration
+	// stall counts the empty writes that were sent since the follower timeout passed.
+	stall retry
+	// urgentBytes is how much more of the tail is sent as ClassUrgent, because a recovery waits for it.
+	urgentBytes int
+	// isWaitingForDisk is set while the tail is held back because the follower's disk would refuse it.
+	isWaitingForDisk bool
+	// lastForwardedIndex is the last entry that was sent through the other follower.
+	lastForwardedIndex uint64
+	// lossTime is when a stall last showed that writes were lost.
+	lossTime time.Duration
+}
+
+// notice is the state that a follower must learn even if no entry follows.
+type notice struct{ manifestCounter, firstIndex uint64 }
+
+func newFollower(member ident.Member, joinCounter uint64) *follower {
+	return &follower{member: member, joinCounter: joinCounter, needsWrite: true, lossTime: never}
+}
+
+// recordNotice records that a write on the tail carries current, and the commit index at committedBytes.
+func (f *follower) recordNotice(current notice, committedBytes int64) {
+	f.sentNotice, f.announcedBytes, f.noticeDeadline = current, committedBytes, 0
+	f.needsWrite, f.awaitsReply = false, true
+}
+
+// recordEntries records a write of extent on queue, which is f.tail or f.repair.
+func (f *follower) recordEntries(queue *transfer, extent manifest.Extent, byteCount int, now time.Duration) {
+	f.sent.Add(extent)
+	if len(queue.writes) == 0 {
+		queue.progressTime = now
+	}
+	queue.writes = append(queue.writes, sentWrite{sendTime: now, extent: extent, byteCount: byteCount})
+	queue.byteCount += byteCount
+}
+
+// isAwaited reports whether a reply is outstanding for anything but repair, which may be slow on a working link.
+func (f *follower) isAwaited() bool {
+	return f.awaitsReply || len(f.tail.writes) > 0 ||
+		f.acknowledgedNotice.manifestCounter < f.sentNotice.manifestCounter ||
+		f.acknowledgedNotice.firstIndex < f.sentNotice.firstIndex
+}
+
+// hasTimedOut reports whether the follower missed the follower timeout and then one more reply timeout. The second
+// keeps a pause of the owner from counting against the follower.
+func (f *follower) hasTimedOut() bool { return f.stall.attemptCount > 1 }
+
+// recordReply records a reply.
+func (f *follower) recordReply(holdings manifest.Holdings, manifestCounter uint64, isRefused bool, now time.Duration) {
+	previous := f.acknowledgedNotice
+	f.acknowledgedNotice = notice{
+		manifestCounter: max(previous.manifestCounter, manifestCounter),
+		firstIndex:      max(previous.firstIndex, holdings.FirstIndex),
+	}
+	firstIndex := f.acknowledgedNotice.firstIndex
+	for _, extents := range [...]*manifest.Extents{&f.held, &f.sent} {
+		extents.AddAll(holdings.Extents)
+		extents.Trim(firstIndex)
+	}
+	if previousBytes := f.repair.byteCount; previousBytes > 0 {
+		latency := now - f.repair.writes[0].sendTime
+		if f.repair.removeHeldWrites(f.held, firstIndex, now) {
+			f.repairWindow.recordReply(previousBytes-f.repair.byteCount, latency)
+		}
+	}
+	if len(f.tail.writes) > 0 && f.held.Covers(f.tail.writes[0].extent) {
+		f.repairWindow.recordLatency(now - f.tail.writes[0].sendTime)
+	}
+	hasProgressed := f.tail.removeHeldWrites(f.held, firstIndex, now) || len(f.tail.writes) == 0 && f.acknowledgedNotice != previous
+
+	// A reply without progress after a stall follows the writes in flight, so those are lost. A first reply
+	// shows progress even then, if the replies before it were lost. At most two writes precede it.
+	isLost := f.stall.attemptCount > 0 && (!hasProgressed || !f.hasAnswered && len(f.tail.writes) > 0)
+	if isLost {
+		f.lossTime = now
+	}
+	if isLost || isRefused {
+		f.rewindWrites()
+	}
+	if isLost || hasProgressed {
+		f.progressTime = now
+	}
+	f.hasAnswered, f.awaitsReply, f.needsWrite, f.stall = true, false, false, retry{}
+}
+
+// rewindWrites treats everything in flight as lost.
+func (f *follower) rewindWrites() {
+	f.sent, f.sentNotice = slices.Clone(f.held), f.acknowledgedNotice
+	f.tail, f.repair, f.lastForwardedIndex = transfer{}, transfer{}, 0
+	f.needsWrite = f.needsWrite || f.awaitsReply
+}
+
+// transfer is a queue of unacknowledged writes.
+type transfer struct {
+	writes    []sentWrite
+	byteCount int
+	// progressTime is when the oldest write became the oldest.
+	progressTime time.Duration
+}
+
+type sentWrite struct {
+	sendTime  time.Duration
+	extent    manifest.Extent
+	byteCount int
+}
+
+// removeHeldWrites removes the oldest writes whose entries are all held or before firstIndex.
+func (t *transfer) removeHeldWrites(held manifest.Extents, firstIndex uint64, now time.Duration) (hasProgressed bool) {
+	count := 0
+	for _, write := range t.writes {
+		write.extent.First = max(write.extent.First, firstIndex)
+		if write.extent.First <= write.extent.Last && !held.Covers(write.extent) {
+			break
+		}
+		count++
+		t.byteCount -= write.byteCount
+		t.progressTime = now
+	}
+	t.writes = slices.Delete(t.writes, 0, count)
+	return count > 0
+}

@@ -1,0 +1,82 @@
+package replog
+
+import (
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// minForwardingExcessBytes is by how much the uncommitted bytes of an owner's node must exceed those of a follower's, before
+// that follower forwards its writes. On the field radio, that queue takes longer than the additional hop.
+const minForwardingExcessBytes = 96 << 10
+
+// maxForwarderBytes is the most that a forwarder's node may have uncommitted. A node with more is saturated itself, and
+// the bytes of two saturated nodes on a fast link differ at random by far more than minForwardingExcessBytes.
+const maxForwarderBytes = 2 * nodeWindowBytes
+
+// chooseForwarder returns the follower that should pass new entries on to the other one, and that other one. It returns
+// nil if the owner should send to both, which is one hop shorter and takes twice as much of its uplink.
+//
+// A forwarded write is equivalent to one that the network has delayed, so the choice never affects safety.
+func (l *Log) chooseForwarder() (forwarder, target *follower) {
+	if l.service.uncommittedBytes < minForwardingExcessBytes || l.phase != phaseOpen {
+		return nil, nil
+	}
+	getUncommittedBytes := func(f *follower) int64 { return l.peers.get(f.member.Name).uncommittedBytes }
+	forwarder, target = l.followers[0], l.followers[1]
+	if getUncommittedBytes(target) <= getUncommittedBytes(forwarder) {
+		forwarder, target = target, forwarder
+	}
+	if l.service.uncommittedBytes-getUncommittedBytes(forwarder) < minForwardingExcessBytes ||
+		getUncommittedBytes(forwarder) > maxForwarderBytes || !l.allowsForwarding(forwarder) || !l.allowsForwarding(target) {
+		return nil, nil
+	}
+	return forwarder, target
+}
+
+// allowsForwarding is false while f is part of a recovery, and after writes to it were lost: the link between the
+// followers may be the cause.
+func (l *Log) allowsForwarding(f *follower) bool {
+	return f.hasAnswered && f.urgentBytes == 0 && f.stall.attemptCount == 0 &&
+		f.acknowledgedNotice.manifestCounter == l.layout.Version.Counter &&
+		l.env.Clock.Now()-f.lossTime >= observationLifetime &&
+		l.detector.Health(f.member.Name) == detector.Alive
+}
+
+// canForward reports whether extent is what target must be sent next, and fits on its disk.
+func (l *Log) canForward(target *follower, extent manifest.Extent, byteCount int) bool {
+	return l.layout.FindMissing(target.sent, l.commitIndex+1) == extent.First &&
+		admitsBytes(l.peers.get(target.member.Name).usage, platform.ClassData, target.tail.byteCount+byteCount)
+}
+
+func (l *Log) recordForwardedWrite(target *follower, extent manifest.Extent, byteCount int) {
+	target.recordNotice(l.buildNotice(), l.committedBytes)
+	target.recordEntries(&target.tail, extent, byteCount, l.env.Clock.Now())
+	target.lastForwardedIndex = extent.Last
+}
+
+// rewindForwardedWrites treats the forwarded writes in flight as lost, because their forwarder may have left.
+func (l *Log) rewindForwardedWrites() {
+	for _, f := range l.followers {
+		if f.lastForwardedIndex > l.findEnd(f.held) {
+			f.rewindWrites()
+		}
+	}
+}
+
+// forwardWrite passes write on to the other follower, which replies to the owner.
+func (s *server) forwardWrite(origin request, write *replogpb.Write) {
+	forwarded := &replogpb.Write{
+		Owner:         origin.from,
+		Counter:       write.Counter,
+		Incarnation:   write.ForwardTo.Incarnation,
+		Class:         write.Class,
+		Entries:       write.Entries,
+		CommitIndex:   write.CommitIndex,
+		FirstIndex:    write.FirstIndex,
+		BacklogWeight: write.BacklogWeight,
+	}
+	message := &replogpb.Message{Task: uint64(origin.task), Epoch: origin.epoch, Body: &replogpb.Message_Write{Write: forwarded}}
+	s.outbox.queueMessage(write.ForwardTo.Name, platform.ClassData, message)
+}

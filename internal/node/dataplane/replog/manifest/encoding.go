@@ -1,0 +1,115 @@
+package manifest
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+)
+
+// Encode returns the wire form of v.
+func (v Version) Encode() *replogpb.Version {
+	return &replogpb.Version{Epoch: v.Epoch, Counter: v.Counter}
+}
+
+// DecodeVersion is the inverse of Version.Encode.
+func DecodeVersion(encoded *replogpb.Version) Version {
+	return Version{Epoch: encoded.GetEpoch(), Counter: encoded.GetCounter()}
+}
+
+// Encode returns the wire form of m.
+func (m *Manifest) Encode() *replogpb.Manifest {
+	encoded := &replogpb.Manifest{Version: m.Version.Encode(), FirstIndex: m.FirstIndex, CommitIndex: m.CommitIndex}
+	for _, run := range m.Runs {
+		encoded.Runs = append(encoded.Runs, &replogpb.Manifest_Run{FirstIndex: run.FirstIndex, Epoch: run.Epoch})
+	}
+	for _, segment := range m.Segments {
+		encoded.Segments = append(encoded.Segments, &replogpb.Manifest_Segment{
+			FirstIndex: segment.FirstIndex,
+			Replicas:   ident.EncodeMembers(segment.Replicas[:]),
+		})
+	}
+	return encoded
+}
+
+// Decode is the inverse of Manifest.Encode. isValid is false if encoded is nil or breaks an invariant of Manifest.
+func Decode(encoded *replogpb.Manifest) (decoded *Manifest, isValid bool) {
+	if encoded == nil {
+		return nil, false
+	}
+	decoded = &Manifest{Version: DecodeVersion(encoded.Version), FirstIndex: encoded.FirstIndex, CommitIndex: encoded.CommitIndex}
+	for _, run := range encoded.Runs {
+		decoded.Runs = append(decoded.Runs, Run{FirstIndex: run.GetFirstIndex(), Epoch: run.GetEpoch()})
+	}
+	for _, segment := range encoded.Segments {
+		if len(segment.GetReplicas()) != ReplicaCount {
+			return nil, false
+		}
+		replicas := ReplicaSet(ident.DecodeMembers(segment.Replicas))
+		decoded.Segments = append(decoded.Segments, Segment{FirstIndex: segment.FirstIndex, Replicas: replicas})
+	}
+	return decoded, decoded.isValid()
+}
+
+func (m *Manifest) isValid() bool {
+	var lastRun Run
+	for _, run := range m.Runs {
+		if run.FirstIndex <= lastRun.FirstIndex || run.Epoch <= lastRun.Epoch {
+			return false
+		}
+		lastRun = run
+	}
+	var lastSegment Segment
+	for _, segment := range m.Segments {
+		if segment.FirstIndex <= lastSegment.FirstIndex {
+			return false
+		}
+		lastSegment = segment
+	}
+	return len(m.Runs) > 0 && len(m.Segments) > 0 &&
+		lastRun.Epoch == m.Version.Epoch &&
+		max(m.Runs[0].FirstIndex, m.Segments[0].FirstIndex) <= m.FirstIndex &&
+		max(m.CommitIndex, lastRun.FirstIndex) < MaxIndex &&
+		max(m.FirstIndex, lastSegment.FirstIndex) <= m.CommitIndex+1
+}
+
+// Holdings is what a replica stores and knows of one log.
+type Holdings struct {
+	Extents Extents
+	// FirstIndex is the first index that the replica does not know to be trimmed.
+	FirstIndex uint64
+	// CommitIndex is a lower bound of the commit index, and at least FirstIndex-1.
+	CommitIndex uint64
+}
+
+const numbersPerExtent = 3
+
+// Encode returns the wire form of h.
+func (h Holdings) Encode() *replogpb.Holdings {
+	numbers := make([]uint64, 0, numbersPerExtent*len(h.Extents))
+	for _, extent := range h.Extents {
+		numbers = append(numbers, extent.Epoch, extent.First, extent.Last)
+	}
+	return &replogpb.Holdings{Extents: numbers, FirstIndex: h.FirstIndex, CommitIndex: h.CommitIndex}
+}
+
+// DecodeHoldings is the inverse of Holdings.Encode. isValid is false if encoded is nil or breaks an invariant.
+func DecodeHoldings(encoded *replogpb.Holdings) (decoded Holdings, isValid bool) {
+	if encoded == nil || len(encoded.Extents)%numbersPerExtent != 0 {
+		return Holdings{}, false
+	}
+	decoded = Holdings{FirstIndex: encoded.FirstIndex, CommitIndex: encoded.CommitIndex}
+	for numbers := range slices.Chunk(encoded.Extents, numbersPerExtent) {
+		extent := Extent{Epoch: numbers[0], First: numbers[1], Last: numbers[2]}
+		if !extent.IsValid() {
+			return Holdings{}, false
+		}
+		decoded.Extents.Add(extent)
+	}
+	return decoded, AreValidBounds(decoded.FirstIndex, decoded.CommitIndex)
+}
+
+// AreValidBounds reports whether a log can have this first index and this commit index.
+func AreValidBounds(firstIndex, commitIndex uint64) bool {
+	return commitIndex < MaxIndex && firstIndex <= commitIndex+1
+}

@@ -1,0 +1,143 @@
+package replog
+
+import (
+	"math"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// never precedes every time of a clock by more than any interval.
+const never = time.Duration(math.MinInt64 / 2)
+
+// peer is what this node has observed of another. It guides choices and never affects safety.
+type peer struct {
+	// member is the node's latest known run: from its last message or the last change of its record. Without a quorum
+	// the record cannot follow a restart.
+	member ident.Member
+	// recorded is the run in the node's record.
+	recorded ident.Member
+
+	usage     platform.DiskUsage
+	usageTime time.Duration
+	// uncommittedBytes is the sum over the logs that the node owns. It grows when the node's uplink is full.
+	uncommittedBytes int64
+	// followedBacklogWeight is the total weight of the backlogs on the node's downlink.
+	followedBacklogWeight int64
+	// answerTime is when the node last showed that both directions of its link and its disk work.
+	answerTime time.Duration
+	// timeoutTime is when the node last timed out as a follower.
+	timeoutTime time.Duration
+	probeTime   time.Duration
+}
+
+// peerTable holds the peers with which this node has exchanged messages.
+type peerTable struct {
+	env     platform.Env
+	control Control
+	outbox  *outbox
+	peers   map[string]*peer
+	// downTimes holds, for each node that is Down in the view, when this node learned that.
+	downTimes map[string]time.Duration
+}
+
+// unknownPeer stands for a node that has sent nothing. Its disk counts as empty.
+var unknownPeer = peer{
+	usage:       platform.DiskUsage{CapacityBytes: maxDiskBytes},
+	usageTime:   never,
+	answerTime:  never,
+	timeoutTime: never,
+	probeTime:   never,
+}
+
+func newPeerTable(env platform.Env, control Control, outbox *outbox) *peerTable {
+	return &peerTable{env: env, control: control, outbox: outbox, peers: map[string]*peer{}, downTimes: map[string]time.Duration{}}
+}
+
+// get returns the named peer for reading.
+func (t *peerTable) get(name string) *peer {
+	if known, found := t.peers[name]; found {
+		return known
+	}
+	return &unknownPeer
+}
+
+func (t *peerTable) getOrCreate(name string) *peer {
+	known, found := t.peers[name]
+	if !found {
+		known = new(unknownPeer)
+		t.peers[name] = known
+		if node, hasRecord := t.control.State().Node(name); hasRecord {
+			known.member, known.recorded = node.Member, node.Member
+		}
+	}
+	return known
+}
+
+// observeBatch records the sender of a batch and its load. It reports whether logs that got no message must react:
+// because the sender has restarted, or the level of its filling disk has changed.
+func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch) (hasChanged bool) {
+	usage := platform.DiskUsage{
+		LiveBytes:     min(max(batch.LiveBytes, 0), maxDiskBytes),
+		CapacityBytes: min(max(batch.CapacityBytes, 0), maxDiskBytes),
+	}
+	sender := t.getOrCreate(from.Name)
+	hasChanged = sender.member != from || computeFillLevel(sender.usage) != computeFillLevel(usage)
+	sender.member, sender.usage, sender.usageTime = from, usage, t.env.Clock.Now()
+	sender.uncommittedBytes, sender.followedBacklogWeight = max(batch.UncommittedBytes, 0), batch.FollowedBacklogWeight
+	return hasChanged
+}
+
+// applyRecord follows a change of the named node's record.
+func (t *peerTable) applyRecord(name string) {
+	node, hasRecord := t.control.State().Node(name)
+	if !hasRecord || node.Status != controlstate.NodeDown {
+		delete(t.downTimes, name)
+	} else if !t.isDownFor(name, 0) {
+		t.downTimes[name] = t.env.Clock.Now()
+	}
+	switch known, found := t.peers[name]; {
+	case !hasRecord:
+		delete(t.peers, name)
+	case found && known.recorded != node.Member:
+		known.member, known.recorded = node.Member, node.Member
+	}
+}
+
+// findLatestRun returns the latest known run of the node of member.
+func (t *peerTable) findLatestRun(member ident.Member) ident.Member {
+	if latest := t.get(member.Name).member; !latest.IsZero() {
+		return latest
+	}
+	if node, found := t.control.State().Node(member.Name); found {
+		return node.Member
+	}
+	return member
+}
+
+// isLost reports whether the disk of member is gone: its node has another disk, or was removed from the cluster.
+func (t *peerTable) isLost(member ident.Member) bool {
+	_, hasRecord := t.control.State().Node(member.Name)
+	return !t.findLatestRun(member).HasSameDisk(member) || !hasRecord && t.control.IsMember()
+}
+
+func (t *peerTable) isDownFor(name string, duration time.Duration) bool {
+	downTime, isDown := t.downTimes[name]
+	return isDown && t.env.Clock.Now()-downTime >= duration
+}
+
+func (t *peerTable) noteAnswer(name string) { t.getOrCreate(name).answerTime = t.env.Clock.Now() }
+
+func (t *peerTable) noteTimeout(name string) { t.getOrCreate(name).timeoutTime = t.env.Clock.Now() }
+
+// sendProbe asks the named node for an answer and its disk usage. Concurrent probes of all logs share one message.
+func (t *peerTable) sendProbe(name string) {
+	now := t.env.Clock.Now()
+	if name != t.env.Self.Name && now-t.get(name).probeTime >= computeReplyTimeout(t.env, name) {
+		t.getOrCreate(name).probeTime = now
+		t.outbox.queueMessage(name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Probe{Probe: &replogpb.Probe{}}})
+	}
+}

@@ -1,0 +1,203 @@
+package replog
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// maxWriteBytes bounds the entries of one write, unless it has only one. It also bounds what a follower is sent
+	// before its first reply says which entries it has.
+	maxWriteBytes = 64 << 10
+	// writeOverheadBytes is what a write counts against follower.urgentBytes besides its entries.
+	writeOverheadBytes = 2 << 10
+
+	// noticeDelay is how long a new first index or commit index waits for a write that can carry it.
+	noticeDelay = 500 * time.Millisecond
+	// maxUnannouncedBytes bounds the committed entries that followers of an idle log do not know to be committed. A
+	// failover copies them before it can commit.
+	maxUnannouncedBytes = 16 << 10
+
+	// maxQueuedBytes and maxQueuedBulkBytes keep the network from dropping writes, and repair from filling its queue.
+	maxQueuedBytes     = 8 << 20
+	maxQueuedBulkBytes = 4 << 20
+)
+
+// advanceCommit commits what all three replicas of the last segment have fsynced, once a manifest that lists the
+// segment is durable.
+func (l *Log) advanceCommit() {
+	if l.phase != phaseOpen || l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
+		return
+	}
+	if index := l.findCommittableIndex(); index > l.commitIndex {
+		l.commitEntries(index)
+	}
+}
+
+func (l *Log) findCommittableIndex() uint64 {
+	index := min(l.lastIndex, l.findEnd(l.synced))
+	for _, f := range l.followers {
+		index = min(index, l.findEnd(f.held))
+	}
+	return index
+}
+
+func (l *Log) commitEntries(commitIndex uint64) {
+	byteCount := l.markCommitted(commitIndex)
+	l.service.uncommittedBytes -= byteCount
+	l.capacity.window.recordCommit(byteCount, l.env.Clock.Now())
+	l.local.NoteCommit(l.epoch, commitIndex)
+	l.observer.OnCommit(commitIndex)
+}
+
+func (l *Log) handleWriteReply(from ident.Member, reply *replogpb.WriteReply) {
+	holdings, isValid := manifest.DecodeHoldings(reply.GetHoldings())
+	if !isValid {
+		return
+	}
+	l.peers.noteAnswer(from.Name)
+	if f := l.findFollower(from.Name); f != nil && f.member == from && reply.Counter >= f.joinCounter {
+		f.recordReply(holdings, reply.ManifestCounter, reply.IsRefused, l.env.Clock.Now())
+		l.noteTrim(holdings.FirstIndex)
+	}
+}
+
+// replicateTail fsyncs the local replica and, concurrently, sends each follower what it lacks of the last segment.
+func (l *Log) replicateTail() {
+	if l.needsSync {
+		l.needsSync = false
+		l.marks.NoteWrite()
+		stored := slices.Clone(l.localExtents())
+		l.env.Store.Sync(func() {
+			l.synced = stored
+			l.scheduleAdvance()
+		})
+	}
+	for _, f := range l.followers {
+		if !f.isAwaited() {
+			f.progressTime = l.env.Clock.Now()
+		}
+	}
+	if forwarder, target := l.chooseForwarder(); forwarder != nil {
+		l.sendTail(forwarder, target)
+	}
+	for _, f := range l.followers {
+		l.sendTail(f, nil)
+		if l.isNoticeDue(f) {
+			l.sendEmptyWrite(f)
+		}
+		l.watchProgress(f)
+	}
+}
+
+// sendTail sends f the uncommitted entries that fit in its window. f passes them on to target, unless that is nil.
+func (l *Log) sendTail(f, target *follower) {
+	windowBytes := maxWriteBytes
+	if f.hasAnswered {
+		windowBytes = 2 * int(l.capacity.window.limitBytes())
+	}
+	f.isWaitingForDisk = l.sendEntries(f, target, platform.ClassData, l.commitIndex+1, l.lastIndex, windowBytes-f.tail.byteCount)
+}
+
+// sendEntries sends the local entries from firstIndex to lastIndex that f neither holds nor has been sent, until
+// budgetBytes is used up. It reports whether it stopped at a full disk. f passes those that target needs next on to it,
+// unless target is nil.
+func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex, lastIndex uint64, budgetBytes int) (isWaitingForDisk bool) {
+	name, queue, maxBytes := f.member.Name, &f.tail, maxWriteBytes
+	if class == platform.ClassBulk {
+		queue, maxBytes = &f.repair, maxRepairWriteBytes
+	}
+	for index := max(firstIndex, f.acknowledgedNotice.firstIndex); budgetBytes > 0; {
+		if index = l.layout.FindMissing(f.sent, index); index > lastIndex {
+			break
+		}
+		if !l.isStoredLocally(index) {
+			index = l.layout.FindHeld(l.localExtents(), index)
+			continue
+		}
+		// One write is always allowed, so that other senders on the path cannot starve this log.
+		mayWait := class == platform.ClassData && f.urgentBytes == 0 && len(queue.writes) > 0
+		if isQueueFull(l.env, name, class) || mayWait && l.env.Network.IsCongested(name) {
+			l.alarm.FireWithin(platform.CongestionPollInterval)
+			break
+		}
+		entries := l.loadEntries(index, min(lastIndex, l.layout.FindHeld(f.sent, index)-1), maxBytes)
+		extent, byteCount, _ := measureEntries(entries)
+		if !admitsBytes(l.peers.get(name).usage, class, queue.byteCount+byteCount) {
+			l.pollDisk(name)
+			return true
+		}
+		write := &replogpb.Write{Entries: entries}
+		if target != nil && l.canForward(target, extent, byteCount) {
+			write.ForwardTo = target.member.Encode()
+			l.recordForwardedWrite(target, extent, byteCount)
+		}
+		l.sendWrite(f, class, write, byteCount)
+		f.recordEntries(queue, extent, byteCount, l.env.Clock.Now())
+		budgetBytes -= byteCount
+	}
+	return false
+}
+
+// isNoticeDue reports whether f needs a write although there is no entry to send.
+func (l *Log) isNoticeDue(f *follower) bool {
+	current := l.buildNotice()
+	if f.needsWrite || f.sentNotice.manifestCounter < current.manifestCounter {
+		return true
+	}
+	hasTrim := f.sentNotice.firstIndex < current.firstIndex
+	if hasTrim && computeFillLevel(l.peers.get(f.member.Name).usage) > 0 {
+		return true
+	}
+	if !hasTrim && l.committedBytes-f.announcedBytes < maxUnannouncedBytes {
+		return false
+	}
+	if f.noticeDeadline == 0 {
+		f.noticeDeadline = l.env.Clock.Now() + noticeDelay
+	}
+	return l.hasPassed(f.noticeDeadline)
+}
+
+func (l *Log) buildNotice() notice {
+	if l.phase < phasePublishing {
+		return notice{firstIndex: l.firstIndex}
+	}
+	return notice{manifestCounter: l.layout.Version.Counter, firstIndex: l.firstIndex}
+}
+
+func (l *Log) sendEmptyWrite(f *follower) { l.sendWrite(f, platform.ClassData, &replogpb.Write{}, 0) }
+
+// sendWrite adds the state of the log to write, whose entries have byteCount bytes.
+func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write, byteCount int) {
+	write.Counter, write.Incarnation = l.counter, f.member.Incarnation
+	write.CommitIndex, write.FirstIndex = l.commitIndex, l.firstIndex
+	write.BacklogWeight = uint32(l.getBacklogWeight())
+	l.service.ownedBacklogs.setWeight(l.task, int64(write.BacklogWeight), l.env.Clock.Now())
+	if class != platform.ClassBulk {
+		current := l.buildNotice()
+		if f.sentNotice.manifestCounter < current.manifestCounter {
+			write.Manifest = l.layout.Encode()
+		}
+		if f.urgentBytes = max(f.urgentBytes-byteCount-writeOverheadBytes, 0); f.urgentBytes > 0 {
+			class = platform.ClassUrgent
+		}
+		f.recordNotice(current, l.committedBytes)
+	}
+	write.Class = uint32(class)
+	if class == platform.ClassBulk && l.env.Clock.Now() >= l.repairStartTime+repairPromotionDelay {
+		class = platform.ClassData
+	}
+	l.sendMessage(f.member.Name, class, &replogpb.Message{Body: &replogpb.Message_Write{Write: write}})
+}
+
+func isQueueFull(env platform.Env, name string, class platform.Class) bool {
+	if class == platform.ClassBulk {
+		return env.Network.QueuedBytes(name) > maxQueuedBulkBytes
+	}
+	return env.Network.QueuedBytes(name) > maxQueuedBytes
+}

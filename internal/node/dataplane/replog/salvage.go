@@ -1,0 +1,53 @@
+package replog
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// A forced recovery is the operator's statement that the missing nodes will not return. The failover that follows it
+// salvages the log: it takes the highest manifest that any surviving witness or replica has, and does not wait for
+// Down nodes. Witness generations carry the cluster generation, so a failover salvages exactly if its witness set
+// predates the recovery. It commits nothing before a new set has committed, so at most one epoch's choice takes effect.
+
+func isSalvage(task *controlstate.Task) bool {
+	generation := task.Witnesses.Generation
+	return generation > 0 && controlstate.GenerationOf(generation) < controlstate.GenerationOf(task.Epoch)
+}
+
+// isAbandoned reports whether a salvaging failover has stopped waiting for member.
+func (s *session) isAbandoned(request *retry, member ident.Member) bool {
+	return s.isSalvaging && request.isOverdue() && s.peers.isDownFor(member.Name, 0)
+}
+
+// askReplicas asks for the manifests that replicas were sent. One is newer than those of the surviving witnesses if
+// these all missed the last write.
+func (c *witnessClient) askReplicas(request *replogpb.Message) {
+	names := []string{c.env.Self.Name}
+	if c.latest != nil {
+		for _, member := range c.latest.LastSegment().Replicas {
+			names = append(names, member.Name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		c.sendMessage(name, platform.ClassUrgent, request)
+	}
+}
+
+// finishSalvage reports whether the fence has all the replies that it can get. The log then has no witnesses.
+func (c *witnessClient) finishSalvage() bool {
+	replies, isLost := c.fence.replies, c.newEvidence(c.fence).IsLost
+	if !c.fence.request.isOverdue() || !replies.AreAllMissing(isLost) && !replies.HasFenceQuorum(c.newEvidence(c.fence)) {
+		return false
+	}
+	if 2*len(replies.Missing()) >= len(c.fence.Members) {
+		c.env.Logger.Warn("log salvaged without a witness majority", "task", c.task.String(), "missing_witnesses", joinNames(replies.Missing()))
+	}
+	c.current = newWitnessRound(controlstate.WitnessSet{})
+	return true
+}

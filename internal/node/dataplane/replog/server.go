@@ -1,0 +1,241 @@
+package replog
+
+import (
+	"cmp"
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
+	"furrow.example/furrow/internal/node/dataplane/replog/replica"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/node/dataplane/replog/witness"
+	"furrow.example/furrow/internal/platform"
+)
+
+// server answers the requests of owners to this node's replicas and witnesses. It drops malformed requests.
+type server struct {
+	// recentReads holds the latest requests for entries, oldest first.
+	recentReads      []servedRead
+	followedBacklogs backlogShares
+
+	env       platform.Env
+	outbox    *outbox
+	replicas  *replica.Store
+	witnesses *witness.Store
+	collector *collector
+	marks     DiskMarks
+}
+
+// request identifies the owner that sent a message.
+type request struct {
+	from  string
+	task  ident.TaskID
+	epoch uint64
+}
+
+// serveRequest handles message and returns true, if it is a request of an owner.
+func (s *server) serveRequest(from string, message *replogpb.Message) (isRequest bool) {
+	origin := request{from: from, task: ident.TaskID(message.GetTask()), epoch: message.GetEpoch()}
+	switch body := message.GetBody().(type) {
+	case *replogpb.Message_Write:
+		origin.from = cmp.Or(body.Write.GetOwner(), from)
+		s.serveWrite(origin, body.Write)
+	case *replogpb.Message_Read:
+		s.serveRead(origin, body.Read)
+	case *replogpb.Message_FenceReplica:
+		s.serveFenceReplica(origin)
+	case *replogpb.Message_FenceWitness:
+		s.serveFenceWitness(origin, body.FenceWitness.GetIsSalvage())
+	case *replogpb.Message_StoreManifest:
+		s.serveStoreManifest(origin, body.StoreManifest)
+	case *replogpb.Message_Release:
+		if stored, found := s.replicas.Find(origin.task); found {
+			stored.Release(manifest.Version{Epoch: origin.epoch, Counter: body.Release.GetCounter()})
+		}
+	case *replogpb.Message_Probe:
+		s.serveProbe(origin)
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *server) serveWrite(origin request, write *replogpb.Write) {
+	extent, byteCount, isValid := measureEntries(write.GetEntries())
+	if !isValid || extent.Epoch > origin.epoch || !manifest.AreValidBounds(write.GetFirstIndex(), write.GetCommitIndex()) {
+		return
+	}
+	if write.GetIncarnation() != s.env.Self.Incarnation {
+		// This disk may have lost entries and its fence epoch since it joined the replica set. The reply shows the
+		// owner the new incarnation.
+		s.serveProbe(origin)
+		return
+	}
+	if s.rejectIfDeleted(origin) {
+		return
+	}
+	target := s.replicas.GetOrCreate(origin.task)
+	if !target.Accept(manifest.Version{Epoch: origin.epoch, Counter: write.Counter}) {
+		s.sendRejection(origin)
+		return
+	}
+
+	s.followedBacklogs.setWeight(origin.task, int64(write.BacklogWeight), s.env.Clock.Now())
+	if write.ForwardTo != nil {
+		s.forwardWrite(origin, write)
+	}
+	if sent, isValid := manifest.Decode(write.Manifest); isValid && sent.Version.Epoch == origin.epoch {
+		target.NoteManifest(sent)
+	}
+	target.NoteCommit(origin.epoch, write.CommitIndex)
+	target.Trim(write.FirstIndex)
+	class := platform.Class(write.Class)
+	reply := &replogpb.WriteReply{Counter: write.Counter}
+	reply.IsRefused = byteCount > 0 && !admitsBytes(s.env.Store.Usage(), class, byteCount)
+	if !reply.IsRefused {
+		storeEntries(target, write.Entries)
+	}
+
+	reply.Holdings = target.Holdings().Encode()
+	if known, _ := target.KnownManifest(); known != nil && known.Version.Epoch == origin.epoch {
+		reply.ManifestCounter = known.Version.Counter
+	}
+	if class != platform.ClassUrgent {
+		class = platform.ClassData
+	}
+	s.replyAfterSync(origin, class, &replogpb.Message{Body: &replogpb.Message_WriteReply{WriteReply: reply}})
+}
+
+// serveRead ignores the fence epoch: the request names immutable content.
+func (s *server) serveRead(origin request, read *replogpb.Read) {
+	extent := manifest.Extent{Epoch: read.GetEntryEpoch(), First: read.GetFirstIndex(), Last: read.GetLastIndex()}
+	class := platform.ClassData
+	if read.GetIsBulk() {
+		class = platform.ClassBulk
+	}
+	if !extent.IsValid() || isQueueFull(s.env, origin.from, class) || s.isReplyQueued(servedRead{origin, extent, class}) {
+		return
+	}
+	reply := &replogpb.ReadReply{Entries: &replogpb.Entries{Epoch: extent.Epoch, FirstIndex: extent.First}}
+	if source, found := s.replicas.Find(origin.task); found {
+		reply.FirstIndex = source.Holdings().FirstIndex
+		reply.Entries.Data = source.Read(extent, int(min(read.MaxBytes, maxFetchBytes)))
+	}
+	s.sendReply(origin, class, &replogpb.Message{Body: &replogpb.Message_ReadReply{ReadReply: reply}})
+}
+
+// maxRecentReadCount exceeds the number of logs that one node's failure makes its successors read from this one.
+const maxRecentReadCount = 32
+
+type servedRead struct {
+	origin request
+	extent manifest.Extent
+	class  platform.Class
+}
+
+// isReplyQueued records read, and reports whether it repeats one whose reply may still wait for a slow link.
+func (s *server) isReplyQueued(read servedRead) bool {
+	if slices.Contains(s.recentReads, read) {
+		return s.env.Network.QueuedBytes(read.origin.from) > maxRepairWriteBytes
+	}
+	s.recentReads = append(s.recentReads[max(0, len(s.recentReads)+1-maxRecentReadCount):], read)
+	return false
+}
+
+// serveFenceReplica does not wait for an fsync. Only a restart can lose the fence epoch, and a restarted replica
+// accepts no write for its earlier replica sets.
+func (s *server) serveFenceReplica(origin request) {
+	if s.rejectIfDeleted(origin) {
+		return
+	}
+	target := s.replicas.GetOrCreate(origin.task)
+	if !target.Fence(origin.epoch) {
+		s.sendRejection(origin)
+		return
+	}
+	reply := &replogpb.Message_FenceReplicaReply{FenceReplicaReply: target.Holdings().Encode()}
+	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
+}
+
+func (s *server) serveFenceWitness(origin request, isSalvage bool) {
+	if s.rejectIfDeleted(origin) {
+		return
+	}
+	stored, isAccepted := s.witnesses.Fence(origin.task, origin.epoch)
+	if !isAccepted {
+		s.sendRejection(origin)
+		return
+	}
+	if local, found := s.replicas.Find(origin.task); found && isSalvage {
+		if known, _ := local.KnownManifest(); known != nil && known.Version.IsAfter(manifest.DecodeVersion(stored.GetVersion())) {
+			stored = known.Encode()
+		}
+	}
+	reply := &replogpb.Message_FenceWitnessReply{FenceWitnessReply: &replogpb.FenceWitnessReply{Manifest: stored}}
+	s.replyAfterSync(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
+}
+
+func (s *server) serveStoreManifest(origin request, store *replogpb.StoreManifest) {
+	written, isValid := manifest.Decode(store.GetManifest())
+	isValid = isValid && written.Version.Epoch <= origin.epoch && store.SizeVT() <= MaxEntryBytes
+	if !isValid || s.rejectIfDeleted(origin) {
+		return
+	}
+	if !s.witnesses.Put(origin.task, origin.epoch, store.Generation, written) {
+		s.sendRejection(origin)
+		return
+	}
+	reply := &replogpb.Message_StoreManifestReply{
+		StoreManifestReply: &replogpb.StoreManifestReply{Generation: store.Generation, Version: written.Version.Encode()},
+	}
+	s.replyAfterSync(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
+}
+
+func (s *server) serveProbe(origin request) {
+	reply := &replogpb.Message_ProbeReply{ProbeReply: &replogpb.ProbeReply{}}
+	s.replyAfterSync(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
+}
+
+// rejectIfDeleted takes the place of the fence epochs that were deleted with a pipeline.
+func (s *server) rejectIfDeleted(origin request) (isRejected bool) {
+	isRejected = s.collector.isDeleted(origin.task.Pipeline())
+	if isRejected {
+		s.sendRejection(origin)
+	}
+	return isRejected
+}
+
+func (s *server) sendRejection(origin request) {
+	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Rejection{Rejection: &replogpb.Rejection{}}})
+}
+
+func (s *server) replyAfterSync(origin request, class platform.Class, reply *replogpb.Message) {
+	s.marks.NoteWrite()
+	s.env.Store.Sync(func() { s.sendReply(origin, class, reply) })
+}
+
+func (s *server) sendReply(origin request, class platform.Class, reply *replogpb.Message) {
+	reply.Task, reply.Epoch = uint64(origin.task), origin.epoch
+	s.outbox.queueMessage(origin.from, class, reply)
+}
+
+// measureEntries returns the extent and the size of entries. No entries are valid and have the zero extent.
+func measureEntries(entries *replogpb.Entries) (extent manifest.Extent, byteCount int, isValid bool) {
+	if len(entries.GetData()) == 0 {
+		return manifest.Extent{}, 0, true
+	}
+	for _, data := range entries.Data {
+		if len(data) > MaxEntryBytes {
+			return manifest.Extent{}, 0, false
+		}
+		byteCount += replica.MeasureEntry(data)
+	}
+	extent = manifest.Extent{Epoch: entries.Epoch, First: entries.FirstIndex, Last: entries.FirstIndex + uint64(len(entries.Data)) - 1}
+	return extent, byteCount, extent.IsValid()
+}
+
+func storeEntries(target *replica.Replica, entries *replogpb.Entries) {
+	for offset, data := range entries.GetData() {
+		target.Put(entries.Epoch, entries.FirstIndex+uint64(offset), data)
+	}
+}

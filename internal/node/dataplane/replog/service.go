@@ -1,0 +1,239 @@
+package replog
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/replog/replica"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/node/dataplane/replog/witness"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// reviewDelay separates a change of the cluster from the planned changes of followers and witnesses that it causes,
+	// which keeps their traffic out of the failover that usually precedes them.
+	reviewDelay = 500 * time.Millisecond
+	// reviewRetryDelay is the interval between attempts at a planned change whose candidate is not ready.
+	reviewRetryDelay = 5 * time.Second
+	// witnessSpreadPerNode spreads the witness replacements after a dropout, each a consensus command, over a time that
+	// grows with the cluster.
+	witnessSpreadPerNode = 10 * time.Millisecond
+)
+
+// Service hosts the replicas and witnesses of one node, and the logs that the node owns.
+type Service struct {
+	env       platform.Env
+	control   Control
+	detector  Detector
+	placement Placement
+	marks     DiskMarks
+
+	replicas *replica.Store
+	server   *server
+	outbox   *outbox
+	peers    *peerTable
+	proposer *witnessProposer
+	renewer  *epochRenewer
+	repairs  repairQueue
+
+	logs      map[ident.TaskID]*Log
+	scheduled []*Log
+	// uncommittedBytes is the sum over logs.
+	uncommittedBytes int64
+	ownedBacklogs    backlogShares
+
+	flushAlarm   *platform.Alarm
+	reviewAlarm  *platform.Alarm
+	sessionAlarm *platform.Alarm
+	witnessAlarm *platform.Alarm
+}
+
+// New loads this node's replicas and witness records and starts to serve them.
+func New(env platform.Env, control Control, detector Detector, placement Placement, marks DiskMarks) *Service {
+	s := &Service{
+		env:       env,
+		control:   control,
+		detector:  detector,
+		placement: placement,
+		marks:     marks,
+		replicas:  replica.Load(env.Store),
+		logs:      map[ident.TaskID]*Log{},
+
+		ownedBacklogs: newBacklogShares(),
+	}
+	s.flushAlarm = platform.NewAlarm(env.Clock, s.advanceLogs)
+	s.reviewAlarm = platform.NewAlarm(env.Clock, s.reviewMembers)
+	s.witnessAlarm = platform.NewAlarm(env.Clock, s.reviewWitnesses)
+	s.sessionAlarm = platform.NewAlarm(env.Clock, s.checkSessions)
+	s.outbox = newOutbox(env, s.flushAlarm, s.newBatch)
+	s.peers = newPeerTable(env, control, s.outbox)
+	s.proposer = newWitnessProposer(env, control, s.listLogs)
+	s.renewer = newEpochRenewer(env, control)
+
+	startLoadReporter(env, control, s.listLogs)
+	witnesses := witness.Load(env.Store)
+	s.server = &server{
+		env:       env,
+		outbox:    s.outbox,
+		replicas:  s.replicas,
+		witnesses: witnesses,
+		marks:     marks,
+		collector: newCollector(env, control, s.outbox, s.replicas, witnesses),
+
+		followedBacklogs: newBacklogShares(),
+	}
+
+	platform.HandleMessages(env, platform.ServiceLog, s.handleBatch)
+	env.Network.OnReconnect(s.handleReconnect)
+	control.Watch(s.handleControlChange)
+	detector.Watch(s.handleHealthChange)
+	s.sessionAlarm.Reset(sessionCheckDelay)
+	return s
+}
+
+// Open creates or takes over the log of a task that was assigned to this node with task.Epoch. An epoch can be opened
+// once: a second Log of the same epoch, like one of an older epoch, is fenced at once.
+func (s *Service) Open(task *controlstate.Task, observer Observer) *Log {
+	if log := s.logs[task.ID]; log != nil && log.isTentative() && log.epoch == task.Epoch {
+		log.confirmAssignment(task, observer)
+		return log
+	}
+	log := newLog(s, task, observer)
+	log.scheduleAdvance()
+	if log.local.Accepted().Epoch >= task.Epoch || !log.local.Accept(log.nextVersion()) {
+		log.isFenced = true
+		return log
+	}
+	s.fenceOlderLog(task.ID, task.Epoch)
+	s.logs[task.ID] = log
+	log.startFailover()
+	return log
+}
+
+// advanceLogs runs once per loop iteration in which anything happened.
+func (s *Service) advanceLogs() {
+	s.outbox.startFlush()
+	// Observers may schedule further logs. Those wait for the next iteration, so that this one ends.
+	count := len(s.scheduled)
+	for position := range count {
+		s.scheduled[position].advanceProtocol()
+	}
+	s.scheduled = slices.Delete(s.scheduled, 0, count)
+	s.repairs.sendRepairs()
+	s.outbox.finishFlush()
+}
+
+// newBatch returns a batch of messages that also reports this node's load.
+func (s *Service) newBatch(messages []*replogpb.Message) *replogpb.Batch {
+	usage := s.env.Store.Usage()
+	return &replogpb.Batch{
+		Messages:              messages,
+		LiveBytes:             usage.LiveBytes,
+		CapacityBytes:         usage.CapacityBytes,
+		UncommittedBytes:      s.uncommittedBytes,
+		FollowedBacklogWeight: s.server.followedBacklogs.getTotalWeight(s.env.Clock.Now()),
+	}
+}
+
+func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
+	if s.peers.observeBatch(from, batch) {
+		s.scheduleLogs()
+	}
+	for _, message := range batch.Messages {
+		task := ident.TaskID(message.GetTask())
+		switch {
+		case message.GetProbeReply() != nil:
+			s.handleProbeReply(from.Name)
+		case message.GetInquiry() != nil:
+			if log, found := s.logs[task]; found {
+				log.releaseIfUnused(from.Name)
+			}
+		case s.server.serveRequest(from.Name, message):
+			s.fenceOlderLog(task, message.Epoch)
+		default:
+			if log, found := s.logs[task]; found && log.epoch == message.GetEpoch() && !log.isFenced {
+				log.handleReply(from, message)
+			}
+		}
+	}
+}
+
+func (s *Service) handleProbeReply(from string) {
+	s.peers.noteAnswer(from)
+	for _, log := range s.listLogs() {
+		if log.review == reviewProbing {
+			log.review = reviewAnswered
+		}
+		log.scheduleAdvance()
+	}
+}
+
+func (s *Service) handleControlChange(change controlstate.Change) {
+	for _, name := range change.Nodes {
+		s.peers.applyRecord(name)
+	}
+	if len(change.Nodes) > 0 {
+		s.scheduleLogs()
+	}
+	for _, task := range change.Tasks {
+		if log, found := s.logs[task]; found {
+			log.applyRecord()
+		}
+	}
+	s.reviewAlarm.FireWithin(reviewDelay)
+	s.sessionAlarm.FireWithin(sessionCheckDelay)
+}
+
+func (s *Service) handleHealthChange(_ string, health detector.Health) {
+	if health != detector.Suspected {
+		s.scheduleLogs()
+		s.reviewAlarm.FireWithin(reviewDelay)
+	}
+}
+
+func (s *Service) handleReconnect(name string) {
+	for _, log := range s.listLogs() {
+		if reconnected := log.findFollower(name); reconnected != nil {
+			reconnected.rewindWrites()
+			log.scheduleAdvance()
+		}
+	}
+}
+
+// reviewMembers starts the planned changes of followers, and schedules those of witnesses.
+func (s *Service) reviewMembers() {
+	for _, log := range s.listLogs() {
+		log.review = reviewDue
+		log.scheduleAdvance()
+	}
+	if len(s.logs) > 0 && !s.witnessAlarm.IsPending() {
+		s.witnessAlarm.Reset(time.Duration(s.env.Random.IntN(len(s.control.State().Nodes())+1)) * witnessSpreadPerNode)
+	}
+}
+
+func (s *Service) reviewWitnesses() {
+	preferred := s.placement.ChooseWitnesses()
+	for _, log := range s.listLogs() {
+		log.witnesses.moveTo(preferred)
+		log.scheduleAdvance()
+	}
+}
+
+// fenceOlderLog ends this node's ownership of task if it precedes epoch.
+func (s *Service) fenceOlderLog(task ident.TaskID, epoch uint64) {
+	if log, found := s.logs[task]; found && log.epoch < epoch {
+		log.markFenced()
+	}
+}
+
+func (s *Service) scheduleLogs() {
+	for _, log := range s.listLogs() {
+		log.scheduleAdvance()
+	}
+}
+
+func (s *Service) listLogs() []*Log { return platform.ListSortedValues(s.logs) }

@@ -1,0 +1,97 @@
+package replog
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// replyMargin covers an fsync that waits for another, and the scheduling of both event loops.
+	replyMargin = 50 * time.Millisecond
+	// maxRetryDelay bounds the time from a node's return to the next request that it gets.
+	maxRetryDelay = time.Second
+	// overdueAttemptCount is the number of attempts within which every reachable node has replied.
+	overdueAttemptCount = 3
+	// absenceTimeout is how long a Down node is awaited when only restarted nodes have replied. Its reply is exact, and
+	// disk marks are not, so the wait covers a short outage and the spread of boot times.
+	absenceTimeout = 7 * time.Second
+)
+
+// session is what the parts of one Log share: its identity, its way to other nodes and its one timer.
+type session struct {
+	env      platform.Env
+	task     ident.TaskID
+	epoch    uint64
+	outbox   *outbox
+	peers    *peerTable
+	detector Detector
+	marks    DiskMarks
+	// alarm schedules the Log. Each Log.advanceProtocol registers all deadlines that still matter.
+	alarm *platform.Alarm
+	// isSalvaging is set from the start of a failover after a forced recovery until the log is open.
+	isSalvaging bool
+}
+
+// sendMessage addresses message as a request of this owner.
+func (s *session) sendMessage(to string, class platform.Class, message *replogpb.Message) {
+	message.Task, message.Epoch = uint64(s.task), s.epoch
+	s.outbox.queueMessage(to, class, message)
+}
+
+// hasPassed reports whether deadline has passed. If not, the Log advances again when it does.
+func (s *session) hasPassed(deadline time.Duration) bool {
+	remaining := deadline - s.env.Clock.Now()
+	if remaining > 0 {
+		s.alarm.FireWithin(remaining)
+	}
+	return remaining <= 0
+}
+
+// startAttempt reports whether the next attempt of request is due, and if so counts it.
+func (s *session) startAttempt(request *retry) bool {
+	const maxDoublingCount = 5
+	if !s.hasPassed(request.deadline) {
+		return false
+	}
+	timeout := computeReplyTimeout(s.env, "") << min(request.attemptCount, maxDoublingCount)
+	s.recordAttempt(request, min(timeout, maxRetryDelay))
+	return true
+}
+
+func (s *session) recordAttempt(request *retry, timeout time.Duration) {
+	request.attemptCount++
+	request.deadline = s.env.Clock.Now() + timeout
+	s.alarm.FireWithin(timeout)
+}
+
+// isLost reports whether request should stop waiting for member. A node without a record may be running, so every
+// member gets the time to reply.
+func (s *session) isLost(request *retry, member ident.Member) bool {
+	return request.isOverdue() && s.peers.isLost(member) || s.isAbandoned(request, member)
+}
+
+// isAbsent reports whether request has waited so long for member that the disk marks of restarted members may take the
+// place of its reply.
+func (s *session) isAbsent(request *retry, member ident.Member) bool {
+	return s.isLost(request, member) || request.isOverdue() && s.peers.isDownFor(member.Name, absenceTimeout)
+}
+
+func (s *session) logEvent(event string, attributes ...any) {
+	s.env.Logger.Info(event, append([]any{"task", s.task.String(), "epoch", s.epoch}, attributes...)...)
+}
+
+// retry is the schedule of a request that is repeated until it is answered. The zero value is due at once.
+type retry struct {
+	attemptCount int
+	deadline     time.Duration
+}
+
+func (r *retry) isOverdue() bool { return r.attemptCount > overdueAttemptCount }
+
+// computeReplyTimeout returns the time within which the named node usually answers a small request.
+func computeReplyTimeout(env platform.Env, name string) time.Duration {
+	return 3*env.Network.RoundTripTime(name)/2 + replyMargin
+}

@@ -1,0 +1,215 @@
+package replog
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/diskmark"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/node/dataplane/replog/witness"
+	"furrow.example/furrow/internal/platform"
+)
+
+// witnessClient reads and writes the manifest of one log on its witnesses, and moves it to other witnesses.
+type witnessClient struct {
+	*session
+	proposer *witnessProposer
+
+	// current is the committed witness set. next is the set that is replacing it, or nil. While next is set, a manifest
+	// needs a quorum of both, because the next owner may be given either.
+	current, next  *witnessRound
+	lastGeneration uint64
+
+	// fence is the round that fences current. It is nil once that has succeeded.
+	fence *witnessRound
+	// latest is the highest manifest that the fence has found, until this owner publishes one.
+	latest  *manifest.Manifest
+	durable manifest.Version
+}
+
+// witnessRound is the progress of one request to one witness set.
+type witnessRound struct {
+	controlstate.WitnessSet
+	replies   *witness.Tally
+	request   retry
+	hasQuorum bool
+	// isProposable is set on next from its first quorum on: it then has every manifest that is or becomes durable.
+	isProposable bool
+	// isProposed is set on next when consensus may commit it. Only the outcome can then end the replacement.
+	isProposed bool
+}
+
+func newWitnessRound(set controlstate.WitnessSet) *witnessRound {
+	round := &witnessRound{WitnessSet: set}
+	round.restart()
+	return round
+}
+
+func (r *witnessRound) restart() {
+	r.replies, r.request, r.hasQuorum = witness.NewTally(r.Members), retry{}, false
+}
+
+func newWitnessClient(session *session, committed controlstate.WitnessSet, proposer *witnessProposer) *witnessClient {
+	c := &witnessClient{session: session, proposer: proposer, current: newWitnessRound(committed)}
+	c.lastGeneration = max(committed.Generation, controlstate.TruncateToGeneration(session.epoch))
+	if c.hasMembers() {
+		c.fence = newWitnessRound(committed)
+	}
+	return c
+}
+
+// hasMembers reports whether the log has a committed witness set. No manifest is durable without one.
+func (c *witnessClient) hasMembers() bool { return c.current.Generation > 0 }
+
+func (c *witnessClient) handleFenceReply(from ident.Member, reply *replogpb.FenceWitnessReply) {
+	stored, isValid := manifest.Decode(reply.GetManifest())
+	isValid = isValid && stored.Version.Epoch < c.epoch
+	if c.fence == nil || !isValid && reply.GetManifest() != nil || !c.fence.replies.Record(from) && !c.isSalvaging {
+		return
+	}
+	if isValid && (c.latest == nil || stored.Version.IsAfter(c.latest.Version)) {
+		c.latest = stored
+		if c.isSalvaging {
+			c.fence.request = retry{} // The replicas that it names get their time to reply.
+		}
+	}
+}
+
+// finishFence returns the highest manifest of a fenced quorum, or nil while there is none.
+func (c *witnessClient) finishFence() *manifest.Manifest {
+	switch {
+	case c.latest == nil,
+		c.isSalvaging && !c.finishSalvage(),
+		!c.isSalvaging && !c.fence.replies.HasFenceQuorum(c.newEvidence(c.fence)):
+		return nil
+	}
+	c.fence = nil
+	return c.latest
+}
+
+// publishManifest starts to write a manifest of this owner. Replies for earlier ones no longer count.
+func (c *witnessClient) publishManifest(latest *manifest.Manifest) {
+	c.latest = latest
+	c.current.restart()
+	if c.next != nil {
+		c.next.restart()
+	}
+}
+
+// moveTo starts to replace the witnesses by members, if they differ and a replacement can start. Before the owner has
+// published a manifest, it moves the one that the fence found.
+func (c *witnessClient) moveTo(members []ident.Member) {
+	if c.fence != nil || c.latest == nil || len(members) < witness.MinSetSize {
+		return
+	}
+	if c.next != nil && (c.next.isProposed || haveSameMembers(c.next.Members, members)) {
+		return
+	}
+	// A set that was never proposed cannot commit, so it can be abandoned. Its generation is not reused, because
+	// acknowledgements count by generation.
+	c.next = nil
+	if !haveSameMembers(c.current.Members, members) {
+		c.lastGeneration++
+		c.env.Logger.Debug("witness change started", "task", c.task, "generation", c.lastGeneration)
+		c.next = newWitnessRound(controlstate.WitnessSet{Generation: c.lastGeneration, Members: slices.Clone(members)})
+	}
+}
+
+// noteCommitted takes the generation in the task's record of this epoch.
+func (c *witnessClient) noteCommitted(generation uint64) {
+	if c.next != nil && c.next.Generation == generation {
+		c.current, c.next = c.next, nil
+	}
+}
+
+func (c *witnessClient) handleStoreReply(from ident.Member, reply *replogpb.StoreManifestReply) {
+	if c.fence != nil || c.latest == nil || manifest.DecodeVersion(reply.GetVersion()) != c.latest.Version {
+		return
+	}
+	for _, round := range [...]*witnessRound{c.current, c.next} {
+		if round != nil && round.Generation == reply.Generation {
+			round.replies.Record(from)
+		}
+	}
+}
+
+// findDurableVersion returns the version of this owner's latest durable manifest.
+func (c *witnessClient) findDurableVersion() manifest.Version {
+	if c.isPublished() && c.hasWriteQuorum(c.current) && (c.next == nil || c.hasWriteQuorum(c.next)) {
+		c.durable = c.latest.Version
+	}
+	return c.durable
+}
+
+func (c *witnessClient) isLatestDurable() bool {
+	return c.isPublished() && c.findDurableVersion() == c.latest.Version
+}
+
+func (c *witnessClient) isPublished() bool {
+	return c.latest != nil && c.latest.Version.Epoch == c.epoch
+}
+
+func (c *witnessClient) hasWriteQuorum(round *witnessRound) bool {
+	round.hasQuorum = round.hasQuorum || round.replies.HasWriteQuorum(c.newEvidence(round))
+	return round.hasQuorum
+}
+
+func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {
+	return witness.Evidence{
+		IsLost:   func(member ident.Member) bool { return c.isLost(&round.request, member) },
+		IsAbsent: func(member ident.Member) bool { return c.isAbsent(&round.request, member) },
+		IsIntact: func(earlier, current ident.Member) bool {
+			return c.marks.VerifyDisk(earlier, current) == diskmark.Intact
+		},
+	}
+}
+
+// sendRequests repeats each unfinished round to the members that have not replied or have restarted.
+func (c *witnessClient) sendRequests() {
+	if c.fence != nil && c.startAttempt(&c.fence.request) {
+		request := &replogpb.Message{Body: &replogpb.Message_FenceWitness{FenceWitness: &replogpb.FenceWitness{IsSalvage: c.isSalvaging}}}
+		c.sendToRecipients(c.fence, request)
+		if c.isSalvaging {
+			c.askReplicas(request)
+		}
+	}
+	if c.isPublished() && c.hasMembers() {
+		c.sendManifest(c.current)
+	}
+	if c.next != nil {
+		c.sendManifest(c.next)
+		if c.next.hasQuorum && !c.next.isProposable {
+			c.next.isProposable = true
+			c.proposer.scheduleProposal()
+		}
+	}
+}
+
+func (c *witnessClient) sendManifest(round *witnessRound) {
+	if !c.hasWriteQuorum(round) && c.startAttempt(&round.request) {
+		store := &replogpb.StoreManifest{Generation: round.Generation, Manifest: c.latest.Encode()}
+		c.sendToRecipients(round, &replogpb.Message{Body: &replogpb.Message_StoreManifest{StoreManifest: store}})
+	}
+}
+
+func (c *witnessClient) sendToRecipients(round *witnessRound, message *replogpb.Message) {
+	for _, member := range round.replies.ListRecipients() {
+		c.sendMessage(member.Name, platform.ClassUrgent, message)
+	}
+}
+
+// findOverdueRound returns a round that the log waits for and that has not reached a quorum in time, or nil.
+func (c *witnessClient) findOverdueRound() *witnessRound {
+	for _, round := range [...]*witnessRound{c.fence, c.current, c.next} {
+		if round != nil && !round.hasQuorum && round.request.isOverdue() {
+			return round
+		}
+	}
+	return nil
+}
+
+func haveSameMembers(a, b []ident.Member) bool {
+	return len(a) == len(b) && !slices.ContainsFunc(a, func(member ident.Member) bool { return !slices.Contains(b, member) })
+}

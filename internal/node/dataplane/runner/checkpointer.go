@@ -1,0 +1,171 @@
+package runner
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+const (
+	// A checkpoint is due after intervalFactor times its own size in inputs or log entries, and at least
+	// minIntervalBytes. A larger factor saves radio bytes, and lengthens the transfer of inputs in a failover.
+	intervalFactor   = 3
+	minIntervalBytes = 128 << 10
+	// A checkpoint is also due when replay would take minReplayTime plus replayTimePerMiB of checkpoint size.
+	minReplayTime    = 100 * time.Millisecond
+	replayTimePerMiB = time.Second
+	// retentionFactor is the multiple of the interval that an upstream log may retain for a task with few inputs.
+	retentionFactor = 8
+	// chunkBytes is the size of a snapshot's entries. A step waits for at most this much on each link.
+	chunkBytes = 32 << 10
+	// failoverRoundTrips is how long after a failover no checkpoint competes with the first outputs.
+	failoverRoundTrips = 11
+)
+
+// backlog describes the steps that a recovery would have to replay.
+type backlog struct {
+	stepCount   int
+	inputBytes  int64
+	handlerTime time.Duration
+	// hasOutdatedSteps means that the code of an earlier revision ran some of them.
+	hasOutdatedSteps bool
+}
+
+func (b *backlog) add(stepCount, inputBytes int, handlerTime time.Duration) {
+	b.stepCount += stepCount
+	b.inputBytes += int64(inputBytes)
+	b.handlerTime += handlerTime
+}
+
+func getIntervalBytes(checkpointBytes int64) int64 {
+	return max(minIntervalBytes, intervalFactor*checkpointBytes)
+}
+
+// checkpointer decides when a task needs a checkpoint, and writes its snapshot in paced chunks between later steps.
+type checkpointer struct {
+	task *ownedTask
+	// checkpointBytes is the size of the last checkpoint.
+	checkpointBytes  int64
+	earliestTime     time.Duration
+	uncommittedCount int
+	// isDraining means that the current checkpoint has waited for its delay, and continues beyond the log's checkpoint level.
+	isDraining bool
+	delay      writeDelay
+
+	// These describe the checkpoint whose chunks are being appended.
+	index  uint64
+	inputs steplog.InputPositions
+	unsent []byte
+	// A chunk may follow when the previous one, at lastChunkIndex, has committed, or when it is covered by
+	// chunkCredit. Steps earn that credit, so a checkpoint ends before the next one is due at any message rate.
+	lastChunkIndex uint64
+	chunkCredit    int
+}
+
+func newCheckpointer(task *ownedTask, checkpointBytes int64) *checkpointer {
+	delay := failoverRoundTrips * task.env.Network.RoundTripTime("")
+	return &checkpointer{task: task, checkpointBytes: checkpointBytes, earliestTime: task.env.Clock.Now() + delay}
+}
+
+func (c *checkpointer) canStart() bool { return c.uncommittedCount == 0 && c.task.isLogOpen }
+
+// admitBytes reports whether a checkpoint that has remainingBytes to append may continue. Beyond the checkpoint level
+// of its log it may if it leads to a trim and fits completely, since nothing else would bring the disk below that level.
+func (c *checkpointer) admitBytes(remainingBytes int64) bool {
+	task := c.task
+	if task.log.HasCheckpointCapacity() {
+		c.delay.cancelWrite()
+		return true
+	}
+	if task.log.CountFreeWindowBytes() <= 0 {
+		return false
+	}
+	task.log.RefreshDiskUsage()
+	if space := task.log.FindLeastSpace(); remainingBytes <= space.FreeBytes && task.outbox.NeedsCheckpointToTrim() {
+		c.isDraining = c.isDraining || c.delay.admitWrite(task, remainingBytes, 1, space)
+		return c.isDraining
+	}
+	c.isDraining = false
+	c.delay.cancelWrite()
+	task.advanceAlarm.FireWithin(blockedInterval)
+	return false
+}
+
+func (c *checkpointer) hasUnsentChunks() bool { return len(c.unsent) > 0 }
+
+// isDue reports whether a checkpoint would save more than it costs.
+func (c *checkpointer) isDue(replay backlog) bool {
+	task := c.task
+	if task.env.Clock.Now() < c.earliestTime {
+		return false
+	}
+	// The last space of a disk is for the checkpoints that free space in their own log.
+	allowsTrim := task.outbox.NeedsCheckpointToTrim()
+	if !allowsTrim && !task.log.IsWithinQuota() && !task.throttle.hasReserve(0) {
+		return false
+	}
+	interval := getIntervalBytes(c.checkpointBytes)
+	logBytes := task.writer.BytesSinceCheckpoint()
+	if logBytes >= interval || task.throttle.isBlocked && logBytes > 0 && allowsTrim {
+		return true
+	}
+	if replay.stepCount == 0 {
+		return false
+	}
+	demand := task.inbox.GetReleaseDemand()
+	return replay.inputBytes >= interval ||
+		replay.handlerTime >= minReplayTime+time.Duration(c.checkpointBytes)*(replayTimePerMiB>>20) ||
+		demand.IsBlocked ||
+		demand.IsDiskFilling && allowsTrim && replay.inputBytes >= interval*3/4 ||
+		demand.RetainedBytes >= retentionFactor*interval
+}
+
+// startCheckpoint appends the first record of a checkpoint. With a step, that record holds the whole snapshot.
+func (c *checkpointer) startCheckpoint(step *steplogpb.Step, snapshot []byte, hasSnapshot bool) steplog.Record {
+	firstChunk := snapshot
+	if step == nil {
+		firstChunk = snapshot[:min(len(snapshot), chunkBytes)]
+	}
+	checkpoint := &steplogpb.Checkpoint{HasSnapshot: hasSnapshot, SnapshotBytes: uint64(len(snapshot)), Data: firstChunk}
+	record := c.task.writer.Append(&steplogpb.Record{Step: step, Checkpoint: checkpoint})
+
+	c.task.env.Logger.Debug("checkpoint started", "task", c.task.id, "index", record.Index)
+	c.uncommittedCount++
+	c.index, c.inputs, c.unsent = record.Index, c.task.writer.State().CopyInputs(), snapshot[len(firstChunk):]
+	c.lastChunkIndex, c.chunkCredit = record.LastIndex, 0
+	c.checkpointBytes = int64(record.EncodedBytes) + int64(len(c.unsent))
+	c.finishIfComplete()
+	return record
+}
+
+// computeAmortizedBytes returns the part of a checkpoint that steps of stepBytes cause.
+func (c *checkpointer) computeAmortizedBytes(stepBytes int) int64 {
+	return int64(stepBytes) * c.checkpointBytes / getIntervalBytes(c.checkpointBytes)
+}
+
+func (c *checkpointer) addChunkCredit(stepBytes int) {
+	c.chunkCredit = min(c.chunkCredit+stepBytes, len(c.unsent))
+}
+
+func (c *checkpointer) appendChunks() {
+	log := c.task.log
+	isUrgent := c.hasUnsentChunks() && log.IsDiskPressured() // Steps wait for the space that the checkpoint frees.
+	for c.hasUnsentChunks() && (isUrgent || log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes) &&
+		c.admitBytes(int64(len(c.unsent))) {
+		size := min(len(c.unsent), chunkBytes)
+		chunk := &steplogpb.SnapshotChunk{CheckpointIndex: c.index, Data: c.unsent[:size]}
+		c.lastChunkIndex = c.task.writer.Append(&steplogpb.Record{SnapshotChunk: chunk}).LastIndex
+		c.unsent, c.chunkCredit = c.unsent[size:], max(0, c.chunkCredit-size)
+		c.finishIfComplete()
+	}
+}
+
+func (c *checkpointer) finishIfComplete() {
+	if c.hasUnsentChunks() {
+		return
+	}
+	c.unsent, c.isDraining = nil, false
+	c.task.releaseAfterCommit(c.index, c.inputs)
+	c.task.writer.AfterCommit(func() { c.uncommittedCount-- })
+}

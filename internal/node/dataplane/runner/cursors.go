@@ -1,0 +1,82 @@
+package runner
+
+import (
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+// openCursor answers with the position from which a consumer subscribes. By then the consumer's cursor has committed,
+// so no other consumer's acknowledgement can trim what it is about to read.
+func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
+	edge := steplog.Edge(request.Edge)
+	if !checkConsumer(c, edge, request.Consumer) {
+		return
+	}
+	state := task.writer.State()
+	acknowledged, end := state.Acknowledged(edge), state.Output(edge)
+	cursor, isRegistered := state.Cursor(edge, request.Consumer)
+	if !isRegistered {
+		cursor = acknowledged
+	}
+	start := cursor
+	if after := request.AfterSequence; after != nil {
+		if *after < acknowledged.Sequence || *after > end.Sequence {
+			c.failIfOwner(errcode.New(errcode.DataUnavailable, "task %s cannot serve its %s after sequence %d: it holds those after %d, up to %d",
+				task.id, edge, *after, acknowledged.Sequence, end.Sequence))
+			return
+		}
+		start = task.outbox.FindPosition(edge, *after, acknowledged, cursor)
+	}
+
+	if !isRegistered {
+		appendCursor(task, &steplogpb.Cursor{Edge: request.Edge, Consumer: request.Consumer, Position: cursor.Encode()})
+	}
+	task.writer.ConfirmOwnership(func() { c.complete(&proxypb.Reply{Position: start.Encode(), EndSequence: end.Sequence}) })
+}
+
+// setCursor advances or deletes a consumer's cursor. A cursor never moves back.
+func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
+	edge, sequence := steplog.Edge(request.Edge), request.Position.GetSequence()
+	if !checkConsumer(c, edge, request.Consumer) {
+		return
+	}
+	end := task.writer.State().Output(edge)
+	cursor, isRegistered := task.writer.State().Cursor(edge, request.Consumer)
+	switch {
+	case request.IsDeleted:
+		appendCursor(task, request)
+	case !isRegistered:
+		c.failIfOwner(errcode.New(errcode.NotFound, "consumer %q has not subscribed to the %s of task %s", request.Consumer, edge, task.id))
+		return
+	case sequence > end.Sequence:
+		c.failIfOwner(errcode.New(errcode.InvalidArgument, "consumer %q acknowledged sequence %d, but the %s of task %s end at %d",
+			request.Consumer, sequence, edge, task.id, end.Sequence))
+		return
+	case sequence > cursor.Sequence:
+		request.Position = task.outbox.FindPosition(edge, sequence, cursor).Encode()
+		appendCursor(task, request)
+	}
+	c.completeAfterCommit()
+}
+
+// checkConsumer reports whether a request names a consumer of a client edge. If not, it answers c.
+func checkConsumer(c *call, edge steplog.Edge, consumer string) bool {
+	isValid := edge.IsClientEdge() && consumer != ""
+	if !isValid {
+		c.fail(errcode.New(errcode.InvalidArgument, "consumer %q of edge %s: expected a consumer name, and results or dead letters", consumer, edge))
+	}
+	return isValid
+}
+
+func appendCursor(task *ownedTask, cursor *steplogpb.Cursor) {
+	task.writer.Append(&steplogpb.Record{Cursor: cursor})
+	releaseClientEdge(task, steplog.Edge(cursor.Edge))
+}
+
+// releaseClientEdge lets the log be trimmed as far as a client edge allows, once the last record has committed.
+func releaseClientEdge(task *ownedTask, edge steplog.Edge) {
+	released := task.writer.State().FindReleased(edge)
+	task.writer.AfterCommit(func() { task.outbox.Release(edge, released) })
+}

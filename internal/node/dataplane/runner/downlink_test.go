@@ -1,0 +1,49 @@
+package runner_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
+)
+
+func TestStandbysOfANodeFillTheirCachesInTurn(t *testing.T) {
+	f := startChain(t, 1, "handler: number, parallelism: 6, config: {state_bytes: 250000}")
+	for index := range 600 {
+		f.producer.Publish(fmt.Sprint(index), make([]byte, 4000))
+	}
+	f.World.RunFor(5 * time.Second)
+	standby := f.AddNode()
+	f.World.RunFor(time.Second)
+
+	subscriptions := map[uint64]bool{}
+	f.interceptEnvelopes(func(packet sim.Packet, envelope *proxypb.Envelope) bool {
+		if subscribe := envelope.GetSubscribe(); subscribe != nil && packet.From.Name == standby.Name {
+			subscriptions[subscribe.Progress.Subscription] = true
+		}
+		return packet.To != standby.Name
+	})
+	state, roleCount := f.DrawActiveNode().Control.State(), 0
+	standbyNode, _ := state.Node(standby.Name)
+	for _, id := range state.DownstreamTasks(f.source) {
+		record := f.GetTask(id)
+		if owner, _ := state.Node(record.Owner.Name); owner.Zone != standbyNode.Zone { // The scheduler would revert the others.
+			f.execute(controlstate.SetStandby{Task: id, Epoch: record.Epoch, Standby: standby.Name})
+			roleCount++
+		}
+	}
+	f.waitUntil("the first fill starts", func() bool { return len(subscriptions) > 0 })
+	f.World.RunFor(time.Second)
+	require.Len(t, subscriptions, 1)
+	f.waitUntil("the stalled fill times out", func() bool { return len(subscriptions) == 2 })
+
+	f.World.Intercept = nil
+	f.World.RunFor(3 * time.Second)
+	require.Len(t, standby.Env().Store.ListStreams(platform.SpaceCache), roleCount)
+}

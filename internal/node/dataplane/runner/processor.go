@@ -1,0 +1,208 @@
+package runner
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+const (
+	// maxBatchSteps and maxBatchBytes bound one call of the executor.
+	maxBatchSteps = 1024
+	maxBatchBytes = 1 << 20
+	// targetBatchTime is how long a batch should run. The output of its first step waits for its last step.
+	targetBatchTime = 10 * time.Millisecond
+	// maxErrorBytes bounds the logged text of a handler's error.
+	maxErrorBytes = 2 << 10
+	// A stateless task announces a release at once after inputs of a disk's capacity divided by unannouncedDiskDivisor.
+	// An idle upstream task does not request it, and would retain those inputs indefinitely.
+	unannouncedDiskDivisor = 128
+)
+
+// processor runs new steps on an instance that has reached the end of the log, and appends them. One batch runs at a
+// time, while earlier ones commit. Between batches, the instance's state is exactly that of the log's last step.
+type processor struct {
+	task     *ownedTask
+	instance *instance
+	encoder  stepEncoder
+	inputs   *inputSelector
+	backlog  backlog
+	// batchSteps starts at 1, so that a slow handler's first output is not delayed by a large batch.
+	batchSteps int
+	// expansion is the ratio of logged bytes to input bytes in the last batch, and at least 1.
+	expansion float64
+	isBusy    bool
+	// unannouncedBytes is the size of the inputs that a stateless task has consumed since its last urgent release.
+	unannouncedBytes int64
+}
+
+func newProcessor(task *ownedTask, instance *instance, replayed backlog) *processor {
+	return &processor{
+		task:       task,
+		instance:   instance,
+		encoder:    newStepEncoder(task.id, task.pipeline.Spec, instance),
+		inputs:     newInputSelector(task, instance),
+		backlog:    replayed,
+		batchSteps: 1,
+		expansion:  1,
+	}
+}
+
+func (p *processor) close() { p.inputs.timers.alarm.Stop() }
+
+func (p *processor) advanceProcessing() {
+	if p.isBusy {
+		return
+	}
+	task := p.task
+	isOutdated := p.instance.revision != task.pipeline.Revision
+	// A checkpoint between two revisions spares the new code from replaying the steps of the old code.
+	requiresCheckpoint := p.backlog.hasOutdatedSteps || isOutdated && p.backlog.stepCount > 0
+	limit := task.throttle.getBatchLimit(p.inputs.countDeferredBytes())
+	switch {
+	case task.checkpointer.canStart() && (requiresCheckpoint || task.checkpointer.isDue(p.backlog)) &&
+		task.checkpointer.admitBytes(task.checkpointer.checkpointBytes):
+		p.takeSnapshot(func(snapshot []byte) { p.appendCheckpoint(nil, snapshot) })
+	case requiresCheckpoint:
+	case isOutdated:
+		task.supervisor.stop()
+	case !task.pipeline.IsPaused && limit.byteCount > 0:
+		p.startBatch(limit)
+	}
+}
+
+func (p *processor) startBatch(limit batchLimit) {
+	task := p.task
+	stage := task.getStage()
+	needsSnapshot := stage.CheckpointEveryStep && !p.instance.traits.IsStateless
+	if needsSnapshot {
+		if task.checkpointer.hasUnsentChunks() {
+			return
+		}
+		p.batchSteps = 1
+	}
+	limit.byteCount = max(1, int64(float64(limit.byteCount)/p.expansion))
+	batch := p.inputs.takeBatch(p.batchSteps, limit)
+	if len(batch) == 0 {
+		return
+	}
+	if stage.DeadLetter && batch[0].attemptCount >= stage.MaxAttempts {
+		p.appendDeadLetter(batch[0])
+		return
+	}
+
+	steps := make([]executor.Step, len(batch))
+	wallTime := time.Unix(0, task.env.Clock.WallTime().UnixNano()).UTC() // As a replay will see it.
+	for index, pending := range batch {
+		steps[index] = executor.Step{Message: pending.message, Time: wallTime, Seed: task.env.Random.Uint64(), Epoch: task.epoch}
+	}
+	p.isBusy = true
+	startTime := task.env.Clock.Now()
+	p.instance.Process(steps, func(results []executor.Result, err error) {
+		p.isBusy = false
+		if errors.Is(err, executor.ErrEndedWhileIdle) {
+			task.supervisor.handleInstanceError("call the task", err)
+			return
+		}
+		task.scheduleAdvance()
+		for index, result := range results {
+			p.encoder.encodeResult(batch[index].step, steps[index], result)
+		}
+		if needsSnapshot && err == nil {
+			p.takeSnapshot(func(snapshot []byte) { p.appendCheckpoint(batch[0].step, snapshot) })
+			return
+		}
+		p.appendBatch(batch[:len(results)], task.env.Clock.Now()-startTime)
+		if err != nil {
+			p.appendFailure(batch[len(results)], err)
+		}
+	})
+}
+
+func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration) {
+	if len(batch) == 0 {
+		return
+	}
+	inputBytes, loggedBytes := 0, 0
+	for _, pending := range batch {
+		inputBytes += getMessageSize(pending.message)
+		record := p.task.writer.Append(&steplogpb.Record{Step: pending.step})
+		p.inputs.markLogged(record)
+		loggedBytes += record.EncodedBytes
+	}
+
+	p.task.log.AddLoad(int64(loggedBytes) + p.task.checkpointer.computeAmortizedBytes(max(inputBytes, loggedBytes)))
+	if p.instance.traits.IsStateless {
+		if inbox := p.task.inbox; inbox.HasUpstream() {
+			consumed := p.task.writer.State().CopyInputs()
+			p.unannouncedBytes += int64(inputBytes)
+			isUrgent := p.unannouncedBytes >= p.task.log.FindLeastSpace().CapacityBytes/unannouncedDiskDivisor
+			if isUrgent {
+				p.unannouncedBytes = 0
+			}
+			p.task.writer.AfterCommit(func() { inbox.Release(consumed, isUrgent) })
+		}
+	} else {
+		p.backlog.add(len(batch), inputBytes, handlerTime)
+		p.task.checkpointer.addChunkCredit(max(inputBytes, loggedBytes))
+	}
+
+	p.expansion = max(1, float64(loggedBytes)/float64(max(1, inputBytes)))
+	stepCount := int64(len(batch))
+	limitByTime := stepCount * int64(targetBatchTime) / max(1, int64(handlerTime))
+	limitByBytes := stepCount * maxBatchBytes / int64(loggedBytes)
+	p.batchSteps = int(max(1, min(limitByTime, limitByBytes, 8*int64(p.batchSteps), maxBatchSteps)))
+}
+
+func (p *processor) appendDeadLetter(pending *pendingStep) {
+	p.task.env.Logger.Warn("dead letter", "task", p.task.id.String(), "message", pending.message.ID)
+	encodeDeadLetter(pending.step, pending.message)
+	p.appendBatch([]*pendingStep{pending}, 0)
+	releaseClientEdge(p.task, steplog.DeadLetterEdge)
+	p.task.scheduleAdvance()
+}
+
+// appendFailure logs an attempt only when its handler has failed, so the loss of a node uses no attempt.
+func (p *processor) appendFailure(pending *pendingStep, err error) {
+	text := err.Error()
+	failure := &steplogpb.Failure{
+		MessageId:    pending.message.ID,
+		AttemptCount: pending.attemptCount + 1,
+		Revision:     p.instance.revision,
+		Error:        strings.ToValidUTF8(text[:min(len(text), maxErrorBytes)], "?"),
+	}
+	p.task.writer.Append(&steplogpb.Record{Failure: failure})
+	p.task.supervisor.handleMessageFailure(failure)
+}
+
+// takeSnapshot passes the instance's state to done, unless that fails.
+func (p *processor) takeSnapshot(done func(snapshot []byte)) {
+	if p.instance.traits.IsStateless {
+		done(nil)
+		return
+	}
+	p.isBusy = true
+	p.instance.Snapshot(func(snapshot []byte, err error) {
+		p.isBusy = false
+		if err != nil {
+			p.task.supervisor.handleInstanceError("take a snapshot", err)
+			return
+		}
+		done(snapshot)
+	})
+}
+
+// appendCheckpoint starts a checkpoint. If step is not nil, snapshot follows it, and both commit together.
+func (p *processor) appendCheckpoint(step *steplogpb.Step, snapshot []byte) {
+	record := p.task.checkpointer.startCheckpoint(step, snapshot, !p.instance.traits.IsStateless)
+	if step != nil {
+		p.inputs.markLogged(record)
+	}
+	p.backlog = backlog{}
+	p.task.supervisor.errorCount = 0
+	p.task.scheduleAdvance()
+}

@@ -1,0 +1,115 @@
+package runner
+
+import (
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/task"
+)
+
+// pendingStep is an input that was chosen for a step, and is not logged yet.
+type pendingStep struct {
+	message task.Message
+	// step has only the identity of the input.
+	step *steplogpb.Step
+	// attemptCount is the number of failed attempts so far.
+	attemptCount uint32
+}
+
+// inputSelector decides the order in which one instance receives timers, upstream messages and published messages.
+// The log records that order, so any fair choice is correct.
+type inputSelector struct {
+	task       *ownedTask
+	revision   uint64
+	timers     *timerQueue
+	needsStart bool
+	// deferred was taken from its source, and starts the next batch.
+	deferred *pendingStep
+}
+
+func newInputSelector(owner *ownedTask, instance *instance) *inputSelector {
+	state := owner.writer.State()
+	owner.requests.publishes.rewind()
+	return &inputSelector{
+		task:       owner,
+		revision:   instance.revision,
+		timers:     newTimerQueue(owner.env.Clock, state.ListTimers(), owner.scheduleAdvance),
+		needsStart: instance.traits.HasStart && !state.HasStarted(),
+	}
+}
+
+// takeBatch returns the next inputs. An input that has failed before is a batch by itself. A timer can only be first,
+// because any earlier step of the batch could cancel it.
+func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep {
+	var batch []*pendingStep
+	for len(batch) < maxSteps && limit.byteCount > 0 {
+		next := s.takeNext(len(batch) == 0)
+		if next == nil {
+			break
+		}
+		inputBytes := int64(getMessageSize(next.message))
+		if inputBytes > limit.maxInputBytes {
+			s.deferred = next
+			s.task.scheduleAdvance() // The throttle decides again, with the size of this input.
+			break
+		}
+		next.attemptCount = s.task.writer.State().CountAttempts(next.message.ID, s.revision)
+		if next.attemptCount > 0 {
+			next.step.RetriedMessageId = next.message.ID
+			if len(batch) == 0 {
+				return []*pendingStep{next}
+			}
+			s.deferred = next
+			break
+		}
+		batch = append(batch, next)
+		limit.byteCount -= inputBytes
+	}
+	return batch
+}
+
+// countDeferredBytes returns the size of the input that starts the next batch, or 0 if none has been chosen.
+func (s *inputSelector) countDeferredBytes() int64 {
+	if s.deferred == nil {
+		return 0
+	}
+	return int64(getMessageSize(s.deferred.message))
+}
+
+// markLogged reports that the oldest input which was taken is now the step of record.
+func (s *inputSelector) markLogged(record steplog.Record) {
+	s.timers.applyChanges(record)
+	if record.Step.GetPublished() != nil {
+		s.task.requests.publishes.markLogged()
+	}
+}
+
+func (s *inputSelector) takeNext(isFirst bool) *pendingStep {
+	if deferred := s.deferred; deferred != nil {
+		s.deferred = nil
+		return deferred
+	}
+	if isFirst {
+		if timer := s.takeTimer(); timer != nil {
+			step := &steplogpb.Step{Input: &steplogpb.Step_Timer{Timer: timer}}
+			return &pendingStep{message: newTimerMessage(s.task.id, timer), step: step}
+		}
+	}
+	if input, found := s.task.inbox.TakeAny(); found {
+		reference := &steplogpb.Input{Task: uint64(input.Upstream), Position: input.Encode()}
+		step := &steplogpb.Step{Input: &steplogpb.Step_Upstream{Upstream: reference}}
+		return &pendingStep{message: newUpstreamMessage(s.task.pipeline.Spec, input), step: step}
+	}
+	if published := s.task.requests.publishes.takeMessage(); published != nil {
+		step := &steplogpb.Step{Input: &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: published.Producer}}}
+		return &pendingStep{message: newPublishedMessage(s.task.id, published), step: step}
+	}
+	return nil
+}
+
+func (s *inputSelector) takeTimer() *steplogpb.Timer {
+	if s.needsStart {
+		s.needsStart = false
+		return &steplogpb.Timer{Name: task.StartTimer}
+	}
+	return s.timers.takeExpired()
+}

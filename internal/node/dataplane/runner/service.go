@@ -1,0 +1,145 @@
+// Package runner runs the tasks that this node owns, and prepares those for which it is the standby.
+//
+// Reading order: Service follows the control state and starts an ownedTask for each assignment. An ownedTask
+// recovers the task's log and connects the parts around it. Its supervisor launches the task's code: a
+// replayer brings the instance to the end of the log, then a processor runs new steps. The checkpointer bounds that
+// replay, and the requestServer answers gateways. A standby does in advance whatever needs no ownership, and the
+// downlinkScheduler keeps that work from delaying a takeover.
+package runner
+
+import (
+	"maps"
+	"slices"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/proxy"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/replog"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/platform"
+)
+
+// Detector is the part of the failure detector that standbys use.
+type Detector interface {
+	Health(name string) detector.Health
+	Watch(listener func(name string, health detector.Health))
+}
+
+// dependencies is what all tasks and standbys of a node share.
+type dependencies struct {
+	env      platform.Env
+	control  proxy.Control
+	logs     *replog.Service
+	launcher executor.Launcher
+	proxy    *proxy.Proxy
+	downlink *downlinkScheduler
+}
+
+// Service runs every task whose owner is this incarnation of this node.
+type Service struct {
+	*dependencies
+	// tasks keeps a fenced task until its record changes, so that no epoch is started twice.
+	tasks    map[ident.TaskID]*ownedTask
+	standbys *standbySet
+}
+
+// New starts the Service.
+func New(env platform.Env, control proxy.Control, detector Detector, logs *replog.Service, launcher executor.Launcher) *Service {
+	s := &Service{
+		dependencies: &dependencies{env: env, control: control, logs: logs, launcher: launcher, downlink: newDownlinkScheduler(env)},
+		tasks:        map[ident.TaskID]*ownedTask{},
+	}
+	s.proxy = proxy.New(env, proxy.Config{Control: control, Replicas: logs, Service: platform.ServiceDelivery, OnMessage: s.handleMessage})
+	s.standbys = newStandbySet(s.dependencies, detector)
+	control.Watch(s.handleChange)
+	env.Network.OnReconnect(s.probeNode)
+	return s
+}
+
+// ListStatuses returns the status of each task that this node owns, sorted by task.
+func (s *Service) ListStatuses() []TaskStatus {
+	var statuses []TaskStatus
+	for _, task := range s.listOpenTasks() {
+		statuses = append(statuses, task.getStatus())
+	}
+	return statuses
+}
+
+// IsStandbyReady reports whether this node is the standby of a task, and has finished its preparations.
+func (s *Service) IsStandbyReady(id ident.TaskID) bool {
+	existing := s.standbys.standbys[id]
+	return existing != nil && existing.isReady()
+}
+
+func (s *Service) listOpenTasks() []*ownedTask {
+	var tasks []*ownedTask
+	for _, id := range slices.Sorted(maps.Keys(s.tasks)) {
+		if task := s.tasks[id]; !task.isClosed {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
+func (s *Service) handleChange(change controlstate.Change) {
+	for _, id := range change.Tasks {
+		s.reconcileTask(id)
+	}
+	if len(change.Pipelines) > 0 {
+		for _, task := range s.listOpenTasks() {
+			if pipeline, found := s.control.State().Pipeline(task.id.Pipeline()); found && pipeline != task.pipeline {
+				task.updatePipeline(pipeline)
+			}
+		}
+	}
+	for _, name := range change.Nodes {
+		if node, found := s.control.State().Node(name); found && node.Status != controlstate.NodeDown {
+			s.probeNode(name)
+		}
+	}
+	s.standbys.handleChange(change)
+}
+
+func (s *Service) probeNode(name string) {
+	for _, task := range s.listOpenTasks() {
+		task.outbox.ProbeNode(name)
+	}
+}
+
+func (s *Service) reconcileTask(id ident.TaskID) {
+	record, found := s.control.State().Task(id)
+	if task := s.tasks[id]; task != nil {
+		if found && record.Epoch == task.epoch {
+			return
+		}
+		task.close()
+		delete(s.tasks, id)
+	}
+	if found && record.Owner == s.env.Self {
+		pipeline, _ := s.control.State().Pipeline(id.Pipeline())
+		s.tasks[id] = startTask(s.dependencies, record, pipeline, s.standbys.promoteStandby(id))
+	}
+}
+
+func (s *Service) handleMessage(from ident.Member, envelope *proxypb.Envelope) {
+	id := ident.TaskID(envelope.Task)
+	task := s.tasks[id]
+	request, subscribe := envelope.GetRequest(), envelope.GetSubscribe()
+	switch {
+	case task != nil && !task.isClosed && task.epoch == envelope.Epoch:
+		if request != nil {
+			task.requests.handleRequest(from, request)
+		} else {
+			task.outbox.HandleMessage(from, envelope)
+		}
+	case s.proxy.Locate(id).Epoch <= envelope.Epoch:
+		// The sender knows at least as much as this node, and will repeat its message.
+	case request != nil:
+		s.proxy.Announce(id, from.Name, platform.ServiceGateway)
+	case subscribe != nil:
+		s.proxy.Announce(id, from.Name, proxy.SelectService(steplog.Edge(subscribe.Edge)))
+	}
+}

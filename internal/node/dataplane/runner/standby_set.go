@@ -1,0 +1,134 @@
+package runner
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/proxy"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// standbyTickInterval is the period of the one timer that all standbys of a node share.
+	standbyTickInterval = 2 * time.Second
+	// ticksPerRenewal is the number of ticks after which sessions are checked, and failed launches repeated.
+	ticksPerRenewal = 15
+)
+
+// standbySet keeps a standby for each task whose record names this node as its standby.
+type standbySet struct {
+	*dependencies
+	detector  Detector
+	standbys  map[ident.TaskID]*standby
+	tickAlarm *platform.Alarm
+	tickCount int
+}
+
+func newStandbySet(shared *dependencies, failures Detector) *standbySet {
+	s := &standbySet{dependencies: shared, detector: failures, standbys: map[ident.TaskID]*standby{}}
+	s.tickAlarm = platform.NewAlarm(s.env.Clock, s.handleTick)
+	proxy.DeleteCache(s.env.Store)
+	failures.Watch(func(string, detector.Health) { s.checkOwners() })
+	// A restarted node may still be named in its stored control state.
+	var stored controlstate.Change
+	for _, record := range s.control.State().TasksWithStandby(s.env.Self.Name) {
+		stored.Tasks = append(stored.Tasks, record.ID)
+	}
+	s.handleChange(stored)
+	return s
+}
+
+// promoteStandby removes the standby of a task that this node now owns, and returns what it has prepared.
+func (s *standbySet) promoteStandby(id ident.TaskID) preparation {
+	promoted := s.standbys[id]
+	if promoted == nil {
+		return preparation{}
+	}
+	promoted.cancelLoad()
+	promoted.hasEnded = true
+	delete(s.standbys, id)
+	return promoted.preparation
+}
+
+// handleChange runs for every command of the cluster, so it visits all standbys only when a node has changed.
+func (s *standbySet) handleChange(change controlstate.Change) {
+	pipelines := slices.Clone(change.Pipelines)
+	for _, id := range change.Tasks {
+		s.reconcileStandby(id)
+		pipelines = append(pipelines, id.Pipeline())
+	}
+	slices.Sort(pipelines)
+	for _, pipeline := range slices.Compact(pipelines) {
+		for _, record := range s.control.State().TasksOfPipeline(pipeline) {
+			if existing := s.standbys[record.ID]; existing != nil {
+				s.renew(existing)
+				s.checkOwner(existing)
+			}
+		}
+	}
+	if len(change.Nodes) > 0 {
+		s.checkOwners()
+	}
+}
+
+func (s *standbySet) reconcileStandby(id ident.TaskID) {
+	record, found := s.control.State().Task(id)
+	switch existing, isStandby := s.standbys[id], found && s.isStandbyOf(record); {
+	case existing == nil && isStandby:
+		s.standbys[id] = newStandby(s.dependencies, id)
+		s.tickAlarm.FireWithin(standbyTickInterval)
+	case existing != nil && !isStandby:
+		existing.closeInbox()
+		existing.closeInstance()
+		existing.hasEnded = true
+		delete(s.standbys, id)
+	}
+}
+
+func (s *standbySet) isStandbyOf(record *controlstate.Task) bool {
+	return record.Standby == s.env.Self.Name && record.Owner != s.env.Self
+}
+
+func (s *standbySet) checkOwners() {
+	for _, existing := range s.listStandbys() {
+		s.checkOwner(existing)
+	}
+}
+
+func (s *standbySet) checkOwner(existing *standby) {
+	state := s.control.State()
+	record, found := state.Task(existing.id)
+	if !found || !s.isStandbyOf(record) {
+		return // The detector has seen a change that handleChange is about to see.
+	}
+	owner, found := state.Node(record.Owner.Name)
+	isHealthy := found && owner.Member == record.Owner && owner.Status == controlstate.NodeUp &&
+		s.detector.Health(owner.Member.Name) == detector.Alive
+	existing.setTakeoverLikely(!isHealthy)
+}
+
+func (s *standbySet) handleTick() {
+	s.tickCount++
+	for _, existing := range s.listStandbys() {
+		if needsStart := existing.followCheckpoints(false); needsStart {
+			s.downlink.queueCacheFill(existing)
+		}
+		if s.tickCount%ticksPerRenewal == 0 {
+			s.renew(existing)
+		}
+	}
+	if len(s.standbys) > 0 {
+		s.tickAlarm.Reset(standbyTickInterval)
+	}
+}
+
+func (s *standbySet) renew(existing *standby) {
+	pipeline, _ := s.control.State().Pipeline(existing.id.Pipeline())
+	existing.keepInstanceLaunched(pipeline)
+	existing.ensureSessions()
+}
+
+func (s *standbySet) listStandbys() []*standby { return platform.ListSortedValues(s.standbys) }

@@ -1,0 +1,140 @@
+package runner
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/replog"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+)
+
+// The values of TaskStatus.State.
+const (
+	StateRecovering      = "recovering"
+	StateRunning         = "running"
+	StatePaused          = "paused"
+	StateBlocked         = "blocked"
+	StateDataUnavailable = "data_unavailable"
+	StateFailed          = "failed"
+	StateReplayDiverged  = "replay_diverged"
+)
+
+// TaskStatus describes a task that this node owns.
+type TaskStatus struct {
+	Task  ident.TaskID
+	Epoch uint64
+	// Reason says why State is not StateRunning.
+	State, Reason string
+	// Replicas names the nodes that store new entries, owner first.
+	Replicas          []string
+	IsUnderReplicated bool
+	// InputCount and OutputCount count the logged messages of all epochs. BacklogCount counts those that wait.
+	InputCount, OutputCount, BacklogCount uint64
+	// HasCounts is false, and InputCount and OutputCount are zero, until the log has been read.
+	HasCounts     bool
+	RetainedBytes int64
+	// RecoveryTime is how long this epoch took to become able to commit new steps, or zero until it has.
+	RecoveryTime time.Duration
+	// StatelessRevision is the last revision of the pipeline at which the task ran without state in this epoch, or 0.
+	StatelessRevision uint64
+}
+
+func (t *ownedTask) getStatus() TaskStatus {
+	log := t.log.Status()
+	status := TaskStatus{
+		Task:              t.id,
+		Epoch:             t.epoch,
+		Replicas:          log.Replicas,
+		IsUnderReplicated: log.IsUnderReplicated,
+		BacklogCount:      t.inbox.CountBacklog() + uint64(len(t.requests.publishes.messages)),
+		RetainedBytes:     t.log.RetainedBytes(),
+		HasCounts:         t.writer != nil,
+		RecoveryTime:      t.recoveryTime,
+		StatelessRevision: t.supervisor.statelessRevision,
+	}
+	status.State, status.Reason = t.describeState(log)
+	if t.writer != nil {
+		status.InputCount, status.OutputCount = t.writer.State().InputCount(), t.writer.State().OutputCount()
+	}
+	return status
+}
+
+func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
+	supervisor, inputError := t.supervisor, t.inbox.Err()
+	switch {
+	case supervisor.isHalted:
+		return supervisor.state, supervisor.reason
+	case log.Code == errcode.DataUnavailable:
+		return StateDataUnavailable, log.Reason
+	case inputError != nil && t.writer != nil:
+		return StateDataUnavailable, inputError.Error()
+	case log.Code != "" && log.Code != errcode.Backpressure:
+		return StateBlocked, log.Reason
+	case supervisor.state != "":
+		return supervisor.state, supervisor.reason
+	case !t.isLogOpen || t.writer == nil:
+		return StateRecovering, "the log is in phase " + log.Phase
+	case supervisor.instance == nil || !supervisor.instance.isReady:
+		return StateRecovering, "the task's code is starting"
+	case supervisor.replayer != nil:
+		return t.describeReplay(supervisor.replayer)
+	case t.pipeline.IsPaused:
+		return StatePaused, "the pipeline is paused"
+	case log.IsWaitingForDisk:
+		return StateBlocked, log.Reason
+	case t.throttle.requiredBytes > 0:
+		space := t.log.FindLeastSpace()
+		return StateBlocked, fmt.Sprintf("the disk of node %s is too full for the next input, which requires %d free bytes: %d of %d are free",
+			space.Node, t.throttle.requiredBytes, space.FreeBytes, space.CapacityBytes)
+	case t.throttle.isBlocked && log.Code == errcode.Backpressure:
+		return StateBlocked, log.Reason + " " + t.describeRetention()
+	}
+	return StateRunning, ""
+}
+
+func (t *ownedTask) describeReplay(replay *replayer) (state, reason string) {
+	switch upstream := replay.awaitedUpstream; {
+	case upstream == 0:
+		return StateRecovering, fmt.Sprintf("%d steps have been replayed", replay.backlog.stepCount)
+	case t.inbox.IsExhausted(upstream):
+		return StateDataUnavailable, "the log of " + t.describeTask(upstream) + " ends before an input that replay needs"
+	default:
+		return StateRecovering, "replay waits for inputs from " + t.describeTask(upstream)
+	}
+}
+
+func (t *ownedTask) describeRetention() string {
+	edge, found := t.outbox.FindSlowestEdge()
+	switch {
+	case !found:
+		return "until its next checkpoint"
+	case edge == steplog.ResultEdge:
+		return "until every consumer has acknowledged its results"
+	case edge == steplog.DeadLetterEdge:
+		return "until every consumer has acknowledged its dead letters"
+	}
+	return "until " + t.describeTask(edge.Consumer(t.id.Pipeline())) + " has processed its outputs"
+}
+
+func (t *ownedTask) describeTask(id ident.TaskID) string {
+	return fmt.Sprintf("partition %d of stage %q", id.Partition(), t.pipeline.Spec.Stages[id.StageIndex()].Name)
+}
+
+// explainStall returns why requests cannot complete, or nil if they only have to wait their turn or a recovery.
+func (t *ownedTask) explainStall() error {
+	log := t.log.Status()
+	state, reason := t.describeState(log)
+	code := cmp.Or(log.Code, errcode.Backpressure)
+	switch {
+	case state == StateRunning || state == StateRecovering:
+		return nil
+	case state == StateDataUnavailable:
+		code = errcode.DataUnavailable
+	case code == errcode.NoQuorum:
+		code = errcode.Unavailable // NoQuorum would promise that the request never takes effect.
+	}
+	return errcode.New(code, "%s is %s: %s", t.describeTask(t.id), state, reason)
+}

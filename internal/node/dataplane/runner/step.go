@@ -1,0 +1,125 @@
+package runner
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/dataplane/proxy"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
+)
+
+// The constructors of messages are shared by first execution and replay, so that a message always has the same id.
+
+func newUpstreamMessage(pipeline *furrowv1.PipelineSpec, input proxy.Input) task.Message {
+	return task.Message{ID: input.ID, Key: input.Key, Payload: input.Payload, Stage: pipeline.Stages[input.Upstream.StageIndex()].Name}
+}
+
+// newPublishedMessage includes the running hash in the id, because a producer may reuse the sequence number of a
+// message that was never acknowledged.
+func newPublishedMessage(id ident.TaskID, published *steplogpb.Published) task.Message {
+	producer := published.Producer
+	return task.Message{
+		ID:      fmt.Sprintf("%s/published/%s/%d/%08x", id, producer.GetName(), producer.GetSequence(), producer.GetHash()>>32),
+		Key:     string(published.Key),
+		Payload: published.Payload,
+	}
+}
+
+func newTimerMessage(id ident.TaskID, timer *steplogpb.Timer) task.Message {
+	return task.Message{ID: fmt.Sprintf("%s/timer/%s/%d", id, timer.Name, timer.Index), Timer: timer.Name}
+}
+
+func getMessageSize(message task.Message) int {
+	return steplog.Message{Key: message.Key, Payload: message.Payload}.Size()
+}
+
+// decodeStep returns the call that replays a logged step.
+func decodeStep(record steplog.Record, message task.Message) executor.Step {
+	step := executor.Step{
+		Message:  message,
+		Time:     time.Unix(0, record.Step.UnixNanoseconds).UTC(),
+		Seed:     record.Step.Seed,
+		Epoch:    record.Epoch,
+		IsReplay: true,
+	}
+	for _, recorded := range record.Step.RecordedValues {
+		step.Records = append(step.Records, executor.Record{Value: recorded.Value, Error: string(recorded.Error)})
+	}
+	return step
+}
+
+// stepEncoder turns the results of one instance into log records.
+type stepEncoder struct {
+	pipelineID ident.PipelineID
+	stages     []*furrowv1.StageSpec
+	// readers holds the indexes of the stages that read this task's stage.
+	readers     []int
+	revision    uint64
+	isStateless bool
+}
+
+func newStepEncoder(id ident.TaskID, pipeline *furrowv1.PipelineSpec, instance *instance) stepEncoder {
+	return stepEncoder{
+		pipelineID:  id.Pipeline(),
+		stages:      pipeline.Stages,
+		readers:     spec.ListReaders(pipeline, id.StageIndex()),
+		revision:    instance.revision,
+		isStateless: instance.traits.IsStateless,
+	}
+}
+
+// encodeResult completes step, which has only its input. It omits what only a replay would read, if there is none.
+func (e stepEncoder) encodeResult(step *steplogpb.Step, call executor.Step, result executor.Result) {
+	for _, output := range result.Outputs {
+		step.Outputs = append(step.Outputs, &steplogpb.Output{Key: []byte(output.Key), Payload: output.Payload, Routes: e.listRoutes(output)})
+	}
+	for _, change := range result.Timers {
+		encoded := &steplogpb.TimerChange{Name: change.Name, DelayNanoseconds: int64(change.Delay), IsCanceled: change.IsCanceled}
+		step.TimerChanges = append(step.TimerChanges, encoded)
+	}
+	step.UnixNanoseconds = call.Time.UnixNano()
+	if e.isStateless {
+		return
+	}
+
+	step.NeedsReplay, step.Revision, step.Seed = true, e.revision, call.Seed
+	for _, record := range result.Records {
+		step.RecordedValues = append(step.RecordedValues, &steplogpb.RecordedValue{Value: record.Value, Error: []byte(record.Error)})
+	}
+	if published := step.GetPublished(); published != nil {
+		published.Key, published.Payload = []byte(call.Message.Key), call.Message.Payload
+		for index, output := range step.Outputs {
+			if bytes.Equal(output.Payload, published.Payload) {
+				published.Payload, published.PayloadOutput = nil, uint32(index+1)
+				break
+			}
+		}
+	}
+}
+
+// encodeDeadLetter completes step, which has only its input, with message as its only output.
+func encodeDeadLetter(step *steplogpb.Step, message task.Message) {
+	routes := []*steplogpb.Route{{Edge: uint32(steplog.DeadLetterEdge)}}
+	step.Outputs = []*steplogpb.Output{{Key: []byte(message.Key), Payload: message.Payload, Routes: routes}}
+}
+
+func (e stepEncoder) listRoutes(output executor.Output) []*steplogpb.Route {
+	if len(e.readers) == 0 {
+		return []*steplogpb.Route{{Edge: uint32(steplog.ResultEdge)}}
+	}
+	var routes []*steplogpb.Route
+	for _, stageIndex := range e.readers {
+		if stage := e.stages[stageIndex]; output.Stage == "" || output.Stage == stage.Name {
+			consumer := ident.NewTaskID(e.pipelineID, stageIndex, task.SelectPartition(output.Key, int(stage.Parallelism)))
+			routes = append(routes, &steplogpb.Route{Edge: uint32(steplog.EdgeTo(consumer))})
+		}
+	}
+	return routes
+}

@@ -1,0 +1,220 @@
+package runner
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/proxy"
+	"furrow.example/furrow/internal/node/dataplane/replog"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// ownedTask is one epoch of one task on this node. It implements replog.Observer.
+type ownedTask struct {
+	*dependencies
+	id       ident.TaskID
+	epoch    uint64
+	pipeline *controlstate.Pipeline
+
+	log *replog.Log
+	// writer and checkpointer are nil until the adopted log has been read.
+	writer       *steplog.Writer
+	checkpointer *checkpointer
+	inbox        *proxy.Inbox
+	outbox       *proxy.Outbox
+	requests     *requestServer
+	supervisor   *supervisor
+	throttle     *throttle
+
+	// localHistory is the history of the entries that this node knew to be committed before the adoption.
+	localHistory *steplog.History
+	cancelLoad   func()
+	advanceAlarm *platform.Alarm
+
+	acquisitionTime, recoveryTime time.Duration
+
+	isLogOpen, hasCommittedOutput, isClosed bool
+}
+
+// startTask takes over a task. The failover of the log takes at least two round trips, so everything else starts
+// at once and runs beside it: neighbors are contacted, the instance starts, and the local entries are replayed.
+func startTask(shared *dependencies, record *controlstate.Task, pipeline *controlstate.Pipeline, prepared preparation) *ownedTask {
+	t := &ownedTask{dependencies: shared, id: record.ID, epoch: record.Epoch, pipeline: pipeline, inbox: prepared.inbox}
+	t.logEvent("task acquired", "pipeline", pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
+	t.acquisitionTime = t.env.Clock.Now()
+	t.advanceAlarm = platform.NewAlarm(t.env.Clock, t.advanceTask)
+	t.log = t.logs.Open(record, t)
+	t.outbox = t.proxy.NewOutbox(t.id, t.epoch, t.log, t.reportDataLoss)
+	if t.inbox == nil {
+		t.inbox = t.proxy.NewInbox(t.id)
+	}
+	t.inbox.Acquire(t.epoch, t.scheduleAdvance)
+	t.requests = newRequestServer(t)
+	t.throttle = newThrottle(t)
+	t.supervisor = newSupervisor(t, prepared.instance)
+	t.announceDownstream()
+	t.loadLocalHistory(prepared.wasStandby)
+	if isTakeover := record.Witnesses.Generation > 0; isTakeover {
+		t.downlink.addTakeover(t.needsDownlink)
+	}
+	return t
+}
+
+// needsDownlink reports whether the task waits for its log or for a backlog of inputs.
+func (t *ownedTask) needsDownlink() bool {
+	return !t.isClosed && (!t.isLogOpen || t.writer == nil || t.inbox.IsReceiving())
+}
+
+// announceDownstream tells consumers to subscribe here. Their standbys may be taking over at the same time.
+func (t *ownedTask) announceDownstream() {
+	var nodes []string
+	for _, downstream := range t.control.State().DownstreamTasks(t.id) {
+		record, _ := t.control.State().Task(downstream)
+		nodes = append(nodes, record.Owner.Name, record.Standby)
+	}
+	slices.Sort(nodes)
+	for _, node := range slices.Compact(nodes) {
+		if node != "" {
+			t.proxy.Announce(t.id, node, platform.ServiceDelivery)
+		}
+	}
+}
+
+func (t *ownedTask) loadLocalHistory(wasStandby bool) {
+	replica := steplog.LocalReplica{Replicas: t.logs, Task: t.id}
+	// Task code must not repeat inputs that its last checkpoint covers, so an outdated copy serves only to prefetch.
+	canReplay := wasStandby && replica.IsCheckpointCurrent(t.epoch-1)
+	t.cancelLoad = steplog.LoadHistory(t.env.Clock, replica, replica.CommitIndex(), nil, func(history *steplog.History, err error) {
+		switch {
+		case err != nil || history.LastIndex == 0: // The local copy is incomplete. The adopted log will not be.
+		case canReplay:
+			t.localHistory = history
+			t.supervisor.provideHistory(history, false)
+		default:
+			t.inbox.Seek(history.FindReplayStart())
+		}
+	})
+}
+
+// OnAdopted reads the rest of the log.
+func (t *ownedTask) OnAdopted(lastIndex uint64) {
+	t.cancelLoad()
+	t.cancelLoad = steplog.LoadHistory(t.env.Clock, t.log, lastIndex, t.localHistory, t.finishRecovery)
+	if t.localHistory == nil && t.inbox.HasUpstream() {
+		// The history may have to come from other nodes. The inputs for its replay travel meanwhile.
+		steplog.LoadCheckpointInputs(t.log, lastIndex, func(inputs steplog.InputPositions) {
+			if t.writer == nil {
+				t.inbox.Seek(inputs)
+			}
+		})
+	}
+	t.localHistory = nil
+}
+
+func (t *ownedTask) finishRecovery(history *steplog.History, err error) {
+	t.cancelLoad = func() {} // Frees the loader and its history.
+	if err != nil {
+		t.reportDataLoss(err)
+		return
+	}
+	t.writer = steplog.NewWriter(t.log, t.epoch, history, t.deliverRecord)
+	t.checkpointer = newCheckpointer(t, history.CheckpointBytes)
+	t.outbox.Open(history.State)
+	t.releaseAfterCommit(history.CheckpointIndex, history.FindReplayStart())
+	t.requests.start()
+	t.supervisor.provideHistory(history, true)
+	if t.isLogOpen {
+		t.OnCommit(t.log.CommitIndex())
+	}
+}
+
+// releaseAfterCommit lets this log and the upstream logs be trimmed once the last checkpoint has committed.
+func (t *ownedTask) releaseAfterCommit(checkpointIndex uint64, inputs steplog.InputPositions) {
+	t.writer.AfterCommit(func() {
+		t.outbox.SetCheckpointIndex(checkpointIndex)
+		t.inbox.SetCheckpointInterval(getIntervalBytes(t.checkpointer.checkpointBytes))
+		t.inbox.Release(inputs, true)
+	})
+}
+
+// OnCommit delivers and acknowledges what has committed.
+func (t *ownedTask) OnCommit(commitIndex uint64) {
+	t.isLogOpen = true
+	if t.writer != nil {
+		t.writer.Commit(commitIndex)
+		t.outbox.FinishCommit()
+		t.scheduleAdvance()
+	}
+}
+
+func (t *ownedTask) deliverRecord(record steplog.Record) {
+	if !t.hasCommittedOutput && len(record.Step.GetOutputs()) > 0 {
+		t.hasCommittedOutput = true
+		t.logEvent("first output committed")
+	}
+	t.outbox.AddRecord(record)
+}
+
+// OnWritable resumes a task that waited for its log.
+func (t *ownedTask) OnWritable() { t.scheduleAdvance() }
+
+// OnDiskPressure makes an idle task check whether it can free space.
+func (t *ownedTask) OnDiskPressure() { t.scheduleAdvance() }
+
+// OnFenced ends the task, which has a newer owner.
+func (t *ownedTask) OnFenced() { t.close() }
+
+func (t *ownedTask) updatePipeline(pipeline *controlstate.Pipeline) {
+	isNewRevision := pipeline.Revision != t.pipeline.Revision
+	t.pipeline = pipeline
+	if isNewRevision {
+		t.supervisor.handleNewRevision()
+	}
+	t.scheduleAdvance()
+}
+
+// scheduleAdvance runs advance after the events that are already queued, so that their messages share a batch.
+func (t *ownedTask) scheduleAdvance() {
+	if !t.isClosed {
+		t.advanceAlarm.FireWithin(0)
+	}
+}
+
+// advanceTask starts whatever work is possible now.
+func (t *ownedTask) advanceTask() {
+	t.supervisor.advanceInstance()
+	if t.recoveryTime == 0 && t.isLogOpen && t.supervisor.processor != nil {
+		t.recoveryTime = max(time.Millisecond, t.env.Clock.Now()-t.acquisitionTime)
+	}
+	if t.checkpointer != nil {
+		t.checkpointer.appendChunks()
+	}
+}
+
+func (t *ownedTask) reportDataLoss(err error) {
+	t.supervisor.haltTask(StateDataUnavailable, err.Error())
+}
+
+func (t *ownedTask) close() {
+	if t.isClosed {
+		return
+	}
+	t.isClosed = true
+	t.advanceAlarm.Stop()
+	t.cancelLoad()
+	t.throttle.stop()
+	t.supervisor.stop()
+	t.inbox.Close()
+	t.outbox.Close()
+	t.log.Close()
+}
+
+func (t *ownedTask) getStage() *furrowv1.StageSpec { return t.pipeline.Spec.Stages[t.id.StageIndex()] }
+
+func (t *ownedTask) logEvent(event string, attributes ...any) {
+	t.env.Logger.Info(event, append([]any{"task", t.id.String(), "epoch", t.epoch}, attributes...)...)
+}

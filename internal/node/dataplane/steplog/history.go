@@ -1,0 +1,121 @@
+package steplog
+
+import (
+	"fmt"
+	"maps"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/replog"
+)
+
+// History is what recovery needs from a log: its last complete checkpoint and the steps that followed.
+type History struct {
+	// CheckpointIndex is the first entry of the checkpoint, or 0 if the task starts from its initial state.
+	CheckpointIndex uint64
+	// CheckpointBytes is the size of the checkpoint's records.
+	CheckpointBytes int64
+	// HasSnapshot is false without a checkpoint, and for that of a stateless task.
+	HasSnapshot bool
+	Snapshot    []byte
+	// Steps holds the steps that need replay after the snapshot, without the payloads of their outputs.
+	Steps []Record
+	// State is the effect of all records up to LastIndex.
+	State *State
+	// LastIndex is the last entry that was read.
+	LastIndex uint64
+
+	// replayStart holds the position before the first input of Steps, for each upstream task that has one.
+	replayStart          InputPositions
+	hasCheckpoint        bool
+	snapshotBytes        uint64
+	bytesSinceCheckpoint int64
+	decoder              Decoder
+}
+
+func newHistory(checkpointIndex uint64) *History {
+	return &History{
+		CheckpointIndex: checkpointIndex,
+		State:           decodeState(nil),
+		LastIndex:       max(checkpointIndex, 1) - 1,
+		replayStart:     InputPositions{},
+	}
+}
+
+// FindReplayStart returns the positions after which a recovery from this history needs its inputs.
+func (h *History) FindReplayStart() InputPositions {
+	positions := h.State.CopyInputs()
+	maps.Copy(positions, h.replayStart)
+	return positions
+}
+
+// HasTaskState reports whether stateful code has left a snapshot to restore or steps to replay.
+func (h *History) HasTaskState() bool { return h.HasSnapshot || len(h.Steps) > 0 }
+
+// addEntry extends the history by the entry after LastIndex.
+func (h *History) addEntry(entry replog.Entry) error {
+	if entry.Index != h.LastIndex+1 {
+		return newFormatError(h.LastIndex+1, "it was trimmed, and recovery needs it")
+	}
+	h.LastIndex++
+	record, isComplete, err := h.decoder.Decode(entry)
+	if !isComplete {
+		return err
+	}
+
+	switch {
+	case record.Index == h.CheckpointIndex && record.Checkpoint != nil:
+		// A step in this record precedes the snapshot, so it is applied below and never replayed.
+		h.hasCheckpoint = true
+		h.State = decodeState(record.Checkpoint.State)
+		h.HasSnapshot, h.Snapshot = record.Checkpoint.HasSnapshot, record.Checkpoint.Data
+		h.snapshotBytes = record.Checkpoint.SnapshotBytes
+		h.CheckpointBytes = int64(record.EncodedBytes)
+	case h.hasCheckpoint && record.SnapshotChunk.GetCheckpointIndex() == h.CheckpointIndex:
+		h.Snapshot = append(h.Snapshot, record.SnapshotChunk.Data...)
+		h.CheckpointBytes += int64(record.EncodedBytes)
+	default:
+		h.bytesSinceCheckpoint += int64(record.EncodedBytes)
+		if record.Step.GetNeedsReplay() {
+			return h.addStep(record)
+		}
+	}
+	h.State.apply(record)
+	return nil
+}
+
+func (h *History) addStep(record Record) error {
+	step := record.Step
+	if step.Input == nil {
+		return newFormatError(record.Index, "its step has no input")
+	}
+	if input := step.GetUpstream(); input != nil {
+		upstream := ident.TaskID(input.Task)
+		if _, found := h.replayStart[upstream]; !found {
+			h.replayStart[upstream] = h.State.inputs[upstream]
+		}
+	}
+	if published := step.GetPublished(); published.GetPayloadOutput() != 0 {
+		if uint64(published.PayloadOutput) > uint64(len(step.Outputs)) {
+			cause := fmt.Sprintf("payload_output %d exceeds the output count %d", published.PayloadOutput, len(step.Outputs))
+			return newFormatError(record.Index, cause)
+		}
+		published.Payload = step.Outputs[published.PayloadOutput-1].Payload
+	}
+	h.State.apply(record)
+	for _, output := range step.Outputs {
+		output.Payload = nil
+	}
+	h.Steps = append(h.Steps, record)
+	return nil
+}
+
+// checkComplete verifies that the checkpoint which the last entry names was read in full.
+func (h *History) checkComplete() error {
+	if h.CheckpointIndex != 0 && !h.hasCheckpoint {
+		return newFormatError(h.CheckpointIndex, "it does not start a checkpoint")
+	}
+	if uint64(len(h.Snapshot)) != h.snapshotBytes {
+		return newFormatError(h.CheckpointIndex, fmt.Sprintf("its snapshot has %d bytes, expected %d", len(h.Snapshot), h.snapshotBytes))
+	}
+	return nil
+}

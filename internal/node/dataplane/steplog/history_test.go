@@ -1,0 +1,213 @@
+package steplog
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"furrow.example/furrow/internal/node/dataplane/replog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
+)
+
+// memoryLog implements Appender and Reader.
+type memoryLog struct {
+	entries []replog.Entry
+	epoch   uint64
+}
+
+func (l *memoryLog) LastIndex() uint64 { return uint64(len(l.entries)) }
+
+func (l *memoryLog) Append(data []byte) uint64 {
+	l.entries = append(l.entries, replog.Entry{Index: l.LastIndex() + 1, Epoch: l.epoch, Data: data})
+	return l.LastIndex()
+}
+
+func (l *memoryLog) Read(from uint64, _ int, done func([]replog.Entry)) {
+	done(l.entries[from-1 : min(from+2, l.LastIndex())])
+}
+
+func (l *memoryLog) loadHistory() (history *History, err error) {
+	world := sim.NewWorld(1)
+	world.AddHost("n1", func(env platform.Env) {
+		LoadHistory(env.Clock, l, l.LastIndex(), nil, func(loaded *History, loadError error) { history, err = loaded, loadError })
+	}).Start()
+	world.RunFor(time.Second)
+	return history, err
+}
+
+// expectation is what recovery must yield from a log whose last complete record ends at lastIndex.
+type expectation struct {
+	lastIndex   uint64
+	state       []byte
+	snapshot    []byte
+	stepIndexes []uint64
+}
+
+// logModel writes random records, and fails over at random entries.
+type logModel struct {
+	log          memoryLog
+	writer       *Writer
+	expectations []expectation
+
+	openIndex            uint64
+	openSnapshot, unsent []byte
+	openStepIndexes      []uint64
+}
+
+func (m *logModel) append(content *steplogpb.Record) {
+	record := m.writer.Append(content)
+	next := m.expectations[len(m.expectations)-1]
+	next.lastIndex, next.state = record.LastIndex, platform.Encode(m.writer.State().encode())
+	switch {
+	case content.Checkpoint != nil:
+		m.openIndex, m.openStepIndexes = record.Index, nil
+	case content.Step.GetNeedsReplay():
+		next.stepIndexes = append(next.stepIndexes[:len(next.stepIndexes):len(next.stepIndexes)], record.Index)
+		m.openStepIndexes = append(m.openStepIndexes, record.Index)
+	}
+	if (content.Checkpoint != nil || content.SnapshotChunk != nil) && len(m.unsent) == 0 {
+		next.snapshot, next.stepIndexes = m.openSnapshot, m.openStepIndexes
+	}
+	m.expectations = append(m.expectations, next)
+}
+
+func drawValue(t *rapid.T) []byte {
+	size := rapid.SampledFrom([]int{1, 10, 10, 10, fragmentBytes - 40, 2*fragmentBytes + 1}).Draw(t, "size")
+	return bytes.Repeat([]byte{rapid.Byte().Draw(t, "content")}, size)
+}
+
+func drawStep(t *rapid.T) *steplogpb.Step {
+	name := rapid.SampledFrom([]string{"a", "b"}).Draw(t, "name")
+	producer := &steplogpb.Producer{Name: name, Sequence: rapid.Uint64().Draw(t, "sequence")}
+	return &steplogpb.Step{
+		Input:        &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: producer, PayloadOutput: 1}},
+		Outputs:      []*steplogpb.Output{{Payload: drawValue(t), Routes: []*steplogpb.Route{{Edge: rapid.Uint32Max(3).Draw(t, "edge")}}}},
+		TimerChanges: []*steplogpb.TimerChange{{Name: name, IsCanceled: rapid.Bool().Draw(t, "isCanceled")}},
+		NeedsReplay:  rapid.Bool().Draw(t, "needsReplay"),
+	}
+}
+
+func (m *logModel) AppendStep(t *rapid.T) { m.append(&steplogpb.Record{Step: drawStep(t)}) }
+
+func (m *logModel) AppendCursor(t *rapid.T) {
+	edge := rapid.SampledFrom([]Edge{ResultEdge, DeadLetterEdge}).Draw(t, "edge")
+	m.append(&steplogpb.Record{Cursor: &steplogpb.Cursor{Edge: uint32(edge), Consumer: "c", Position: m.writer.State().Output(edge).Encode()}})
+}
+
+func (m *logModel) AppendFailure(t *rapid.T) {
+	m.append(&steplogpb.Record{Failure: &steplogpb.Failure{MessageId: "m", AttemptCount: rapid.Uint32().Draw(t, "attemptCount")}})
+}
+
+func (m *logModel) ForgetProducer(*rapid.T) { m.append(&steplogpb.Record{ForgottenProducer: "a"}) }
+
+func (m *logModel) ContinueCheckpoint(t *rapid.T) {
+	if len(m.unsent) > 0 {
+		chunk := &steplogpb.SnapshotChunk{CheckpointIndex: m.openIndex, Data: m.unsent}
+		m.unsent = nil
+		m.append(&steplogpb.Record{SnapshotChunk: chunk})
+		return
+	}
+	m.openSnapshot = drawValue(t)
+	record := &steplogpb.Record{Checkpoint: &steplogpb.Checkpoint{HasSnapshot: true, SnapshotBytes: uint64(len(m.openSnapshot))}}
+	if rapid.Bool().Draw(t, "hasStep") {
+		record.Step, record.Checkpoint.Data = drawStep(t), m.openSnapshot
+	} else {
+		record.Checkpoint.Data, m.unsent = m.openSnapshot[:1], m.openSnapshot[1:]
+	}
+	m.append(record)
+}
+
+func (m *logModel) FailOver(t *rapid.T) {
+	m.log.entries = m.log.entries[:len(m.log.entries)-rapid.IntRange(0, min(3, len(m.log.entries))).Draw(t, "lostCount")]
+	for m.expectations[len(m.expectations)-1].lastIndex > m.log.LastIndex() {
+		m.expectations = m.expectations[:len(m.expectations)-1]
+	}
+	expected := m.expectations[len(m.expectations)-1]
+
+	history, err := m.log.loadHistory()
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected.state, platform.Encode(history.State.encode())), "state")
+	require.True(t, bytes.Equal(expected.snapshot, history.Snapshot), "snapshot")
+	require.Len(t, history.Steps, len(expected.stepIndexes))
+	for index, step := range history.Steps {
+		require.Equal(t, expected.stepIndexes[index], step.Index)
+		require.NotEmpty(t, step.Step.GetPublished().Payload)
+	}
+	m.log.epoch++
+	m.writer, m.unsent = NewWriter(&m.log, m.log.epoch, history, func(Record) {}), nil
+}
+
+func (m *logModel) Check(t *rapid.T) {
+	for _, entry := range m.log.entries {
+		require.LessOrEqual(t, len(entry.Data), replog.MaxEntryBytes)
+	}
+}
+
+func TestRecoveryIgnoresIncompleteRecordsAndCheckpoints(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		model := &logModel{log: memoryLog{epoch: 1}, expectations: []expectation{{}}}
+		model.writer = NewWriter(&model.log, 1, newHistory(0), func(Record) {})
+		t.Repeat(rapid.StateMachineActions(model))
+	})
+}
+
+func TestWriterReportsCommitsInOrder(t *testing.T) {
+	var events []string
+	writer := NewWriter(&memoryLog{}, 1, newHistory(0), func(record Record) { events = append(events, record.ForgottenProducer) })
+	writer.AfterCommit(func() { events = append(events, "failover") })
+	writer.Append(&steplogpb.Record{ForgottenProducer: "first"})
+	writer.AfterCommit(func() { events = append(events, "after first") })
+	writer.Append(&steplogpb.Record{ForgottenProducer: "second"})
+	require.Empty(t, events)
+	writer.Commit(1)
+	require.Equal(t, []string{"failover", "first", "after first"}, events)
+}
+
+func TestForgottenProducersAreEvictedOldestFirst(t *testing.T) {
+	writer := NewWriter(&memoryLog{}, 1, newHistory(0), func(Record) {})
+	formatName := func(number int) string { return string(rune('a' + number)) }
+	for number := range maxForgottenProducers + 1 {
+		published := &steplogpb.Published{Producer: &steplogpb.Producer{Name: formatName(number), Sequence: 1}}
+		writer.Append(&steplogpb.Record{Step: &steplogpb.Step{Input: &steplogpb.Step_Published{Published: published}}})
+		writer.Append(&steplogpb.Record{ForgottenProducer: formatName(number)})
+	}
+	require.Nil(t, writer.State().Producer(formatName(0)))
+	require.EqualValues(t, 1, writer.State().Producer(formatName(1)).Sequence)
+}
+
+// FuzzLoadHistory decodes three arbitrary entries. Whatever it accepts must survive a checkpoint unchanged.
+func FuzzLoadHistory(f *testing.F) {
+	seed := &memoryLog{epoch: 1}
+	writer := NewWriter(seed, 1, newHistory(0), func(Record) {})
+	writer.Append(&steplogpb.Record{Checkpoint: &steplogpb.Checkpoint{HasSnapshot: true, SnapshotBytes: 2, Data: []byte("a")}})
+	writer.Append(&steplogpb.Record{Step: &steplogpb.Step{
+		Input:       &steplogpb.Step_Upstream{Upstream: &steplogpb.Input{Task: 1, Position: Position{1, 1, 1}.Encode()}},
+		Outputs:     []*steplogpb.Output{{Key: []byte("k"), Routes: []*steplogpb.Route{{Edge: 1}}}},
+		NeedsReplay: true,
+	}})
+	writer.Append(&steplogpb.Record{SnapshotChunk: &steplogpb.SnapshotChunk{CheckpointIndex: 1, Data: []byte("b")}})
+	f.Add(seed.entries[0].Data, seed.entries[1].Data, seed.entries[2].Data)
+	fragment := platform.Encode(&steplogpb.Entry{Content: &steplogpb.Entry_Fragment{Fragment: &steplogpb.Fragment{IsLast: true}}})
+	f.Add(fragment, fragment, seed.entries[2].Data)
+
+	f.Fuzz(func(t *testing.T, first, second, third []byte) {
+		log := &memoryLog{epoch: 1}
+		for _, data := range [][]byte{first, second, third} {
+			log.Append(data)
+		}
+		history, err := log.loadHistory()
+		if err != nil {
+			return
+		}
+		expected := platform.Encode(history.State.encode())
+		NewWriter(log, 1, history, func(Record) {}).Append(&steplogpb.Record{Checkpoint: &steplogpb.Checkpoint{}})
+		history, err = log.loadHistory()
+		require.NoError(t, err)
+		require.Equal(t, expected, platform.Encode(history.State.encode()))
+	})
+}

@@ -1,0 +1,191 @@
+package steplog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// maxForgottenProducers is how many finished producers are still deduplicated. A paused gateway can deliver a copy
+// of a producer's first message after the producer has finished through another gateway.
+const maxForgottenProducers = 1024
+
+// State is everything that the runtime knows about a task, apart from the task's own snapshot. It is a function of
+// the records in the log. Callers must not modify the values that it returns.
+type State struct {
+	inputs    InputPositions
+	outputs   map[Edge]Position
+	producers map[string]*steplogpb.Producer
+	// forgottenProducers is the eviction order of producers.
+	forgottenProducers []string
+	timers             map[string]*steplogpb.Timer
+	cursors            map[cursorKey]Position
+	// acknowledged is, for each client edge, the highest position that all its consumers have ever reached together.
+	acknowledged map[Edge]Position
+	failures     map[string]*steplogpb.Failure
+	deadLetters  deadLetterCopies
+
+	hasStarted              bool
+	inputCount, outputCount uint64
+}
+
+type cursorKey struct {
+	edge     Edge
+	consumer string
+}
+
+func (k cursorKey) compare(other cursorKey) int {
+	return cmp.Or(cmp.Compare(k.edge, other.edge), cmp.Compare(k.consumer, other.consumer))
+}
+
+// CopyInputs returns the position of the last consumed message of each upstream task.
+func (s *State) CopyInputs() InputPositions { return maps.Clone(s.inputs) }
+
+// CopyOutputs returns the position of the last message of each edge that has one.
+func (s *State) CopyOutputs() map[Edge]Position { return maps.Clone(s.outputs) }
+
+// Output returns the position of the last message of edge.
+func (s *State) Output(edge Edge) Position { return s.outputs[edge] }
+
+// Producer returns the last logged message of the named producer, or nil.
+func (s *State) Producer(name string) *steplogpb.Producer { return s.producers[name] }
+
+// MayHaveEvictedProducers reports whether an unknown producer may once have been known.
+func (s *State) MayHaveEvictedProducers() bool {
+	return len(s.forgottenProducers) >= maxForgottenProducers
+}
+
+// ListTimers returns the pending timers, sorted by name.
+func (s *State) ListTimers() []*steplogpb.Timer { return platform.ListSortedValues(s.timers) }
+
+// Cursor returns the last message that a consumer has acknowledged.
+func (s *State) Cursor(edge Edge, consumer string) (position Position, found bool) {
+	position, found = s.cursors[cursorKey{edge, consumer}]
+	return position, found
+}
+
+// Acknowledged returns the position up to which no consumer needs the messages of a client edge. New consumers
+// start there. It stands still while the edge has no consumer.
+func (s *State) Acknowledged(edge Edge) Position { return s.acknowledged[edge] }
+
+// ListFailures returns the messages that the code of revision has failed to handle, sorted by id.
+func (s *State) ListFailures(revision uint64) []*steplogpb.Failure {
+	if len(s.failures) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(platform.ListSortedValues(s.failures), func(f *steplogpb.Failure) bool { return f.Revision != revision })
+}
+
+// CountAttempts returns how often the code of revision has failed to handle a message.
+func (s *State) CountAttempts(messageID string, revision uint64) uint32 {
+	if failure := s.failures[messageID]; failure.GetRevision() == revision {
+		return failure.GetAttemptCount()
+	}
+	return 0
+}
+
+// HasStarted reports whether the task has run a step.
+func (s *State) HasStarted() bool { return s.hasStarted }
+
+// InputCount returns the number of messages that the task has consumed, without timers.
+func (s *State) InputCount() uint64 { return s.inputCount }
+
+// OutputCount returns the number of messages that the task has emitted.
+func (s *State) OutputCount() uint64 { return s.outputCount }
+
+func (s *State) apply(record Record) {
+	switch {
+	case record.Step != nil:
+		s.applyStep(record)
+	case record.Cursor != nil:
+		s.applyCursor(record.Cursor)
+	case record.Failure != nil:
+		maps.DeleteFunc(s.failures, func(_ string, f *steplogpb.Failure) bool { return f.Revision != record.Failure.Revision })
+		s.failures[record.Failure.MessageId] = record.Failure
+	case record.ForgottenProducer != "":
+		s.forgetProducer(record.ForgottenProducer)
+	}
+}
+
+func (s *State) applyStep(record Record) {
+	step := record.Step
+	s.hasStarted = true
+	delete(s.failures, step.RetriedMessageId)
+	switch input := step.Input.(type) {
+	case *steplogpb.Step_Upstream:
+		s.inputCount++
+		s.inputs[ident.TaskID(input.Upstream.Task)] = DecodePosition(input.Upstream.Position)
+	case *steplogpb.Step_Published:
+		s.inputCount++
+		if producer := input.Published.Producer; producer != nil {
+			s.producers[producer.Name] = producer
+		}
+	case *steplogpb.Step_Timer:
+		delete(s.timers, input.Timer.Name)
+	}
+
+	s.outputCount += uint64(len(step.Outputs))
+	for _, output := range step.Outputs {
+		for _, route := range output.Routes {
+			position := Position{Sequence: route.Sequence, Index: record.Index, Epoch: record.Epoch}
+			s.outputs[Edge(route.Edge)] = position
+			if Edge(route.Edge) == DeadLetterEdge && route.Sequence == s.FindReleased(DeadLetterEdge).Sequence+1 {
+				s.deadLetters.add(Message{Position: position, Key: string(output.Key), Payload: output.Payload})
+			}
+		}
+	}
+	for _, change := range step.TimerChanges {
+		if change.IsCanceled {
+			delete(s.timers, change.Name)
+			continue
+		}
+		s.timers[change.Name] = &steplogpb.Timer{
+			Name:               change.Name,
+			Index:              record.Index,
+			SetUnixNanoseconds: step.UnixNanoseconds,
+			DelayNanoseconds:   change.DelayNanoseconds,
+		}
+	}
+}
+
+func (s *State) applyCursor(cursor *steplogpb.Cursor) {
+	edge := Edge(cursor.Edge)
+	if cursor.IsDeleted {
+		delete(s.cursors, cursorKey{edge, cursor.Consumer})
+	} else {
+		s.cursors[cursorKey{edge, cursor.Consumer}] = DecodePosition(cursor.Position)
+	}
+
+	var lowest Position
+	hasConsumer := false
+	for key, position := range s.cursors {
+		isLower := cmp.Or(cmp.Compare(position.Sequence, lowest.Sequence), cmp.Compare(position.Index, lowest.Index)) < 0
+		if key.edge == edge && (isLower || !hasConsumer) {
+			lowest, hasConsumer = position, true
+		}
+	}
+	if lowest.Sequence > s.acknowledged[edge].Sequence {
+		s.acknowledged[edge] = lowest
+		s.deadLetters.removeUpTo(s.acknowledged[DeadLetterEdge].Sequence)
+	}
+}
+
+func (s *State) forgetProducer(name string) {
+	producer := s.producers[name]
+	if producer == nil || producer.IsForgotten {
+		return
+	}
+	s.producers[name] = &steplogpb.Producer{Name: name, Sequence: producer.Sequence, Hash: producer.Hash, IsForgotten: true}
+	s.forgottenProducers = append(s.forgottenProducers, name)
+	if len(s.forgottenProducers) > maxForgottenProducers {
+		oldest := s.forgottenProducers[0]
+		s.forgottenProducers = s.forgottenProducers[1:]
+		if s.producers[oldest].GetIsForgotten() { // A producer that has published again stays.
+			delete(s.producers, oldest)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package steplog
+
+import (
+	"maps"
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// encode returns the form of s that a checkpoint holds. Equal states have equal encodings.
+func (s *State) encode() *steplogpb.State {
+	encoded := &steplogpb.State{
+		Outputs:            encodeEdgePositions(s.outputs),
+		Producers:          platform.ListSortedValues(s.producers),
+		ForgottenProducers: slices.Clone(s.forgottenProducers),
+		Timers:             s.ListTimers(),
+		Acknowledged:       encodeEdgePositions(s.acknowledged),
+		Failures:           platform.ListSortedValues(s.failures),
+		HasStarted:         s.hasStarted,
+		InputCount:         s.inputCount,
+		OutputCount:        s.outputCount,
+	}
+	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
+		encoded.Inputs = append(encoded.Inputs, &steplogpb.Input{Task: uint64(upstream), Position: s.inputs[upstream].Encode()})
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(s.cursors), cursorKey.compare) {
+		cursor := &steplogpb.Cursor{Edge: uint32(key.edge), Consumer: key.consumer, Position: s.cursors[key].Encode()}
+		encoded.Cursors = append(encoded.Cursors, cursor)
+	}
+	for _, message := range s.deadLetters.messages {
+		deadLetter := &steplogpb.DeadLetter{Position: message.Encode(), Key: []byte(message.Key), Payload: message.Payload}
+		encoded.DeadLetters = append(encoded.DeadLetters, deadLetter)
+	}
+	return encoded
+}
+
+// decodeState is the inverse of State.encode. For nil it returns the state of an empty log.
+func decodeState(encoded *steplogpb.State) *State {
+	state := &State{
+		inputs:             InputPositions{},
+		outputs:            decodeEdgePositions(encoded.GetOutputs()),
+		producers:          indexValues(encoded.GetProducers(), (*steplogpb.Producer).GetName),
+		forgottenProducers: encoded.GetForgottenProducers(),
+		timers:             indexValues(encoded.GetTimers(), (*steplogpb.Timer).GetName),
+		cursors:            map[cursorKey]Position{},
+		acknowledged:       decodeEdgePositions(encoded.GetAcknowledged()),
+		failures:           indexValues(encoded.GetFailures(), (*steplogpb.Failure).GetMessageId),
+		hasStarted:         encoded.GetHasStarted(),
+		inputCount:         encoded.GetInputCount(),
+		outputCount:        encoded.GetOutputCount(),
+	}
+	for _, input := range encoded.GetInputs() {
+		state.inputs[ident.TaskID(input.Task)] = DecodePosition(input.Position)
+	}
+	for _, cursor := range encoded.GetCursors() {
+		state.cursors[cursorKey{Edge(cursor.Edge), cursor.Consumer}] = DecodePosition(cursor.Position)
+	}
+	for _, deadLetter := range encoded.GetDeadLetters() {
+		state.deadLetters.add(Message{Position: DecodePosition(deadLetter.Position), Key: string(deadLetter.Key), Payload: deadLetter.Payload})
+	}
+	return state
+}
+
+func encodeEdgePositions(positions map[Edge]Position) []*steplogpb.EdgePosition {
+	var encoded []*steplogpb.EdgePosition
+	for _, edge := range slices.Sorted(maps.Keys(positions)) {
+		encoded = append(encoded, &steplogpb.EdgePosition{Edge: uint32(edge), Position: positions[edge].Encode()})
+	}
+	return encoded
+}
+
+func decodeEdgePositions(encoded []*steplogpb.EdgePosition) map[Edge]Position {
+	positions := make(map[Edge]Position, len(encoded))
+	for _, item := range encoded {
+		positions[Edge(item.Edge)] = DecodePosition(item.Position)
+	}
+	return positions
+}
+
+func indexValues[V any](values []V, getKey func(V) string) map[string]V {
+	indexed := make(map[string]V, len(values))
+	for _, value := range values {
+		indexed[getKey(value)] = value
+	}
+	return indexed
+}

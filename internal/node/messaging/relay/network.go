@@ -1,0 +1,133 @@
+// Package relay carries messages through a third node when two live nodes cannot reach each other.
+//
+// A peer that leaves messages unanswered is pinged, directly and through a few other nodes. If only a relayed ping
+// returns, messages take that path, and the peer answers along it. The same check repeats while the path is in use,
+// and ends it when the direct link works again. A working link costs no message and no timer.
+package relay
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/messaging/relay/relaypb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// Network is a platform.Network that relays where necessary. It embeds the direct one.
+type Network struct {
+	platform.Network
+	env   platform.Env
+	state *controlstate.State
+
+	handlers           map[platform.Service]func(ident.Member, []byte)
+	reconnectListeners []func(string)
+	routes             map[string]*route
+}
+
+// NewNetwork wraps env.Network. Only the services that are handled through the result are relayed.
+func NewNetwork(env platform.Env, state *controlstate.State) *Network {
+	n := &Network{
+		Network:  env.Network,
+		env:      env,
+		state:    state,
+		handlers: map[platform.Service]func(ident.Member, []byte){},
+		routes:   map[string]*route{},
+	}
+	platform.HandleMessages(env, platform.ServiceRelay, n.handleEnvelope)
+	return n
+}
+
+// Send sends message along the current route to the named node.
+func (n *Network) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+	path := n.getRoute(to)
+	path.noteSent()
+	if path.relay == "" {
+		n.Network.Send(to, service, class, message)
+		return
+	}
+	relayed := &relaypb.Message{Service: uint32(service), Payload: platform.Encode(message)}
+	// The envelope could make a heartbeat exceed its size limit.
+	n.sendEnvelope(to, path.relay, max(class, platform.ClassUrgent), &relaypb.Envelope{Body: &relaypb.Envelope_Message{Message: relayed}})
+}
+
+// Handle registers the handler for the direct and the relayed messages of service.
+func (n *Network) Handle(service platform.Service, handler func(from ident.Member, payload []byte)) {
+	n.handlers[service] = handler
+	n.Network.Handle(service, func(from ident.Member, payload []byte) {
+		n.getRoute(from.Name).unansweredCount = 0
+		handler(from, payload)
+	})
+}
+
+// OnReconnect adds a listener that also runs when the route to a peer has changed.
+func (n *Network) OnReconnect(listener func(name string)) {
+	n.reconnectListeners = append(n.reconnectListeners, listener)
+	n.Network.OnReconnect(listener)
+}
+
+// RoundTripTime includes the second hop of a relayed route.
+func (n *Network) RoundTripTime(name string) time.Duration {
+	if firstHop := n.findFirstHop(name); firstHop != name {
+		return n.Network.RoundTripTime(firstHop) + n.Network.RoundTripTime("")
+	}
+	return n.Network.RoundTripTime(name)
+}
+
+// QueuedBytes returns the size of the queue of the route's first hop.
+func (n *Network) QueuedBytes(name string) int { return n.Network.QueuedBytes(n.findFirstHop(name)) }
+
+// IsCongested reports on the route's first hop.
+func (n *Network) IsCongested(name string) bool { return n.Network.IsCongested(n.findFirstHop(name)) }
+
+func (n *Network) findFirstHop(name string) string {
+	if path := n.routes[name]; path != nil && path.relay != "" {
+		return path.relay
+	}
+	return name
+}
+
+func (n *Network) getRoute(name string) *route {
+	path := n.routes[name]
+	if path == nil {
+		path = &route{network: n, peer: name}
+		n.routes[name] = path
+	}
+	return path
+}
+
+// sendEnvelope sends directly if relay is empty.
+func (n *Network) sendEnvelope(to, relay string, class platform.Class, envelope *relaypb.Envelope) {
+	if relay != "" {
+		envelope.Destination, envelope.Class, to = to, uint32(class), relay
+	}
+	n.Network.Send(to, platform.ServiceRelay, class, envelope)
+}
+
+func (n *Network) handleEnvelope(from ident.Member, envelope *relaypb.Envelope) {
+	if destination := envelope.Destination; destination != "" {
+		if _, found := n.state.Node(destination); found {
+			class := platform.Class(min(max(envelope.Class, uint32(platform.ClassUrgent)), uint32(platform.ClassBulk)))
+			n.Network.Send(destination, platform.ServiceRelay, class, &relaypb.Envelope{Origin: from.Encode(), Body: envelope.Body})
+		}
+		return
+	}
+	origin, relay := from, ""
+	if envelope.Origin != nil {
+		origin, relay = ident.DecodeMember(envelope.Origin), from.Name
+	}
+	if n.state.IsRevoked(origin.Name) || origin.Name == n.env.Self.Name {
+		return
+	}
+	switch body := envelope.Body.(type) {
+	case *relaypb.Envelope_Ping:
+		n.sendEnvelope(origin.Name, relay, platform.ClassUrgent, &relaypb.Envelope{Body: &relaypb.Envelope_Pong{Pong: body.Ping}})
+	case *relaypb.Envelope_Pong:
+		n.getRoute(origin.Name).handlePong(body.Pong, relay)
+	case *relaypb.Envelope_Message:
+		if handler := n.handlers[platform.Service(body.Message.GetService())]; handler != nil {
+			n.getRoute(origin.Name).noteRelayed(relay)
+			handler(origin, body.Message.GetPayload())
+		}
+	}
+}

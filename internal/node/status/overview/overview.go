@@ -1,0 +1,112 @@
+// Package overview summarizes a cluster for dashboards, at a cost to the radio that does not grow with the number of
+// nodes, pipelines or viewers.
+//
+// Membership, assignments and the timeline come from this node's copy of the control state, which costs no message.
+// Everything else comes from a sampler with a fixed budget of queries. Nothing is sent while nobody asks.
+package overview
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/status/query/querypb"
+	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const maxListedPipelines = 50
+
+// Control is the part of control.Service that an overview uses.
+type Control interface {
+	State() *controlstate.State
+	Watch(func(controlstate.Change))
+	IsConnected() bool
+}
+
+// Reporter is query.Service.
+type Reporter interface {
+	CollectReports(nodes []string, request *querypb.Request, done func(map[string]*querypb.Report))
+}
+
+// Scheduler is the part of scheduler.Scheduler that says why a task has no live owner.
+type Scheduler interface {
+	ExplainUnplaced(task ident.TaskID) string
+}
+
+// Service answers requests for an overview.
+type Service struct {
+	env       platform.Env
+	control   Control
+	state     *controlstate.State
+	scheduler Scheduler
+	sampler   *sampler
+	timeline  *timeline
+}
+
+// New starts to record the timeline.
+func New(env platform.Env, control Control, reporter Reporter, scheduler Scheduler) *Service {
+	s := &Service{env: env, control: control, state: control.State(), scheduler: scheduler}
+	s.sampler, s.timeline = newSampler(env.Clock, s.state, reporter), newTimeline(env, s.state)
+	control.Watch(s.sampler.forgetDeletedRecords)
+	control.Watch(s.timeline.recordChange)
+	return s
+}
+
+// FailoverCount returns the number of tasks that this node has seen leave a failed or restarted owner.
+func (s *Service) FailoverCount() uint64 { return s.timeline.failoverCount }
+
+// DescribeCluster refreshes as many samples as the budget allows, and then calls done.
+func (s *Service) DescribeCluster(request *furrowv1.GetOverviewRequest, done func(*furrowv1.Overview)) {
+	var preferredNodes []string
+	if pipeline, found := s.state.PipelineByName(request.GetPipeline()); found {
+		for _, task := range s.state.TasksOfPipeline(pipeline.ID) {
+			preferredNodes = append(preferredNodes, task.Owner.Name)
+		}
+	}
+	s.sampler.refreshSamples(preferredNodes, func() { done(s.buildOverview(request)) })
+}
+
+func (s *Service) buildOverview(request *furrowv1.GetOverviewRequest) *furrowv1.Overview {
+	overview := &furrowv1.Overview{
+		Node:           s.env.Self.Name,
+		IsDetached:     !s.control.IsConnected(),
+		MaxSampleAgeMs: uint64(s.sampler.getMaxAge().Milliseconds()),
+		VoterCount:     uint32(len(s.state.Voters())),
+		Nodes:          DescribeNodes(s.state),
+		Activity:       newActivity(),
+		PipelineCount:  uint32(len(s.state.Pipelines())),
+		Events:         s.timeline.describeEvents(s.sampler),
+	}
+	for _, node := range overview.GetNodes() {
+		node.Address, node.ApiAddress = "", "" // They compress badly, and ListNodes has them.
+		ApplyUsage(node, s.sampler.findReport(node.GetName()))
+	}
+
+	var matches []*furrowv1.PipelineSummary
+	filter := strings.ToLower(request.GetFilter())
+	for _, pipeline := range s.state.Pipelines() {
+		summary := &furrowv1.PipelineSummary{Name: pipeline.Spec.GetName(), Activity: s.sumPipeline(pipeline)}
+		addActivity(overview.GetActivity(), summary.GetActivity())
+		if strings.Contains(strings.ToLower(summary.GetName()), filter) {
+			matches = append(matches, summary)
+		}
+	}
+	slices.SortFunc(matches, func(a, b *furrowv1.PipelineSummary) int {
+		return cmp.Or(
+			cmp.Compare(min(b.GetActivity().GetWaitingCount(), 1), min(a.GetActivity().GetWaitingCount(), 1)),
+			cmp.Compare(a.GetName(), b.GetName()))
+	})
+	overview.MatchingPipelineCount, overview.Pipelines = uint32(len(matches)), matches[:min(len(matches), maxListedPipelines)]
+
+	name := request.GetPipeline()
+	if name == "" && len(matches) > 0 {
+		name = matches[0].GetName()
+	}
+	if pipeline, found := s.state.PipelineByName(name); found {
+		overview.Detail = s.describePipeline(pipeline)
+	}
+	return overview
+}

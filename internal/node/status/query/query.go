@@ -1,0 +1,116 @@
+// Package query collects status reports from other nodes on demand.
+//
+// Task status is not replicated and not sent periodically, so it costs nothing until a user asks. A query then goes
+// only to the nodes concerned, in parallel, and leaves out those that do not answer in time.
+package query
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/query/querypb"
+	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const (
+	// maxConcurrentRequests keeps the handshakes and reports of a cluster-wide query from overflowing the radio.
+	maxConcurrentRequests = 64
+	// A request is sent attemptCount times. One attempt allows for a handshake and a retransmission.
+	attemptCount      = 2
+	attemptRoundTrips = 6
+	minAttemptTimeout = 400 * time.Millisecond
+)
+
+// Runner is the part of runner.Service that reports use.
+type Runner interface {
+	ListStatuses() []runner.TaskStatus
+	IsStandbyReady(task ident.TaskID) bool
+}
+
+// Service answers the queries of other nodes, and runs those of this node.
+type Service struct {
+	// ReadLogs, if not nil, returns the output of a task on this node.
+	ReadLogs func(ident.TaskID, *furrowv1.TaskLogCursor) *furrowv1.TaskLogs
+
+	env      platform.Env
+	runner   Runner
+	requests map[uint64]*pendingRequest
+}
+
+// collection is one call of CollectReports.
+type collection struct {
+	request      *querypb.Request
+	unasked      []string
+	pendingCount int
+	reports      map[string]*querypb.Report
+	done         func(map[string]*querypb.Report)
+}
+
+type pendingRequest struct {
+	collection *collection
+	id         uint64
+	node       string
+	timer      platform.Timer
+}
+
+// New starts the service.
+func New(env platform.Env, runner Runner) *Service {
+	s := &Service{env: env, runner: runner, requests: map[uint64]*pendingRequest{}}
+	platform.HandleMessages(env, platform.ServiceQuery, s.handleMessage)
+	return s
+}
+
+// CollectReports sends request to the named nodes, and calls done with the reports of those that answered in time.
+func (s *Service) CollectReports(nodes []string, request *querypb.Request, done func(map[string]*querypb.Report)) {
+	c := &collection{request: request, unasked: nodes, reports: map[string]*querypb.Report{}, done: done}
+	s.env.Clock.AfterFunc(0, func() { s.advanceCollection(c) })
+}
+
+// CheckStandby reports whether the named node has answered that it is ready to take over task.
+func (s *Service) CheckStandby(node string, task ident.TaskID, done func(isReady bool)) {
+	s.CollectReports([]string{node}, &querypb.Request{StandbyTask: new(uint64(task))}, func(reports map[string]*querypb.Report) {
+		done(reports[node].GetIsStandbyReady())
+	})
+}
+
+func (s *Service) advanceCollection(c *collection) {
+	for len(c.unasked) > 0 && c.pendingCount < maxConcurrentRequests {
+		request := &pendingRequest{collection: c, id: s.env.Random.Uint64(), node: c.unasked[0]}
+		c.unasked = c.unasked[1:]
+		c.pendingCount++
+		s.requests[request.id] = request
+		s.sendRequest(request, attemptCount)
+	}
+	if c.pendingCount == 0 {
+		c.done(c.reports)
+	}
+}
+
+func (s *Service) sendRequest(request *pendingRequest, remainingAttempts int) {
+	if remainingAttempts == 0 {
+		s.finishRequest(request)
+		return
+	}
+	envelope := &querypb.Envelope{RequestId: request.id, Body: &querypb.Envelope_Request{Request: request.collection.request}}
+	s.env.Network.Send(request.node, platform.ServiceQuery, platform.ClassUrgent, envelope)
+	timeout := max(minAttemptTimeout, attemptRoundTrips*s.env.Network.RoundTripTime(request.node))
+	request.timer = s.env.Clock.AfterFunc(timeout, func() { s.sendRequest(request, remainingAttempts-1) })
+}
+
+func (s *Service) finishRequest(request *pendingRequest) {
+	request.timer.Stop()
+	delete(s.requests, request.id)
+	request.collection.pendingCount--
+	s.advanceCollection(request.collection)
+}
+
+func (s *Service) handleMessage(from ident.Member, envelope *querypb.Envelope) {
+	if request := envelope.GetRequest(); request != nil {
+		s.sendReport(from.Name, envelope.GetRequestId(), request)
+	} else if pending, found := s.requests[envelope.GetRequestId()]; found && pending.node == from.Name {
+		pending.collection.reports[from.Name] = envelope.GetReport()
+		s.finishRequest(pending)
+	}
+}

@@ -1,0 +1,70 @@
+package query
+
+import (
+	"slices"
+	"strings"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/query/querypb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// maxUrgentReportBytes is about one packet. A larger report must not compete with failovers.
+	maxUrgentReportBytes = 1000
+	maxReasonBytes       = 2000
+)
+
+func (s *Service) sendReport(to string, requestID uint64, request *querypb.Request) {
+	usage := s.env.Store.Usage()
+	report := &querypb.Report{DiskUsedBytes: usage.LiveBytes, DiskCapacityBytes: usage.CapacityBytes}
+	for _, status := range s.runner.ListStatuses() {
+		switch {
+		case request.GetAllTasks(), status.Task.Pipeline() == ident.PipelineID(request.GetPipeline()),
+			HasReplicaOn(status.Replicas, request.GetReplicaNodes()),
+			request.GetUnhealthyTasks() && (IsWaiting(status.State) || status.IsUnderReplicated):
+			report.Tasks = append(report.Tasks, encodeStatus(status))
+		case request.GetUnhealthyTasks():
+			report.HealthyTasks = append(report.HealthyTasks, uint64(status.Task))
+		}
+	}
+	if request.LogTask != nil && s.ReadLogs != nil {
+		report.Logs = s.ReadLogs(ident.TaskID(request.GetLogTask()), request.GetLogCursor())
+		report.Logs.Node = s.env.Self.Name
+	}
+	report.IsStandbyReady = request.StandbyTask != nil && s.runner.IsStandbyReady(ident.TaskID(request.GetStandbyTask()))
+	envelope := &querypb.Envelope{RequestId: requestID, Body: &querypb.Envelope_Report{Report: report}}
+	class := platform.ClassUrgent
+	if envelope.SizeVT() > maxUrgentReportBytes {
+		class = platform.ClassData
+	}
+	s.env.Network.Send(to, platform.ServiceQuery, class, envelope)
+}
+
+// IsWaiting reports whether a task in state makes no progress although the user expects it to.
+func IsWaiting(state string) bool { return state != runner.StateRunning && state != runner.StatePaused }
+
+// HasReplicaOn reports whether any of replicas is one of nodes.
+func HasReplicaOn(replicas, nodes []string) bool {
+	return slices.ContainsFunc(replicas, func(name string) bool { return slices.Contains(nodes, name) })
+}
+
+func encodeStatus(status runner.TaskStatus) *querypb.TaskStatus {
+	return &querypb.TaskStatus{
+		Task:  uint64(status.Task),
+		Epoch: status.Epoch,
+		State: status.State,
+		// A reason can quote a handler's error, which may be any bytes.
+		Reason:            strings.ToValidUTF8(status.Reason[:min(len(status.Reason), maxReasonBytes)], "\uFFFD"),
+		Replicas:          status.Replicas,
+		IsUnderReplicated: status.IsUnderReplicated,
+		InputCount:        status.InputCount,
+		OutputCount:       status.OutputCount,
+		BacklogCount:      status.BacklogCount,
+		RetainedBytes:     status.RetainedBytes,
+		HasCounts:         status.HasCounts,
+		RecoveryMs:        uint64(status.RecoveryTime.Milliseconds()),
+		StatelessRevision: status.StatelessRevision,
+	}
+}

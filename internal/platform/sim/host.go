@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/platform"
+)
+
+// wallTimeOrigin is the calendar time at which every world starts.
+var wallTimeOrigin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Host is a machine with one disk that runs at most one process. Its address is its name.
+type Host struct {
+	// Name is the node name.
+	Name string
+	// DiskCapacity is the CapacityBytes that the store reports.
+	DiskCapacity int64
+	// SyncDelay is the duration of one fsync.
+	SyncDelay time.Duration
+	// MessageTime is the CPU time of sending or receiving one message.
+	MessageTime time.Duration
+	// WallTimeOffset is the error of the host's calendar time.
+	WallTimeOffset time.Duration
+	// ClockRate is the speed of the monotonic clock relative to virtual time. It is read at Start.
+	ClockRate float64
+
+	world   *World
+	boot    func(platform.Env)
+	disk    DiskImage
+	process *process
+}
+
+// AddHost adds a stopped host with an empty disk. boot builds the host's state machines at each Start.
+func (w *World) AddHost(name string, boot func(env platform.Env)) *Host {
+	host := &Host{Name: name, DiskCapacity: 1 << 30, SyncDelay: 10 * time.Millisecond, ClockRate: 1, world: w, boot: boot}
+	host.WipeDisk()
+	w.hosts[name] = host
+	w.hostOrder = append(w.hostOrder, host)
+	return host
+}
+
+// Start starts a process with a new incarnation, unless one is running.
+func (h *Host) Start() {
+	if h.IsRunning() {
+		return
+	}
+	random := h.world.Random
+	started := &process{host: h, clockRate: h.ClockRate}
+	started.store = newStore(started)
+	started.network = newNetwork(started)
+	started.env = platform.Env{
+		Self:    ident.Member{Name: h.Name, Disk: h.disk.id, Incarnation: random.Uint64()},
+		Clock:   started,
+		Network: started.network,
+		Store:   started.store,
+		Random:  rand.New(rand.NewPCG(random.Uint64(), 0)),
+		Logger:  slog.New(h.world.logHandler).With("host", h.Name),
+	}
+	h.process = started
+	h.boot(started.env)
+}
+
+// Crash cuts the power: the process ends, and the disk keeps a random prefix of the unsynced writes.
+func (h *Host) Crash() {
+	if h.IsRunning() {
+		h.process.hasEnded = true
+		h.process.store.persist(h.world.Random.IntN(len(h.process.store.unsynced) + 1))
+	}
+}
+
+// Pause holds back the process's timers, messages and fsync completions until Resume.
+func (h *Host) Pause() {
+	if h.IsRunning() {
+		h.process.isPaused = true
+	}
+}
+
+// Resume continues a paused process.
+func (h *Host) Resume() {
+	if h.IsPaused() {
+		h.process.isPaused = false
+		h.world.After(0, h.process.runHeldEvents)
+	}
+}
+
+// IsRunning reports whether the host has a process, paused or not.
+func (h *Host) IsRunning() bool { return h.process != nil && !h.process.hasEnded }
+
+// IsPaused reports whether the host has a paused process.
+func (h *Host) IsPaused() bool { return h.IsRunning() && h.process.isPaused }
+
+// Env returns the environment of the latest process.
+func (h *Host) Env() platform.Env { return h.process.env }
+
+// process is one incarnation of a host. It implements platform.Clock.
+type process struct {
+	host       *Host
+	env        platform.Env
+	store      *store
+	network    *network
+	clockRate  float64
+	hasEnded   bool
+	isPaused   bool
+	heldEvents []func()
+}
+
+// dispatchEvent runs event on the process's event loop.
+func (p *process) dispatchEvent(event func()) {
+	switch {
+	case p.hasEnded:
+	case p.isPaused || len(p.heldEvents) > 0:
+		p.heldEvents = append(p.heldEvents, event)
+	default:
+		event()
+	}
+}
+
+func (p *process) runHeldEvents() {
+	for len(p.heldEvents) > 0 && !p.isPaused && !p.hasEnded {
+		event := p.heldEvents[0]
+		p.heldEvents = p.heldEvents[1:]
+		event()
+	}
+}
+
+func (p *process) Now() time.Duration { return time.Duration(float64(p.host.world.now) * p.clockRate) }
+
+func (p *process) WallTime() time.Time {
+	return wallTimeOrigin.Add(p.host.world.now + p.host.WallTimeOffset)
+}
+
+func (p *process) AfterFunc(delay time.Duration, callback func()) platform.Timer {
+	if delay > 0 && p.clockRate != 1 {
+		// The extra microsecond keeps rounding from running the callback before Now reaches its deadline.
+		delay = time.Duration(float64(delay)/p.clockRate) + time.Microsecond
+	}
+	timer := &processTimer{callback: callback}
+	timer.event = p.host.world.After(delay, func() { p.dispatchEvent(timer.expire) })
+	return timer
+}
+
+// processTimer can be stopped even after it has expired into the held events of a paused process.
+type processTimer struct {
+	event    platform.Timer
+	callback func()
+}
+
+func (t *processTimer) expire() {
+	if t.callback != nil {
+		t.callback()
+	}
+}
+
+func (t *processTimer) Stop() {
+	t.callback = nil
+	t.event.Stop()
+}

@@ -1,0 +1,144 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/vfs"
+)
+
+const (
+	// MinLimitBytes is the smallest disk limit that leaves room for the reserve and for compaction.
+	MinLimitBytes = 16 << 20
+
+	minSegmentBytes = 1 << 20
+	maxSegmentBytes = 64 << 20
+	// targetFileCount is about how many files a full store has open.
+	targetFileCount = 512
+)
+
+// Options configures a Store.
+type Options struct {
+	FS vfs.FS
+	// Directory must exist, and no other process may use it.
+	Directory string
+	// LimitBytes bounds the total size of the files.
+	LimitBytes int64
+	// Owner identifies the node and its cluster. A directory that another owner wrote is refused.
+	Owner uint64
+	Clock platform.Clock
+	// Post queues a function on the event loop.
+	Post   func(func())
+	Logger *slog.Logger
+}
+
+// Open recovers the store in options.Directory. It must be called on the event loop or before that runs, and be
+// followed by Run. Disk is durable after the first Sync.
+func Open(options Options) (*Store, error) {
+	if options.LimitBytes < MinLimitBytes {
+		return nil, fmt.Errorf("disk limit of %d bytes is below the minimum of %d", options.LimitBytes, MinLimitBytes)
+	}
+	content, err := openDirectory(options.FS, options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	store, err := recoverStore(options, content)
+	if err != nil {
+		return nil, errors.Join(err, content.close())
+	}
+	return store, nil
+}
+
+func recoverStore(options Options, content *directoryContent) (*Store, error) {
+	last := &segment{}
+	if len(content.segments) > 0 {
+		last = content.segments[len(content.segments)-1]
+		if last.header.Owner != options.Owner {
+			return nil, fmt.Errorf("%s was written with the credentials of another node or cluster", options.Directory)
+		}
+		// After a crash of the process alone, the end of the log may be readable without being durable.
+		if err := last.file.Sync(); err != nil {
+			return nil, err
+		}
+	}
+	replayed, err := replaySegments(content.segments)
+	if err != nil {
+		return nil, err
+	}
+	if replayed.isCorrupt() {
+		options.Logger.Error("disk is corrupt; rejoining as a new member with the intact log entries",
+			"directory", options.Directory, "segment", replayed.lastCorruptSequence)
+		replayed.discardUnsalvageable()
+	}
+	if replayed.isCorrupt() || len(content.segments) == 0 {
+		replayed.disk = rand.Uint64()
+	}
+
+	store := &Store{
+		options:  options,
+		disk:     replayed.disk,
+		index:    replayed.index,
+		pool:     newFilePool(options, chooseSegmentBytes(options.LimitBytes), len(content.segments)+len(content.unusedFiles)),
+		open:     &batch{},
+		writing:  &batch{},
+		toWriter: make(chan *batch, 1),
+	}
+	store.commitAlarm = platform.NewAlarm(options.Clock, store.startCommit)
+	for _, file := range content.unusedFiles {
+		store.pool.returnFile(file)
+	}
+	for _, found := range content.segments {
+		if found.header.Sequence < replayed.firstLiveSequence {
+			store.pool.returnFile(found.file)
+		} else {
+			store.segments = append(store.segments, found)
+		}
+	}
+	// Appending to the last segment could make the remains of a torn write valid again.
+	store.startSegment(last)
+	// A spare file may be the work of a process that ended before it synced the directory.
+	return store, options.FS.SyncDirectory(options.Directory)
+}
+
+// chooseSegmentBytes returns a power of two, so that a small change of the limit keeps the existing files.
+func chooseSegmentBytes(limitBytes int64) int64 {
+	return min(max(int64(1)<<(bits.Len64(uint64(limitBytes/targetFileCount))-1), minSegmentBytes), maxSegmentBytes)
+}
+
+// Run performs the store's disk writes until ctx ends or a write fails. After a failed fsync the state of the file is
+// unknown, so the caller must end the process.
+func (s *Store) Run(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.pool.run(groupContext) })
+	group.Go(func() error { return s.writeBatches(groupContext) })
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (s *Store) writeBatches(ctx context.Context) error {
+	for finishCommit := s.finishCommit; ; s.options.Post(finishCommit) {
+		select {
+		case next := <-s.toWriter:
+			if err := next.write(ctx, s.pool); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// Close closes the files, after Run and the event loop have ended. Unsynced writes are lost.
+func (s *Store) Close() error {
+	return (&directoryContent{segments: s.segments, unusedFiles: slices.Concat(s.pool.spares, s.pool.obsolete)}).close()
+}

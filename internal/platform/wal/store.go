@@ -1,0 +1,193 @@
+// Package wal implements platform.Store as one checksummed write-ahead log per node.
+//
+// The log is the only copy of the data: a value is written once and found through an index in memory. All writes
+// that arrive during one fsync share the next. The log is a sequence of segments in prewritten, recycled files;
+// compaction copies the live records of the oldest segment to the end of the log and recycles its file.
+package wal
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"furrow.example/furrow/internal/base/decay"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// unsyncedDelay and unsyncedBytes bound the writes that stay in memory when nobody calls Sync.
+	unsyncedDelay = time.Second
+	unsyncedBytes = 256 << 10
+	// busyBytesPerSecond is the write rate from which a store favors throughput. It is several times that of a radio.
+	busyBytesPerSecond = 16 << 20
+)
+
+// Store is an open WAL. Except for Run, its methods must be called on the event loop.
+type Store struct {
+	options Options
+	disk    uint64
+	index   *recordIndex
+	// segments is the unreleased part of the log, oldest first. Records are appended to the last.
+	segments []*segment
+	pool     *filePool
+
+	// open collects writes, while the writer goroutine commits writing, which is empty if that goroutine is idle.
+	open, writing *batch
+	toWriter      chan *batch
+	commitAlarm   *platform.Alarm
+	stats         Stats
+	recentBytes   decay.Sum
+}
+
+// Stats counts the work of a store since it was opened.
+type Stats struct {
+	CommitCount int64
+	// WrittenBytes includes CompactedBytes, but not the prewriting of files.
+	WrittenBytes   int64
+	CompactedBytes int64
+}
+
+// Stats returns the store's counters.
+func (s *Store) Stats() Stats { return s.stats }
+
+// Disk returns the id for ident.Member.Disk. It is new if the directory was empty or corrupt.
+func (s *Store) Disk() uint64 { return s.disk }
+
+// Put implements platform.Store.
+func (s *Store) Put(stream platform.Stream, index uint64, value []byte) {
+	if len(value) > platform.MaxValueBytes {
+		panic(fmt.Sprintf("put record: value of %d bytes exceeds MaxValueBytes", len(value)))
+	}
+	s.index.put(stream, s.appendRecord(record{kind: kindPut, stream: stream, index: index, value: value}))
+}
+
+// Delete implements platform.Store.
+func (s *Store) Delete(stream platform.Stream, from, to uint64) {
+	if s.index.deleteRange(stream, from, to) {
+		s.appendRecord(record{kind: kindDelete, stream: stream, index: from, value: byteOrder.AppendUint64(nil, to)})
+	}
+}
+
+// Get implements platform.Store.
+func (s *Store) Get(stream platform.Stream, index uint64) (value []byte, found bool) {
+	source, found := s.index.find(stream, index)
+	if !found {
+		return nil, false
+	}
+	return s.readRecord(source).value, true
+}
+
+// readRecord panics if the record cannot be read: the next start finds the corruption, and takes a new disk id.
+func (s *Store) readRecord(source location) record {
+	buffer := make([]byte, source.size)
+	if !s.open.copyRecord(buffer, source) && !s.writing.copyRecord(buffer, source) {
+		if count, err := source.segment.file.ReadAt(buffer, int64(source.offset)); count < len(buffer) {
+			panic(fmt.Errorf("read %s at offset %d: %w", source.segment.file.path, source.offset, err))
+		}
+	}
+	found, isValid := decodeRecord(buffer, source.segment.header.Salt)
+	if !isValid {
+		panic(fmt.Errorf("read %s at offset %d: checksum mismatch", source.segment.file.path, source.offset))
+	}
+	return found
+}
+
+// ListStreams implements platform.Store.
+func (s *Store) ListStreams(space platform.Space) []platform.Stream {
+	return platform.SelectStreams(maps.Keys(s.index.streams), space)
+}
+
+// ListIndexes implements platform.Store.
+func (s *Store) ListIndexes(stream platform.Stream) (indexes []uint64) {
+	for _, stored := range s.index.streams[stream] {
+		indexes = append(indexes, stored.index)
+	}
+	return indexes
+}
+
+// Sync implements platform.Store.
+func (s *Store) Sync(done func()) {
+	if len(s.open.data) == 0 && len(s.open.callbacks) == 0 && len(s.writing.data) > 0 {
+		s.writing.callbacks = append(s.writing.callbacks, done)
+		return
+	}
+	s.open.callbacks = append(s.open.callbacks, done)
+	s.commitAlarm.FireWithin(0)
+}
+
+func (s *Store) appendRecord(appended record) location {
+	last := s.segments[len(s.segments)-1]
+	if last.usedBytes+int64(recordHeaderBytes+appended.size()) > last.header.FileBytes {
+		last = s.startSegment(last)
+	} else if len(s.open.data) == 0 {
+		s.startExtent(last)
+		s.encodeRecord(last, record{kind: kindBatch, index: last.header.Salt})
+	}
+	if len(s.open.data) >= unsyncedBytes {
+		s.commitAlarm.FireWithin(0)
+	}
+	return s.encodeRecord(last, appended)
+}
+
+func (s *Store) encodeRecord(target *segment, encoded record) location {
+	offset := target.usedBytes
+	s.open.data = encoded.appendTo(s.open.data, target.header.Salt)
+	target.usedBytes += int64(encoded.size())
+	return location{index: encoded.index, segment: target, offset: uint32(offset), size: uint32(encoded.size())}
+}
+
+func (s *Store) startExtent(target *segment) {
+	s.open.extents = append(s.open.extents, extent{segment: target, fileOffset: target.usedBytes, start: len(s.open.data)})
+	s.commitAlarm.FireWithin(unsyncedDelay)
+}
+
+func (s *Store) startSegment(previous *segment) *segment {
+	started := &segment{header: segmentHeader{
+		Version:       formatVersion,
+		Sequence:      previous.header.Sequence + 1,
+		Salt:          rand.Uint64(),
+		Disk:          s.disk,
+		Owner:         s.options.Owner,
+		FileBytes:     s.pool.segmentBytes,
+		PreviousBytes: previous.usedBytes,
+	}}
+	s.segments = append(s.segments, started)
+	s.startExtent(started)
+	s.open.data = started.header.appendTo(s.open.data)
+	started.usedBytes = segmentHeaderBytes
+	return started
+}
+
+// startCommit hands the open batch to the writer goroutine, if that is idle.
+func (s *Store) startCommit() {
+	if len(s.writing.data) > 0 {
+		return
+	}
+	s.open, s.writing = s.writing, s.open
+	if len(s.writing.data) == 0 {
+		s.finishCommit()
+		return
+	}
+	s.stats.CommitCount++
+	s.stats.WrittenBytes += int64(len(s.writing.data))
+	s.recentBytes.Add(int64(len(s.writing.data)), s.options.Clock.Now())
+	s.pool.isStoreBusy.Store(s.isBusy())
+	s.toWriter <- s.writing
+}
+
+func (s *Store) isBusy() bool { return s.recentBytes.Value() >= busyBytesPerSecond }
+
+func (s *Store) finishCommit() {
+	callbacks := s.writing.callbacks
+	s.writing.reset(s.isBusy())
+	for _, done := range callbacks {
+		done()
+	}
+	s.compactSegments()
+	if len(s.open.callbacks) > 0 || len(s.open.data) >= unsyncedBytes {
+		s.commitAlarm.FireWithin(0)
+	} else if len(s.open.data) > 0 {
+		s.commitAlarm.FireWithin(unsyncedDelay)
+	}
+}

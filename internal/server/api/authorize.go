@@ -1,0 +1,109 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/network/connlimit"
+	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/server/api/wire"
+	rpc "furrow.example/furrow/proto/furrow/v1/furrowv1connect"
+)
+
+const anyRole pki.Role = ""
+
+// requiredRoles lists the procedures that need another role than pki.RoleAdmin. A new procedure is restricted by default.
+var requiredRoles = map[string]pki.Role{
+	"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo":      anyRole,
+	"/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo": anyRole,
+
+	rpc.FurrowServiceDiscoverProcedure:    anyRole,
+	rpc.FurrowServiceGetPipelineProcedure: anyRole,
+
+	rpc.FurrowServicePublishProcedure:        pki.RolePublish,
+	rpc.FurrowServicePublishStreamProcedure:  pki.RolePublish,
+	rpc.FurrowServiceGetProducerProcedure:    pki.RolePublish,
+	rpc.FurrowServiceForgetProducerProcedure: pki.RolePublish,
+
+	rpc.FurrowServiceBootstrapProcedure: pki.RoleFounder,
+
+	metricsPath: pki.RoleMonitor,
+
+	rpc.FurrowServiceGetOverviewProcedure:       pki.RoleMonitor,
+	rpc.FurrowServiceGetClusterStatusProcedure:  pki.RoleMonitor,
+	rpc.FurrowServiceListNodesProcedure:         pki.RoleMonitor,
+	rpc.FurrowServiceListPipelinesProcedure:     pki.RoleRead,
+	rpc.FurrowServiceGetPipelineStatusProcedure: pki.RoleMonitor,
+	rpc.FurrowServiceGetTaskLogsProcedure:       pki.RoleRead,
+	rpc.FurrowServiceFetchProcedure:             pki.RoleRead,
+	rpc.FurrowServiceAcknowledgeProcedure:       pki.RoleRead,
+	rpc.FurrowServiceDeleteConsumerProcedure:    pki.RoleRead,
+	rpc.FurrowServiceConsumeStreamProcedure:     pki.RoleRead,
+}
+
+type claimsKey struct{}
+
+// authorizer checks a request's token before any of its body is read, and ends the request if the token is revoked.
+type authorizer struct {
+	tokens      *tokenVerifier
+	errorWriter *connect.ErrorWriter
+}
+
+func (a authorizer) wrapHandler(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		token, err := a.authorizeRequest(request)
+		if err != nil {
+			_ = a.errorWriter.Write(writer, request, wire.EncodeError(err))
+			return
+		}
+		ctx, cancel := context.WithCancelCause(context.WithValue(request.Context(), claimsKey{}, token.Claims))
+		defer cancel(nil)
+		defer context.AfterFunc(token.validity, func() { cancel(context.Cause(token.validity)) })()
+		next.ServeHTTP(writer, request.WithContext(ctx))
+	})
+}
+
+func (a authorizer) authorizeRequest(request *http.Request) (*verifiedToken, error) {
+	scheme, text, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || text == "" {
+		return nil, errcode.New(errcode.Unauthenticated, `request has no token; expected the header "Authorization: Bearer TOKEN"`)
+	}
+	token, err := a.tokens.verifyToken(request.Context(), text)
+	if err != nil {
+		return nil, err
+	}
+	connlimit.MarkAuthenticated(request.Context(), token.validity)
+	required, found := requiredRoles[request.URL.Path]
+	if !found {
+		required = pki.RoleAdmin
+	}
+	if required != anyRole && !token.Role.Allows(required) {
+		return nil, errcode.New(errcode.PermissionDenied, "%q needs the role %q; the token has the role %q", request.URL.Path, required, token.Role)
+	}
+	return token, nil
+}
+
+func getClaims(ctx context.Context) pki.Claims {
+	claims, _ := ctx.Value(claimsKey{}).(pki.Claims)
+	return claims
+}
+
+func hasRole(ctx context.Context, required pki.Role) bool {
+	return getClaims(ctx).Role.Allows(required)
+}
+
+// authorizeConsumer checks that consumer is a valid name whose cursors the request's token may use.
+func authorizeConsumer(ctx context.Context, consumer string) error {
+	if err := wire.ValidateName("consumer", consumer); err != nil {
+		return err
+	}
+	if claims := getClaims(ctx); !claims.AllowsConsumer(consumer) {
+		return errcode.New(errcode.PermissionDenied, "token %s allows the consumers %q; use one from `furrow token create --consumer %q`",
+			claims.ID, claims.Consumers, consumer)
+	}
+	return nil
+}

@@ -1,0 +1,141 @@
+package api
+
+import (
+	"context"
+	"math/rand/v2"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/cespare/xxhash/v2"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/node/controlplane/control"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/status/overview"
+	"furrow.example/furrow/internal/node/status/query/querypb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const maxDiscoveryCount = 32
+
+func (s *server) Discover(
+	ctx context.Context, request *connect.Request[furrowv1.DiscoverRequest],
+) (*connect.Response[furrowv1.DiscoverResponse], error) {
+	response := &furrowv1.DiscoverResponse{Node: s.node.Env.Self.Name}
+	var nodes []*controlstate.Node
+	err := s.loop.Call(ctx, func() {
+		state := s.node.Control.State()
+		response.IsDetached, response.RevokedNodes, nodes = !s.node.Control.IsConnected(), state.RevokedNames(), state.Nodes()
+	})
+	if err != nil {
+		return nil, err
+	}
+	response.RevocationHash = xxhash.Sum64String(strings.Join(response.GetRevokedNodes(), " "))
+	if response.GetRevocationHash() == request.Msg.GetRevocationHash() {
+		response.RevokedNodes = nil
+	}
+	if count := int(min(request.Msg.GetAddressCount(), maxDiscoveryCount)); count > 0 {
+		for _, index := range rand.Perm(len(nodes)) {
+			if nodes[index].Status == controlstate.NodeUp && len(response.Addresses) < count {
+				response.Addresses = append(response.Addresses, nodes[index].APIAddress)
+			}
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *server) Bootstrap(
+	ctx context.Context, _ *connect.Request[furrowv1.BootstrapRequest],
+) (*connect.Response[furrowv1.BootstrapResponse], error) {
+	return buildResponse(&furrowv1.BootstrapResponse{}, s.awaitCompletion(ctx, func(done func(error)) func() {
+		s.node.Control.Bootstrap(done)
+		return nil
+	}))
+}
+
+func (s *server) RecoverCluster(
+	ctx context.Context, request *connect.Request[furrowv1.RecoverClusterRequest],
+) (*connect.Response[furrowv1.RecoverClusterResponse], error) {
+	report, err := awaitResult(ctx, s, func(done func(control.RecoveryReport, error)) func() {
+		s.node.Control.ForceRecovery(request.Msg.GetIsDryRun(), done)
+		return nil
+	})
+	return buildResponse(&furrowv1.RecoverClusterResponse{
+		Generation:     report.Generation,
+		ReachableNodes: report.ReachableNodes,
+		MissingNodes:   report.MissingNodes,
+		MissingVoters:  report.MissingVoters,
+		PipelineCount:  uint32(report.PipelineCount),
+		PossibleLosses: report.PossibleLosses,
+	}, err)
+}
+
+func (s *server) ListNodes(
+	ctx context.Context, request *connect.Request[furrowv1.ListNodesRequest],
+) (*connect.Response[furrowv1.ListNodesResponse], error) {
+	nodes, err := readState(ctx, s, func(state *controlstate.State) ([]*furrowv1.Node, error) { return overview.DescribeNodes(state), nil })
+	if err == nil && !request.Msg.GetSkipUsage() {
+		err = s.addDiskUsage(ctx, nodes)
+	}
+	return buildResponse(&furrowv1.ListNodesResponse{Nodes: nodes}, err)
+}
+
+func (s *server) addDiskUsage(ctx context.Context, nodes []*furrowv1.Node) error {
+	var liveNames []string
+	for _, node := range nodes {
+		if node.GetStatus() != controlstate.NodeDown.String() {
+			liveNames = append(liveNames, node.GetName())
+		}
+	}
+	reports, err := s.collectReports(ctx, liveNames, &querypb.Request{})
+	for _, node := range nodes {
+		overview.ApplyUsage(node, reports[node.GetName()])
+	}
+	return err
+}
+
+func (s *server) DrainNode(
+	ctx context.Context, request *connect.Request[furrowv1.DrainNodeRequest],
+) (*connect.Response[furrowv1.DrainNodeResponse], error) {
+	name := request.Msg.GetName()
+	requestID := hashRequestID("drain "+name, request.Msg.GetRequestId())
+	node, err := readState(ctx, s, func(state *controlstate.State) (*controlstate.Node, error) {
+		node, found := state.Node(name)
+		// A retry can arrive after the drained node has left.
+		if !found && !state.HasExecuted(requestID) {
+			return nil, errcode.New(errcode.NotFound, "node %.200q is not a member", name)
+		}
+		return node, nil
+	})
+	if node != nil {
+		err = s.submitOperation(ctx, requestID, controlstate.Drain{Member: node.Member})
+	}
+	return respondToMutation(&furrowv1.DrainNodeResponse{}, err)
+}
+
+func (s *server) RevokeNode(
+	ctx context.Context, request *connect.Request[furrowv1.RevokeNodeRequest],
+) (*connect.Response[furrowv1.RevokeNodeResponse], error) {
+	name := request.Msg.GetName()
+	if err := pki.ValidateNodeName(name); err != nil {
+		return nil, err
+	}
+	err := s.submitOperation(ctx, hashRequestID("revoke "+name, request.Msg.GetRequestId()), controlstate.Revoke{Name: name})
+	return respondToMutation(&furrowv1.RevokeNodeResponse{}, err)
+}
+
+func (s *server) RevokeToken(
+	ctx context.Context, request *connect.Request[furrowv1.RevokeTokenRequest],
+) (*connect.Response[furrowv1.RevokeTokenResponse], error) {
+	id, err := pki.ParseTokenID(request.Msg.GetTokenId())
+	if err != nil {
+		return nil, err
+	}
+	if id == getClaims(ctx).ID {
+		return nil, errcode.New(errcode.InvalidArgument,
+			"token %s cannot revoke itself; use another from `furrow token create --role admin`", id)
+	}
+	err = s.submitOperation(ctx, hashRequestID("revoke token "+id, request.Msg.GetRequestId()), controlstate.RevokeToken{ID: id})
+	return respondToMutation(&furrowv1.RevokeTokenResponse{}, err)
+}

@@ -1,0 +1,112 @@
+package api
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const maxStreamResponseBytes = 128 << 10
+
+type consumeSession struct {
+	*session
+	consumer string
+	output   gateway.Output
+	results  *resultQueue
+
+	creditBytes       atomic.Int64
+	requestedSequence atomic.Uint64
+	durableSequence   atomic.Uint64
+	// cursorChanged wakes commitCursor.
+	cursorChanged signal
+
+	// These belong to the sender.
+	sentSequence    uint64
+	hasSentCaughtUp bool
+}
+
+func (s *server) ConsumeStream(
+	ctx context.Context, stream *connect.BidiStream[furrowv1.ConsumeStreamRequest, furrowv1.ConsumeStreamResponse],
+) error {
+	first, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	if err := authorizeConsumer(ctx, first.GetConsumer()); err != nil {
+		return err
+	}
+	pipeline, err := s.findPipelineByID(ctx, ident.PipelineID(first.GetTask().GetPipelineId()))
+	if err != nil {
+		return err
+	}
+	task, err := findOutputTask(pipeline, first.GetTask().GetStage(), first.GetTask().GetPartition(), first.GetDeadLetters())
+	if err != nil {
+		return err
+	}
+	c := &consumeSession{
+		session: s.newSession(ctx, task, s.node.Gateway.SelectConsumerNodes), consumer: first.GetConsumer(),
+		output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(),
+	}
+	c.results = s.subscribe(task, c.output, c.consumer, first.AfterSequence, c.changed, c.fail)
+	defer c.results.unsubscribe()
+	go c.commitCursor()
+	return serveStream(c.session, stream, c, first)
+}
+
+func (c *consumeSession) handleRequest(request *furrowv1.ConsumeStreamRequest) error {
+	if request.GetCreditBytes() > 0 {
+		c.creditBytes.Add(int64(request.GetCreditBytes()))
+		c.changed.notify()
+	}
+	if request.GetAcknowledgeSequence() > c.requestedSequence.Load() {
+		c.requestedSequence.Store(request.GetAcknowledgeSequence())
+		c.cursorChanged.notify()
+	}
+	return nil
+}
+
+// commitCursor has one acknowledgement outstanding at a time. Those that arrive meanwhile merge into the next.
+func (c *consumeSession) commitCursor() {
+	for {
+		select {
+		case <-c.cursorChanged:
+		case <-c.ctx.Done():
+			return
+		}
+		sequence := c.requestedSequence.Load()
+		err := c.awaitCompletion(c.ctx, func(done func(error)) func() {
+			return c.node.Gateway.Acknowledge(c.task, c.output, c.consumer, sequence, done)
+		})
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		c.durableSequence.Store(sequence)
+		c.changed.notify()
+	}
+}
+
+func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1.ConsumeStreamResponse, isEmpty bool) {
+	response = &furrowv1.ConsumeStreamResponse{Route: route}
+	var takenBytes int
+	response.Results, takenBytes = c.results.takeResults(math.MaxInt, int(min(c.creditBytes.Load(), maxStreamResponseBytes)))
+	if takenBytes > 0 {
+		c.creditBytes.Add(-int64(takenBytes))
+		c.changed.notify() // More results may be queued.
+	}
+	if !c.hasSentCaughtUp && c.results.hasCaughtUp() {
+		response.HasCaughtUp, c.hasSentCaughtUp = true, true
+	}
+	if durable := c.durableSequence.Load(); durable > c.sentSequence {
+		response.AcknowledgedSequence, c.sentSequence = durable, durable
+	}
+	return response, takenBytes == 0 && !response.GetHasCaughtUp() && response.GetAcknowledgedSequence() == 0
+}
+
+func (c *consumeSession) isSettled() bool { return c.sentSequence >= c.requestedSequence.Load() }

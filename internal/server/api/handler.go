@@ -1,0 +1,86 @@
+// Package api serves a node's network API.
+//
+// Handlers run on the goroutines of the HTTP server, and reach the node's state machines only through its event loop.
+// Decoding, validation and encoding stay off the loop. Records of the control state are immutable, so a handler may
+// keep those that it read there.
+package api
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+
+	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/node"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform/eventloop"
+	"furrow.example/furrow/internal/server/api/wire"
+	"furrow.example/furrow/internal/server/dashboard"
+	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
+)
+
+const (
+	metricsPath             = "/metrics"
+	maxOverviewRequestBytes = 4 << 10
+)
+
+// Config connects the API to a node.
+type Config struct {
+	Loop        *eventloop.Loop
+	Node        *node.Node
+	Credentials *pki.Credentials
+	Logger      *slog.Logger
+	Metrics     http.Handler
+}
+
+// server implements furrowv1connect.FurrowServiceHandler and ArtifactServiceHandler.
+type server struct {
+	loop   *eventloop.Loop
+	node   *node.Node
+	logger *slog.Logger
+
+	routePusher routePusher
+}
+
+// NewHandler returns the handler of the API, gRPC reflection, /metrics, /healthz and the dashboard. Only /healthz
+// and the dashboard's static files need no token.
+func NewHandler(config Config) http.Handler {
+	s := &server{loop: config.Loop, node: config.Node, logger: config.Logger, routePusher: routePusher{}}
+	s.loop.Post(func() {
+		s.node.Control.Watch(s.routePusher.handleControlChange)
+		s.node.Detector.Watch(s.routePusher.handleHealthChange)
+	})
+	authorizer := authorizer{tokens: newTokenVerifier(config), errorWriter: connect.NewErrorWriter()}
+	mux := http.NewServeMux()
+	handleProtected := func(pattern string, handler http.Handler) { mux.Handle(pattern, authorizer.wrapHandler(handler)) }
+
+	// Payloads are mostly compressed already, and gzip would limit a node's throughput.
+	handleProtected(furrowv1connect.NewFurrowServiceHandler(s, connect.WithCompression("gzip", nil, nil),
+		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
+	handleProtected(furrowv1connect.NewArtifactServiceHandler(s, connect.WithCompression("gzip", nil, nil),
+		connect.WithReadMaxBytes(maxArtifactRequestBytes), connect.WithInterceptors(errorEncoder{})))
+	// An overview is polled over the radio and is very repetitive, so it has a handler that allows gzip.
+	handleProtected(furrowv1connect.FurrowServiceGetOverviewProcedure, connect.NewUnaryHandler(
+		furrowv1connect.FurrowServiceGetOverviewProcedure, s.GetOverview,
+		connect.WithReadMaxBytes(maxOverviewRequestBytes), connect.WithInterceptors(errorEncoder{})))
+	reflector := grpcreflect.NewStaticReflector(furrowv1connect.FurrowServiceName, furrowv1connect.ArtifactServiceName)
+	handleProtected(grpcreflect.NewHandlerV1(reflector))
+	handleProtected(grpcreflect.NewHandlerV1Alpha(reflector))
+	handleProtected("GET "+metricsPath, config.Metrics)
+	mux.HandleFunc("GET /healthz", s.serveHealth)
+	dashboard.RegisterRoutes(mux)
+	return mux
+}
+
+// serveHealth answers 200 if the event loop runs and the node is a member.
+func (s *server) serveHealth(writer http.ResponseWriter, request *http.Request) {
+	body, err := readState(request.Context(), s, func(*controlstate.State) (string, error) { return "ok", nil })
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintln(writer, body)
+}

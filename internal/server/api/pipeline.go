@@ -1,0 +1,202 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+func (s *server) SubmitPipeline(
+	ctx context.Context, request *connect.Request[furrowv1.SubmitPipelineRequest],
+) (*connect.Response[furrowv1.Pipeline], error) {
+	definition, err := decodeDefinition(request.Msg.GetSpec(), request.Msg.GetYaml())
+	if err != nil {
+		return nil, err
+	}
+	if err := s.replicateArtifacts(ctx, definition); err != nil {
+		return respondToMutation[furrowv1.Pipeline](nil, err)
+	}
+	requestID := hashRequestID("submit", request.Msg.GetRequestId())
+	id := ident.NewPipelineID(requestID)
+	result := s.submitOperation(ctx, requestID, controlstate.CreatePipeline{ID: id, Spec: definition})
+	if result != nil && errcode.Of(result) != errcode.AlreadyExists {
+		return nil, result
+	}
+
+	// The control state forgets request ids, but the pipeline's id identifies a retry of any age.
+	var pipeline *controlstate.Pipeline
+	if err := s.loop.Call(ctx, func() { pipeline, _ = s.node.Control.State().Pipeline(id) }); err != nil {
+		return nil, err
+	}
+	switch {
+	case pipeline == nil:
+		return nil, cmp.Or(result, errcode.New(errcode.Conflict,
+			"request_id %.200q created a pipeline that has since been deleted", request.Msg.GetRequestId()))
+	case pipeline.Spec.GetName() != definition.GetName(), pipeline.Revision == 1 && !proto.Equal(pipeline.Spec, definition):
+		return nil, errcode.New(errcode.Conflict,
+			"request_id %.200q created pipeline %q from another definition", request.Msg.GetRequestId(), pipeline.Spec.GetName())
+	}
+	return connect.NewResponse(describePipeline(pipeline)), nil
+}
+
+func (s *server) UpdatePipeline(
+	ctx context.Context, request *connect.Request[furrowv1.UpdatePipelineRequest],
+) (*connect.Response[furrowv1.Pipeline], error) {
+	return respondToMutation(s.updatePipeline(ctx, request.Msg))
+}
+
+func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePipelineRequest) (*furrowv1.Pipeline, error) {
+	definition, err := decodeDefinition(request.GetSpec(), request.GetYaml())
+	if err != nil {
+		return nil, err
+	}
+	current, err := s.findPipeline(ctx, definition.GetName())
+	if err != nil {
+		return nil, err
+	}
+	if request.GetId() != 0 && request.GetId() != uint64(current.ID) {
+		return nil, errcode.New(errcode.Conflict, "pipeline %q has id %d, expected %d", definition.GetName(), current.ID, request.GetId())
+	}
+	explainState := func(stageIndex int) (string, error) { return s.explainStageState(ctx, current, stageIndex) }
+	if err := spec.CheckUpdate(current.Spec, definition, explainState); err != nil {
+		return nil, err
+	}
+	if err := s.replicateArtifacts(ctx, definition); err != nil {
+		return nil, err
+	}
+	update := controlstate.UpdatePipeline{ID: current.ID, Revision: cmp.Or(request.GetRevision(), current.Revision), Spec: definition}
+	if err := s.submitOperation(ctx, hashRequestID("update "+definition.GetName(), request.GetRequestId()), update); err != nil {
+		return nil, err
+	}
+	updated := describePipeline(current)
+	updated.Revision, updated.Spec = update.Revision+1, definition
+	return updated, nil
+}
+
+// decodeDefinition returns the validated definition of a request.
+func decodeDefinition(definition *furrowv1.PipelineSpec, yaml string) (*furrowv1.PipelineSpec, error) {
+	if (definition == nil) == (yaml == "") {
+		return nil, errcode.New(errcode.InvalidArgument, "exactly one of spec and yaml must be set")
+	}
+	if definition == nil {
+		file, err := spec.Parse([]byte(yaml))
+		if err != nil {
+			return nil, err
+		}
+		if len(file.ArtifactPaths) > 0 {
+			return nil, errcode.New(errcode.InvalidSpec,
+				"yaml names the artifact paths %q, which a node cannot read; call UploadArtifact and write sha256:HASH", file.ArtifactPaths)
+		}
+		definition = file.Pipeline
+	}
+	return definition, spec.Normalize(definition)
+}
+
+func describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pipeline {
+	return &furrowv1.Pipeline{
+		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Spec: pipeline.Spec,
+	}
+}
+
+func (s *server) GetPipeline(
+	ctx context.Context, request *connect.Request[furrowv1.GetPipelineRequest],
+) (*connect.Response[furrowv1.Pipeline], error) {
+	pipeline, err := s.findPipeline(ctx, request.Msg.GetName())
+	if err != nil {
+		return nil, err
+	}
+	response := describePipeline(pipeline)
+	if !hasRole(ctx, pki.RoleRead) {
+		// A publisher needs only the topology. Commands and settings may hold secrets.
+		response.Spec = &furrowv1.PipelineSpec{Name: pipeline.Spec.GetName()}
+		for _, stage := range pipeline.Spec.GetStages() {
+			response.Spec.Stages = append(response.Spec.Stages,
+				&furrowv1.StageSpec{Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism()})
+		}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *server) ListPipelines(
+	ctx context.Context, _ *connect.Request[furrowv1.ListPipelinesRequest],
+) (*connect.Response[furrowv1.ListPipelinesResponse], error) {
+	pipelines, err := readState(ctx, s, func(state *controlstate.State) ([]*controlstate.Pipeline, error) { return state.Pipelines(), nil })
+	response := &furrowv1.ListPipelinesResponse{}
+	for _, pipeline := range pipelines {
+		response.Pipelines = append(response.Pipelines, describePipeline(pipeline))
+	}
+	slices.SortFunc(response.Pipelines, func(a, b *furrowv1.Pipeline) int { return cmp.Compare(a.GetName(), b.GetName()) })
+	return buildResponse(response, err)
+}
+
+func (s *server) SetPipelinePaused(
+	ctx context.Context, request *connect.Request[furrowv1.SetPipelinePausedRequest],
+) (*connect.Response[furrowv1.SetPipelinePausedResponse], error) {
+	pipeline, err := s.findPipeline(ctx, request.Msg.GetName())
+	if err == nil {
+		operation := controlstate.SetPaused{ID: pipeline.ID, IsPaused: request.Msg.GetIsPaused()}
+		scope := fmt.Sprintf("set paused %s %t", request.Msg.GetName(), operation.IsPaused)
+		err = s.submitOperation(ctx, hashRequestID(scope, request.Msg.GetRequestId()), operation)
+	}
+	return respondToMutation(&furrowv1.SetPipelinePausedResponse{}, err)
+}
+
+func (s *server) DeletePipeline(
+	ctx context.Context, request *connect.Request[furrowv1.DeletePipelineRequest],
+) (*connect.Response[furrowv1.DeletePipelineResponse], error) {
+	return respondToMutation(&furrowv1.DeletePipelineResponse{}, s.deletePipeline(ctx, request.Msg))
+}
+
+func (s *server) deletePipeline(ctx context.Context, request *furrowv1.DeletePipelineRequest) error {
+	id := ident.PipelineID(request.GetId())
+	requestID := hashRequestID(fmt.Sprintf("delete %s %d", request.GetName(), id), request.GetRequestId())
+	if id == 0 {
+		pipeline, err := s.findPipeline(ctx, request.GetName())
+		if err != nil {
+			return err
+		}
+		id = pipeline.ID
+	}
+	if err := s.submitOperation(ctx, requestID, controlstate.DeletePipeline{ID: id}); errcode.Of(err) != errcode.NotFound {
+		return err
+	}
+	return nil
+}
+
+func (s *server) MoveTask(
+	ctx context.Context, request *connect.Request[furrowv1.MoveTaskRequest],
+) (*connect.Response[furrowv1.MoveTaskResponse], error) {
+	return respondToMutation(&furrowv1.MoveTaskResponse{}, s.moveTask(ctx, request.Msg))
+}
+
+func (s *server) moveTask(ctx context.Context, request *furrowv1.MoveTaskRequest) error {
+	pipeline, err := s.findPipeline(ctx, request.GetPipeline())
+	if err != nil {
+		return err
+	}
+	task, err := findTask(pipeline, request.GetStage(), request.GetPartition())
+	if err != nil {
+		return err
+	}
+	readinessTimeout := time.Duration(math.MaxInt64)
+	if deadline, found := ctx.Deadline(); found {
+		readinessTimeout = time.Until(deadline) * 3 / 4 // The rest is for the assignment.
+	}
+	return s.awaitCompletion(ctx, func(done func(error)) func() {
+		s.node.Scheduler.Move(task, request.GetNode(), readinessTimeout, done)
+		return nil
+	})
+}

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/server/api/wire"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const (
+	// publishWindowBytes bounds a stream's uncommitted requests. Beyond it the node stops reading.
+	publishWindowBytes   = 16 << 20
+	messageOverheadBytes = 64
+)
+
+type publishSession struct {
+	*session
+	producer string
+	window   *semaphore.Weighted
+
+	receivedSequence  atomic.Uint64
+	committedSequence atomic.Uint64
+	// sentSequence belongs to the sender.
+	sentSequence uint64
+	// cancels belongs to the event loop, and is nil once the stream has ended.
+	cancels map[*furrowv1.PublishStreamRequest]func()
+}
+
+func (s *server) PublishStream(
+	ctx context.Context, stream *connect.BidiStream[furrowv1.PublishStreamRequest, furrowv1.PublishStreamResponse],
+) error {
+	first, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	if err := wire.ValidateName("producer", first.GetProducer()); err != nil {
+		return err
+	}
+	pipeline, err := s.findPipelineByID(ctx, ident.PipelineID(first.GetTask().GetPipelineId()))
+	if err != nil {
+		return err
+	}
+	task, err := findTask(pipeline, first.GetTask().GetStage(), first.GetTask().GetPartition())
+	if err != nil {
+		return err
+	}
+	if _, err := wire.SelectSource(pipeline.Spec, first.GetTask().GetStage()); err != nil {
+		return err
+	}
+	p := &publishSession{
+		session:  s.newSession(ctx, task, s.node.Gateway.SelectProducerNodes),
+		producer: first.GetProducer(),
+		window:   semaphore.NewWeighted(publishWindowBytes),
+		cancels:  map[*furrowv1.PublishStreamRequest]func(){},
+	}
+	s.loop.Post(func() { s.routePusher.addTracker(p.routes) })
+	defer s.loop.Post(func() {
+		s.routePusher.removeTracker(p.routes)
+		p.cancelBatches()
+	})
+	return serveStream(p.session, stream, p, first)
+}
+
+func (p *publishSession) handleRequest(request *furrowv1.PublishStreamRequest) error {
+	firstSequence, previousHash := request.GetPrevious().GetSequence()+1, request.GetPrevious().GetHash()
+	messages, err := decodeMessages(firstSequence, request.GetMessages())
+	if len(messages) == 0 {
+		return err
+	}
+	windowBytes := int64(min(request.SizeVT()+len(messages)*messageOverheadBytes, publishWindowBytes))
+	if err := p.window.Acquire(p.ctx, windowBytes); err != nil {
+		return err
+	}
+	lastSequence := firstSequence + uint64(len(messages)) - 1
+	p.receivedSequence.Store(max(p.receivedSequence.Load(), lastSequence))
+	p.loop.Post(func() {
+		if p.cancels == nil {
+			return
+		}
+		p.cancels[request] = p.node.Gateway.Publish(p.task, p.producer, firstSequence, &previousHash, messages, func(err error) {
+			delete(p.cancels, request)
+			p.window.Release(windowBytes)
+			p.finishBatch(lastSequence, err)
+		})
+	})
+	return nil
+}
+
+// finishBatch runs on the event loop. Acknowledgements are cumulative, so none may follow a failed batch.
+func (p *publishSession) finishBatch(lastSequence uint64, err error) {
+	if err != nil {
+		p.fail(err)
+	} else if p.ctx.Err() == nil {
+		p.committedSequence.Store(max(p.committedSequence.Load(), lastSequence))
+		p.changed.notify()
+	}
+}
+
+func (p *publishSession) cancelBatches() {
+	for _, cancel := range p.cancels {
+		cancel()
+	}
+	p.cancels = nil
+}
+
+func (p *publishSession) takeResponse(route *furrowv1.Route) (response *furrowv1.PublishStreamResponse, isEmpty bool) {
+	response = &furrowv1.PublishStreamResponse{Route: route}
+	if committed := p.committedSequence.Load(); committed > p.sentSequence {
+		response.AcknowledgedSequence, p.sentSequence = committed, committed
+	}
+	return response, response.GetAcknowledgedSequence() == 0
+}
+
+func (p *publishSession) isSettled() bool { return p.sentSequence >= p.receivedSequence.Load() }

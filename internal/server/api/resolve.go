@@ -1,0 +1,84 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+)
+
+// A pipeline that was just submitted through another node takes a few hops to reach this node's view.
+const (
+	disseminationTimeout      = 400 * time.Millisecond
+	disseminationPollInterval = 20 * time.Millisecond
+)
+
+// findPipeline returns the named pipeline. It allows this node's view disseminationTimeout to learn of it.
+func (s *server) findPipeline(ctx context.Context, name string) (*controlstate.Pipeline, error) {
+	for deadline := time.Now().Add(disseminationTimeout); ; time.Sleep(disseminationPollInterval) {
+		pipeline, err := readState(ctx, s, func(state *controlstate.State) (*controlstate.Pipeline, error) {
+			pipeline, found := state.PipelineByName(name)
+			if !found {
+				return nil, errcode.New(errcode.NotFound, "pipeline %.200q does not exist", name)
+			}
+			return pipeline, nil
+		})
+		if errcode.Of(err) != errcode.NotFound || time.Now().After(deadline) {
+			return pipeline, err
+		}
+	}
+}
+
+// findPipelineByID returns NOT_FOUND, which ends a client's stream permanently, only if consensus confirms the deletion.
+func (s *server) findPipelineByID(ctx context.Context, id ident.PipelineID) (*controlstate.Pipeline, error) {
+	pipeline, err := s.readPipeline(ctx, id)
+	if pipeline != nil || err != nil {
+		return pipeline, err
+	}
+	return nil, s.awaitCompletion(ctx, func(done func(error)) func() {
+		s.node.Control.ConfirmDeleted(id, func(isDeleted bool) {
+			if isDeleted {
+				done(errcode.New(errcode.NotFound, "pipeline with id %d was deleted", id))
+			} else {
+				done(errcode.New(errcode.Unavailable, "node %q does not know the pipeline with id %d", s.node.Env.Self.Name, id))
+			}
+		})
+		return nil
+	})
+}
+
+// readPipeline returns nil if the view has no such pipeline.
+func (s *server) readPipeline(ctx context.Context, id ident.PipelineID) (*controlstate.Pipeline, error) {
+	return readState(ctx, s, func(state *controlstate.State) (*controlstate.Pipeline, error) {
+		pipeline, _ := state.Pipeline(id)
+		return pipeline, nil
+	})
+}
+
+func findTask(pipeline *controlstate.Pipeline, stageName string, partition uint32) (ident.TaskID, error) {
+	stageIndex, found := spec.FindStage(pipeline.Spec, stageName)
+	if !found {
+		return 0, errcode.New(errcode.NotFound, "pipeline %q has no stage %.200q", pipeline.Spec.GetName(), stageName)
+	}
+	if parallelism := pipeline.Spec.GetStages()[stageIndex].GetParallelism(); partition >= parallelism {
+		return 0, errcode.New(errcode.NotFound, "stage %q has no partition %d: its parallelism is %d", stageName, partition, parallelism)
+	}
+	return ident.NewTaskID(pipeline.ID, stageIndex, int(partition)), nil
+}
+
+func listTasks(pipeline *controlstate.Pipeline, stageIndexes ...int) []ident.TaskID {
+	var tasks []ident.TaskID
+	for _, stageIndex := range stageIndexes {
+		for partition := range int(pipeline.Spec.GetStages()[stageIndex].GetParallelism()) {
+			tasks = append(tasks, ident.NewTaskID(pipeline.ID, stageIndex, partition))
+		}
+	}
+	return tasks
+}
+
+func getStageName(pipeline *controlstate.Pipeline, task ident.TaskID) string {
+	return pipeline.Spec.GetStages()[task.StageIndex()].GetName()
+}

@@ -1,0 +1,95 @@
+package api
+
+import (
+	"sync"
+	"unicode/utf8"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/platform/eventloop"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// resultQueue carries the results of one subscription from the event loop to a handler. It releases the
+// subscription's credit only when the handler takes a result, so the subscription's window bounds it.
+type resultQueue struct {
+	loop *eventloop.Loop
+	// subscription belongs to the event loop.
+	subscription *gateway.Subscription
+
+	mutex      sync.Mutex
+	results    []gateway.Result
+	hasStarted bool
+	// initialEnd is the last result that was committed when the subscription started, or 0 if it started at the end.
+	initialEnd    uint64
+	takenSequence uint64
+}
+
+// subscribe returns a queue that notifies changed at each delivery. The caller must call unsubscribe.
+func (s *server) subscribe(
+	task ident.TaskID, output gateway.Output, consumer string, afterSequence *uint64, changed signal, fail func(error),
+) *resultQueue {
+	q := &resultQueue{loop: s.loop}
+	s.loop.Post(func() {
+		q.subscription = s.node.Gateway.Consume(task, output, consumer, afterSequence,
+			func(results []gateway.Result, endSequence uint64, err error) {
+				if err != nil {
+					fail(err)
+					return
+				}
+				q.addResults(results, endSequence)
+				changed.notify()
+			})
+	})
+	return q
+}
+
+func (q *resultQueue) unsubscribe() { q.loop.Post(func() { q.subscription.Close() }) }
+
+func (q *resultQueue) addResults(results []gateway.Result, endSequence uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.hasStarted && len(results) > 0 {
+		q.initialEnd = endSequence
+	}
+	q.hasStarted = true
+	q.results = append(q.results, results...)
+}
+
+// takeResults removes results until it has maxCount of them, or their encoded size has reached maxBytes.
+func (q *resultQueue) takeResults(maxCount, maxBytes int) (taken []*furrowv1.Result, encodedBytes int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	creditBytes := 0
+	for _, result := range q.results {
+		if len(taken) >= maxCount || encodedBytes >= maxBytes {
+			break
+		}
+		encoded := encodeResult(result)
+		taken = append(taken, encoded)
+		encodedBytes += encoded.SizeVT()
+		creditBytes += result.Size()
+		q.takenSequence = result.Sequence
+	}
+	if len(taken) > 0 {
+		clear(q.results[:len(taken)])
+		q.results = q.results[len(taken):]
+		q.loop.Post(func() { q.subscription.Release(creditBytes) })
+	}
+	return taken, encodedBytes
+}
+
+// hasCaughtUp reports whether all results that were committed when the subscription started have been taken.
+func (q *resultQueue) hasCaughtUp() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.hasStarted && q.takenSequence >= q.initialEnd
+}
+
+func encodeResult(result gateway.Result) *furrowv1.Result {
+	encoded := &furrowv1.Result{Sequence: result.Sequence, Id: result.ID, Key: result.Key, Payload: result.Payload, Epoch: result.Epoch}
+	if !utf8.ValidString(result.Key) {
+		encoded.Key, encoded.BinaryKey = "", []byte(result.Key)
+	}
+	return encoded
+}

@@ -1,0 +1,123 @@
+package daemon
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"time"
+
+	"furrow.example/furrow/internal/platform/vfs"
+	"furrow.example/furrow/task"
+)
+
+// The defaults of Config.
+const (
+	DefaultListen    = ":7400"
+	DefaultAPI       = ":7401"
+	DefaultDiskLimit = int64(2 << 30)
+)
+
+// Config describes one node.
+type Config struct {
+	// DataDirectory holds everything that the node stores. It is created if it is missing.
+	DataDirectory string
+	// CredentialsPath is the file that "furrow node enroll" wrote.
+	CredentialsPath string
+	// Listen is the UDP address for other nodes, and Advertise the address under which they reach it.
+	Listen, Advertise string
+	// API is the TCP and UDP address for clients, and AdvertiseAPI the address under which they reach it.
+	API, AdvertiseAPI string
+	// Join lists the advertised addresses of any nodes of the cluster.
+	Join []string
+	// Zone names the nodes that tend to fail together.
+	Zone string
+	// Labels are matched against the constraints of stages.
+	Labels map[string]string
+	// DiskLimit bounds the size of DataDirectory, in bytes.
+	DiskLimit int64
+	// Handlers are the Go tasks that this node can run.
+	Handlers task.Registry
+	Logger   *slog.Logger
+	System   System
+}
+
+// System is the node's access to the operating system. Zero fields select the real one; the testbed wraps them to
+// inject faults.
+type System struct {
+	ListenPacket func(address string) (net.PacketConn, error)
+	FS           vfs.FS
+	WallTime     func() time.Time
+	// OnStart runs once, when all parts of the node are running.
+	OnStart func(*Daemon)
+}
+
+func (c *Config) applyDefaults() error {
+	if c.DataDirectory == "" || c.CredentialsPath == "" {
+		return errors.New("a node needs a data directory and a credentials file")
+	}
+	c.Listen = cmp.Or(c.Listen, DefaultListen)
+	c.API = cmp.Or(c.API, DefaultAPI)
+	c.DiskLimit = cmp.Or(c.DiskLimit, DefaultDiskLimit)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.System.ListenPacket == nil {
+		c.System.ListenPacket = func(address string) (net.PacketConn, error) { return net.ListenPacket("udp", address) }
+	}
+	if c.System.FS == nil {
+		c.System.FS = vfs.OS{}
+	}
+	if c.System.WallTime == nil {
+		c.System.WallTime = time.Now
+	}
+	for _, address := range append([]string{c.Advertise, c.AdvertiseAPI}, c.Join...) {
+		if _, _, err := net.SplitHostPort(address); address != "" && err != nil {
+			return fmt.Errorf("expected HOST:PORT: %w", err)
+		}
+	}
+	return nil
+}
+
+// deriveAdvertisedAddresses fills in the advertised addresses that are not set, from the addresses of the sockets.
+func (c *Config) deriveAdvertisedAddresses(nodeAddress, apiAddress net.Addr) (err error) {
+	if c.Advertise == "" {
+		if c.Advertise, err = replaceWildcard(nodeAddress, findOnlyInterfaceAddress); err != nil {
+			return err
+		}
+	}
+	if c.AdvertiseAPI == "" {
+		c.AdvertiseAPI, err = replaceWildcard(apiAddress, func() (string, error) {
+			host, _, err := net.SplitHostPort(c.Advertise)
+			return host, err
+		})
+	}
+	return err
+}
+
+func replaceWildcard(bound net.Addr, getHost func() (string, error)) (string, error) {
+	address, err := net.ResolveUDPAddr("udp", bound.String())
+	if err != nil || !address.IP.IsUnspecified() {
+		return bound.String(), err
+	}
+	host, err := getHost()
+	return net.JoinHostPort(host, strconv.Itoa(address.Port)), err
+}
+
+// findOnlyInterfaceAddress refuses to choose among several networks, because only one of them may be the mesh.
+func findOnlyInterfaceAddress() (string, error) {
+	addresses, err := net.InterfaceAddrs()
+	if err != nil {
+		return "", err
+	}
+	var candidates []string
+	for _, address := range addresses {
+		if network, ok := address.(*net.IPNet); ok && network.IP.IsGlobalUnicast() && network.IP.To4() != nil {
+			candidates = append(candidates, network.IP.String())
+		}
+	}
+	if len(candidates) != 1 {
+		return "", fmt.Errorf("set --advertise to the HOST:PORT at which other nodes reach this one; its IPv4 addresses are %v", candidates)
+	}
+	return candidates[0], nil
+}

@@ -1,0 +1,205 @@
+// Package daemon runs a node as a process: it gives the state machines a real event loop, WAL and transport, and
+// serves the API.
+package daemon
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/gofrs/flock"
+	"github.com/pbnjay/memory"
+	"golang.org/x/sync/errgroup"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/execution/sandbox"
+	"furrow.example/furrow/internal/execution/subprocess"
+	"furrow.example/furrow/internal/execution/tasklog"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/network/transport"
+	"furrow.example/furrow/internal/node"
+	"furrow.example/furrow/internal/node/controlplane/control"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/eventloop"
+	"furrow.example/furrow/internal/platform/wal"
+)
+
+// WALDirectoryName is the subdirectory of the data directory that holds the WAL.
+const WALDirectoryName = "wal"
+
+// The other entries of the data directory. None of them holds durable data.
+const (
+	artifactDirectoryName = "artifacts"
+	taskDirectoryName     = "tasks"
+	lockFileName          = "lock"
+)
+
+// Daemon is the parts of a running node.
+type Daemon struct {
+	Loop      *eventloop.Loop
+	Store     *wal.Store
+	Transport *transport.Transport
+	Node      *node.Node
+
+	config      Config
+	credentials *pki.Credentials
+	sockets     sockets
+	// resources are closed in reverse order.
+	resources []io.Closer
+}
+
+// Run runs a node until ctx ends or its disk fails.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.applyDefaults(); err != nil {
+		return err
+	}
+	d := &Daemon{config: config, Loop: eventloop.New(config.System.WallTime)}
+	defer func() { err = errors.Join(err, d.closeResources()) }()
+	for _, start := range []func() error{d.loadCredentials, d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
+		if err := start(); err != nil {
+			return err
+		}
+	}
+	startCollectorTuning() // The start reads every stored entry, which must not count as a busy period.
+	config.Logger.Info("node started", "member", d.Node.Env.Self.String(), "address", d.config.Advertise, "api", d.config.AdvertiseAPI)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.Store.Run(ctx) })
+	group.Go(func() error {
+		d.Loop.Run(ctx)
+		return nil
+	})
+	if config.System.OnStart != nil {
+		config.System.OnStart(d)
+	}
+	return group.Wait()
+}
+
+func (d *Daemon) closeResources() (err error) {
+	for _, resource := range slices.Backward(d.resources) {
+		err = errors.Join(err, ignoreClosed(resource.Close()))
+	}
+	return err
+}
+
+func (d *Daemon) loadCredentials() (err error) {
+	d.credentials, err = pki.LoadCredentials(d.config.CredentialsPath)
+	return err
+}
+
+func (d *Daemon) lockDataDirectory() error {
+	directory := d.config.DataDirectory
+	if err := checkNoForeignFiles(directory); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Join(directory, WALDirectoryName), 0o700); err != nil {
+		return err
+	}
+	lock := flock.New(filepath.Join(directory, lockFileName))
+	isLocked, err := lock.TryLock()
+	if err != nil {
+		return err
+	}
+	if !isLocked {
+		return fmt.Errorf("data directory %s is in use by another node process", directory)
+	}
+	d.resources = append(d.resources, lock)
+	fs := d.config.System.FS
+	return errors.Join(fs.SyncDirectory(directory), fs.SyncDirectory(filepath.Join(directory, "..")))
+}
+
+// checkNoForeignFiles refuses a directory that no node has used, if this node would delete files in it.
+func checkNoForeignFiles(directory string) error {
+	hasEntry := func(name string) bool {
+		_, err := os.Lstat(filepath.Join(directory, name))
+		return err == nil
+	}
+	for _, name := range []string{artifactDirectoryName, taskDirectoryName} {
+		if hasEntry(name) && !hasEntry(WALDirectoryName) && !hasEntry(lockFileName) {
+			return fmt.Errorf("data directory %s belongs to no node but contains %q, which a node would overwrite; use an empty directory", directory, name)
+		}
+	}
+	return nil
+}
+
+func (d *Daemon) openStore() (err error) {
+	d.Store, err = wal.Open(wal.Options{
+		FS:         d.config.System.FS,
+		Directory:  filepath.Join(d.config.DataDirectory, WALDirectoryName),
+		LimitBytes: d.config.DiskLimit,
+		Owner:      xxhash.Sum64String(d.credentials.Trust().ClusterID() + "/" + d.credentials.Name()),
+		Clock:      d.Loop,
+		Post:       d.Loop.Post,
+		Logger:     d.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	d.resources = append(d.resources, d.Store)
+	d.Store.Sync(func() {}) // Makes a new disk id durable.
+	return nil
+}
+
+func (d *Daemon) startNode() (err error) {
+	config := d.config
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
+	random := rand.New(rand.NewChaCha8(seed))
+	self := ident.Member{Name: d.credentials.Name(), Disk: d.Store.Disk(), Incarnation: random.Uint64()}
+
+	d.Transport, err = transport.New(transport.Config{
+		Self: self, Credentials: d.credentials, Conn: d.sockets.node, Post: d.Loop.Post, Logger: config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	d.resources = append(d.resources, d.Transport)
+
+	env := platform.Env{Self: self, Clock: d.Loop, Network: d.Transport, Store: d.Store, Random: random, Logger: config.Logger}
+	taskLogs := &tasklog.Store{}
+	subprocesses := subprocess.Config{Directory: filepath.Join(config.DataDirectory, taskDirectoryName), OpenOutput: taskLogs.OpenOutput}
+	artifacts, err := d.newArtifactCache()
+	if err != nil {
+		return err
+	}
+	subprocesses.PrepareArtifact, subprocesses.StartCommand = artifacts.PrepareDirectory, d.startTaskCommand
+	d.Node = node.New(env, node.Config{
+		Control: control.Config{JoinAddresses: config.Join, Node: controlstate.Node{
+			Member:      self,
+			Address:     config.Advertise,
+			APIAddress:  config.AdvertiseAPI,
+			Zone:        config.Zone,
+			Labels:      config.Labels,
+			CPU:         float64(runtime.NumCPU()),
+			MemoryBytes: int64(memory.TotalMemory()),
+			DiskLimit:   config.DiskLimit,
+			Handlers:    slices.Sorted(maps.Keys(config.Handlers)),
+		}},
+		Launcher: executor.NewLauncher(d.Loop.Post, subprocess.NewFactory(subprocesses, executor.NewInProcessFactory(config.Handlers))),
+	})
+	d.Node.Query.ReadLogs = taskLogs.ReadLogs
+	return nil
+}
+
+// startTaskCommand starts a task process that has no access to the node's credentials and WAL.
+func (d *Daemon) startTaskCommand(command *exec.Cmd) error {
+	mechanism, err := sandbox.StartCommand(command, []string{d.config.CredentialsPath, filepath.Join(d.config.DataDirectory, WALDirectoryName)})
+	if err == nil && mechanism == sandbox.MechanismNone {
+		d.config.Logger.Warn("task process can access the node's credentials or WAL; allow unprivileged user namespaces on Linux")
+	} else if err == nil {
+		d.config.Logger.Info("task process started", "isolation", mechanism)
+	}
+	return err
+}

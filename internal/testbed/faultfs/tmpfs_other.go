@@ -1,7 +1,0 @@
-//go:build !linux || !(amd64 || arm64)
-
-package faultfs
-
-import "furrow.example/furrow/internal/vfs"
-
-func optimizeForTmpfs(file vfs.File) vfs.File { return file }

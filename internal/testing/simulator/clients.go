@@ -1,0 +1,173 @@
+package simulator
+
+import (
+	"fmt"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/producerhash"
+	"furrow.example/furrow/internal/node"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+)
+
+const (
+	clientCheckInterval = 250 * time.Millisecond
+	// clientTimeout is how long a client waits for progress before it moves to another node.
+	clientTimeout = 2 * time.Second
+)
+
+// session is a client's use of one gateway node at a time.
+type session struct {
+	// LastError is the latest error that a gateway returned. The client retries after every error.
+	LastError error
+
+	cluster      *Cluster
+	node         *node.Node
+	generation   int
+	cancels      []func()
+	lastProgress time.Duration
+}
+
+// keepAttached calls attach with a new gateway whenever the current one has stopped or made no progress.
+func (s *session) keepAttached(attach func()) {
+	world := s.cluster.World
+	world.After(clientCheckInterval, func() { s.keepAttached(attach) })
+	if s.isAttached() && world.Now()-s.lastProgress < clientTimeout {
+		return
+	}
+	if s.isAttached() {
+		for _, cancel := range s.cancels {
+			cancel()
+		}
+	}
+	s.generation++
+	s.node, s.cancels, s.lastProgress = s.cluster.DrawActiveNode(), nil, world.Now()
+	if s.node != nil {
+		attach()
+	}
+}
+
+func (s *session) isAttached() bool { return s.cluster.isActive(s.node) }
+
+// Producer publishes to one task, and repeats unacknowledged messages through other nodes.
+type Producer struct {
+	session
+	// OnAcknowledged, if set, runs once for each message, in order.
+	OnAcknowledged func(gateway.Message)
+
+	task     ident.TaskID
+	name     string
+	messages []gateway.Message
+	// hashes[i] is the running hash before messages[i].
+	hashes            []uint64
+	acknowledgedCount int
+}
+
+// NewProducer returns a producer for a task of a stage without inputs.
+func (c *Cluster) NewProducer(task ident.TaskID, name string) *Producer {
+	producer := &Producer{session: session{cluster: c}, task: task, name: name, hashes: []uint64{0}}
+	producer.keepAttached(func() { producer.sendFrom(producer.acknowledgedCount) })
+	return producer
+}
+
+// Publish queues one message.
+func (p *Producer) Publish(key string, payload []byte) {
+	p.hashes = append(p.hashes, producerhash.Extend(p.hashes[len(p.messages)], key, payload))
+	p.messages = append(p.messages, gateway.Message{Key: key, Payload: payload})
+	if p.isAttached() {
+		p.sendFrom(len(p.messages) - 1)
+	}
+}
+
+// PendingCount returns the number of messages that have not been acknowledged.
+func (p *Producer) PendingCount() int { return len(p.messages) - p.acknowledgedCount }
+
+func (p *Producer) sendFrom(firstIndex int) {
+	for index := firstIndex; index < len(p.messages); index++ {
+		previousHash := p.hashes[index]
+		cancel := p.node.Gateway.Publish(p.task, p.name, uint64(index+1), &previousHash, p.messages[index:index+1], func(err error) {
+			if err != nil {
+				p.LastError = err
+				return
+			}
+			for ; p.acknowledgedCount <= index; p.acknowledgedCount++ {
+				p.lastProgress = p.cluster.World.Now()
+				if p.OnAcknowledged != nil {
+					p.OnAcknowledged(p.messages[p.acknowledgedCount])
+				}
+			}
+		})
+		p.cancels = append(p.cancels, cancel)
+	}
+}
+
+// Consumer reads and acknowledges the results of one task, and resumes through other nodes.
+type Consumer struct {
+	session
+	// Results holds everything that was delivered, in order.
+	Results []gateway.Result
+	// Violation is set when a subscription skips or repeats a sequence number.
+	Violation error
+	// IsStalled withholds acknowledgements, so that the task retains its results.
+	IsStalled bool
+
+	task              ident.TaskID
+	output            gateway.Output
+	name              string
+	acknowledgedCount int
+}
+
+// NewConsumer returns a consumer that starts at the task's first result.
+func (c *Cluster) NewConsumer(task ident.TaskID, output gateway.Output, name string) *Consumer {
+	consumer := &Consumer{session: session{cluster: c}, task: task, output: output, name: name}
+	consumer.keepAttached(consumer.subscribe)
+	return consumer
+}
+
+// ListPayloads returns the payloads of Results.
+func (c *Consumer) ListPayloads() (payloads []string) {
+	for _, result := range c.Results {
+		payloads = append(payloads, string(result.Payload))
+	}
+	return payloads
+}
+
+func (c *Consumer) subscribe() {
+	generation, afterSequence := c.generation, uint64(len(c.Results))
+	var subscription *gateway.Subscription
+	subscription = c.node.Gateway.Consume(c.task, c.output, c.name, &afterSequence, func(results []gateway.Result, _ uint64, err error) {
+		switch {
+		case generation != c.generation:
+			subscription.Close() // The node was paused when the client left it.
+		case err != nil:
+			c.LastError = err
+		case len(results) > 0:
+			c.receiveResults(subscription, results)
+		}
+	})
+	c.cancels = append(c.cancels, subscription.Close)
+	c.acknowledgeResults()
+}
+
+func (c *Consumer) receiveResults(subscription *gateway.Subscription, results []gateway.Result) {
+	for _, result := range results {
+		c.Results = append(c.Results, result)
+		if result.Sequence != uint64(len(c.Results)) && c.Violation == nil {
+			c.Violation = fmt.Errorf("P2: result %d of task %v has sequence number %d", len(c.Results), c.task, result.Sequence)
+		}
+		subscription.Release(result.Size())
+	}
+	c.lastProgress = c.cluster.World.Now()
+	c.acknowledgeResults()
+}
+
+func (c *Consumer) acknowledgeResults() {
+	if !c.IsStalled && c.acknowledgedCount < len(c.Results) {
+		count := len(c.Results)
+		c.cancels = append(c.cancels, c.node.Gateway.Acknowledge(c.task, c.output, c.name, uint64(count), func(err error) {
+			if err == nil {
+				c.acknowledgedCount = max(c.acknowledgedCount, count)
+			}
+		}))
+	}
+}

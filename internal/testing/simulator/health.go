@@ -1,0 +1,83 @@
+package simulator
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/scheduler"
+)
+
+// WaitUntilHealthy runs the world until the cluster can take any two further losses: every active node is a member,
+// all voters are active, and every task runs with three replicas and its witnesses.
+func (c *Cluster) WaitUntilHealthy() error { return c.WaitUntil(c.checkHealth) }
+
+func (c *Cluster) checkHealth() error {
+	active := c.ListActiveNodes()
+	state := active[0].Control.State()
+	for _, member := range active {
+		if self := member.Env.Self; !member.Control.IsMember() || !state.IsLive(self) {
+			return fmt.Errorf("node %v is not a member", self)
+		}
+		if epoch := member.Control.State().ConfigEpoch(); epoch != state.ConfigEpoch() {
+			return fmt.Errorf("node %v is in configuration %d, and %v in %d", member.Env.Self, epoch, active[0].Env.Self, state.ConfigEpoch())
+		}
+	}
+	voters := state.Voters()
+	if minimum := min(9, scheduler.CountVoters(len(active))); len(voters) < minimum {
+		return fmt.Errorf("voters are %v; expected at least %d", voters, minimum)
+	}
+	for _, voter := range voters {
+		if !c.isActiveMember(voter) || !c.nodes[voter.Name].Control.IsVoter() {
+			return fmt.Errorf("voter %v of %v does not vote", voter, voters)
+		}
+	}
+	for _, pipeline := range state.Pipelines() {
+		for _, record := range state.TasksOfPipeline(pipeline.ID) {
+			if err := c.checkTaskHealth(record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) checkTaskHealth(record *controlstate.Task) error {
+	if status := c.GetTaskStatus(record.ID); status.State != "running" || status.IsUnderReplicated {
+		return fmt.Errorf("task %+v has status %+v", record, status)
+	}
+	if c.countInactive(record.Witnesses.Members) > 1 {
+		return fmt.Errorf("task %+v has lost two witnesses", record)
+	}
+	return nil
+}
+
+func (c *Cluster) countInactive(members []ident.Member) (count int) {
+	for _, member := range members {
+		if !c.isActiveMember(member) {
+			count++
+		}
+	}
+	return count
+}
+
+// isShrunkQuorumDestroyed reports whether absent nodes have made the cluster shrink below initialVoterCount, and lost
+// disks leave those voters without a possible quorum. The initial voters must survive their fault budget unattended.
+func (c *Cluster) isShrunkQuorumDestroyed(initialVoterCount int) bool {
+	voters := slices.MaxFunc(c.ListActiveNodes(), func(a, b *node.Node) int {
+		return cmp.Compare(a.Control.State().ConfigEpoch(), b.Control.State().ConfigEpoch())
+	}).Control.State().Voters()
+	if len(voters) >= initialVoterCount {
+		return false
+	}
+	diskCount, majority := 0, len(voters)/2+1
+	for _, voter := range voters {
+		if current := c.nodes[voter.Name]; c.isActive(current) && current.Env.Self.HasSameDisk(voter) {
+			diskCount++
+		}
+	}
+	return len(voters)-c.countInactive(voters) < majority && diskCount < min(len(voters), majority+2)
+}

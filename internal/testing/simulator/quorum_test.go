@@ -1,0 +1,117 @@
+package simulator_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/node/controlplane/control"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
+)
+
+func TestRunningTasksReplaceFollowersWithoutAQuorum(t *testing.T) {
+	c := startChain(t, 1, 24)
+	owners := []string{c.getOwner(c.source), c.getOwner(c.sink)}
+	voters := listNames(c.Node(owners[0]).Control.State().Voters())
+	follower := excludeNames(c.GetTaskStatus(c.source).Replicas, owners...)[0]
+	c.crashNodes(append(excludeNames(voters, owners...)[:len(voters)/2+1], follower)...)
+
+	_, err := c.Submit(formatChain("refused"))
+	require.Equal(t, errcode.NoQuorum, errcode.Of(err))
+	c.requireDelivery()
+	require.NotContains(t, c.GetTaskStatus(c.source).Replicas, follower)
+
+	c.startNodes(c.listNodes()...)
+	require.NoError(t, c.WaitUntilHealthy())
+	c.requireDelivery()
+	require.Len(t, c.DrawActiveNode().Control.State().Pipelines(), 1)
+}
+
+func (c *chain) forceRecovery() (possibleLosses string) {
+	require.NoError(c.t, c.Await(func(done func(error)) {
+		c.DrawActiveNode().Control.ForceRecovery(false, func(report control.RecoveryReport, err error) {
+			possibleLosses = strings.Join(report.PossibleLosses, "\n")
+			done(err)
+		})
+	}))
+	return possibleLosses
+}
+
+// listExpendable returns names without one follower of each task.
+func (c *chain) listExpendable(names []string) []string {
+	return excludeNames(names, c.GetTaskStatus(c.source).Replicas[2], c.GetTaskStatus(c.sink).Replicas[2])
+}
+
+func TestForcedRecoveryResumesTasksWithoutAWitnessMajority(t *testing.T) {
+	for seed := range uint64(6) {
+		c := startChain(t, seed, 9)
+		c.publish(5, 0)
+		lost := c.listExpendable(c.listNodes())[:5+seed%2]
+		c.crashNodes(lost...)
+		if survivors := excludeNames(c.listNodes(), lost...); seed >= 3 {
+			c.crashNodes(survivors...)
+			c.startNodes(survivors...)
+		}
+		require.Contains(t, c.forceRecovery(), "chain/source/0, chain/sink/0")
+		c.requireDelivery()
+
+		c.startNodes(lost...)
+		require.NoError(t, c.WaitUntilHealthy())
+		c.requireDelivery()
+	}
+}
+
+func TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas(t *testing.T) {
+	c := startChain(t, 1, 9)
+	previous := c.GetTaskStatus(c.source).Replicas
+	c.crashNodes(previous[1])
+	survivors := append([]string{previous[0], previous[2]}, excludeNames(c.listNodes(), previous...)[0])
+	c.World.Intercept = func(packet sim.Packet) bool {
+		var batch replogpb.Batch
+		if packet.Service != platform.ServiceLog || batch.UnmarshalVT(packet.Payload) != nil {
+			return packet.Service != platform.ServiceRelay
+		}
+		// The survivors become the replicas, and only the others store the manifest that says so.
+		return !slices.ContainsFunc(batch.Messages, func(message *replogpb.Message) bool {
+			isSurvivor := slices.Contains(survivors, packet.To)
+			return message.Task == uint64(c.source) && (isSurvivor && message.GetStoreManifest() != nil || !isSurvivor && message.GetWrite() != nil)
+		})
+	}
+	c.requireDelivery()
+	c.crashNodes(excludeNames(c.listNodes(), survivors...)...)
+	c.World.RunFor(time.Second)
+	c.forceRecovery()
+	c.World.Intercept = nil
+	c.waitUntil("the source runs", func() bool { return c.GetTaskStatus(c.source).State == runner.StateRunning })
+	require.EqualValues(t, len(c.published), c.GetTaskStatus(c.source).InputCount)
+}
+
+func TestForcedRecoveryWithAQuorumResumesATaskThatLostItsWitnesses(t *testing.T) {
+	c := startChain(t, 1, 24)
+	voters := listNames(c.DrawActiveNode().Control.State().Voters())
+	witnesses := c.listExpendable(listNames(c.GetTask(c.source).Witnesses.Members))
+	learners := excludeNames(witnesses, voters...)
+	c.crashNodes(append(slices.Concat(learners, excludeNames(witnesses, learners...))[:6], c.getOwner(c.source))...)
+	c.waitUntil("the task is unavailable", func() bool { return c.GetTaskStatus(c.source).State == runner.StateDataUnavailable })
+	require.Contains(t, c.forceRecovery(), "chain/source/0")
+	c.requireDelivery()
+}
+
+func TestForcedRecoveryNeverRestartsALostLogEmpty(t *testing.T) {
+	c := startChain(t, 1, 9)
+	replicas := c.GetTaskStatus(c.source).Replicas
+	c.crashNodes(append(excludeNames(c.listNodes(), replicas...)[:2], replicas...)...)
+	c.forceRecovery()
+	c.World.RunFor(20 * time.Second)
+	require.Equal(t, runner.StateDataUnavailable, c.GetTaskStatus(c.source).State)
+
+	c.startNodes(c.listNodes()...)
+	c.requireDelivery()
+}

@@ -1,0 +1,82 @@
+package simulator_test
+
+import (
+	"cmp"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"furrow.example/furrow/internal/testing/simulator"
+)
+
+const defaultSeedCount = 100
+
+// A trial allocates much and retains little, so frequent collections would take a large share of its time.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	m.Run()
+}
+
+func readEnvironmentNumber(t *testing.T, name string, defaultValue int) uint64 {
+	number, err := strconv.ParseUint(cmp.Or(os.Getenv(name), strconv.Itoa(defaultValue)), 10, 64)
+	require.NoError(t, err)
+	return number
+}
+
+// To see one seed's faults and logs: FURROW_SIM_LOG=1 FURROW_SIM_SEEDS=1 FURROW_SIM_FIRST_SEED=N go test -run RandomFaults -v.
+func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	firstSeed, seedCount := readEnvironmentNumber(t, "FURROW_SIM_FIRST_SEED", 1), readEnvironmentNumber(t, "FURROW_SIM_SEEDS", defaultSeedCount)
+	maxFailureCount := readEnvironmentNumber(t, "FURROW_SIM_MAX_FAILURES", 1000)
+	var failureCount atomic.Uint64
+	var mutex sync.Mutex
+	totals := map[string]int{}
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := firstSeed; seed < firstSeed+seedCount && failureCount.Load() < maxFailureCount; seed++ {
+		group.Go(func() error {
+			result := simulator.RunTrial(seed)
+			if result.Err != nil {
+				failureCount.Add(1)
+				t.Errorf("seed %d: %v", seed, result.Err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, count := range result.Counts {
+				totals[name] += count
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%10d %s", totals[name], name)
+	}
+	require.LessOrEqual(t, totals["rounds that needed a forced recovery"], 1+int(seedCount/100), "the voters shrink too early")
+	if seedCount >= defaultSeedCount {
+		for _, name := range []string{
+			"fault: stale disk", "fault: lost disk", "fault: fleet power loss", "checked acknowledgement", "probe answered ",
+			"probe answered NO_QUORUM", "task restored", "replicas changed", "voters changed", "route changed",
+			"fault at: voters changed", "fault at: checkpoint started", "fault at: log trimmed", "fault at: witness change started",
+			"operator: drain", "operator: pause", "operator: update", "explicit error: no quorum",
+			"fault: stale quorum", "fault: slow processors", "epaxos: FoundAccepted", "epaxos: Validations", "epaxos: RestartActivations",
+		} {
+			require.Positive(t, totals[name], name)
+		}
+	}
+}
+
+func TestSeedReproducesTheRun(t *testing.T) {
+	for seed := range uint64(5) {
+		require.Equal(t, simulator.RunTrial(seed), simulator.RunTrial(seed), "seed %d", seed)
+	}
+	require.NotEqual(t, simulator.RunTrial(0).Digest, simulator.RunTrial(1).Digest)
+}

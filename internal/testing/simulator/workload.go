@@ -1,0 +1,123 @@
+package simulator
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/task"
+)
+
+// drawPipelineFile returns a random graph of two to five stages: chains, fan-in and fan-out.
+func drawPipelineFile(random *rand.Rand) string {
+	var file strings.Builder
+	file.WriteString("name: trial\nstages:\n")
+	for index := range 2 + random.IntN(4) {
+		var inputs []string
+		for earlier := range index {
+			if isAdjacent := earlier == index-1; isAdjacent == (random.IntN(5) > 0) {
+				inputs = append(inputs, fmt.Sprint("s", earlier))
+			}
+		}
+		fmt.Fprintf(&file, "- {name: s%d, inputs: [%s], handler: %s, parallelism: %d, checkpoint: %s, standby: %t, config: {parameters: %d@0}}\n",
+			index, strings.Join(inputs, ", "), drawElement(random, "stateful", "stateful", "stateless"), drawElement(random, 1, 1, 2),
+			drawElement(random, "auto", "auto", "auto", "auto", "every_step"), random.IntN(4) == 0, drawElement(random, 0, 0, 100, 40_000))
+	}
+	return file.String()
+}
+
+// splitParameters parses a stage's only setting. The encoding of a map with several entries is not deterministic.
+func splitParameters(settings map[string]string) (stateBytes, revision string) {
+	stateBytes, revision, _ = strings.Cut(settings["parameters"], "@")
+	return stateBytes, revision
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+// workload provides handlers that record their steps in a history.
+type workload struct {
+	*history
+	// liveInstances holds, for each task, epoch and revision, the instance that has run steps outside replay.
+	liveInstances map[instanceKey]*tracedTask
+}
+
+type instanceKey struct {
+	task     ident.TaskID
+	epoch    uint64
+	revision string
+}
+
+func (w *workload) newRegistry() task.Registry {
+	return task.Registry{
+		"stateful": func(config task.Config) (task.Task, error) {
+			stateSize, _ := splitParameters(config.Settings)
+			stateBytes, err := strconv.Atoi(stateSize)
+			return &tracedTask{workload: w, config: config, isStateful: true, padding: make([]byte, stateBytes)}, err
+		},
+		"stateless": func(config task.Config) (task.Task, error) {
+			return task.Func((&tracedTask{workload: w, config: config}).Process), nil
+		},
+	}
+}
+
+// tracedTask emits one output for each input. Its state is a hash chain over its inputs and all determinants.
+type tracedTask struct {
+	*workload
+	config     task.Config
+	isStateful bool
+	isLive     bool
+	state      uint64
+	padding    []byte
+}
+
+func (t *tracedTask) Process(ctx task.Context, message task.Message) error {
+	stageIndex, _ := spec.FindStage(t.pipeline.Spec, t.config.Stage)
+	id := ident.NewTaskID(t.pipeline.ID, stageIndex, t.config.Partition)
+	current := &step{task: id, epoch: ctx.Epoch(), key: message.Key, input: t.acceptOutput(message.Payload), stateBefore: t.state}
+	if t.isStateful {
+		reading, _ := ctx.Record(func() ([]byte, error) { return []byte{byte(len(t.steps))}, nil })
+		t.state = t.state*1_000_003 + uint64(current.input.index) + ctx.Rand().Uint64() + uint64(ctx.Now().UnixNano()) + uint64(reading[0])
+	}
+	current.stateAfter = t.state
+
+	if ctx.IsReplay() {
+		t.checkNotLive("replayed a step")
+		ctx.Emit(message.Key, nil)
+		return nil
+	}
+	_, revision := splitParameters(t.config.Settings)
+	key := instanceKey{task: id, epoch: ctx.Epoch(), revision: revision}
+	if other := t.liveInstances[key]; other != nil && other != t {
+		t.reportViolation("P3: task %v was restarted within epoch %d", id, ctx.Epoch())
+	}
+	t.liveInstances[key], t.isLive = t, true
+	ctx.Emit(message.Key, t.addStep(current).encodePayload(len(message.Payload)))
+	return nil
+}
+
+func (t *tracedTask) checkNotLive(action string) {
+	if t.isLive {
+		t.reportViolation("P3: a running instance of stage %s %s", t.config.Stage, action)
+	}
+}
+
+func (t *tracedTask) Snapshot(w io.Writer) error {
+	_, err := w.Write(append(binary.BigEndian.AppendUint64(nil, t.state), t.padding...))
+	return err
+}
+
+func (t *tracedTask) Restore(r io.Reader) error {
+	t.checkNotLive("was restored")
+	if err := binary.Read(r, binary.BigEndian, &t.state); err != nil {
+		return err
+	}
+	_, err := io.ReadFull(r, t.padding)
+	return err
+}

@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"time"
+
+	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/testing/testbed/history"
+	"furrow.example/furrow/internal/testing/testbed/measure"
+	"furrow.example/furrow/internal/testing/testbed/radio"
+	"furrow.example/furrow/internal/testing/testbed/report"
+)
+
+// A pipeline that a quorum loss does not affect may deliver nothing for at most minMaxStall or maxStallRoundTrips
+// round trips, whichever is longer.
+const (
+	minMaxStall        = 5 * time.Second
+	maxStallRoundTrips = 125
+)
+
+// evaluation feeds the ordered history to the checker and to the measurements.
+type evaluation struct {
+	*session
+	clients *clientControl
+	checker *checker.Checker
+	meter   *measure.Meter
+	// position is the time up to which the history has been evaluated.
+	position time.Duration
+	// deliveryEnd is the time after which messages no longer count.
+	deliveryEnd     time.Duration
+	warmupEdgeBytes int64
+	resultCount     int
+}
+
+func newEvaluation(s *session, clients *clientControl) *evaluation {
+	roundTripTime := overrideRadio(radio.Conditions{}, s.scenario.Network).RoundTripTime
+	publishProbe := func(id checker.EndpointID) { clients.publishProbes([]checker.EndpointID{id}, s.now()) }
+	e := &evaluation{
+		session: s, clients: clients, deliveryEnd: never,
+		checker: checker.New(s.plan.Topology, max(minMaxStall, maxStallRoundTrips*roundTripTime)),
+	}
+	e.meter = measure.NewMeter(s.plan, roundTripTime, publishProbe, func(event *checker.DataDestroyed) {
+		e.checker.Observe(checker.Record{Time: e.position, Event: event})
+	})
+	return e
+}
+
+// advance evaluates the records whose order is final.
+func (e *evaluation) advance() {
+	knownCount := len(e.checker.Violations())
+	var records []checker.Record
+	records, e.position = e.merger.Release()
+	for _, record := range records {
+		if record.Time <= e.deliveryEnd || isClosingEvent(record.Event) {
+			e.observe(record)
+		}
+	}
+	for _, violation := range e.checker.Violations()[knownCount:] {
+		e.printProgress("violation of %s: %s", violation.Promise, violation.Detail)
+	}
+}
+
+// isClosingEvent reports whether event still counts after the end of delivery.
+func isClosingEvent(event any) bool {
+	switch event.(type) {
+	case *history.Usage, *checker.DiskUsed, *checker.Exited, *checker.Submitted, *checker.Listed, *checker.ProducerStopped,
+		*checker.TaskStopped, *checker.ControlStalled:
+		return true
+	}
+	return false
+}
+
+func (e *evaluation) observe(record checker.Record) {
+	e.checker.Observe(record)
+	e.meter.Observe(record)
+	switch event := record.Event.(type) {
+	case *measure.MeasurementStarted:
+		e.warmupEdgeBytes = e.checker.Coverage().EdgeBytes
+	case *checker.Published:
+		if event.Message.IsProbe {
+			e.clients.pendingProbeCount--
+		}
+	case *checker.Delivered:
+		e.resultCount++
+	}
+}
+
+func (e *evaluation) isComplete() bool {
+	return e.clients.pendingProbeCount == 0 && !e.meter.HasOpenSamples() && e.checker.IsComplete()
+}
+
+func (e *evaluation) finish(result *report.Report) {
+	result.Violations = append([]checker.Violation{}, e.checker.Finish()...)
+	result.Checked, result.BeyondPromises = e.checker.Coverage(), e.checker.ListExcesses()
+	result.Radio.Payload = result.Checked.EdgeBytes - e.warmupEdgeBytes
+	e.meter.Finish(result)
+}

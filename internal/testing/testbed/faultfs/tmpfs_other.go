@@ -1,0 +1,7 @@
+//go:build !linux || !(amd64 || arm64)
+
+package faultfs
+
+import "furrow.example/furrow/internal/platform/vfs"
+
+func optimizeForTmpfs(file vfs.File) vfs.File { return file }

@@ -1,0 +1,46 @@
+package measure
+
+import (
+	"time"
+
+	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/testing/testbed/history"
+	"furrow.example/furrow/internal/testing/testbed/report"
+)
+
+// timelineTracker summarizes each second from the start of warmup.
+type timelineTracker struct {
+	*run
+	seconds []report.Second
+	// current and latencies describe the second that ends at currentEnd.
+	current    report.Second
+	latencies  histogram
+	currentEnd time.Duration
+}
+
+func newTimelineTracker(shared *run) *timelineTracker { return &timelineTracker{run: shared} }
+
+func (t *timelineTracker) observe(record checker.Record) {
+	if t.start == never {
+		t.currentEnd = t.now + time.Second
+		return
+	}
+	for t.now >= t.currentEnd {
+		t.current.At, t.current.Latency = t.convertInstant(t.currentEnd), t.latencies.summarize()
+		t.seconds = append(t.seconds, t.current)
+		t.current, t.latencies, t.currentEnd = report.Second{}, histogram{}, t.currentEnd+time.Second
+	}
+	switch event := record.Event.(type) {
+	case *checker.Acknowledged:
+		t.current.Acknowledged++
+	case *checker.Delivered:
+		t.latencies.add(t.now - event.Message.ScheduledAt)
+	case *history.Usage:
+		t.current.DiskBytes = max(t.current.DiskBytes, event.DiskBytes)
+		t.current.RSSBytes = max(t.current.RSSBytes, event.RSSBytes)
+	case *history.HostUsage:
+		t.current.HostCPU = max(t.current.HostCPU, computeCPUShare(event))
+	}
+}
+
+func (t *timelineTracker) finish(result *report.Report) { result.Timeline = t.seconds }

@@ -1,0 +1,125 @@
+package nodeproc
+
+import (
+	"cmp"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/network/transport"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/testing/testbed/faultfs"
+	"furrow.example/furrow/internal/testing/testbed/history"
+	"furrow.example/furrow/internal/testing/testbed/radio"
+)
+
+const (
+	// apiPurpose is all packets to clients, and overheadPurpose what the packets to nodes hold besides messages:
+	// headers, acknowledgements, handshakes, retransmissions and redundant copies.
+	apiPurpose      = "api"
+	overheadPurpose = "transport_overhead"
+)
+
+// usageMeter records a node's history.Usage once a second, and at both ends of the measured period.
+type usageMeter struct {
+	recorder  *history.Ring
+	radio     *radio.Radio
+	disk      *faultfs.FS
+	diskLimit int64
+	transport atomic.Pointer[transport.Transport]
+	apiBytes  atomic.Int64
+
+	mutex      sync.Mutex
+	isMeasured bool
+	// recorded holds the totals at the previous record.
+	recorded history.Usage
+}
+
+func (m *usageMeter) recordPeriodically() {
+	for range time.Tick(statusInterval) {
+		m.mutex.Lock()
+		m.recordUsage()
+		m.mutex.Unlock()
+	}
+}
+
+func (m *usageMeter) setMeasured(isMeasured bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if isMeasured != m.isMeasured {
+		m.recordUsage()
+		m.isMeasured = isMeasured
+	}
+}
+
+func (m *usageMeter) recordUsage() {
+	totals := m.readTotals()
+	usage := history.Usage{
+		IsMeasured:      m.isMeasured,
+		CPUTime:         totals.CPUTime - m.recorded.CPUTime,
+		SentBytes:       map[string]int64{},
+		ControlMessages: totals.ControlMessages - m.recorded.ControlMessages,
+		FadeCount:       totals.FadeCount - m.recorded.FadeCount,
+		ReceivedBytes:   totals.ReceivedBytes - m.recorded.ReceivedBytes,
+		OverflowPackets: totals.OverflowPackets - m.recorded.OverflowPackets,
+		RingWaitTime:    m.recorder.TakeWaitTime(),
+	}
+	for purpose, total := range totals.SentBytes {
+		if increment := total - m.recorded.SentBytes[purpose]; increment != 0 {
+			usage.SentBytes[purpose] = increment
+		}
+	}
+	m.recorded = totals
+	diskUsed := checker.DiskUsed{LimitBytes: m.diskLimit}
+	usage.DiskBytes, diskUsed.Bytes = m.disk.GetUsage()
+	usage.RSSBytes, usage.PeakRSSBytes = readRSS()
+	m.recorder.Record(&usage)
+	m.recorder.Record(&diskUsed)
+}
+
+func (m *usageMeter) readTotals() history.Usage {
+	var messages transport.Stats
+	if started := m.transport.Load(); started != nil {
+		messages = started.Stats()
+	}
+	resources, link, apiBytes := readResourceUsage(), m.radio.Stats(), m.apiBytes.Load()
+	totals := history.Usage{
+		CPUTime:   time.Duration(resources.Utime.Nano() + resources.Stime.Nano()),
+		SentBytes: map[string]int64{apiPurpose: apiBytes, overheadPurpose: int64(link.SentBytes) - apiBytes},
+		FadeCount: int64(link.FadeCount), ReceivedBytes: int64(link.ReceivedBytes), OverflowPackets: int64(link.OverflowPackets),
+	}
+	for service, classes := range messages.Sent {
+		for class, counter := range classes {
+			purpose := cmp.Or(platform.ServiceNames[platform.Service(service)], "other")
+			if platform.Class(class) == platform.ClassBulk && counter.Bytes > 0 {
+				purpose += "_bulk"
+			}
+			totals.SentBytes[purpose] += int64(counter.Bytes)
+			totals.SentBytes[overheadPurpose] -= int64(counter.Bytes)
+		}
+	}
+	for _, service := range []platform.Service{platform.ServiceConsensus, platform.ServiceControl, platform.ServiceScheduler} {
+		totals.ControlMessages += int64(messages.SumService(service).Messages)
+	}
+	return totals
+}
+
+func readResourceUsage() (usage syscall.Rusage) {
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return usage
+}
+
+// countingConn counts the packets written to it, with their IPv4 and UDP headers.
+type countingConn struct {
+	net.PacketConn
+	sentBytes *atomic.Int64
+}
+
+func (c countingConn) WriteTo(payload []byte, address net.Addr) (int, error) {
+	const headerBytes = 28
+	c.sentBytes.Add(int64(len(payload) + headerBytes))
+	return c.PacketConn.WriteTo(payload, address)
+}

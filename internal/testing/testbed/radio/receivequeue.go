@@ -1,0 +1,124 @@
+package radio
+
+import (
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"furrow.example/furrow/internal/network/udpbatch"
+)
+
+// maxUnreadPackets corresponds to the receive buffer of a socket.
+const maxUnreadPackets = 2048
+
+// receiveQueue implements the reading half of net.PacketConn, and its deadlines.
+type receiveQueue struct {
+	mutex         sync.Mutex
+	changed       sync.Cond
+	packets       []*packet
+	deadline      time.Time
+	deadlineTimer *time.Timer
+	err           error
+	// lastSource saves an allocation for each further packet of a burst.
+	lastSource *net.UDPAddr
+	// borrowed holds the memory of batch, the last result of ReadPackets.
+	borrowed []*packet
+	batch    []udpbatch.Packet
+}
+
+func newReceiveQueue() *receiveQueue {
+	q := &receiveQueue{}
+	q.changed.L = &q.mutex
+	return q
+}
+
+// offer takes ownership of p, unless the queue is full or has failed.
+func (q *receiveQueue) offer(p *packet) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.err != nil || len(q.packets) >= maxUnreadPackets {
+		return false
+	}
+	q.packets = append(q.packets, p)
+	q.changed.Signal()
+	return true
+}
+
+// fail makes all reads return err.
+func (q *receiveQueue) fail(err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.err = err
+	q.changed.Broadcast()
+}
+
+// waitForPacket needs the mutex.
+func (q *receiveQueue) waitForPacket() error {
+	for ; q.err == nil; q.changed.Wait() {
+		if !q.deadline.IsZero() && !time.Now().Before(q.deadline) {
+			return os.ErrDeadlineExceeded
+		}
+		if len(q.packets) > 0 {
+			return nil
+		}
+	}
+	return q.err
+}
+
+func (q *receiveQueue) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if err := q.waitForPacket(); err != nil {
+		return 0, nil, err
+	}
+	next := q.packets[0]
+	defer next.release()
+	q.packets = slices.Delete(q.packets, 0, 1)
+	if q.lastSource.AddrPort() != next.source {
+		q.lastSource = net.UDPAddrFromAddrPort(next.source)
+	}
+	return copy(buffer, next.payload()), q.lastSource, nil
+}
+
+// ReadPackets implements udpbatch.Socket.
+func (q *receiveQueue) ReadPackets() ([]udpbatch.Packet, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if err := q.waitForPacket(); err != nil {
+		return nil, err
+	}
+	for _, p := range q.borrowed {
+		p.release()
+	}
+	clear(q.borrowed)
+	clear(q.batch)
+	q.borrowed, q.packets, q.batch = q.packets, q.borrowed[:0], q.batch[:0]
+	for _, p := range q.borrowed {
+		q.batch = append(q.batch, udpbatch.Packet{Data: p.payload(), Source: p.source})
+	}
+	return q.batch, nil
+}
+
+func (q *receiveQueue) SetReadDeadline(deadline time.Time) error {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.deadline = deadline
+	if q.deadlineTimer != nil {
+		q.deadlineTimer.Stop()
+	}
+	if !deadline.IsZero() {
+		q.deadlineTimer = time.AfterFunc(time.Until(deadline), func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.changed.Broadcast()
+		})
+	}
+	return nil
+}
+
+func (q *receiveQueue) SetDeadline(deadline time.Time) error { return q.SetReadDeadline(deadline) }
+
+// SetWriteDeadline has no effect, because writes do not block.
+func (q *receiveQueue) SetWriteDeadline(time.Time) error { return nil }

@@ -1,0 +1,43 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"furrow.example/furrow/internal/testing/testbed/history"
+	"furrow.example/furrow/internal/testing/testbed/workload"
+)
+
+// recordHostUsage records the CPU use of all programs on the machine, once a second. Without procfs it records nothing.
+func recordHostUsage(ctx context.Context, machine int, recorder workload.Recorder) {
+	previousBusy, previousTotal, err := readHostCPUTime()
+	for ticks := time.Tick(time.Second); err == nil; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		var busy, total time.Duration
+		if busy, total, err = readHostCPUTime(); err == nil {
+			recorder.Record(&history.HostUsage{
+				Machine: machine, BusyTime: busy - previousBusy, TotalTime: total - previousTotal,
+			})
+		}
+		previousBusy, previousTotal = busy, total
+	}
+}
+
+func readHostCPUTime() (busy, total time.Duration, err error) {
+	const tick = 10 * time.Millisecond // USER_HZ is 100 on all supported architectures.
+	content, err := os.ReadFile("/proc/stat")
+	if err != nil {
+		return 0, 0, err
+	}
+	var label string
+	var user, nice, system, idle, ioWait, interrupts, softInterrupts, stolen time.Duration
+	_, err = fmt.Sscan(string(content), &label, &user, &nice, &system, &idle, &ioWait, &interrupts, &softInterrupts, &stolen)
+	busy = (user + nice + system + interrupts + softInterrupts + stolen) * tick
+	return busy, busy + (idle+ioWait)*tick, err
+}

@@ -1,0 +1,149 @@
+package workload
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/testing/testbed/scenario"
+	"furrow.example/furrow/task"
+)
+
+const (
+	stageHandler = "testbed_stage"
+	idleHandler  = "testbed_idle"
+)
+
+// Recorder adds events to the history. When Record returns, the event survives the end of the process, and the
+// Recorder no longer refers to it. It is safe for concurrent use.
+type Recorder interface {
+	Record(event any)
+}
+
+// NewRegistry returns the handlers that the pipelines of a Plan name.
+func NewRegistry(recorder Recorder) task.Registry {
+	return task.Registry{
+		stageHandler: func(config task.Config) (task.Task, error) { return newStageTask(config, recorder) },
+		idleHandler:  task.Stateless(func(task.Context, task.Message) error { return nil }),
+	}
+}
+
+// stageTask is one instance of a workload task.
+type stageTask struct {
+	behavior behavior
+	recorder Recorder
+	id       checker.EndpointID
+	instance uint64
+	progress progress
+	// bulkState is a function of the hash chain. It is computed only for a snapshot, so that a step stays cheap and
+	// yet all of the state changes between checkpoints.
+	bulkState []byte
+	payload   []byte
+}
+
+// progress is the meaningful part of a task's state.
+type progress struct {
+	Position    checker.Position
+	OutputCount uint64
+}
+
+func newStageTask(config task.Config, recorder Recorder) (task.Task, error) {
+	t := &stageTask{recorder: recorder, instance: rand.Uint64()}
+	if err := json.Unmarshal([]byte(config.Settings[behaviorSetting]), &t.behavior); err != nil {
+		return nil, fmt.Errorf("decode setting %s: %w", behaviorSetting, err)
+	}
+	t.id = t.behavior.FirstTask + checker.EndpointID(config.Partition)
+	t.bulkState = make([]byte, t.behavior.StateBytes)
+	fillRandom(t.bulkState, 0) // Makes the state resident, as that of a real task is.
+	time.Sleep(t.behavior.StartupTime)
+	return t, nil
+}
+
+func (t *stageTask) Process(ctx task.Context, message task.Message) error {
+	receivedAt := time.Now()
+	inputHeader, input := decodePayload(message.Key, message.Payload)
+	previous := t.progress.Position
+	t.progress.Position = checker.Position{Step: previous.Step + 1, Chain: mixHashes(previous.Chain, input.Digest)}
+	stepped := checker.Stepped{
+		Task: t.id, Instance: t.instance, Epoch: ctx.Epoch(), IsReplay: ctx.IsReplay(),
+		Input: input, Position: t.progress.Position, PreviousChain: previous.Chain,
+	}
+	consumeCPU(t.behavior.CPUTime)
+	for index := range t.behavior.countOutputs(inputHeader) {
+		output := t.emitOutput(ctx, message, t.behavior.deriveHeader(inputHeader, index))
+		if !stepped.IsReplay {
+			stepped.Outputs = append(stepped.Outputs, output)
+		}
+	}
+	stepped.Elapsed = time.Since(receivedAt)
+	t.recorder.Record(&stepped)
+	return nil
+}
+
+func (t *stageTask) emitOutput(ctx task.Context, input task.Message, h header) checker.Message {
+	t.progress.OutputCount++
+	h.sender, h.sequence, h.epoch, h.chain = t.id, t.progress.OutputCount, ctx.Epoch(), t.progress.Position.Chain
+	size := max(len(input.Payload), MinPayloadBytes)
+	if t.behavior.OutputSize != (scenario.RandomSize{}) {
+		size = drawPayloadSize(t.behavior.OutputSize, h.lineage)
+	}
+	seed := h.lineage
+	if t.behavior.IsNondeterministic {
+		seed = rand.Uint64()
+	}
+	t.payload = slices.Grow(t.payload[:0], size)[:size]
+	output := encodePayload(t.payload, input.Key, h, seed)
+	ctx.Emit(input.Key, t.payload)
+	return output
+}
+
+// snapshotHeader precedes the bulk state in a snapshot.
+type snapshotHeader struct {
+	Progress progress
+	Checksum uint64
+}
+
+func (t *stageTask) computeChecksum() uint64 {
+	checksum := mixHashes(uint64(t.id), xxhash.Sum64(t.bulkState))
+	for _, field := range []uint64{t.progress.Position.Step, t.progress.Position.Chain, t.progress.OutputCount} {
+		checksum = mixHashes(checksum, field)
+	}
+	return checksum
+}
+
+func (t *stageTask) Snapshot(w io.Writer) error {
+	fillRandom(t.bulkState, t.progress.Position.Chain)
+	t.recorder.Record(&checker.Snapshotted{Task: t.id, Instance: t.instance, Step: t.progress.Position.Step})
+	if err := binary.Write(w, binary.LittleEndian, snapshotHeader{t.progress, t.computeChecksum()}); err != nil {
+		return err
+	}
+	_, err := w.Write(t.bulkState)
+	return err
+}
+
+func (t *stageTask) Restore(r io.Reader) error {
+	var restored snapshotHeader
+	headerErr := binary.Read(r, binary.LittleEndian, &restored)
+	_, stateErr := io.ReadFull(r, t.bulkState)
+	excessBytes, excessErr := io.Copy(io.Discard, r)
+	t.progress = restored.Progress
+	isDamaged := headerErr != nil || stateErr != nil || excessErr != nil || excessBytes > 0 ||
+		restored.Checksum != t.computeChecksum()
+	t.recorder.Record(&checker.Restored{Task: t.id, Instance: t.instance, Step: t.progress.Position.Step, IsDamaged: isDamaged})
+	if isDamaged {
+		return fmt.Errorf("snapshot at step %d has a wrong length or checksum", t.progress.Position.Step)
+	}
+	return nil
+}
+
+func (t *stageTask) Close() error {
+	t.recorder.Record(&checker.Closed{Instance: t.instance})
+	return nil
+}
