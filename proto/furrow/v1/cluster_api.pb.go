@@ -284,7 +284,7 @@ type ClusterStatus struct {
 	// The number of voters that the cluster aims for at its present size.
 	TargetVoterCount uint32 `protobuf:"varint,5,opt,name=target_voter_count,json=targetVoterCount,proto3" json:"target_voter_count,omitempty"`
 	NodeCount        uint32 `protobuf:"varint,6,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	// The members that are up or draining.
+	// The members that are up or draining, except for silent voters.
 	LiveNodeCount uint32 `protobuf:"varint,7,opt,name=live_node_count,json=liveNodeCount,proto3" json:"live_node_count,omitempty"`
 	PipelineCount uint32 `protobuf:"varint,8,opt,name=pipeline_count,json=pipelineCount,proto3" json:"pipeline_count,omitempty"`
 	TaskCount     uint32 `protobuf:"varint,9,opt,name=task_count,json=taskCount,proto3" json:"task_count,omitempty"`
@@ -292,15 +292,17 @@ type ClusterStatus struct {
 	WaitingTasks []*TaskStatus `protobuf:"bytes,10,rep,name=waiting_tasks,json=waitingTasks,proto3" json:"waiting_tasks,omitempty"`
 	// The tasks with data on fewer than three live nodes.
 	UnderReplicatedTasks []*TaskStatus `protobuf:"bytes,11,rep,name=under_replicated_tasks,json=underReplicatedTasks,proto3" json:"under_replicated_tasks,omitempty"`
-	// The voters that are down, removed or restarted, and not yet replaced.
+	// The voters that are silent, down, removed or restarted, and not yet replaced.
 	AbsentVoters  []string `protobuf:"bytes,12,rep,name=absent_voters,json=absentVoters,proto3" json:"absent_voters,omitempty"`
 	DrainingNodes []string `protobuf:"bytes,13,rep,name=draining_nodes,json=drainingNodes,proto3" json:"draining_nodes,omitempty"`
 	// The tasks that still have a replica on one of draining_nodes.
 	DrainingTasks []*TaskStatus `protobuf:"bytes,14,rep,name=draining_tasks,json=drainingTasks,proto3" json:"draining_tasks,omitempty"`
 	// Those of draining_nodes that a task still needs as a witness.
 	DrainingWitnesses []string `protobuf:"bytes,15,rep,name=draining_witnesses,json=drainingWitnesses,proto3" json:"draining_witnesses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Unless has_quorum, what the cluster waits for.
+	NoQuorumReason string `protobuf:"bytes,16,opt,name=no_quorum_reason,json=noQuorumReason,proto3" json:"no_quorum_reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -436,6 +438,13 @@ func (x *ClusterStatus) GetDrainingWitnesses() []string {
 		return x.DrainingWitnesses
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetNoQuorumReason() string {
+	if x != nil {
+		return x.NoQuorumReason
+	}
+	return ""
 }
 
 type RecoverClusterRequest struct {
@@ -662,7 +671,7 @@ func (x *ListNodesResponse) GetNodes() []*Node {
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// "up", "draining" or "down".
+	// "up", "draining", "down", or "silent" for a voter that is not yet down and did not report its disk use.
 	Status  string            `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Zone    string            `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Labels  map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1079,7 +1088,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
-	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xf4\x04\n" +
+	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\x9e\x05\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tis_member\x18\x02 \x01(\bR\bisMember\x12\x1d\n" +
@@ -1099,7 +1108,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\rabsent_voters\x18\f \x03(\tR\fabsentVoters\x12%\n" +
 	"\x0edraining_nodes\x18\r \x03(\tR\rdrainingNodes\x12<\n" +
 	"\x0edraining_tasks\x18\x0e \x03(\v2\x15.furrow.v1.TaskStatusR\rdrainingTasks\x12-\n" +
-	"\x12draining_witnesses\x18\x0f \x03(\tR\x11drainingWitnesses\"5\n" +
+	"\x12draining_witnesses\x18\x0f \x03(\tR\x11drainingWitnesses\x12(\n" +
+	"\x10no_quorum_reason\x18\x10 \x01(\tR\x0enoQuorumReason\"5\n" +
 	"\x15RecoverClusterRequest\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x01 \x01(\bR\bisDryRun\"\xfd\x01\n" +

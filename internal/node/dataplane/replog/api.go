@@ -7,7 +7,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
-	"furrow.example/furrow/internal/node/dataplane/diskmark"
+	"furrow.example/furrow/internal/node/controlplane/diskmark"
 )
 
 // MaxEntryBytes bounds the data of one entry.

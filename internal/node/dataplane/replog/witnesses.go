@@ -5,7 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/diskmark"
+	"furrow.example/furrow/internal/node/controlplane/diskmark"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/node/dataplane/replog/witness"

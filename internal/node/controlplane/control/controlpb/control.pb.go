@@ -1101,7 +1101,9 @@ type ProbeReply struct {
 	Target   string                 `protobuf:"bytes,2,opt,name=target,proto3" json:"target,omitempty"`
 	Position *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	// For a bootstrap probe, the one node that the sender currently permits to found a cluster.
-	Founder       string `protobuf:"bytes,4,opt,name=founder,proto3" json:"founder,omitempty"`
+	Founder string `protobuf:"bytes,4,opt,name=founder,proto3" json:"founder,omitempty"`
+	// For a bootstrap probe, the sender's own join addresses.
+	JoinAddresses []string `protobuf:"bytes,5,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1162,6 +1164,13 @@ func (x *ProbeReply) GetFounder() string {
 		return x.Founder
 	}
 	return ""
+}
+
+func (x *ProbeReply) GetJoinAddresses() []string {
+	if x != nil {
+		return x.JoinAddresses
+	}
+	return nil
 }
 
 type PollReply_Address struct {
@@ -1299,13 +1308,14 @@ const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\x06R\trequestId\x12!\n" +
-	"\fis_bootstrap\x18\x04 \x01(\bR\visBootstrap\"\x87\x01\n" +
+	"\fis_bootstrap\x18\x04 \x01(\bR\visBootstrap\"\xae\x01\n" +
 	"\n" +
 	"ProbeReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +
 	"\bposition\x18\x03 \x01(\v2\x1b.furrow.control.v1.PositionR\bposition\x12\x18\n" +
-	"\afounder\x18\x04 \x01(\tR\afounderBDZBfurrow.example/furrow/internal/node/controlplane/control/controlpbb\x06proto3"
+	"\afounder\x18\x04 \x01(\tR\afounder\x12%\n" +
+	"\x0ejoin_addresses\x18\x05 \x03(\tR\rjoinAddressesBDZBfurrow.example/furrow/internal/node/controlplane/control/controlpbb\x06proto3"
 
 var (
 	file_furrow_control_v1_control_proto_rawDescOnce sync.Once

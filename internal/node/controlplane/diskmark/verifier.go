@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/dataplane/diskmark/diskmarkpb"
+	"furrow.example/furrow/internal/node/controlplane/diskmark/diskmarkpb"
 	"furrow.example/furrow/internal/platform"
 )
 

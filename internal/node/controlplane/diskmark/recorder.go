@@ -8,7 +8,7 @@ import (
 	"furrow.example/furrow/internal/base/rendezvous"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/diskmark/diskmarkpb"
+	"furrow.example/furrow/internal/node/controlplane/diskmark/diskmarkpb"
 	"furrow.example/furrow/internal/platform"
 )
 

@@ -374,7 +374,7 @@ const file_furrow_diskmark_v1_diskmark_proto_rawDesc = "" +
 	"\x04disk\x18\x02 \x01(\x06R\x04disk\"p\n" +
 	"\x06Report\x12/\n" +
 	"\x05query\x18\x01 \x01(\v2\x19.furrow.diskmark.v1.QueryR\x05query\x125\n" +
-	"\ahistory\x18\x02 \x01(\v2\x1b.furrow.diskmark.v1.HistoryR\ahistoryBCZAfurrow.example/furrow/internal/node/dataplane/diskmark/diskmarkpbb\x06proto3"
+	"\ahistory\x18\x02 \x01(\v2\x1b.furrow.diskmark.v1.HistoryR\ahistoryBFZDfurrow.example/furrow/internal/node/controlplane/diskmark/diskmarkpbb\x06proto3"
 
 var (
 	file_furrow_diskmark_v1_diskmark_proto_rawDescOnce sync.Once
