@@ -68,7 +68,7 @@ func (c *connector) withDefinition(run func(context.Context, *invocation, *furro
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		for _, artifact := range artifacts {
-			if isTerminal(in.ErrOrStderr()) {
+			if isTerminal(getRawWriter(in.ErrOrStderr())) {
 				in.PrintErrf("Uploading %s (%s).\n", artifact.path, humanize.IBytes(uint64(len(artifact.content))))
 			}
 			hash, err := in.client.UploadArtifact(ctx, artifact.content)

@@ -24,7 +24,7 @@ func Main(handlers task.Registry, extraCommands ...*cobra.Command) int {
 	root := NewCommand(handlers)
 	root.AddCommand(extraCommands...)
 	if err := root.ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "furrow:", err)
+		root.PrintErrln("furrow:", err)
 		return 1
 	}
 	return 0
@@ -39,7 +39,8 @@ func NewCommand(handlers task.Registry) *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.SetOut(os.Stdout)
+	root.SetOut(escapingWriter{os.Stdout})
+	root.SetErr(escapingWriter{os.Stderr})
 	root.SetFlagErrorFunc(newUsageError)
 	connector := &connector{}
 	connector.registerFlags(root.PersistentFlags())

@@ -6,12 +6,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/iotest"
 
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/server/daemon"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
@@ -74,17 +72,6 @@ func TestInvalidAgentFlags(t *testing.T) {
 		_, err := parseAgentFlags(t, content)
 		require.ErrorContains(t, err, expected)
 	}
-}
-
-func TestReadLinesKeepsEveryByte(t *testing.T) {
-	var lines []string
-	collect := func(line []byte) error {
-		lines = append(lines, string(line))
-		return nil
-	}
-	require.NoError(t, readLines(iotest.OneByteReader(strings.NewReader("a\r\n\n\xff\nlast")), collect))
-	require.Equal(t, []string{"a\r", "", "\xff", "last"}, lines)
-	require.Equal(t, errcode.TooLarge, errcode.Of(readLines(strings.NewReader(strings.Repeat("x", 33<<20)), collect)))
 }
 
 func TestJSONOutputHasZeroValuesAndNumbers(t *testing.T) {

@@ -47,20 +47,23 @@ type resultPrinter struct {
 	outputDirectory string
 
 	consumer       *client.Consumer
+	rawOutput      io.Writer
+	isTerminal     bool
 	output         *bufio.Writer
 	unacknowledged []printedResult
 	unflushedCount int
 	printedBytes   int64
 }
 
-// resultRecord is the JSON form of a result. Exactly one of its last three fields is present.
+// resultRecord is the JSON form of a result. It has exactly one of the key fields, and one of the last three fields.
 type resultRecord struct {
 	Stage         string  `json:"stage"`
 	Partition     int     `json:"partition"`
 	Sequence      uint64  `json:"sequence"`
 	ID            string  `json:"id"`
 	Epoch         uint64  `json:"epoch"`
-	Key           string  `json:"key"`
+	Key           *string `json:"key,omitempty"`
+	KeyBase64     []byte  `json:"key_base64,omitempty"`
 	Payload       *string `json:"payload,omitempty"`
 	PayloadBase64 []byte  `json:"payload_base64,omitempty"`
 	Path          string  `json:"path,omitempty"`
@@ -90,7 +93,8 @@ func newConsumeCommand(connector *connector) *cobra.Command {
 }
 
 func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
-	p.invocation, p.config.Pipeline, p.output = in, in.arguments[0], bufio.NewWriterSize(in.OutOrStdout(), 64<<10)
+	p.invocation, p.config.Pipeline, p.rawOutput = in, in.arguments[0], getRawWriter(in.OutOrStdout())
+	p.output, p.isTerminal = bufio.NewWriterSize(p.rawOutput, 64<<10), isTerminal(p.rawOutput)
 	if !p.Flags().Changed("count") {
 		p.count, p.config.StopAtEnd = math.MaxUint64, !p.isFollowing
 	}
@@ -164,26 +168,34 @@ func (p *resultPrinter) receiveResult(ctx context.Context) (client.Result, error
 
 func (p *resultPrinter) printResult(result client.Result) (err error) {
 	line := result.Payload
-	record := resultRecord{
-		Stage: result.Stage, Partition: result.Partition, Sequence: result.Sequence, ID: result.ID, Epoch: result.Epoch, Key: result.Key,
-	}
+	record := resultRecord{Stage: result.Stage, Partition: result.Partition, Sequence: result.Sequence, ID: result.ID, Epoch: result.Epoch}
 	switch {
 	case p.outputDirectory != "":
 		record.Path = filepath.Join(p.outputDirectory, fmt.Sprintf("%s-%d-%012d", result.Stage, result.Partition, result.Sequence))
 		line, err = []byte(record.Path), writeResultFile(record.Path, result.Payload)
-	case p.isJSON && utf8.Valid(result.Payload):
-		record.Payload = new(string(result.Payload))
-	default:
-		record.PayloadBase64 = result.Payload
+	case p.isJSON:
+		record.Payload, record.PayloadBase64 = splitTextAndBinary(result.Payload)
 	}
 	if err == nil && p.isJSON {
+		record.Key, record.KeyBase64 = splitTextAndBinary([]byte(result.Key))
 		line, err = json.Marshal(record)
+	}
+	if p.isTerminal {
+		line = []byte(escapeControls(string(line)))
 	}
 	if err == nil {
 		_, err = fmt.Fprintf(p.output, "%s\n", line)
 		p.printedBytes += int64(len(line)) + 1
 	}
 	return err
+}
+
+// splitTextAndBinary returns content as text if a JSON string can hold it, and as binary otherwise.
+func splitTextAndBinary(content []byte) (text *string, binary []byte) {
+	if utf8.Valid(content) {
+		return new(string(content)), nil
+	}
+	return nil, content
 }
 
 func (p *resultPrinter) flushOutput() error {
@@ -194,7 +206,7 @@ func (p *resultPrinter) flushOutput() error {
 		p.unacknowledged = nil // Linux reports a write error to only one fsync, so a later success proves nothing.
 		return err
 	}
-	pipe := inspectPipe(p.OutOrStdout())
+	pipe := inspectPipe(p.rawOutput)
 	p.unflushedCount = 0
 	p.acknowledgeResults(p.printedBytes - pipe.unreadBytes)
 	if pipe.isClosed && len(p.unacknowledged) > 0 {

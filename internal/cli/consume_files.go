@@ -24,7 +24,7 @@ func (p *resultPrinter) syncOutput() error {
 	if p.outputDirectory != "" {
 		return vfs.OS{}.SyncDirectory(p.outputDirectory)
 	}
-	if file, isFile := p.OutOrStdout().(*os.File); isFile {
+	if file, isFile := p.rawOutput.(*os.File); isFile {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 			return file.Sync()
 		}

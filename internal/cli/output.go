@@ -71,7 +71,13 @@ func printTable[Item any](command *cobra.Command, header table.Row, items []Item
 	writer.SuppressTrailingSpaces()
 	writer.AppendHeader(header)
 	for _, item := range items {
-		writer.AppendRow(formatRow(item))
+		row := formatRow(item)
+		for index, cell := range row {
+			if text, isText := cell.(string); isText {
+				row[index] = escapeCell(text)
+			}
+		}
+		writer.AppendRow(row)
 	}
 	command.Println(writer.Render())
 }

@@ -19,10 +19,11 @@ func isTerminal(stream any) bool {
 // showProgress displays getCount on standard error, if that is a terminal, until stop is called. total is -1 if it is
 // unknown. A command that ends within progressInterval displays nothing.
 func (in *invocation) showProgress(description string, total int, getCount func() uint64) (stop func()) {
-	if !isTerminal(in.ErrOrStderr()) {
+	output := getRawWriter(in.ErrOrStderr())
+	if !isTerminal(output) {
 		return func() {}
 	}
-	bar := progressbar.NewOptions(total, progressbar.OptionSetWriter(in.ErrOrStderr()), progressbar.OptionSetDescription(description),
+	bar := progressbar.NewOptions(total, progressbar.OptionSetWriter(output), progressbar.OptionSetDescription(description),
 		progressbar.OptionShowCount(), progressbar.OptionSetSpinnerChangeInterval(0))
 	stopped := make(chan struct{})
 	var group sync.WaitGroup

@@ -1,12 +1,9 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -21,9 +18,8 @@ import (
 // publisher is one run of the publish command.
 type publisher struct {
 	*invocation
+	lineFormat
 	config        client.ProducerConfig
-	key           string
-	keySeparator  string
 	paths         []string
 	isKeyFileName bool
 
@@ -59,6 +55,7 @@ func newPublishCommand(connector *connector) *cobra.Command {
 	flags.StringVar(&p.config.Stage, "stage", "", "`NAME` of the source stage, if the pipeline has several")
 	flags.StringVar(&p.key, "key", "", "`KEY` of the messages")
 	flags.StringVar(&p.keySeparator, "key-separator", "", "split each line into key and payload at the first `SEPARATOR`")
+	flags.BoolVar(&p.isBinary, "binary", false, "keep the byte order marks and carriage returns of lines")
 	flags.StringArrayVar(&p.paths, "file", nil, "publish the content of `FILE` as one message; repeatable")
 	flags.BoolVar(&p.isKeyFileName, "key-from-name", false, "use the name of each --file, without its directory, as the key")
 	command.MarkFlagsMutuallyExclusive("file", "key-separator")
@@ -129,7 +126,7 @@ func (p *publisher) publishInput(ctx context.Context) error {
 		return p.waitWhileProgressing(ctx, func(ctx context.Context) error { return p.producer.Publish(ctx, message, p.onCompletion) })
 	}
 	if len(p.paths) == 0 {
-		return readLines(p.InOrStdin(), func(line []byte) error { return publish(p.parseLine(line)) })
+		return p.readMessages(p.InOrStdin(), publish)
 	}
 	for _, path := range p.paths {
 		content, err := readFile(p.Command, path, task.MaxMessageBytes)
@@ -145,35 +142,4 @@ func (p *publisher) publishInput(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (p *publisher) parseLine(line []byte) client.Message {
-	if key, payload, found := bytes.Cut(line, []byte(p.keySeparator)); found && p.keySeparator != "" {
-		return client.Message{Key: string(key), Payload: payload}
-	}
-	return client.Message{Key: p.key, Payload: line}
-}
-
-// readLines passes each line of input, without its line feed, to handleLine as soon as it arrives.
-func readLines(input io.Reader, handleLine func([]byte) error) error {
-	// A line may exceed the limit by this factor and still be refused with its exact size.
-	const maxLineBytes = 2 * task.MaxMessageBytes
-	scanner := bufio.NewScanner(input)
-	scanner.Buffer(make([]byte, 256<<10), maxLineBytes)
-	// Unlike bufio.ScanLines, this keeps a carriage return: payloads are not text.
-	scanner.Split(func(data []byte, atEOF bool) (advance int, line []byte, err error) {
-		if line, _, found := bytes.Cut(data, []byte("\n")); found || atEOF && len(data) > 0 {
-			return min(len(line)+1, len(data)), line, nil
-		}
-		return 0, nil, nil
-	})
-	for scanner.Scan() {
-		if err := handleLine(bytes.Clone(scanner.Bytes())); err != nil {
-			return err
-		}
-	}
-	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
-		return errcode.New(errcode.TooLarge, "a line has %d bytes or more; the limit is %d bytes (16 MiB)", maxLineBytes, task.MaxMessageBytes)
-	}
-	return scanner.Err()
 }

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"furrow.example/furrow/client"
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/task"
+)
+
+// maxLineBytes exceeds the limit of a message, so that most oversized lines are refused with their exact size.
+const maxLineBytes = 2 * task.MaxMessageBytes
+
+// lineFormat says how the publish command turns lines into messages.
+type lineFormat struct {
+	key          string
+	keySeparator string
+	// isBinary keeps byte order marks and carriage returns.
+	isBinary bool
+}
+
+// readMessages passes the message of each line of input to handleMessage as soon as it arrives.
+func (f lineFormat) readMessages(input io.Reader, handleMessage func(client.Message) error) error {
+	split := scanBinaryLine
+	if !f.isBinary {
+		var err error
+		if input, err = decodeText(input); err != nil {
+			return err
+		}
+		split = scanTextLine
+	}
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(make([]byte, 256<<10), maxLineBytes)
+	scanner.Split(split)
+	lineNumber := 1
+	for ; scanner.Scan(); lineNumber++ {
+		if len(scanner.Bytes()) == 0 && f.requiresSeparator() {
+			continue
+		}
+		message, err := f.parseLine(bytes.Clone(scanner.Bytes()))
+		if err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+		if err := handleMessage(message); err != nil {
+			return err
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return errcode.New(errcode.TooLarge, "line %d has %d bytes or more; the limit is %d bytes (16 MiB)",
+			lineNumber, maxLineBytes, task.MaxMessageBytes)
+	}
+	return scanner.Err()
+}
+
+func (f lineFormat) requiresSeparator() bool { return f.keySeparator != "" && f.key == "" }
+
+func (f lineFormat) parseLine(line []byte) (client.Message, error) {
+	if key, payload, found := bytes.Cut(line, []byte(f.keySeparator)); found && f.keySeparator != "" {
+		return client.Message{Key: string(key), Payload: payload}, nil
+	}
+	if f.requiresSeparator() {
+		return client.Message{}, errcode.New(errcode.InvalidArgument,
+			"%.60q does not contain the --key-separator %q; correct either, or give such lines a --key", line, f.keySeparator)
+	}
+	return client.Message{Key: f.key, Payload: line}, nil
+}
+
+// decodeText converts input that starts with a UTF-16 byte order mark to UTF-8. The decoder waits for three bytes,
+// which would delay a shorter first line of a live source, so other input bypasses it.
+func decodeText(input io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReader(input)
+	switch first, err := buffered.Peek(1); {
+	case errors.Is(err, io.EOF):
+		return bytes.NewReader(nil), nil // A terminal reports its end only once.
+	case err != nil || first[0] < 0xfe:
+		return buffered, err
+	default:
+		return transform.NewReader(buffered, unicode.BOMOverride(transform.Nop)), nil
+	}
+}
+
+// scanTextLine drops a byte order mark from every line, because the input may be a concatenation of files.
+func scanTextLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	text := bytes.TrimPrefix(data, []byte("\ufeff"))
+	if advance, line, err = bufio.ScanLines(text, atEOF); advance > 0 {
+		advance += len(data) - len(text)
+	}
+	return advance, line, err
+}
+
+func scanBinaryLine(data []byte, atEOF bool) (advance int, line []byte, err error) {
+	if line, _, found := bytes.Cut(data, []byte("\n")); found || atEOF && len(data) > 0 {
+		return min(len(line)+1, len(data)), line, nil
+	}
+	return 0, nil, nil
+}
