@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ func TestUserText(t *testing.T) {
 	t.Parallel()
 	startCluster(t, 3).runSubtests(map[string]func(*testing.T, *cluster){
 		"windows lines":      testWindowsLines,
+		"roles":              testTaskErrorsNeedTheReadRole,
 		"binary keys":        testBinaryKeys,
 		"control characters": testControlCharactersAreEscaped,
 	})
@@ -55,9 +57,11 @@ func testBinaryKeys(t *testing.T, c *cluster) {
 }
 
 // failWithPayload submits a pipeline, and makes it fail with an exception that quotes payload.
+// The publisher has the role publish, and its output goes to PIPELINE.log.
 func (c *cluster) failWithPayload(pipeline, payload string) {
 	c.submitHandler(pipeline, "raise ValueError(message.payload.decode())")
-	c.runCommand(payload+"\n", "publish", pipeline)
+	c.startProcess(pipeline, "publish", pipeline, "--file", c.writeFile(pipeline+".txt", payload),
+		"--config", c.writeConfig(c.createToken("publish")), "--timeout", waitTimeout.String())
 	c.waitUntil("the task has failed", func() bool { return c.listTasks(pipeline)[0].State == "failed" })
 }
 
@@ -74,4 +78,25 @@ func testControlCharactersAreEscaped(t *testing.T, c *cluster) {
 	c.runCommand("{name: piped, stages: [{name: only, handler: identity}]}", "pipeline", "submit", "-")
 	c.runCommand(payload+"\n", "publish", "piped")
 	require.Equal(t, payload+"\n", c.runCommand("", "consume", "piped", "--consumer", "test", "--count", "1"))
+}
+
+func testTaskErrorsNeedTheReadRole(t *testing.T, c *cluster) {
+	const secret = "confidential-payload"
+	c.failWithPayload("roles", secret)
+	for role, isAllowed := range map[string]bool{"admin": true, "read": true, "monitor": false} {
+		token := c.createToken(role)
+		for procedure, body := range map[string]string{
+			"GetClusterStatus": `{}`, "GetPipelineStatus": `{"name": "roles"}`, "GetOverview": `{"pipeline": "roles"}`,
+		} {
+			var response string
+			c.waitUntil(procedure+" reports the failure", func() bool {
+				response = c.postJSON(token, procedure, body, http.StatusOK)
+				return strings.Contains(response, "failed 1 attempts")
+			})
+			require.Equal(t, isAllowed, strings.Contains(response, secret), "%s as %s: %s", procedure, role, response)
+		}
+	}
+
+	c.waitUntil("the publisher is told of the failure", func() bool { return strings.Contains(c.readFile("roles.log"), "failed 1 attempts") })
+	require.NotContains(t, c.readFile("roles.log"), secret)
 }

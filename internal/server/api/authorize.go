@@ -10,7 +10,9 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/network/connlimit"
 	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/server/api/wire"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	rpc "furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
 
@@ -94,6 +96,15 @@ func getClaims(ctx context.Context) pki.Claims {
 
 func hasRole(ctx context.Context, required pki.Role) bool {
 	return getClaims(ctx).Role.Allows(required)
+}
+
+// redactTaskErrors removes what the tasks' code wrote from their reasons, unless the request's token may read task logs.
+func redactTaskErrors(ctx context.Context, tasks []*furrowv1.TaskStatus) {
+	if !hasRole(ctx, requiredRoles[rpc.FurrowServiceGetTaskLogsProcedure]) {
+		for _, task := range tasks {
+			task.Reason = runner.RedactTaskError(task.GetReason())
+		}
+	}
 }
 
 // authorizeConsumer checks that consumer is a valid name whose cursors the request's token may use.

@@ -72,10 +72,12 @@ func (s *server) GetClusterStatus(
 func (s *server) GetOverview(
 	ctx context.Context, request *connect.Request[furrowv1.GetOverviewRequest],
 ) (*connect.Response[furrowv1.Overview], error) {
-	return buildResponse(awaitResult(ctx, s, func(done func(*furrowv1.Overview, error)) func() {
+	result, err := awaitResult(ctx, s, func(done func(*furrowv1.Overview, error)) func() {
 		s.node.Overview.DescribeCluster(request.Msg, func(result *furrowv1.Overview) { done(result, nil) })
 		return nil
-	}))
+	})
+	redactTaskErrors(ctx, result.GetDetail().GetTasks())
+	return buildResponse(result, err)
 }
 
 // summarizeCluster runs on the event loop.
@@ -164,6 +166,7 @@ func (s *server) describeTasks(
 	for owner, rows := range table.byOwner {
 		applyReport(rows, owner, reports[owner])
 	}
+	redactTaskErrors(ctx, table.rows)
 	return table.rows, err
 }
 

@@ -168,9 +168,9 @@ func (r *replayer) reportStatelessCode() {
 }
 
 func (r *replayer) reportDivergence(record steplog.Record, difference string) {
-	r.task.supervisor.haltTask(StateReplayDiverged, fmt.Sprintf(
-		"the replay of the step at log index %d %s; state must depend only on inputs, Now, Rand and Record, "+
-			"or update the stage with checkpoint: every_step", record.Index, difference))
+	r.task.supervisor.haltTask(StateReplayDiverged, appendTaskError(fmt.Sprintf(
+		"the replay of the step at log index %d diverged; state must depend only on inputs, Now, Rand and Record, "+
+			"or update the stage with checkpoint: every_step", record.Index), difference))
 }
 
 // compareOutputs describes the first difference in count or keys, or returns "". Payloads may differ.

@@ -136,5 +136,5 @@ func (t *ownedTask) explainStall() error {
 	case code == errcode.NoQuorum:
 		code = errcode.Unavailable // NoQuorum would promise that the request never takes effect.
 	}
-	return errcode.New(code, "%s is %s: %s", t.describeTask(t.id), state, reason)
+	return errcode.New(code, "%s is %s: %s", t.describeTask(t.id), state, RedactTaskError(reason))
 }

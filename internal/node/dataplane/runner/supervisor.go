@@ -117,16 +117,16 @@ func (s *supervisor) handleNewRevision() {
 // handleMessageFailure follows the record of a failed attempt.
 func (s *supervisor) handleMessageFailure(failure *steplogpb.Failure) {
 	s.errorCount = 0
-	reason := fmt.Sprintf("attempt %d of %d at message %s failed: %s",
-		failure.AttemptCount, s.task.getStage().MaxAttempts, failure.MessageId, failure.Error)
-	s.stopAndBackOff(failure.AttemptCount, StateRecovering, reason)
+	reason := fmt.Sprintf("attempt %d of %d at message %s failed", failure.AttemptCount, s.task.getStage().MaxAttempts, failure.MessageId)
+	s.stopAndBackOff(failure.AttemptCount, StateRecovering, appendTaskError(reason, failure.Error))
 	s.haltIfAttemptsExhausted()
 }
 
 // handleInstanceError handles a failure that no new message has caused. Such failures are retried without a limit.
 func (s *supervisor) handleInstanceError(operation string, err error) {
 	s.errorCount++
-	s.stopAndBackOff(s.errorCount, StateFailed, fmt.Sprintf("attempt %d to %s failed, and will be repeated: %v", s.errorCount, operation, err))
+	reason := fmt.Sprintf("attempt %d to %s failed, and will be repeated", s.errorCount, operation)
+	s.stopAndBackOff(s.errorCount, StateFailed, appendTaskError(reason, err.Error()))
 }
 
 func (s *supervisor) stopAndBackOff(failureCount uint32, state, reason string) {
@@ -140,8 +140,9 @@ func (s *supervisor) haltIfAttemptsExhausted() {
 	stage := s.task.getStage()
 	for _, failure := range s.task.writer.State().ListFailures(s.task.pipeline.Revision) {
 		if failure.AttemptCount >= stage.MaxAttempts && !stage.DeadLetter {
-			s.haltTask(StateFailed, fmt.Sprintf("message %s failed %d attempts: %s; update the pipeline with corrected code or with on_failure: dead_letter",
-				failure.MessageId, failure.AttemptCount, failure.Error))
+			reason := fmt.Sprintf("message %s failed %d attempts; update the pipeline with corrected code or with on_failure: dead_letter",
+				failure.MessageId, failure.AttemptCount)
+			s.haltTask(StateFailed, appendTaskError(reason, failure.Error))
 		}
 	}
 }

@@ -1,0 +1,17 @@
+package runner
+
+import "strings"
+
+// taskErrorSeparator ends the part of a reason that every role may read. What follows comes from the task's code. It
+// may quote messages, state or settings, so it is as confidential as the task's logs.
+const taskErrorSeparator = "; task error: "
+
+func appendTaskError(reason, taskError string) string { return reason + taskErrorSeparator + taskError }
+
+// RedactTaskError returns the reason of a task's state for a client that may not read the task's logs.
+func RedactTaskError(reason string) string {
+	if public, _, found := strings.Cut(reason, taskErrorSeparator); found {
+		return appendTaskError(public, "shown by `furrow pipeline status` to the roles read and admin")
+	}
+	return reason
+}
