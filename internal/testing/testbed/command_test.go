@@ -65,7 +65,11 @@ func TestSmokeScenario(t *testing.T) {
 	require.Len(t, result.Faults, 3)
 	for _, fault := range result.Faults {
 		require.Positive(t, fault.Failover.Count, fault.Action)
+		require.Positive(t, fault.Latency.Count, fault.Action)
+		require.NotNil(t, fault.GoodputRatio, fault.Action)
 	}
+	require.Positive(t, result.Radio.Packets.Small)
+	require.Greater(t, result.Radio.Packets.Total, result.Radio.Packets.Small)
 }
 
 func TestAllFaultsOnTwoWorkers(t *testing.T) {
@@ -82,7 +86,7 @@ func TestAllFaultsOnTwoWorkers(t *testing.T) {
 	result := runScenario(t, "testdata/all_faults.yaml", "--workers", "2", "--listen", address)
 	require.Equal(t, []int{0, 0}, []int{<-exitCodes, <-exitCodes})
 	require.Len(t, result.Machines, 2)
-	require.Len(t, result.Faults, 14)
+	require.Len(t, result.Faults, 15)
 	require.Greater(t, len(result.FaultLog), len(result.Faults), "churn")
 	require.GreaterOrEqual(t, result.Checked.AlteredDisks, int64(3))
 	require.Zero(t, result.Faults[12].Failover.Count, "a drained node has no task when it stops")

@@ -27,6 +27,8 @@ type fleet struct {
 	// nameCounts holds the number of names that each class has used.
 	nameCounts map[string]int
 	isMeasured bool
+	// baseline is the last third of warmup.
+	baseline measure.Period
 	quorumState
 }
 
@@ -183,6 +185,10 @@ func (f *fleet) observe(record checker.Record) {
 		n := f.byName[record.Node]
 		if event.IsMember && n.isRunning && record.Time > n.returnedAt {
 			n.hasJoined, n.wasMemberAt = true, record.Time
+		}
+	case *history.Usage:
+		if n := f.byName[record.Node]; n != nil && n.conditions.CPULimit == 0 {
+			n.cpu.addUsage(event, record.Time, f.baseline)
 		}
 	case *history.LeaveCommitted:
 		f.byName[event.Node].hasLeft = true

@@ -38,6 +38,7 @@ type node struct {
 	calls      callQueue
 	isRunning  bool
 	conditions nodeproc.Conditions
+	cpu        cpuBaseline
 	// isLost is the state that the history has, and returnedAt the time of the latest start or return.
 	isLost        bool
 	isDiskAltered bool
@@ -119,6 +120,8 @@ func (f *fleet) computeConditions(n *node) nodeproc.Conditions {
 			conditions.Disk.IsFull = true
 		case scenario.SlowDisk:
 			conditions.Disk.SyncDelay = active.FsyncDelay
+		case scenario.LimitCPU:
+			conditions.CPULimit = active.Factor * n.cpu.computeRate()
 		case scenario.ClockSkew:
 			conditions.ClockOffset += active.Offset
 		}

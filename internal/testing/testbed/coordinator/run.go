@@ -129,7 +129,9 @@ func (r *run) applyLoad() error {
 	r.loop.Post(func() {
 		r.printProgress("warming up for %v", r.scenario.Warmup)
 		r.measurementStart, r.evaluation.deliveryEnd = start, end+worker.DeliveryTimeout
-		r.evaluation.meter.SetStart(start)
+		warmup := measure.Period{Start: warmupStart, End: start}
+		r.fleet.baseline = warmup.SelectLastThird()
+		r.evaluation.meter.SetWarmup(warmup)
 		r.injector.runAt(start, r.startMeasurement)
 		r.injector.scheduleFaults(start)
 		r.injector.scheduleChurn(start)

@@ -51,6 +51,8 @@ func (g *generator) drawFault(at time.Duration, action scenario.Action, selector
 		fields += ", fsync_delay: " + drawChoice(g, "100ms", "500ms", "3s")
 	case scenario.ClockSkew:
 		fields += ", offset: " + drawChoice(g, "-87600h", "-30s", "5m", "8760h")
+	case scenario.LimitCPU:
+		fields += ", factor: " + drawChoice(g, "0.25", "0.6", "1")
 	case scenario.LoadBurst:
 		fields += fmt.Sprint(", factor: ", g.drawInt(2, 5))
 	}

@@ -71,12 +71,15 @@ type LeaveCommitted struct{ Node string }
 type Usage struct {
 	// IsMeasured means that the period lies between the end of warmup and the end of delivery.
 	IsMeasured bool
-	CPUTime    time.Duration
+	// Elapsed is the length of the period.
+	Elapsed, CPUTime time.Duration
 	// SentBytes holds all bytes sent, with their IP and UDP headers, by purpose.
-	SentBytes       map[string]int64
-	ControlMessages int64
-	FadeCount       int64
-	ReceivedBytes   int64
+	SentBytes map[string]int64
+	// SmallPackets counts the SentPackets below radio.SmallPacketBytes.
+	SentPackets, SmallPackets int64
+	ControlMessages           int64
+	FadeCount                 int64
+	ReceivedBytes             int64
 	// OverflowPackets counts the packets that met a full queue of the node's link.
 	OverflowPackets int64
 	// RingWaitTime is the time for which the node was blocked because the testbed read its records too slowly.

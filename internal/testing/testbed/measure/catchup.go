@@ -120,12 +120,12 @@ func (t *catchUpTracker) observeMove(id checker.EndpointID, previous Task) {
 }
 
 func (t *catchUpTracker) finish(result *report.Report) {
-	var all histogram
+	var all Histogram
 	for _, sample := range slices.Concat(t.samples...) {
-		all.add(sample.findWindowStart() - sample.start)
-		sample.fault.catchUp.add(sample.findWindowStart() - sample.start)
+		all.Add(sample.findWindowStart() - sample.start)
+		sample.fault.catchUp.Add(sample.findWindowStart() - sample.start)
 	}
-	result.CatchUp = all.summarize()
+	result.CatchUp = all.Summarize()
 }
 
 // listAffectedPipelines returns the pipelines that fault targets, or that have a task on one of its nodes.

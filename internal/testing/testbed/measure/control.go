@@ -16,7 +16,7 @@ type controlTracker struct {
 	quorumLostAt, withoutQuorum time.Duration
 	// leftAt holds the nodes whose leave has not committed.
 	leftAt                     map[string]time.Duration
-	joins, leaves, submissions histogram
+	joins, leaves, submissions Histogram
 	outcomes                   map[checker.Outcome]int
 	stateSizes                 []report.StateSize
 }
@@ -46,12 +46,12 @@ func (t *controlTracker) observe(record checker.Record) {
 		delete(t.leftAt, record.Node)
 	case *history.LeaveCommitted:
 		if leftAt, found := t.leftAt[event.Node]; found {
-			t.leaves.add(t.now - leftAt)
+			t.leaves.Add(t.now - leftAt)
 			delete(t.leftAt, event.Node)
 		}
 	case *history.Trace:
 		if event.Message == history.JoinedCluster {
-			t.joins.add(event.Duration)
+			t.joins.Add(event.Duration)
 		}
 	case *history.Status:
 		if event.StateBytes > 0 {
@@ -59,7 +59,7 @@ func (t *controlTracker) observe(record checker.Record) {
 		}
 	case *checker.Submitted:
 		if t.outcomes[event.Outcome]++; event.Outcome == checker.OutcomeAccepted {
-			t.submissions.add(event.Elapsed)
+			t.submissions.Add(event.Elapsed)
 		}
 	}
 }
@@ -75,6 +75,6 @@ func (t *controlTracker) finish(result *report.Report) {
 	t.updateQuorumTime()
 	control := &result.Control
 	control.WithoutQuorumMS = ConvertToMilliseconds(t.withoutQuorum)
-	control.JoinCommit, control.LeaveCommit, control.Submit = t.joins.summarize(), t.leaves.summarize(), t.submissions.summarize()
+	control.JoinCommit, control.LeaveCommit, control.Submit = t.joins.Summarize(), t.leaves.Summarize(), t.submissions.Summarize()
 	control.Submissions, control.StateSizes = t.outcomes, t.stateSizes
 }

@@ -13,6 +13,7 @@ import (
 type faultTracker struct {
 	*run
 	reactions []*reaction
+	goodput   Goodput
 }
 
 // reaction holds instants, each of which is never until it has occurred.
@@ -27,6 +28,8 @@ type reaction struct {
 	// last of them had one.
 	silentPipelines map[int]bool
 	deliveredAt     time.Duration
+	// latencies covers the messages that were scheduled during the fault.
+	latencies Histogram
 }
 
 func newFaultTracker(shared *run) *faultTracker { return &faultTracker{run: shared} }
@@ -42,7 +45,11 @@ func (t *faultTracker) observe(record checker.Record) {
 			current.observeSubmission(record.Node, event, t.now)
 		}
 	case *checker.Delivered:
+		t.goodput.Add(t.now)
 		for _, current := range t.reactions {
+			if scheduledAt := event.Message.ScheduledAt; (Period{current.fault.at, current.fault.end}).Contains(scheduledAt) {
+				current.latencies.Add(t.now - scheduledAt)
+			}
 			if t.now >= current.fault.end && current.silentPipelines[event.Pipeline] {
 				if delete(current.silentPipelines, event.Pipeline); len(current.silentPipelines) == 0 {
 					current.deliveredAt = t.now
@@ -93,7 +100,9 @@ func (t *faultTracker) finish(result *report.Report) {
 		}
 		result.Faults = append(result.Faults, report.Fault{
 			LoggedFault: t.describeFault(fault),
-			Failover:    fault.failover.summarize(), CatchUp: fault.catchUp.summarize(), UnavailableTasks: fault.unavailableCount,
+			Failover:    fault.failover.Summarize(), CatchUp: fault.catchUp.Summarize(), UnavailableTasks: fault.unavailableCount,
+			Latency:             current.latencies.Summarize(),
+			GoodputRatio:        t.goodput.ComputeWorstRatio(Period{fault.at, min(fault.end, t.now)}, t.baseline),
 			RefuseSubmissionsMS: measureInterval(fault.at, current.refusedAt),
 			ResumeSubmissionsMS: measureInterval(fault.end, resumedAt),
 			ResumeDeliveryMS:    measureInterval(fault.end, current.deliveredAt),

@@ -10,18 +10,19 @@ import (
 	"furrow.example/furrow/internal/testing/testbed/report"
 )
 
-// significantBits gives a histogram a resolution of 0.1%.
+// significantBits gives a Histogram a resolution of 0.1%.
 const significantBits = 11
 
-// histogram summarizes any number of durations in bounded memory. It rounds up, so it never understates a percentile.
+// Histogram summarizes any number of durations in bounded memory. It rounds up, so it never understates a percentile.
 // The zero value is empty.
-type histogram struct {
+type Histogram struct {
 	counts  map[time.Duration]int64
 	count   int64
 	maximum time.Duration
 }
 
-func (h *histogram) add(sample time.Duration) {
+// Add counts one sample.
+func (h *Histogram) Add(sample time.Duration) {
 	if h.counts == nil {
 		h.counts = map[time.Duration]int64{}
 	}
@@ -32,19 +33,22 @@ func (h *histogram) add(sample time.Duration) {
 	h.maximum = max(h.maximum, sample)
 }
 
-func (h *histogram) summarize() report.Distribution {
+// Summarize returns the percentiles of the samples.
+func (h *Histogram) Summarize() report.Distribution {
 	bounds := slices.Sorted(maps.Keys(h.counts))
 	// A percentile is the smallest sample that at least that share of the samples does not exceed.
-	findPercentile := func(percent int64) float64 {
+	findPercentile := func(perMille int64) float64 {
 		var cumulative int64
 		for _, bound := range bounds {
-			if cumulative += h.counts[bound]; 100*cumulative >= percent*h.count {
+			if cumulative += h.counts[bound]; 1000*cumulative >= perMille*h.count {
 				return ConvertToMilliseconds(min(bound, h.maximum))
 			}
 		}
 		return 0
 	}
-	return report.Distribution{Count: h.count, P50: findPercentile(50), P99: findPercentile(99), Max: ConvertToMilliseconds(h.maximum)}
+	return report.Distribution{
+		Count: h.count, P50: findPercentile(500), P99: findPercentile(990), P999: findPercentile(999), Max: ConvertToMilliseconds(h.maximum),
+	}
 }
 
 // ConvertToMilliseconds rounds duration up to a tenth of a millisecond.

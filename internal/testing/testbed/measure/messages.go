@@ -10,7 +10,7 @@ type messageTracker struct {
 	*run
 	warmup, measured report.Messages
 	probeCount       int64
-	latencies        histogram
+	latencies        Histogram
 }
 
 func newMessageTracker(shared *run) *messageTracker { return &messageTracker{run: shared} }
@@ -35,12 +35,12 @@ func (t *messageTracker) observe(record checker.Record) {
 	case *checker.Delivered:
 		counts := t.selectCounts(event.Message)
 		if counts.Results++; counts == &t.measured {
-			t.latencies.add(t.now - event.Message.ScheduledAt)
+			t.latencies.Add(t.now - event.Message.ScheduledAt)
 		}
 	}
 }
 
 func (t *messageTracker) finish(result *report.Report) {
 	result.Messages, result.WarmupMessages, result.ProbeMessages = t.measured, t.warmup, t.probeCount
-	result.Latency = t.latencies.summarize()
+	result.Latency = t.latencies.Summarize()
 }

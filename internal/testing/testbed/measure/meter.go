@@ -33,6 +33,7 @@ type run struct {
 	now   time.Duration
 	// start is the end of warmup.
 	start     time.Duration
+	baseline  Period
 	hasQuorum bool
 	// losses holds the nodes that are lost now.
 	losses   map[string]*loss
@@ -54,7 +55,7 @@ type loss struct {
 type faultState struct {
 	*Fault
 	at, end           time.Duration
-	failover, catchUp histogram
+	failover, catchUp Histogram
 	unavailableCount  int
 }
 
@@ -78,8 +79,10 @@ func NewMeter(plan *workload.Plan, roundTripTime time.Duration, publishProbe fun
 	}}
 }
 
-// SetStart sets the end of warmup. It must be called before any message is published.
-func (m *Meter) SetStart(start time.Duration) { m.run.start = start }
+// SetWarmup must be called before any message is published.
+func (m *Meter) SetWarmup(warmup Period) {
+	m.run.start, m.run.baseline = warmup.End, warmup.SelectLastThird()
+}
 
 // Observe takes the next record.
 func (m *Meter) Observe(record checker.Record) {

@@ -43,7 +43,7 @@ func newTestRun() *testRun {
 	r.trace(-1, sourceTask, history.LogRepaired, 1, "a", "b", "c")
 	r.acquire(-1, sinkTask, "d", 1)
 	r.trace(-1, sinkTask, history.LogRepaired, 1, "d", "e", "f")
-	r.SetStart(testWarmup)
+	r.SetWarmup(Period{End: testWarmup})
 	return r
 }
 
@@ -99,7 +99,7 @@ func (r *testRun) finish() (result report.Report) {
 }
 
 func describeSingleSample(milliseconds float64) report.Distribution {
-	return report.Distribution{Count: 1, P50: milliseconds, P99: milliseconds, Max: milliseconds}
+	return report.Distribution{Count: 1, P50: milliseconds, P99: milliseconds, P999: milliseconds, Max: milliseconds}
 }
 
 func TestFailoverEndsWithTheReplacementsOwnOutput(t *testing.T) {
@@ -248,11 +248,11 @@ func TestTimesToRefuseAndResume(t *testing.T) {
 }
 
 func TestHistogramNeverUnderstates(t *testing.T) {
-	var samples histogram
+	var samples Histogram
 	for milliseconds := range 1000 {
-		samples.add(time.Duration(milliseconds+1) * time.Millisecond)
+		samples.Add(time.Duration(milliseconds+1) * time.Millisecond)
 	}
-	summary := samples.summarize()
+	summary := samples.Summarize()
 	require.Equal(t, 1000.0, summary.Max)
 	require.InDelta(t, 500.25, summary.P50, 0.25)
 	require.InDelta(t, 990.5, summary.P99, 0.5)

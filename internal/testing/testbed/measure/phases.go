@@ -52,8 +52,8 @@ func (e *phaseEnds) clearFrom(endingTrace string) { clear(e[findPhase(endingTrac
 // failoverResults accumulates the closed outages.
 type failoverResults struct {
 	*run
-	samples                   histogram
-	phaseDurations, phaseEnds [len(phases)]histogram
+	samples                   Histogram
+	phaseDurations, phaseEnds [len(phases)]Histogram
 	details                   report.FailoverDetails
 }
 
@@ -75,8 +75,8 @@ func (r *failoverResults) add(closed *outage, end time.Duration) {
 
 func (r *failoverResults) addSample(closed *outage, end time.Duration) {
 	lost := closed.loss
-	r.samples.add(end - lost.at)
-	lost.cause.failover.add(end - lost.at)
+	r.samples.Add(end - lost.at)
+	lost.cause.failover.Add(end - lost.at)
 	if closed.isResumed() {
 		r.details.WaitedForOldNode++
 	}
@@ -103,8 +103,8 @@ func (r *failoverResults) addPhases(closed *outage, end time.Duration) map[strin
 	endsByName, latest := map[string]float64{}, start
 	for index, phaseEnd := range ends {
 		if phaseEnd = min(phaseEnd, end); phaseEnd != 0 {
-			r.phaseDurations[index].add(phaseEnd - min(latest, phaseEnd))
-			r.phaseEnds[index].add(phaseEnd - start)
+			r.phaseDurations[index].Add(phaseEnd - min(latest, phaseEnd))
+			r.phaseEnds[index].Add(phaseEnd - start)
 			endsByName[phases[index].name] = ConvertToMilliseconds(phaseEnd - start)
 			latest = max(latest, phaseEnd)
 		}
@@ -136,10 +136,10 @@ func (r *failoverResults) describeNearbyFaults(lost *loss, end time.Duration) []
 func (r *failoverResults) write(result *report.Report) {
 	for index, current := range phases {
 		r.details.Phases = append(r.details.Phases, report.Phase{
-			Name: current.name, Duration: r.phaseDurations[index].summarize(), End: r.phaseEnds[index].summarize(),
+			Name: current.name, Duration: r.phaseDurations[index].Summarize(), End: r.phaseEnds[index].Summarize(),
 		})
 	}
-	result.Failover, result.FailoverDetails = r.samples.summarize(), r.details
+	result.Failover, result.FailoverDetails = r.samples.Summarize(), r.details
 	result.UnavailableTasks = len(r.details.Unavailable)
 	noteUnfinished(result, "failovers", r.details.Unfinished)
 }

@@ -15,7 +15,7 @@ const replicaCount = 3
 type repairTracker struct {
 	*run
 	open    map[checker.EndpointID]*repair
-	samples histogram
+	samples Histogram
 }
 
 type repair struct {
@@ -62,7 +62,7 @@ func (t *repairTracker) closeIfReplicated(id checker.EndpointID) {
 
 func (t *repairTracker) closeRepair(id checker.EndpointID) {
 	for _, lost := range t.open[id].losses {
-		t.samples.add(t.now - lost.at)
+		t.samples.Add(t.now - lost.at)
 	}
 	delete(t.open, id)
 }
@@ -74,5 +74,5 @@ func (t *repairTracker) finish(result *report.Report) {
 	for id := range t.open {
 		t.closeRepair(id)
 	}
-	result.Repair = t.samples.summarize()
+	result.Repair = t.samples.Summarize()
 }

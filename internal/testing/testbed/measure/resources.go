@@ -19,6 +19,7 @@ type resourceTracker struct {
 	cpuTime, ringWaitTime       time.Duration
 	fadeCount, controlMessages  int64
 	peakRSSBytes, peakDiskBytes int64
+	packets                     report.Packets
 	links                       map[string]*report.Link
 	hosts                       map[int]hostCPU
 }
@@ -60,6 +61,8 @@ func computeCPUShare(usage *history.HostUsage) float64 {
 func (t *resourceTracker) addUsage(node string, usage *history.Usage) {
 	t.cpuTime += usage.CPUTime
 	t.ringWaitTime += usage.RingWaitTime
+	t.packets.Total += usage.SentPackets
+	t.packets.Small += usage.SmallPackets
 	t.fadeCount += usage.FadeCount
 	t.controlMessages += usage.ControlMessages
 	for purpose, byteCount := range usage.SentBytes {
@@ -78,7 +81,7 @@ func (t *resourceTracker) addUsage(node string, usage *history.Usage) {
 }
 
 func (t *resourceTracker) finish(result *report.Report) {
-	result.Radio.ByPurpose, result.Radio.ByZone = t.bytesByPurpose, t.bytesByZone
+	result.Radio.ByPurpose, result.Radio.ByZone, result.Radio.Packets = t.bytesByPurpose, t.bytesByZone, t.packets
 	for _, byteCount := range t.bytesByZone {
 		result.Radio.Sent += byteCount
 	}

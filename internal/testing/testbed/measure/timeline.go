@@ -14,7 +14,7 @@ type timelineTracker struct {
 	seconds []report.Second
 	// current and latencies describe the second that ends at currentEnd.
 	current    report.Second
-	latencies  histogram
+	latencies  Histogram
 	currentEnd time.Duration
 }
 
@@ -26,15 +26,15 @@ func (t *timelineTracker) observe(record checker.Record) {
 		return
 	}
 	for t.now >= t.currentEnd {
-		t.current.At, t.current.Latency = t.convertInstant(t.currentEnd), t.latencies.summarize()
+		t.current.At, t.current.Latency = t.convertInstant(t.currentEnd), t.latencies.Summarize()
 		t.seconds = append(t.seconds, t.current)
-		t.current, t.latencies, t.currentEnd = report.Second{}, histogram{}, t.currentEnd+time.Second
+		t.current, t.latencies, t.currentEnd = report.Second{}, Histogram{}, t.currentEnd+time.Second
 	}
 	switch event := record.Event.(type) {
 	case *checker.Acknowledged:
 		t.current.Acknowledged++
 	case *checker.Delivered:
-		t.latencies.add(t.now - event.Message.ScheduledAt)
+		t.latencies.Add(t.now - event.Message.ScheduledAt)
 	case *history.Usage:
 		t.current.DiskBytes = max(t.current.DiskBytes, event.DiskBytes)
 		t.current.RSSBytes = max(t.current.RSSBytes, event.RSSBytes)

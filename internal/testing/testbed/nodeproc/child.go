@@ -73,7 +73,7 @@ func (c *child) wrapSystem() (err error) {
 		return err
 	}
 	c.radio = radio.New(c.config.Seed, c.config.Conditions.Radio)
-	c.meter = &usageMeter{recorder: c.ring, radio: c.radio, disk: c.disk, diskLimit: c.config.DiskLimit}
+	c.meter = &usageMeter{recorder: c.ring, radio: c.radio, disk: c.disk, diskLimit: c.config.DiskLimit, startTime: time.Now()}
 	c.profiler.PathPrefix = c.config.ProfilePathPrefix
 	go c.meter.recordPeriodically()
 	return c.applyConditions(c.config.Conditions)

@@ -42,6 +42,8 @@ type Conditions struct {
 	Disk                            faultfs.Conditions
 	ClockOffset                     time.Duration
 	IsPaused                        bool
+	// CPULimit, unless 0, is the CPU time that the node may use, in seconds per second.
+	CPULimit float64
 	// IsMeasured is copied to the node's history.Usage records.
 	IsMeasured bool
 }

@@ -81,3 +81,22 @@ func readRSS() (rssBytes, peakBytes int64) {
 	}
 	return readField("VmRSS:") << 10, readField("VmHWM:") << 10
 }
+
+// processClock is the id of a process's CPU clock.
+type processClock int32
+
+// openCPUClock computes the id as clock_getcpuclockid does.
+func openCPUClock(pid int) (cpuClock, error) { //nolint:unparam // It fails on other systems.
+	const schedulerClock = 2
+	return processClock(^pid<<3 | schedulerClock), nil
+}
+
+func (c processClock) read() (cpuTime time.Duration, ok bool) {
+	var reading unix.Timespec
+	err := unix.ClockGettime(int32(c), &reading)
+	return time.Duration(reading.Nano()), err == nil
+}
+
+func (processClock) sleep(duration time.Duration) {
+	_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(duration))), nil) // An interruption leaves credit for the next period.
+}

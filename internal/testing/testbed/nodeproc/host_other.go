@@ -3,6 +3,7 @@
 package nodeproc
 
 import (
+	"errors"
 	"os/exec"
 	"syscall"
 )
@@ -18,4 +19,8 @@ func startChild(child *exec.Cmd, _ Options) error {
 func readRSS() (rssBytes, peakBytes int64) {
 	peakBytes = readResourceUsage().Maxrss
 	return peakBytes, peakBytes
+}
+
+func openCPUClock(int) (cpuClock, error) {
+	return nil, errors.New("the action limit_cpu requires Linux")
 }

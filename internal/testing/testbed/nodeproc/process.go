@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"regexp"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"furrow.example/furrow/checker"
@@ -42,6 +41,7 @@ type Process struct {
 	confirmations  *os.File
 	ring           *history.Ring
 	records        *history.Buffer
+	suspender      suspender
 	isPaused       bool
 	isStopExpected atomic.Bool
 	exited         chan struct{}
@@ -82,14 +82,13 @@ func Start(config Config, options Options, records *history.Buffer) (*Process, e
 
 	p := &Process{
 		child: child, commands: gob.NewEncoder(commands), confirmations: confirmations,
-		ring: ring, records: records, exited: make(chan struct{}),
+		ring: ring, records: records, exited: make(chan struct{}), suspender: suspender{process: child.Process},
 	}
 	go p.waitForExit(config, options.LogPath)
-	if err := p.exchange(config); err != nil {
+	if err := errors.Join(p.exchange(config), p.applySuspension(config.Conditions)); err != nil {
 		p.Kill()
 		return nil, err
 	}
-	p.setPaused(config.Conditions.IsPaused)
 	return p, nil
 }
 
@@ -122,10 +121,14 @@ func (p *Process) CollectRecords() { p.records.DrainRing(p.ring) }
 // SetConditions returns when conditions are in effect. A paused node learns of them when it resumes.
 func (p *Process) SetConditions(conditions Conditions) error {
 	if conditions.IsPaused {
-		p.setPaused(true)
-		return nil
+		return p.applySuspension(conditions)
 	}
-	return p.exchange(command{Conditions: conditions})
+	return errors.Join(p.exchange(command{Conditions: conditions}), p.applySuspension(conditions))
+}
+
+func (p *Process) applySuspension(conditions Conditions) error {
+	p.isPaused = conditions.IsPaused
+	return p.suspender.apply(conditions)
 }
 
 // Stop returns when the node is silent. Kill must follow.
@@ -140,7 +143,7 @@ func (p *Process) Stop(mode StopMode) error {
 // Kill ends the process and waits until its last record has been collected.
 func (p *Process) Kill() {
 	p.isStopExpected.Store(true)
-	p.sendSignal(syscall.SIGKILL)
+	_ = p.child.Process.Kill() // It fails only if the child has exited.
 	<-p.exited
 }
 
@@ -148,7 +151,9 @@ func (p *Process) Kill() {
 // here, because waitForExit records it.
 func (p *Process) exchange(message any) error {
 	sendErr := p.commands.Encode(message)
-	p.setPaused(false)
+	if err := p.applySuspension(Conditions{}); err != nil {
+		return err
+	}
 	if sendErr != nil || p.confirmations.SetReadDeadline(time.Now().Add(commandTimeout)) != nil {
 		return nil
 	}
@@ -156,17 +161,4 @@ func (p *Process) exchange(message any) error {
 		return fmt.Errorf("process %d did not confirm a command within %v", p.child.Process.Pid, commandTimeout)
 	}
 	return nil
-}
-
-func (p *Process) setPaused(isPaused bool) {
-	if isPaused && !p.isPaused {
-		p.sendSignal(syscall.SIGSTOP)
-	} else if !isPaused && p.isPaused {
-		p.sendSignal(syscall.SIGCONT)
-	}
-	p.isPaused = isPaused
-}
-
-func (p *Process) sendSignal(signal syscall.Signal) {
-	_ = p.child.Process.Signal(signal) // It fails only if the child has exited.
 }

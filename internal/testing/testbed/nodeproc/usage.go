@@ -29,6 +29,7 @@ type usageMeter struct {
 	radio     *radio.Radio
 	disk      *faultfs.FS
 	diskLimit int64
+	startTime time.Time
 	transport atomic.Pointer[transport.Transport]
 	apiBytes  atomic.Int64
 
@@ -59,8 +60,11 @@ func (m *usageMeter) recordUsage() {
 	totals := m.readTotals()
 	usage := history.Usage{
 		IsMeasured:      m.isMeasured,
+		Elapsed:         totals.Elapsed - m.recorded.Elapsed,
 		CPUTime:         totals.CPUTime - m.recorded.CPUTime,
 		SentBytes:       map[string]int64{},
+		SentPackets:     totals.SentPackets - m.recorded.SentPackets,
+		SmallPackets:    totals.SmallPackets - m.recorded.SmallPackets,
 		ControlMessages: totals.ControlMessages - m.recorded.ControlMessages,
 		FadeCount:       totals.FadeCount - m.recorded.FadeCount,
 		ReceivedBytes:   totals.ReceivedBytes - m.recorded.ReceivedBytes,
@@ -87,8 +91,10 @@ func (m *usageMeter) readTotals() history.Usage {
 	}
 	resources, link, apiBytes := readResourceUsage(), m.radio.Stats(), m.apiBytes.Load()
 	totals := history.Usage{
-		CPUTime:   time.Duration(resources.Utime.Nano() + resources.Stime.Nano()),
-		SentBytes: map[string]int64{apiPurpose: apiBytes, overheadPurpose: int64(link.SentBytes) - apiBytes},
+		Elapsed:     time.Since(m.startTime),
+		CPUTime:     time.Duration(resources.Utime.Nano() + resources.Stime.Nano()),
+		SentBytes:   map[string]int64{apiPurpose: apiBytes, overheadPurpose: int64(link.SentBytes) - apiBytes},
+		SentPackets: int64(link.SentPackets), SmallPackets: int64(link.SmallPackets),
 		FadeCount: int64(link.FadeCount), ReceivedBytes: int64(link.ReceivedBytes), OverflowPackets: int64(link.OverflowPackets),
 	}
 	for service, classes := range messages.Sent {

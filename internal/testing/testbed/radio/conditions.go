@@ -8,6 +8,8 @@ import (
 const (
 	// MTU is the size limit of a packet with its IP and UDP headers. Larger packets are dropped.
 	MTU = 1500
+	// SmallPacketBytes is the size below which the fixed cost of a packet dominates its airtime on a shared channel.
+	SmallPacketBytes = 300
 	// MaxQueueDelay bounds the queue in each direction. A packet that would wait longer is dropped.
 	MaxQueueDelay = 100 * time.Millisecond
 )

@@ -24,6 +24,8 @@ type Stats struct {
 	// SentBytes and SentPackets count everything that was written while connected, even if it was then lost.
 	SentBytes, SentPackets         uint64
 	ReceivedBytes, ReceivedPackets uint64
+	// SmallPackets counts the SentPackets below SmallPacketBytes.
+	SmallPackets uint64
 	// DroppedPackets counts the losses at this radio, in both directions and for all reasons.
 	DroppedPackets uint64
 	// OverflowPackets counts the DroppedPackets that met a full queue.
@@ -127,6 +129,9 @@ func (r *Radio) transmitPacket(payloadSize int, destination netip.AddrPort) (sen
 		return header{}, false
 	}
 	r.stats.SentPackets++
+	if size < SmallPacketBytes {
+		r.stats.SmallPackets++
+	}
 	r.stats.SentBytes += uint64(size)
 	now := r.now()
 	finish, ok := r.uplink.enqueue(now, size, r.conditions.BitsPerSecond)

@@ -59,6 +59,7 @@ type Distribution struct {
 	Count int64   `json:"count"`
 	P50   float64 `json:"p50"`
 	P99   float64 `json:"p99"`
+	P999  float64 `json:"p999"`
 	Max   float64 `json:"max"`
 }
 
@@ -73,10 +74,17 @@ type Messages struct {
 type Radio struct {
 	Sent      int64            `json:"sent"`
 	Payload   int64            `json:"payload"`
+	Packets   Packets          `json:"packets"`
 	ByPurpose map[string]int64 `json:"by_purpose"`
 	ByZone    map[string]int64 `json:"by_zone"`
 	// ByNode is sorted by Sent, highest first. It shows which links limit the fleet.
 	ByNode []Link `json:"by_node"`
+}
+
+// Packets counts the packets that nodes and clients have sent.
+type Packets struct {
+	Total int64 `json:"total"`
+	Small int64 `json:"below_300_bytes"`
 }
 
 // Link is the traffic of one node.
@@ -114,6 +122,8 @@ type Fault struct {
 	LoggedFault
 	Failover            Distribution `json:"failover_ms"`
 	CatchUp             Distribution `json:"catch_up_ms"`
+	Latency             Distribution `json:"latency_ms"`
+	GoodputRatio        *float64     `json:"goodput_ratio"`
 	UnavailableTasks    int          `json:"unavailable_tasks"`
 	RefuseSubmissionsMS *float64     `json:"refuse_submissions_ms"`
 	ResumeSubmissionsMS *float64     `json:"resume_submissions_ms"`

@@ -16,7 +16,15 @@ func (d Distribution) String() string {
 	if d.Count == 0 {
 		return "no samples"
 	}
-	return fmt.Sprintf("p50 %.0f  p99 %.0f  max %.0f  count %d", d.P50, d.P99, d.Max, d.Count)
+	return fmt.Sprintf("p50 %.0f  p99 %.0f  p999 %.0f  max %.0f  count %d", d.P50, d.P99, d.P999, d.Max, d.Count)
+}
+
+// FormatGoodputRatio returns GoodputRatio with two decimals, or "-" if it is nil.
+func (f Fault) FormatGoodputRatio() string {
+	if f.GoodputRatio == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.2f", *f.GoodputRatio)
 }
 
 // figure is one line of the summary.
@@ -43,6 +51,7 @@ func (r *Report) listFigures() []figure {
 			r.NodeLosses, r.UnavailableTasks, r.UnrecoveredTasks, r.Control.WithoutQuorumMS)},
 		{"false_failovers", fmt.Sprintf("%d  (%d fades)", r.FalseFailovers, r.Fades)},
 		{"radio_amplification", fmt.Sprintf("%.2f", r.RadioAmplification)},
+		{"packets", fmt.Sprintf("%d  (%d below 300 bytes)", r.Radio.Packets.Total, r.Radio.Packets.Small)},
 		{"messages", fmt.Sprintf("scheduled %d, acknowledged %d, results %d",
 			r.Messages.Scheduled, r.Messages.Acknowledged, r.Messages.Results)},
 		{"largest node", fmt.Sprintf("RSS %s, disk %s",
@@ -60,7 +69,7 @@ func (r *Report) FormatVerdict() string {
 	return fmt.Sprintf("PASS: %s, seed %d: no promise was broken", r.Scenario, r.Seed)
 }
 
-// WriteSummary writes the first violations, the notes, the main figures and the verdict.
+// WriteSummary writes the first violations, the notes, the scheduled faults, the main figures and the verdict.
 func (r *Report) WriteSummary(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for _, violation := range r.Violations[:min(len(r.Violations), maxSummaryViolations)] {
@@ -71,6 +80,9 @@ func (r *Report) WriteSummary(w io.Writer) error {
 	}
 	for _, note := range r.Notes {
 		fmt.Fprintf(table, "note: %s\n", note)
+	}
+	for index, fault := range r.Faults {
+		fmt.Fprintf(table, "faults[%d] %s\tgoodput_ratio %s, latency_ms %s\n", index, fault.Action, fault.FormatGoodputRatio(), fault.Latency)
 	}
 	for _, line := range r.listFigures() {
 		fmt.Fprintf(table, "%s\t%s\n", line.Name, line.Value)

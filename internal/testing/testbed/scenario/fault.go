@@ -17,6 +17,7 @@ const (
 	Degrade         Action = "degrade"
 	FillDisk        Action = "fill_disk"
 	SlowDisk        Action = "slow_disk"
+	LimitCPU        Action = "limit_cpu"
 	ClockSkew       Action = "clock_skew"
 	StallConsumer   Action = "stall_consumer"
 	LoadBurst       Action = "load_burst"
@@ -25,7 +26,7 @@ const (
 // Actions lists every Action.
 var Actions = []Action{
 	Disconnect, PowerLoss, Kill, Pause, Drain, Partition, PartitionOneWay, Degrade, FillDisk, SlowDisk, ClockSkew,
-	StallConsumer, LoadBurst,
+	StallConsumer, LoadBurst, LimitCPU,
 }
 
 // SilencesNode reports whether the action makes a node silent without notice.
@@ -60,7 +61,7 @@ type Fault struct {
 	For    time.Duration `yaml:"for"`
 	Return Return        `yaml:"return"`
 
-	// The parameters of Degrade, SlowDisk, ClockSkew and LoadBurst, in that order.
+	// The parameters of Degrade, SlowDisk, ClockSkew, and LoadBurst or LimitCPU, in that order.
 	Network    Network       `yaml:"network"`
 	FsyncDelay time.Duration `yaml:"fsync_delay"`
 	Offset     time.Duration `yaml:"offset"`

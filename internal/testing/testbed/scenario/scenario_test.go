@@ -66,6 +66,7 @@ func TestParseNamesTheMistake(t *testing.T) {
 		"faults: [{action: kill}]":                                        "select is missing",
 		"faults: [{action: kill, select: {zones: 1, random: 1}}]":         "combines several selectors",
 		"faults: [{action: kill, at: 2m, select: {all: true}}]":           "outside the duration",
+		"faults: [{action: limit_cpu, select: {all: true}}]":              "factor must be set",
 		"faults: [{action: slow_disk, select: {all: true}}]":              "fsync_delay must be set",
 		"faults: [{action: kill, select: {all: true}, return: new_node}]": `return "new_node" is invalid`,
 	} {

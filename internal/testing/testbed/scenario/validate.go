@@ -140,14 +140,14 @@ func (v *validator) validateFault(path string, fault Fault) {
 	v.require(slices.Contains(returns, fault.Return), "%s.return %q is invalid: expected one of %v",
 		path, fault.Return, returns)
 
-	requireParameter := func(key string, isSet bool, action Action) {
-		v.require(isSet == (fault.Action == action), "%s.%s must be set for action %s and no other: action is %s",
-			path, key, action, fault.Action)
+	requireParameter := func(key string, isSet bool, actions ...Action) {
+		v.require(isSet == slices.Contains(actions, fault.Action), "%s.%s must be set for the actions %v and no other: action is %s",
+			path, key, actions, fault.Action)
 	}
 	requireParameter("network", fault.Network != Network{}, Degrade)
 	requireParameter("fsync_delay", fault.FsyncDelay != 0, SlowDisk)
 	requireParameter("offset", fault.Offset != 0, ClockSkew)
-	requireParameter("factor", fault.Factor != 0, LoadBurst)
+	requireParameter("factor", fault.Factor != 0, LoadBurst, LimitCPU)
 	v.require(fault.FsyncDelay >= 0, "%s.fsync_delay %v is negative", path, fault.FsyncDelay)
 	v.require(isFiniteNonNegative(fault.Factor), "%s.factor %v is out of range", path, fault.Factor)
 	v.validateNetwork(path+".network", fault.Network)

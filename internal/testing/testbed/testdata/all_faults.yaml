@@ -45,3 +45,4 @@ faults:
   - {at: 45s, action: pause, select: {voters: all}, for: 200ms}
   - {at: 47s, action: drain, select: {class: mast, random: 1}, for: 2s, return: empty_disk}
   - {at: 55s, action: disconnect, select: {hosts_of_stage: audit, random: 1}, return: never}
+  - {at: 57s, action: limit_cpu, select: {random: 1}, factor: 0.5, for: 2s}

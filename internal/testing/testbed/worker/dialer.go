@@ -17,9 +17,17 @@ import (
 type Dialer struct {
 	mutex  sync.Mutex
 	radios map[*radio.Radio]bool
-	// closedBytes is what the closed radios sent, and reportedBytes the total at the previous call of SetMeasured.
-	closedBytes, reportedBytes uint64
-	isMeasured                 bool
+	// closed is what the closed radios sent, and reported the total at the previous call of SetMeasured.
+	closed, reported sentTraffic
+	isMeasured       bool
+}
+
+type sentTraffic struct{ byteCount, packetCount, smallPacketCount int64 }
+
+func (t *sentTraffic) addStats(stats radio.Stats) {
+	t.byteCount += int64(stats.SentBytes)
+	t.packetCount += int64(stats.SentPackets)
+	t.smallPacketCount += int64(stats.SmallPackets)
 }
 
 // Dial returns a client that is closed when ctx ends. Access replaces the credentials and the addresses in config.
@@ -50,7 +58,7 @@ func (d *Dialer) Dial(ctx context.Context, access Access, seed uint64, config cl
 		_ = errors.Join(dialed.Close(), link.Close()) // The client has no pending work that matters.
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		d.closedBytes += link.Stats().SentBytes
+		d.closed.addStats(link.Stats())
 		delete(d.radios, link)
 	})
 	return dialed, nil
@@ -60,11 +68,14 @@ func (d *Dialer) Dial(ctx context.Context, access Access, seed uint64, config cl
 func (d *Dialer) SetMeasured(isMeasured bool) *history.Usage {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	totalBytes := d.closedBytes
+	total := d.closed
 	for link := range d.radios {
-		totalBytes += link.Stats().SentBytes
+		total.addStats(link.Stats())
 	}
-	usage := &history.Usage{IsMeasured: d.isMeasured, SentBytes: map[string]int64{"clients": int64(totalBytes - d.reportedBytes)}}
-	d.reportedBytes, d.isMeasured = totalBytes, isMeasured
+	usage := &history.Usage{
+		IsMeasured: d.isMeasured, SentBytes: map[string]int64{"clients": total.byteCount - d.reported.byteCount},
+		SentPackets: total.packetCount - d.reported.packetCount, SmallPackets: total.smallPacketCount - d.reported.smallPacketCount,
+	}
+	d.reported, d.isMeasured = total, isMeasured
 	return usage
 }
