@@ -21,8 +21,15 @@ var warningPattern = regexp.MustCompile(`furrow: retrying: .*\n`)
 
 // startPublishing publishes about 500 lines a second. stop waits for their acknowledgements and returns their number.
 func (c *cluster) startPublishing(pipeline string) (stop func() int) {
+	return c.startPublishingLines(func(number int) string {
+		line, _ := formatLines(number, number)
+		return line
+	}, "publish", pipeline, "--producer", "camera")
+}
+
+func (c *cluster) startPublishingLines(formatLine func(number int) string, arguments ...string) (stop func() int) {
 	commandCtx, cancelCommand := context.WithCancel(c.t.Context())
-	command := c.newCommand(commandCtx, "publish", pipeline, "--producer", "camera")
+	command := c.newCommand(commandCtx, arguments...)
 	input, err := command.StdinPipe()
 	require.NoError(c.t, err)
 	c.startCommand("publish", command)
@@ -34,8 +41,7 @@ func (c *cluster) startPublishing(pipeline string) (stop func() int) {
 		defer input.Close()
 		for ticks := time.Tick(2 * time.Millisecond); ctx.Err() == nil; <-ticks {
 			lineCount++
-			line, _ := formatLines(lineCount, lineCount)
-			_, _ = io.WriteString(input, line) // Wait reports the cause.
+			_, _ = io.WriteString(input, formatLine(lineCount)) // Wait reports the cause.
 		}
 	})
 	return func() int {

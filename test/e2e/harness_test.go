@@ -3,9 +3,11 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,6 +57,8 @@ type (
 		APIAddress    string   `json:"api_address"`
 		DataDirectory string   `json:"data_directory"`
 		Argv          []string `json:"argv"`
+		// restarted is the node's process after restartNode.
+		restarted *exec.Cmd
 	}
 	member struct {
 		Name    string            `json:"name"`
@@ -89,6 +93,8 @@ type cluster struct {
 	directory string
 	dev       *exec.Cmd
 	nodes     []devNode
+	// binaryPath replaces furrowPath, if it is set.
+	binaryPath string
 	// lastOutput explains a timeout of waitUntil.
 	lastOutput string
 }
@@ -140,7 +146,7 @@ func (c *cluster) printLogsOnFailure() {
 }
 
 func (c *cluster) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, furrowPath, arguments...)
+	command := exec.CommandContext(ctx, cmp.Or(c.binaryPath, furrowPath), arguments...)
 	command.Dir, command.Env = c.directory, append(os.Environ(), "FURROW_CONFIG="+c.getPath("client.yaml"))
 	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, 10*time.Second
 	return command
@@ -155,7 +161,7 @@ func (c *cluster) startCommand(name string, command *exec.Cmd) *exec.Cmd {
 	log, err := os.OpenFile(c.getPath(name+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	require.NoError(c.t, err)
 	defer log.Close()
-	command.Stdout, command.Stderr = log, log
+	command.Stdout, command.Stderr = cmp.Or[io.Writer](command.Stdout, log), log
 	require.NoError(c.t, command.Start())
 	c.t.Cleanup(func() { _ = command.Wait() })
 	return command
@@ -243,9 +249,29 @@ func (c *cluster) waitForMembers(liveCount int) {
 
 func (c *cluster) signalNodes(signal syscall.Signal, names ...string) {
 	for _, name := range names {
-		index := slices.IndexFunc(c.nodes, func(node devNode) bool { return node.Name == name })
-		require.NoError(c.t, syscall.Kill(c.nodes[index].PID, signal))
+		require.NoError(c.t, syscall.Kill(c.findNode(name).PID, signal))
 	}
+}
+
+func (c *cluster) findNode(name string) *devNode {
+	return &c.nodes[slices.IndexFunc(c.nodes, func(node devNode) bool { return node.Name == name })]
+}
+
+// restartNode waits until a signaled node has exited, starts it with the cluster's binary, and waits until it has joined.
+func (c *cluster) restartNode(name string) {
+	c.t.Helper()
+	node := c.findNode(name)
+	if node.restarted != nil {
+		_ = node.restarted.Wait()
+	}
+	c.waitUntil(name+" has exited", func() bool { return syscall.Kill(node.PID, 0) != nil })
+	node.restarted = c.startProcess(name, node.Argv[1:]...)
+	node.PID = node.restarted.Process.Pid
+	c.waitUntil(name+" has joined", func() bool {
+		var status clusterStatus
+		output, err := c.tryCommand("", "cluster", "status", "--json", "--address", node.APIAddress)
+		return err == nil && json.Unmarshal([]byte(output), &status) == nil && status.IsMember
+	})
 }
 
 // startAgent enrolls and starts a node on free loopback ports.
