@@ -38,6 +38,8 @@ func (e *Endpoint) newConn(quicConn *quic.Conn) *Conn {
 		path:       e.uplink.NewPath(),
 		pacedUntil: monotime.Now(),
 		onStall:    func() { c.scheduleProbe(congestion.ComputeProbeInterval(0)) },
+		// quic-go never reduces the packet size of a connection, so the client has to dial again.
+		onReducedMTU: func() { go c.closeStalled("the path MTU has decreased") },
 	}
 	quicConn.SetCongestionControl(&c.controller)
 	context.AfterFunc(quicConn.Context(), c.releaseUplink)
@@ -57,12 +59,16 @@ func (c *Conn) sendProbe() {
 	if !isStalled {
 		return
 	}
-	// Both calls fail only if the connection is closed, or if the peer is a foreign client without QUIC datagrams.
 	if silence >= StallTimeout {
-		_ = c.CloseWithError(stallErrorCode, fmt.Sprintf("no acknowledgement for %v", StallTimeout))
+		c.closeStalled(fmt.Sprintf("no acknowledgement for %v", StallTimeout))
 	} else {
+		// This fails only if the connection is closed, or if the peer is a foreign client without QUIC datagrams.
 		_ = c.SendDatagram(probePayload[:])
 	}
+}
+
+func (c *Conn) closeStalled(reason string) {
+	_ = c.CloseWithError(stallErrorCode, reason) // It always returns nil.
 }
 
 func (c *Conn) allowProbe() (silence time.Duration, isStalled bool) {

@@ -8,10 +8,13 @@ import (
 	"github.com/apernet/quic-go/monotime"
 
 	"furrow.example/furrow/internal/network/congestion"
+	"furrow.example/furrow/internal/network/pathmtu"
 )
 
 const (
 	pacingBurstBytes = 64 << 10
+	// reducedMTURoundCount is high enough that random loss does not close a connection.
+	reducedMTURoundCount = 10
 	// unmeasuredRTT is what quic-go reports until its first sample.
 	unmeasuredRTT = 100 * time.Millisecond
 )
@@ -32,6 +35,11 @@ type controller struct {
 	path  congestion.Path
 	// onStall runs with the mutex held when packets have gone unacknowledged for a probe timeout.
 	onStall func()
+	// onReducedMTU runs with the mutex held when the path no longer carries packets of the size that quic-go has found.
+	onReducedMTU func()
+
+	largeLosses      pathmtu.LossRounds
+	nextPacketNumber uint64
 
 	// stats may be used only within calls from the connection.
 	stats quiccongestion.RTTStatsProvider
@@ -64,7 +72,7 @@ func (c *controller) setBytesInFlight(bytesInFlight int) {
 	}
 }
 
-func (c *controller) OnPacketSent(now monotime.Time, bytesInFlight byteCount, _ packetNumber, size byteCount, isAckEliciting bool) {
+func (c *controller) OnPacketSent(now monotime.Time, bytesInFlight byteCount, number packetNumber, size byteCount, isAckEliciting bool) {
 	if !isAckEliciting {
 		return
 	}
@@ -78,7 +86,7 @@ func (c *controller) OnPacketSent(now monotime.Time, bytesInFlight byteCount, _ 
 		c.path.SetStalled(true)
 		c.onStall()
 	}
-	c.isProbeAllowed = false
+	c.isProbeAllowed, c.nextPacketNumber = false, uint64(number)+1
 	c.setBytesInFlight(int(bytesInFlight))
 	c.pacedUntil = max(c.pacedUntil, now).Add(c.path.ComputePacingDelay(int(size)))
 }
@@ -89,6 +97,7 @@ func (c *controller) OnPacketAcked(_ packetNumber, size, _ byteCount, now monoti
 	c.progressTime = now
 	c.path.SetStalled(false)
 	c.setBytesInFlight(c.path.BytesInFlight() - int(size))
+	c.largeLosses.RecordAck(int(size))
 	if !IsMeasured(c.stats.MinRTT()) {
 		return
 	}
@@ -96,11 +105,15 @@ func (c *controller) OnPacketAcked(_ packetNumber, size, _ byteCount, now monoti
 	c.path.RecordAck(now.ToTime(), int(size), c.estimateForwardRTT(), c.stats.SmoothedRTT())
 }
 
-func (c *controller) OnCongestionEvent(_ packetNumber, lostBytes, _ byteCount) {
+func (c *controller) OnCongestionEvent(number packetNumber, lostBytes, _ byteCount) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.setBytesInFlight(c.path.BytesInFlight() - int(lostBytes))
 	c.path.RecordLoss(int(lostBytes), c.estimateForwardRTT())
+	if lostBytes > minPacketBytes && c.largeLosses.RecordLoss(int(lostBytes), uint64(number), c.nextPacketNumber) >= reducedMTURoundCount {
+		c.largeLosses = pathmtu.LossRounds{}
+		c.onReducedMTU()
+	}
 }
 
 // estimateForwardRTT attributes half of the queueing delay to the acknowledgement, because QUIC's have no timestamp.

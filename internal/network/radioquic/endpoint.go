@@ -19,12 +19,12 @@ import (
 	"github.com/apernet/quic-go"
 
 	"furrow.example/furrow/internal/network/congestion"
-	"furrow.example/furrow/internal/network/udpbatch"
+	"furrow.example/furrow/internal/network/pathmtu"
 )
 
 const (
-	// maxPacketBytes is the largest UDP payload that fits an MTU of 1,500 bytes with IPv4 or IPv6.
-	maxPacketBytes = 1452
+	// minPacketBytes is the UDP payload that every path carries. A connection starts with it, and quic-go probes for more.
+	minPacketBytes = pathmtu.Min - pathmtu.IPv6HeaderBytes
 
 	handshakeIdleTimeout = 2500 * time.Millisecond
 	// maxPendingHandshakes bounds the memory of inbound connections that are not authenticated yet. Above half of
@@ -62,7 +62,7 @@ func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
 	e := &Endpoint{socket: socket, uplink: congestion.NewUplink()}
 	e.dialSlots = make(chan struct{}, cmp.Or(options.DialSlotCount, defaultDialSlotCount))
 	e.transport = &quic.Transport{
-		Conn:                socket,
+		Conn:                ignoreSendErrors(socket),
 		StatelessResetKey:   (*quic.StatelessResetKey)(options.ResetKey),
 		ConnContext:         e.admitHandshake,
 		VerifySourceAddress: func(net.Addr) bool { return e.pendingHandshakeCount.Load() >= maxPendingHandshakes/2 },
@@ -78,16 +78,9 @@ func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
 		MaxConnectionReceiveWindow:     16 << 20,
 		MaxIncomingStreams:             4096,
 		MaxIncomingUniStreams:          16,
-		InitialPacketSize:              maxPacketBytes,
-		DisablePathMTUDiscovery:        true,
+		InitialPacketSize:              minPacketBytes,
 		DisablePathManager:             true, // A migration would replace the congestion controller.
 		EnableDatagrams:                true, // for probes
-	}
-	if udpConn, ok := socket.(*net.UDPConn); ok {
-		e.transport.Conn = fragmentingSocket{udpConn}
-		// quic-go sets the don't-fragment bit on its first use of the socket. An empty write without an address is one.
-		_, _ = e.transport.WriteTo(nil, (*net.UDPAddr)(nil))
-		udpbatch.AllowFragmentation(udpConn)
 	}
 	return e
 }

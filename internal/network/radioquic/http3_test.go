@@ -19,6 +19,7 @@ import (
 
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/network/radioquic"
+	"furrow.example/furrow/internal/testing/nettest"
 	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/internal/testing/virtualtime"
 )
@@ -39,6 +40,7 @@ type fixture struct {
 	serverRadio *radio.Radio
 	transport   *radioquic.HTTP3Transport
 	client      *connect.Client[message, message]
+	path        nettest.Path
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -60,7 +62,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 func (f *fixture) listen(t *testing.T, address string) (*radio.Radio, net.PacketConn) {
 	link := radio.New(1, radio.Conditions{RoundTripTime: 40 * time.Millisecond, BitsPerSecond: 20e6})
 	t.Cleanup(func() { require.NoError(t, link.Close()) })
-	return link, link.Wrap(f.network.Listen(netip.MustParseAddrPort(address)))
+	return link, f.path.Wrap(link.Wrap(f.network.Listen(netip.MustParseAddrPort(address))))
 }
 
 func (f *fixture) startServer(t *testing.T) {

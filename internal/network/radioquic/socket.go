@@ -1,26 +1,34 @@
 package radioquic
 
 import (
-	"errors"
 	"net"
-	"slices"
-	"syscall"
+
+	"furrow.example/furrow/internal/network/udpbatch"
 )
 
-// fragmentingSocket is a UDP socket whose full-size packets also cross a path with a smaller MTU.
-type fragmentingSocket struct{ *net.UDPConn }
-
-// WriteMsgUDP writes the packets one by one if the kernel refuses to segment them because they exceed the path's MTU.
-// A single packet is fragmented instead.
-func (s fragmentingSocket) WriteMsgUDP(packets, control []byte, address *net.UDPAddr) (length, controlLength int, err error) {
-	length, controlLength, err = s.UDPConn.WriteMsgUDP(packets, control, address)
-	if !errors.Is(err, syscall.EMSGSIZE) && !errors.Is(err, syscall.EINVAL) {
-		return length, controlLength, err
+// ignoreSendErrors returns a socket on which a failed write is a lost packet. Routes and addresses vanish for moments on a
+// mesh, and quic-go would close the connection, or after EINVAL repeat the write without end.
+func ignoreSendErrors(socket net.PacketConn) net.PacketConn {
+	if udpConn, ok := socket.(*net.UDPConn); ok {
+		return lossyUDPConn{udpConn}
 	}
-	for packet := range slices.Chunk(packets, maxPacketBytes) {
-		if _, err := s.WriteToUDP(packet, address); err != nil {
-			return 0, 0, err
-		}
+	return lossyPacketConn{socket}
+}
+
+type lossyPacketConn struct{ net.PacketConn }
+
+func (c lossyPacketConn) WriteTo(packet []byte, address net.Addr) (int, error) {
+	_, _ = c.PacketConn.WriteTo(packet, address)
+	return len(packet), nil
+}
+
+// lossyUDPConn keeps the methods with which quic-go batches packets. quic-go then writes only with WriteMsgUDP.
+type lossyUDPConn struct{ *net.UDPConn }
+
+// WriteMsgUDP reports only a refusal to segment packets, after which quic-go writes them one by one.
+func (c lossyUDPConn) WriteMsgUDP(packets, control []byte, address *net.UDPAddr) (length, controlLength int, err error) {
+	if _, _, err := c.UDPConn.WriteMsgUDP(packets, control, address); udpbatch.IsSegmentationError(err, control) {
+		return 0, 0, err
 	}
 	return len(packets), len(control), nil
 }

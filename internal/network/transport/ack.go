@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxAckIntervals leaves room for a heartbeat beside the largest ack.
+	// maxAckIntervals limits the largest ack to a third of a packet.
 	maxAckIntervals = 24
 	// maxAckDelay exceeds the time that a peer takes to answer after an fsync, so that the answer carries the ack.
 	maxAckDelay = 25 * time.Millisecond

@@ -12,6 +12,7 @@
 //   - The receiver reassembles the messages (receive.go, reassembly.go) and passes them to the event loop (inbox.go).
 //   - It acknowledges ranges of packet numbers, in a packet that it sends anyway if there is one (ack.go).
 //   - The sender repeats the fragments of lost packets, and probes a silent peer at a steady rate (recovery.go).
+//   - Packets fit an MTU of 1,280 until a padded probe proves that the path carries more (package pathmtu).
 //   - When a silence ends, it spreads the messages that waited over a third of that time (backlog.go).
 //
 // Packet and message numbers belong to a pair of processes, not to a session. So a further handshake, whether for new

@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/network/congestion"
+	"furrow.example/furrow/internal/network/pathmtu"
 )
 
 const (
@@ -42,6 +43,7 @@ type peer struct {
 	nextPacketNumber uint64
 	flight           flight
 	path             congestion.Path
+	mtuSearch        pathmtu.Search
 	// unrequestedBytes is the part of the flight that was sent after the last request for an ack.
 	unrequestedBytes int
 	prefersLargeLane bool

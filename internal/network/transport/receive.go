@@ -40,11 +40,6 @@ func (s *handshakeSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 	return copy(buffer, next.Data), net.UDPAddrFromAddrPort(next.Source), nil
 }
 
-// Package udpbatch has set the buffer sizes. quic-go prints a warning if a socket lacks these methods.
-
-func (*handshakeSocket) SetReadBuffer(int) error  { return nil }
-func (*handshakeSocket) SetWriteBuffer(int) error { return nil }
-
 // handlePackets returns the packets that belong to QUIC. It takes the mutex; the rest of this file needs it.
 func (t *Transport) handlePackets(packets []udpbatch.Packet) (quicPackets []udpbatch.Packet) {
 	t.mutex.Lock()
@@ -71,7 +66,7 @@ func (t *Transport) handleSealedPacket(packet udpbatch.Packet, now time.Time) {
 		t.holdEarlyPacket(packet, now)
 		if s == nil { // The answer is no larger than the packet and is never answered, so it amplifies nothing.
 			packet.Data[0] = packetUnknownSession
-			t.writePackets(packet.Data[:sessionIDEnd], packet.Source)
+			t.writePackets(packet.Data[:sessionIDEnd], sessionIDEnd, packet.Source)
 		}
 		return
 	}
@@ -120,7 +115,7 @@ func (p *peer) handleContent(packetNumber uint64, c *content, now time.Time) {
 		p.handleAck(c.ack, c.flags, now)
 	}
 	inbox := p.transport.inbox
-	if c.flags&flagHeartbeat != 0 && inbox.hasCapacity(platform.ClassHeartbeat, maxInboxBytes) {
+	if c.flags&flagHeartbeat != 0 && c.heartbeat.service != paddingService && inbox.hasCapacity(platform.ClassHeartbeat, maxInboxBytes) {
 		inbox.push(delivery{from: p.member, service: c.heartbeat.service, payload: bytes.Clone(c.heartbeat.payload)}, platform.ClassHeartbeat)
 	}
 	for index := range c.fragments {

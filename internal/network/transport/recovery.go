@@ -31,6 +31,8 @@ type sentSpan struct {
 	span
 	packetNumber uint64
 	sendTime     time.Time
+	// ipPacketBytes is set when the packet is sealed.
+	ipPacketBytes int
 }
 
 // isOriginal reports whether s counts as in flight, and must be retransmitted if it is lost.
@@ -73,6 +75,7 @@ func (p *peer) handleAck(received ack, flags byte, now time.Time) {
 		if !received.packets.contains(sent.packetNumber) {
 			return false
 		}
+		p.mtuSearch.RecordAck(sent.ipPacketBytes)
 		if newest = *sent; sent.message != nil {
 			sent.message.ackedBytes.add(sent.interval)
 		}
@@ -126,6 +129,9 @@ func (p *peer) computeLossDelay() time.Duration {
 func (p *peer) detectLosses(now time.Time) {
 	lostBytes := p.removeSpans(p.flight.ackedEnd, func(sent *sentSpan) bool {
 		isLost := p.flight.ackedEnd-sent.packetNumber > reorderingThreshold || now.Sub(sent.sendTime) >= p.computeLossDelay()
+		if isLost {
+			p.mtuSearch.RecordLoss(sent.ipPacketBytes, sent.packetNumber, p.nextPacketNumber)
+		}
 		if isLost && sent.isOriginal() {
 			p.repeatSpan(sent.span, false)
 		}

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/network/pathmtu"
 )
 
 // The formats of the packets outside QUIC. Sizes are in bytes.
@@ -21,7 +22,7 @@ const (
 	packetUnknownSession = 0x02
 
 	sessionIDEnd   = 1 + 8
-	maxPacketBytes = 1472
+	maxPacketBytes = pathmtu.Max - pathmtu.IPv4HeaderBytes
 	tagBytes       = 16
 	keyBytes       = 16
 
@@ -77,6 +78,14 @@ func newCipher(key []byte) cipher.AEAD {
 func (s *session) isConfirmed() bool { return !s.member.IsZero() }
 
 func (s *session) isHealthy() bool { return !s.isSuspect && s.sentCount < rekeyPacketCount }
+
+// getIPHeaderBytes returns the size of the IP and UDP headers of a packet.
+func (s *session) getIPHeaderBytes() int {
+	if s.address.Addr().Is4() {
+		return pathmtu.IPv4HeaderBytes
+	}
+	return pathmtu.IPv6HeaderBytes
+}
 
 func (s *session) appendHeader(buffer []byte, packetNumber uint64) []byte {
 	return binary.AppendUvarint(append(append(buffer, packetSealed), s.id[:]...), packetNumber)

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"furrow.example/furrow/internal/network/pathmtu"
 	"furrow.example/furrow/internal/network/udpbatch"
 	"furrow.example/furrow/internal/platform"
 )
@@ -59,7 +60,7 @@ func (p *peer) sendTrain(maxClass platform.Class, now time.Time) bool {
 	if !found {
 		return false
 	}
-	w := p.startTrain(now)
+	w, hasFullPacket := p.startTrain(now, p.mtuSearch.GetMTU()), false
 	for found {
 		w.startPacket(0)
 		// Any class may use the rest of a packet.
@@ -76,22 +77,40 @@ func (p *peer) sendTrain(maxClass platform.Class, now time.Time) bool {
 			p.unrequestedBytes = 0
 			w.plaintext[0] |= flagAckRequest
 		}
+		hasFullPacket = hasFullPacket || !w.hasCapacity()
 		if !w.finishPacket() {
 			break
 		}
 		id, found = p.findSendableLane(maxClass, now)
 	}
 	w.flush()
+	if hasFullPacket { // Most paths carry only small messages, and need no search.
+		p.sendMTUProbeIfDue(now)
+	}
 	return true
 }
 
+func (p *peer) sendMTUProbeIfDue(now time.Time) {
+	size := p.mtuSearch.TakeProbe(now, p.estimateRTT())
+	if size == 0 {
+		return
+	}
+	w := p.startTrain(now, size)
+	w.startPacket(flagHeartbeat)
+	w.plaintext = append(w.plaintext, byte(paddingService))
+	w.plaintext = append(w.plaintext, make([]byte, cap(w.plaintext)-len(w.plaintext))...)
+	w.requestAck()
+	w.finishPacket()
+	w.flush()
+}
+
 // sendProbe sends copies, which may be none, and requests an ack. A peer that has restarted answers that it has lost
-// the session.
+// the session. The packets fit every path, so that their ack also reveals a reduced MTU.
 func (p *peer) sendProbe(copies []span, now time.Time) {
 	if len(p.sessions) == 0 {
 		return
 	}
-	w := p.startTrain(now)
+	w := p.startTrain(now, pathmtu.Min)
 	w.startPacket(0)
 	for _, next := range copies {
 		for isComplete := false; !isComplete; isComplete = next.start == next.end {
@@ -114,8 +133,11 @@ func (p *peer) sendHeartbeat(message encodedMessage) {
 	if len(p.sessions) == 0 {
 		return
 	}
-	w := p.startTrain(time.Now())
+	w := p.startTrain(time.Now(), pathmtu.Min)
 	w.startPacket(flagHeartbeat)
+	if cap(w.plaintext)-len(w.plaintext) <= len(message.payload) { // The ack is dropped, and later packets repeat it.
+		w.plaintext = append(w.plaintext[:0], flagHeartbeat)
+	}
 	w.plaintext = append(append(w.plaintext, byte(message.service)), message.payload...)
 	if w.now.Sub(p.lastPingTime) >= pingInterval && w.now.Sub(p.flight.progressTime) >= pingInterval/2 {
 		w.requestAck()
@@ -129,7 +151,7 @@ func (p *peer) sendAckIfDue(now time.Time) {
 		return
 	}
 	if s := p.sendingSession(); s != nil && s.isConfirmed() {
-		w := p.startTrain(now)
+		w := p.startTrain(now, pathmtu.Min)
 		w.startPacket(0)
 		w.finishPacket()
 		w.flush()
@@ -149,9 +171,9 @@ type trainWriter struct {
 }
 
 // startTrain needs a session.
-func (p *peer) startTrain(now time.Time) trainWriter {
+func (p *peer) startTrain(now time.Time, mtu int) trainWriter {
 	s := p.sendingSession()
-	return trainWriter{peer: p, session: s, now: now, maxPacketBytes: udpbatch.ComputeMaxPacketBytes(s.address), sealed: p.transport.sendBuffer[:0]}
+	return trainWriter{peer: p, session: s, now: now, maxPacketBytes: mtu - s.getIPHeaderBytes(), sealed: p.transport.sendBuffer[:0]}
 }
 
 func (w *trainWriter) startPacket(flags byte) {
@@ -194,7 +216,7 @@ func (w *trainWriter) appendSpan(added span) (end uint64) {
 	var dataBytes int
 	w.plaintext, dataBytes = encoded.appendTo(w.plaintext)
 	added.end = added.start + uint64(dataBytes)
-	p.recordSent(sentSpan{added, p.nextPacketNumber, w.now})
+	p.recordSent(sentSpan{span: added, packetNumber: p.nextPacketNumber, sendTime: w.now})
 	return added.end
 }
 
@@ -208,6 +230,9 @@ func (w *trainWriter) requestAck() {
 func (w *trainWriter) finishPacket() (canContinue bool) {
 	p := w.peer
 	size := len(w.session.sealPacket(w.header, p.nextPacketNumber, len(w.plaintext)))
+	for index := len(p.flight.spans) - 1; index >= 0 && p.flight.spans[index].packetNumber == p.nextPacketNumber; index-- {
+		p.flight.spans[index].ipPacketBytes = size + w.session.getIPHeaderBytes()
+	}
 	p.nextPacketNumber++
 	p.transport.stats.PacketCount++
 	p.transport.scheduler.chargePacer(w.now, size, p.estimateRTT())
@@ -220,14 +245,14 @@ func (w *trainWriter) finishPacket() (canContinue bool) {
 
 func (w *trainWriter) flush() {
 	if len(w.sealed) > 0 {
-		w.peer.transport.writePackets(w.sealed, w.session.address)
+		w.peer.transport.writePackets(w.sealed, w.maxPacketBytes, w.session.address)
 		w.sealed = w.sealed[:0]
 	}
 }
 
-func (t *Transport) writePackets(packets []byte, address netip.AddrPort) {
+func (t *Transport) writePackets(packets []byte, segmentBytes int, address netip.AddrPort) {
 	if t.ctx.Err() == nil {
 		// An error, such as a missing route, is packet loss.
-		_ = t.batchSocket.WriteSegments(packets, udpbatch.ComputeMaxPacketBytes(address), address)
+		_ = t.batchSocket.WriteSegments(packets, segmentBytes, address)
 	}
 }

@@ -25,6 +25,9 @@ const (
 	// flagBulkThrottled accompanies an ack while the sender needs its downlink. It limits laneBulk to one packet in flight.
 	flagBulkThrottled
 
+	// paddingService has no handler. An MTU probe is a heartbeat for it.
+	paddingService platform.Service = 255
+
 	// maxFragmentHeaderBytes allows four bytes for each of the values below 2^28.
 	maxFragmentHeaderBytes = 2 + binary.MaxVarintLen64 + 3*4 + 2
 	// maxCounter bounds packet and message numbers, so that sums of them do not overflow.

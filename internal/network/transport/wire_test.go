@@ -9,9 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"furrow.example/furrow/internal/network/udpbatch"
-	"furrow.example/furrow/internal/platform"
 )
 
 var testSecret = []byte("session:the dialer's key/the acceptor's/")
@@ -70,16 +67,6 @@ func TestEveryBitOfASealedPacketIsAuthenticated(t *testing.T) {
 	require.True(t, ok)
 	require.Equal(t, uint64(maxCounter), number)
 	require.Equal(t, make([]byte, 1400), plaintext)
-}
-
-func TestLargestAckAndHeartbeatFitInOnePacket(t *testing.T) {
-	largest := ack{delay: 1000 * time.Hour}
-	for index := range uint64(maxAckIntervals) {
-		const step = maxCounter / (2 * maxAckIntervals)
-		largest.packets.add(interval{(2*index + 1) * step, (2*index + 2) * step})
-	}
-	size := len(largest.appendTo(new(session).appendHeader(nil, maxCounter))) + 2 + platform.MaxHeartbeatBytes + tagBytes
-	require.LessOrEqual(t, size, udpbatch.ComputeMaxPacketBytes(netip.MustParseAddrPort("[::1]:1")))
 }
 
 func TestReassemblerDeliversEachMessageOnceFromAnyOrderOfFragments(t *testing.T) {

@@ -12,11 +12,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// AllowFragmentation lets full-size packets cross a path with a smaller MTU, such as a VPN tunnel.
-func AllowFragmentation(conn *net.UDPConn) {
+// forbidFragmentation makes a packet that exceeds the path's MTU a lost packet, which package pathmtu depends on.
+func forbidFragmentation(conn *net.UDPConn) {
 	// A socket supports only the options of its own address families.
-	_ = setOption(conn, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT)
-	_ = setOption(conn, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_WANT)
+	_ = setOption(conn, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+	_ = setOption(conn, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+}
+
+// IsSegmentationError reports whether a write with the control messages control may have failed only because it
+// requested segmentation, which some devices do not support.
+func IsSegmentationError(err error, control []byte) bool {
+	if !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EIO) {
+		return false
+	}
+	messages, _ := unix.ParseSocketControlMessage(control) // Malformed messages request nothing.
+	return slices.ContainsFunc(messages, func(message unix.SocketControlMessage) bool {
+		return message.Header.Level == unix.IPPROTO_UDP && message.Header.Type == unix.UDP_SEGMENT
+	})
 }
 
 func setOption(conn *net.UDPConn, level, option, value int) error {
@@ -40,6 +52,7 @@ type offloadSocket struct {
 }
 
 func adaptUDP(conn *net.UDPConn) Socket {
+	forbidFragmentation(conn)
 	rawConn, err := conn.SyscallConn()
 	if err != nil || setOption(conn, unix.IPPROTO_UDP, unix.UDP_GRO, 1) != nil { // before Linux 5.0
 		return &plainSocket{conn: conn}
@@ -79,9 +92,7 @@ func (s *offloadSocket) WriteSegments(data []byte, segmentBytes int, destination
 	}
 	if len(data) > segmentBytes {
 		binary.NativeEndian.PutUint16(s.writeControl[unix.CmsgLen(0):], uint16(segmentBytes))
-		// The kernel does not segment for a path with a smaller MTU, nor for some devices.
-		err := s.sendMessage(data, s.writeControl, destination)
-		if !errors.Is(err, unix.EMSGSIZE) && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EIO) {
+		if err := s.sendMessage(data, s.writeControl, destination); !IsSegmentationError(err, s.writeControl) {
 			return err
 		}
 	}

@@ -6,5 +6,5 @@ import "net"
 
 func adaptUDP(conn *net.UDPConn) Socket { return &plainSocket{conn: conn} }
 
-// AllowFragmentation has no effect on this system.
-func AllowFragmentation(*net.UDPConn) {}
+// IsSegmentationError reports false, because this system has no segmentation offload.
+func IsSegmentationError(error, []byte) bool { return false }

@@ -5,13 +5,14 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+
+	"furrow.example/furrow/internal/network/pathmtu"
 )
 
 const (
 	// MaxSegmentCount full-size packets fit in the 64 KiB of one write.
 	MaxSegmentCount = 44
 
-	mtu               = 1500
 	socketBufferBytes = 7 << 20
 )
 
@@ -38,19 +39,10 @@ func Adapt(conn net.PacketConn) Socket {
 	case *net.UDPConn:
 		// Smaller buffers work, with more loss in bursts.
 		_, _ = conn.SetReadBuffer(socketBufferBytes), conn.SetWriteBuffer(socketBufferBytes)
-		AllowFragmentation(conn)
 		return adaptUDP(conn)
 	default:
 		return &plainSocket{conn: conn}
 	}
-}
-
-// ComputeMaxPacketBytes returns the largest UDP payload to destination that fits an MTU of 1,500 bytes.
-func ComputeMaxPacketBytes(destination netip.AddrPort) int {
-	if destination.Addr().Is4() {
-		return mtu - 20 - 8
-	}
-	return mtu - 40 - 8
 }
 
 // ConvertAddress returns address, which must be a *net.UDPAddr, in the form of Packet.Source.
@@ -67,7 +59,7 @@ func UnmapAddress(address netip.AddrPort) netip.AddrPort {
 // plainSocket makes one call for each packet.
 type plainSocket struct {
 	conn    net.PacketConn
-	buffer  [mtu]byte
+	buffer  [pathmtu.Max]byte
 	packets [1]Packet
 }
 
