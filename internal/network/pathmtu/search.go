@@ -10,13 +10,16 @@ const (
 	// Max is the MTU of Ethernet and Wi-Fi.
 	Max = 1500
 
-	// IPv4HeaderBytes and IPv6HeaderBytes include the UDP header.
-	IPv4HeaderBytes, IPv6HeaderBytes = 20 + 8, 40 + 8
-
 	// searchInterval separates the searches on a path whose MTU is below Max.
 	searchInterval = 30 * time.Second
 	// fallbackRoundCount can be low, because a needless fallback costs one probe and one round trip of smaller packets.
 	fallbackRoundCount = 3
+)
+
+// The sizes of the IP and UDP headers together.
+const (
+	IPv4HeaderBytes = 20 + 8
+	IPv6HeaderBytes = 40 + 8
 )
 
 // probeSizes are tried in this order. They leave room for the headers of common mesh protocols and tunnels.
