@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -40,6 +41,7 @@ func LoadConfig(path string) (Config, error) {
 	if err := yamlfile.Decode(content, &config); err != nil {
 		return Config{}, errcode.New(errcode.InvalidArgument, "client configuration %s: %v", path, err)
 	}
+	config.Token = strings.Join(strings.Fields(config.Token), "") // A pasted token may be padded or wrapped.
 	config.RevokedNodesPath = path + revokedNodesSuffix
 	return config, nil
 }

@@ -48,6 +48,12 @@ func TestAgentFileResolvesAliasesAndNulls(t *testing.T) {
 	require.Equal(t, []any{"north", "north", "", daemon.DefaultDiskLimit}, []any{config.Zone, config.Labels["site"], config.Advertise, config.DiskLimit})
 }
 
+func TestAgentFileKeepsPunctuationInLabels(t *testing.T) {
+	config, err := parseAgentFlags(t, `{data-dir: d, label: {position: "x=1,y=2", wheel: 20"}}`)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"position": "x=1,y=2", "wheel": `20"`}, config.Labels)
+}
+
 func TestValidateWarnsAboutUnknownHandler(t *testing.T) {
 	var warnings strings.Builder
 	command := NewCommand(task.Registry{"count": nil})

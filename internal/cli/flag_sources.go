@@ -88,7 +88,9 @@ func listFlagValues(flag *pflag.Flag, setting yaml.Node) (values []string, err e
 		var pairs map[string]string
 		err = setting.Decode(&pairs)
 		for key, value := range pairs {
-			values = append(values, key+"="+value)
+			// pflag honors CSV quoting only in a value with several pairs, so the pair is repeated.
+			field := `"` + strings.ReplaceAll(key+"="+value, `"`, `""`) + `"`
+			values = append(values, field+","+field)
 		}
 	default:
 		values = make([]string, 1)

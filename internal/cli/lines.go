@@ -41,7 +41,7 @@ func (f lineFormat) readMessages(input io.Reader, handleMessage func(client.Mess
 	scanner.Split(split)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
-		if len(scanner.Bytes()) == 0 && f.requiresSeparator() {
+		if f.requiresSeparator() && len(bytes.TrimSpace(scanner.Bytes())) == 0 {
 			continue
 		}
 		message, err := f.parseLine(bytes.Clone(scanner.Bytes()))
@@ -91,6 +91,9 @@ func scanTextLine(data []byte, atEOF bool) (advance int, line []byte, err error)
 	text := bytes.TrimPrefix(data, []byte("\ufeff"))
 	if advance, line, err = bufio.ScanLines(text, atEOF); advance > 0 {
 		advance += len(data) - len(text)
+	}
+	if bytes.Contains(line, []byte("\r")) && data[advance-1] != '\n' {
+		return 0, nil, errcode.New(errcode.InvalidArgument, "lines end with CR alone; convert them to LF or CRLF, or set --binary")
 	}
 	return advance, line, err
 }

@@ -10,6 +10,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/platform/vfs"
 )
@@ -58,8 +61,12 @@ func encodeKey(key *ecdsa.PrivateKey) []byte {
 }
 
 func parseBundle(encoded []byte) (bundle, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), encoded)
+	if err != nil {
+		return bundle{}, err
+	}
 	var parsed bundle
-	for block, rest := pem.Decode(encoded); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		if err := parsed.addBlock(block); err != nil {
 			return bundle{}, errcode.New(errcode.InvalidArgument, "PEM block %q: %v", block.Type, err)
 		}

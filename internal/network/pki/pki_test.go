@@ -133,6 +133,13 @@ func TestFilesArePrivateAndNeverOverwritten(t *testing.T) {
 	require.ErrorContains(t, err, "no PEM certificate")
 }
 
+func TestCredentialsSavedOnWindowsAreRead(t *testing.T) {
+	expected := issueCredentials(t, generateAuthority(t), "mast").Encode()
+	credentials, err := ParseCredentials([]byte("\ufeff" + strings.ReplaceAll(string(expected), "\n", "\r\n")))
+	require.NoError(t, err)
+	require.Equal(t, expected, credentials.Encode())
+}
+
 func TestNodeNames(t *testing.T) {
 	for _, name := range []string{"a", "7", "drone-12", "Tractor_3.north", strings.Repeat("a", 63)} {
 		_, err := ParseCredentials(issueCredentials(t, generateAuthority(t), name).Encode())
