@@ -36,6 +36,12 @@ func callNode[Request, Response any](
 func callIdempotent[Request, Response any](
 	ctx context.Context, c *Client, send procedure[Request, Response], request *Request,
 ) (*Response, error) {
+	return callWithRetries(ctx, c, send, request, wire.IsRetryable)
+}
+
+func callWithRetries[Request, Response any](
+	ctx context.Context, c *Client, send procedure[Request, Response], request *Request, isRetryable func(error) bool,
+) (*Response, error) {
 	var lastError error
 	for retries := (backoff{client: c}); ; {
 		var response *Response
@@ -43,7 +49,7 @@ func callIdempotent[Request, Response any](
 		if err == nil {
 			response, err = callNode(ctx, c, address, send, request)
 		}
-		if !wire.IsRetryable(err) {
+		if !isRetryable(err) {
 			return response, err
 		}
 		if lastError == nil || ctx.Err() == nil {

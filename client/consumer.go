@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,6 +34,9 @@ type Result struct {
 	Epoch uint64
 }
 
+// getIDPrefix returns the part of a result's id that identifies its pipeline, stage, partition and output.
+func getIDPrefix(id string) string { return id[:strings.LastIndexByte(id, '/')+1] }
+
 // ConsumerConfig configures a Consumer.
 type ConsumerConfig struct {
 	Pipeline string
@@ -58,7 +62,6 @@ type Consumer struct {
 	client     *Client
 	config     ConsumerConfig
 	partitions []*partitionConsumer
-	byStage    map[string][]*partitionConsumer
 	cancel     context.CancelFunc
 	streams    sync.WaitGroup
 
@@ -70,6 +73,8 @@ type Consumer struct {
 	acknowledgeTimer *time.Timer
 	lastRetry        error
 	failure          error
+	// byIDPrefix holds the partitions from which Receive has returned a result.
+	byIDPrefix map[string]*partitionConsumer
 }
 
 type queuedResult struct {
@@ -94,14 +99,13 @@ func (c *Client) NewConsumer(ctx context.Context, config ConsumerConfig) (*Consu
 	config.AcknowledgeInterval = cmp.Or(config.AcknowledgeInterval, defaultAcknowledgeInterval)
 
 	lifetime, cancel := context.WithCancel(c.lifetime)
-	consumer := &Consumer{client: c, config: config, byStage: map[string][]*partitionConsumer{}, cancel: cancel}
+	consumer := &Consumer{client: c, config: config, byIDPrefix: map[string]*partitionConsumer{}, cancel: cancel}
 	for _, stageIndex := range stageIndexes {
 		stage := pipeline.GetSpec().GetStages()[stageIndex]
 		for index := range stage.GetParallelism() {
 			reference := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: stage.GetName(), Partition: index}
 			partition := &partitionConsumer{consumer: consumer, task: reference}
 			consumer.partitions = append(consumer.partitions, partition)
-			consumer.byStage[stage.GetName()] = append(consumer.byStage[stage.GetName()], partition)
 		}
 	}
 	for _, partition := range consumer.partitions {
@@ -113,8 +117,12 @@ func (c *Client) NewConsumer(ctx context.Context, config ConsumerConfig) (*Consu
 
 // DeleteConsumer deletes the durable cursors that config names, so that they retain no results.
 func (c *Client) DeleteConsumer(ctx context.Context, config ConsumerConfig) error {
-	request := &furrowv1.DeleteConsumerRequest{Pipeline: config.Pipeline, Consumer: config.Name, DeadLetters: config.DeadLetters}
-	_, err := callIdempotent(ctx, c, c.rpc.DeleteConsumer, request)
+	pipeline, err := c.GetPipeline(ctx, config.Pipeline)
+	if err != nil {
+		return err
+	}
+	request := &furrowv1.DeleteConsumerRequest{Pipeline: config.Pipeline, PipelineId: pipeline.GetId(), Consumer: config.Name, DeadLetters: config.DeadLetters}
+	_, err = callIdempotent(ctx, c, c.rpc.DeleteConsumer, request)
 	return err
 }
 
@@ -132,6 +140,7 @@ func (c *Consumer) Receive(ctx context.Context) (Result, error) {
 	c.queue[0] = queuedResult{}
 	c.queue = c.queue[1:]
 	partition.releaseBytes(result.SizeVT())
+	c.byIDPrefix[getIDPrefix(result.GetId())] = partition
 	return Result{
 		Stage:     partition.task.GetStage(),
 		Partition: int(partition.task.GetPartition()),
@@ -152,10 +161,16 @@ func (c *Consumer) BufferedCount() int {
 
 // Acknowledge lets the cluster delete result, which must come from Receive, and the earlier results of its partition.
 // It returns at once; the durable cursor follows after ConsumerConfig.AcknowledgeInterval, or at Commit.
+//
+// A result of another output, such as that of a deleted pipeline of the same name, fails the Consumer with CONFLICT.
 func (c *Consumer) Acknowledge(result Result) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	partition := c.byStage[result.Stage][result.Partition]
+	partition := c.byIDPrefix[getIDPrefix(result.ID)]
+	if partition == nil {
+		c.recordFailure(wire.NewForeignResultError(result.ID, c.config.Pipeline))
+		return
+	}
 	partition.acknowledgedSequence = max(partition.acknowledgedSequence, min(result.Sequence, partition.receivedSequence))
 	if c.acknowledgeTimer == nil {
 		c.acknowledgeTimer = time.AfterFunc(c.config.AcknowledgeInterval, func() {
@@ -179,7 +194,7 @@ func (c *Consumer) Commit(ctx context.Context) error {
 // Close commits the acknowledgements and stops the Consumer.
 func (c *Consumer) Close(ctx context.Context) error {
 	err := c.Commit(ctx)
-	c.recordFailure(ErrClosed)
+	c.stopStreams(ErrClosed)
 	c.streams.Wait()
 	return err
 }
@@ -206,9 +221,14 @@ func (c *Consumer) waitUntil(ctx context.Context, isSatisfied func() bool) error
 	return c.failure
 }
 
-func (c *Consumer) recordFailure(err error) {
+func (c *Consumer) stopStreams(cause error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.recordFailure(cause)
+}
+
+// recordFailure requires the mutex.
+func (c *Consumer) recordFailure(err error) {
 	c.failure = cmp.Or(c.failure, err)
 	c.progress.broadcast()
 	c.cancel()

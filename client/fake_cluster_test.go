@@ -181,7 +181,11 @@ func (n *fakeNode) PublishStream(
 		return n.storeBatch(first.GetTask().GetPartition(), first.GetProducer(), request)
 	}, func(route *furrowv1.Route) *furrowv1.PublishStreamResponse {
 		defer func() { acknowledged = 0 }()
-		return &furrowv1.PublishStreamResponse{Route: route, AcknowledgedSequence: acknowledged}
+		response := &furrowv1.PublishStreamResponse{Route: route, AcknowledgedSequence: acknowledged}
+		if acknowledged > 0 {
+			response.Stored = n.producers[first.GetTask().GetPartition()][first.GetProducer()]
+		}
+		return response
 	})
 }
 
@@ -195,8 +199,9 @@ func (c *fakeCluster) storeBatch(partition uint32, producer string, request *fur
 		sequence, hash = sequence+1, producerhash.Extend(hash, message.GetKey(), message.GetPayload())
 		if sequence > stored.GetSequence() {
 			c.producers[partition][producer] = &furrowv1.ProducerPosition{Sequence: sequence, Hash: hash}
-			c.results[partition] = append(c.results[partition],
-				&furrowv1.Result{Sequence: uint64(len(c.results[partition]) + 1), Key: message.GetKey(), Payload: message.GetPayload()})
+			result := &furrowv1.Result{Sequence: uint64(len(c.results[partition]) + 1), Key: message.GetKey(), Payload: message.GetPayload()}
+			result.Id = fmt.Sprintf("%d/%d", partition, result.GetSequence())
+			c.results[partition] = append(c.results[partition], result)
 		}
 	}
 	return nil

@@ -43,7 +43,7 @@ func (q *partitionConsumer) run(ctx context.Context) {
 		defer c.mutex.Unlock()
 		c.lastRetry = err
 	}}
-	c.recordFailure(supervisor.run(ctx))
+	c.stopStreams(supervisor.run(ctx))
 }
 
 // releaseBytes requires Consumer.mutex.

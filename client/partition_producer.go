@@ -6,14 +6,10 @@ import (
 	"time"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/model/producerhash"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 const maxBatchBytes = 128 << 10
-
-// producerPosition identifies a prefix of a producer's messages to one partition.
-type producerPosition struct{ sequence, hash uint64 }
 
 type pendingMessage struct {
 	Message
@@ -34,6 +30,10 @@ type partitionProducer struct {
 	pending      []pendingMessage
 	// repeated holds the callbacks of repeated messages. They wait until last reaches stored with the same hash.
 	repeated []func(error)
+	// repeatedBytes is the part of the window that makes Flush wait for those callbacks once they are due.
+	repeatedBytes int
+	// isStarted is set by this run's first message, and hasAcknowledgement by the first that the task acknowledges.
+	isStarted, hasAcknowledgement bool
 	// isRefused limits streams to one message, so that a task that refuses messages is not sent the whole window
 	// again at each retry.
 	isRefused     bool
@@ -49,8 +49,9 @@ type partitionProducer struct {
 func (q *partitionProducer) enqueueMessage(message Message, done func(error)) error {
 	p := q.producer
 	previous := q.last
-	q.last = producerPosition{previous.sequence + 1, producerhash.Extend(previous.hash, message.Key, message.Payload)}
-	if q.last.sequence == 1 {
+	q.last = previous.addMessage(message)
+	if !q.isStarted {
+		q.isStarted = true
 		p.streams.Go(q.run)
 	}
 	if q.last.sequence > q.stored.sequence {
@@ -61,11 +62,12 @@ func (q *partitionProducer) enqueueMessage(message Message, done func(error)) er
 		return nil
 	}
 	if q.last.sequence == q.stored.sequence {
-		if err := q.verifyPosition(q.stored); err != nil {
+		if err := q.verifyRepetition(); err != nil {
 			p.recordFailure(err)
 			return err
 		}
-		p.pendingBytes += messageOverheadBytes // Flush waits for the callbacks; see confirmRepetition.
+		q.repeatedBytes = messageOverheadBytes
+		p.pendingBytes += q.repeatedBytes
 		q.sendable.broadcast()
 	}
 	if done != nil {
@@ -74,30 +76,10 @@ func (q *partitionProducer) enqueueMessage(message Message, done func(error)) er
 	return nil
 }
 
-// verifyPosition checks that the published messages are exactly those that stored identifies.
-func (q *partitionProducer) verifyPosition(stored producerPosition) error {
-	name, partition := q.producer.config.Name, q.task.GetPartition()
-	switch {
-	case q.last.sequence != stored.sequence:
-		return errcode.New(errcode.ProducerMismatch, "producer %q has %d messages stored in partition %d, so the %d of "+
-			"this run cannot be verified; repeat the complete input, or use another producer name for new messages",
-			name, stored.sequence, partition, q.last.sequence)
-	case q.last.hash != stored.hash:
-		return errcode.New(errcode.ProducerMismatch, "messages 1 to %d of producer %q differ from those stored in "+
-			"partition %d; repeat the same input, or use another producer name for new messages", stored.sequence, name, partition)
-	}
-	return nil
-}
-
 // run sends messages until the Producer stops, and then fails those that are left.
 func (q *partitionProducer) run() {
 	p := q.producer
-	err := ErrClosed
-	if q.confirmRepetition() {
-		supervisor := streamSupervisor{client: p.client, runAttempt: q.runAttempt, onRetry: q.recordRetry, hasBackup: true}
-		err = supervisor.run(p.lifetime)
-	}
-
+	err := q.sendMessages()
 	p.mutex.Lock()
 	p.recordFailure(err)
 	failure, callbacks := p.failure, q.repeated
@@ -109,23 +91,23 @@ func (q *partitionProducer) run() {
 	q.completeMessages(callbacks, 0, failure)
 }
 
-// confirmRepetition waits until the stored messages, if any, have been repeated, and acknowledges them. It returns
-// false if the Producer stops first.
-func (q *partitionProducer) confirmRepetition() bool {
+// sendMessages returns the error that stops the partition.
+func (q *partitionProducer) sendMessages() error {
 	p := q.producer
-	p.mutex.Lock()
-	isComplete := func() bool { return q.last.sequence > q.stored.sequence || q.last == q.stored }
-	if !q.sendable.waitUntil(p.lifetime, &p.mutex, isComplete) {
-		p.mutex.Unlock()
-		return false
+	for retries := (backoff{client: p.client}); q.confirmRepetition(); {
+		supervisor := streamSupervisor{client: p.client, runAttempt: q.runAttempt, onRetry: q.recordRetry, hasBackup: true}
+		mismatch := supervisor.run(p.lifetime)
+		if errcode.Of(mismatch) != errcode.ProducerMismatch || p.isAnonymous {
+			return mismatch
+		}
+		if err := retries.waitForRetry(p.lifetime, mismatch); err != nil {
+			return err
+		}
+		if err := q.resolveMismatch(mismatch); err != nil {
+			return err
+		}
 	}
-	callbacks, isRepetition := q.repeated, q.stored.sequence > 0
-	q.repeated = nil
-	p.mutex.Unlock()
-	if isRepetition {
-		q.completeMessages(callbacks, messageOverheadBytes, nil)
-	}
-	return true
+	return ErrClosed
 }
 
 // completeMessages runs callbacks before it releases their part of the window, so that they precede the end of Flush.
@@ -192,6 +174,14 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, sentSequence uint6
 func (q *partitionProducer) handleResponse(response *furrowv1.PublishStreamResponse) error {
 	q.callbackMutex.Lock()
 	defer q.callbackMutex.Unlock()
+	stored := producerPosition{response.GetStored().GetSequence(), response.GetStored().GetHash()}
+	q.producer.mutex.Lock()
+	isForeign := q.isForeign(stored)
+	q.producer.mutex.Unlock()
+	if isForeign {
+		return errcode.New(errcode.ProducerMismatch, "partition %d stores other messages of producer %q up to sequence %d; "+
+			"another process may be using that name", q.task.GetPartition(), q.producer.config.Name, stored.sequence)
+	}
 	if callbacks, windowBytes := q.removeAcknowledged(response.GetAcknowledgedSequence()); windowBytes > 0 {
 		q.completeMessages(callbacks, windowBytes, nil)
 	}
@@ -209,12 +199,9 @@ func (q *partitionProducer) removeAcknowledged(sequence uint64) (callbacks []fun
 		callbacks = append(callbacks, message.done)
 		windowBytes += message.getSize()
 	}
+	q.stored, q.hasAcknowledgement = q.getPendingPosition(sequence), true
 	clear(acknowledged)
 	q.pending = q.pending[len(acknowledged):]
-	q.stored = q.last
-	if len(q.pending) > 0 {
-		q.stored = producerPosition{sequence, q.pending[0].previousHash}
-	}
 	q.producer.lastRetry = nil
 	q.isRefused = false
 	responseTime, _ := q.producer.client.endpoints.getResponseTime()

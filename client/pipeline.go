@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -17,7 +19,7 @@ func (c *Client) SubmitPipeline(ctx context.Context, spec *furrowv1.PipelineSpec
 
 // UpdatePipeline replaces the definition of the pipeline that spec names. A concurrent update causes CONFLICT.
 func (c *Client) UpdatePipeline(ctx context.Context, spec *furrowv1.PipelineSpec) (*furrowv1.Pipeline, error) {
-	current, err := c.GetPipeline(ctx, spec.GetName())
+	current, err := c.findMutationTarget(ctx, spec.GetName())
 	if err != nil {
 		return nil, err
 	}
@@ -26,9 +28,9 @@ func (c *Client) UpdatePipeline(ctx context.Context, spec *furrowv1.PipelineSpec
 	return callMutation(ctx, c, c.rpc.UpdatePipeline, request)
 }
 
-// GetPipeline returns the definition of the named pipeline.
+// GetPipeline returns the definition of the named pipeline. Unless IsUnconfirmed is set, a quorum has confirmed that it exists.
 func (c *Client) GetPipeline(ctx context.Context, name string) (*furrowv1.Pipeline, error) {
-	return callIdempotent(ctx, c, c.rpc.GetPipeline, &furrowv1.GetPipelineRequest{Name: name})
+	return c.confirmPipeline(ctx, name, 0, wire.IsRetryable)
 }
 
 // ListPipelines returns all pipelines, ordered by name.
@@ -53,18 +55,21 @@ func (c *Client) ResumePipeline(ctx context.Context, name string) error {
 }
 
 func (c *Client) setPipelinePaused(ctx context.Context, name string, isPaused bool) error {
-	request := &furrowv1.SetPipelinePausedRequest{Name: name, IsPaused: isPaused, RequestId: rand.Text()}
-	_, err := callMutation(ctx, c, c.rpc.SetPipelinePaused, request)
+	current, err := c.findMutationTarget(ctx, name)
+	if err != nil {
+		return err
+	}
+	request := &furrowv1.SetPipelinePausedRequest{Name: name, Id: current.GetId(), IsPaused: isPaused, RequestId: rand.Text()}
+	_, err = callMutation(ctx, c, c.rpc.SetPipelinePaused, request)
 	return err
 }
 
 // DeletePipeline deletes the named pipeline with all of its messages and state.
 func (c *Client) DeletePipeline(ctx context.Context, name string) error {
-	current, err := c.GetPipeline(ctx, name)
+	current, err := c.findMutationTarget(ctx, name)
 	if err != nil {
 		return err
 	}
-	// The id keeps a delayed attempt from deleting a later pipeline of the same name.
 	_, err = callMutation(ctx, c, c.rpc.DeletePipeline, &furrowv1.DeletePipelineRequest{Id: current.GetId(), RequestId: rand.Text()})
 	return err
 }
@@ -76,7 +81,17 @@ func (c *Client) GetTaskLogs(ctx context.Context, request *furrowv1.GetTaskLogsR
 
 // MoveTask migrates one partition of a stage to the named node.
 func (c *Client) MoveTask(ctx context.Context, pipeline, stage string, partition uint32, node string) error {
-	request := &furrowv1.MoveTaskRequest{Pipeline: pipeline, Stage: stage, Partition: partition, Node: node}
-	_, err := callMutation(ctx, c, c.rpc.MoveTask, request)
+	current, err := c.findMutationTarget(ctx, pipeline)
+	if err != nil {
+		return err
+	}
+	request := &furrowv1.MoveTaskRequest{Pipeline: pipeline, PipelineId: current.GetId(), Stage: stage, Partition: partition, Node: node}
+	_, err = callMutation(ctx, c, c.rpc.MoveTask, request)
 	return err
+}
+
+// findMutationTarget returns the pipeline whose id keeps a delayed attempt from changing a later one of the same name.
+// As for the mutation itself, NO_QUORUM is final.
+func (c *Client) findMutationTarget(ctx context.Context, name string) (*furrowv1.Pipeline, error) {
+	return c.confirmPipeline(ctx, name, 0, func(err error) bool { return wire.IsRetryable(err) && errcode.Of(err) != errcode.NoQuorum })
 }

@@ -18,6 +18,8 @@ const (
 	// messageOverheadBytes makes empty messages count against a window.
 	messageOverheadBytes = 128
 	forgetTimeout        = time.Second
+	// closeConfirmTimeout allows for one node without a quorum, and then for the search among the others.
+	closeConfirmTimeout = 2 * maxSilenceTimeout
 )
 
 // Message is one input of a pipeline.
@@ -39,6 +41,9 @@ type ProducerConfig struct {
 	// from the first. It skips those that are stored, and fails with PRODUCER_MISMATCH if they differ. An empty Name
 	// selects a new, random one.
 	Name string
+	// Append makes a Producer with the name of an earlier one continue after the stored messages, instead of repeating
+	// them. Set it for a source that cannot repeat its input, such as a camera.
+	Append bool
 	// WindowBytes bounds the unacknowledged messages. The default is 8 MiB. A larger message is sent alone.
 	WindowBytes int
 }
@@ -50,6 +55,7 @@ type ProducerConfig struct {
 type Producer struct {
 	client      *Client
 	config      ProducerConfig
+	pipelineID  uint64
 	isAnonymous bool
 	partitions  []*partitionProducer
 
@@ -58,11 +64,12 @@ type Producer struct {
 	streams  sync.WaitGroup
 
 	// mutex guards the fields below and those of the partitions.
-	mutex        sync.Mutex
-	progress     condition
-	pendingBytes int
-	lastRetry    error
-	failure      error
+	mutex         sync.Mutex
+	progress      condition
+	pendingBytes  int
+	lastRetry     error
+	failure       error
+	isUnconfirmed bool
 }
 
 // NewProducer returns a Producer. ctx bounds only this call.
@@ -76,12 +83,14 @@ func (c *Client) NewProducer(ctx context.Context, config ProducerConfig) (*Produ
 		return nil, err
 	}
 	stage := pipeline.GetSpec().GetStages()[stageIndex]
-	p := &Producer{client: c, isAnonymous: config.Name == "", config: ProducerConfig{
+	p := &Producer{client: c, pipelineID: pipeline.GetId(), isUnconfirmed: pipeline.GetIsUnconfirmed(), isAnonymous: config.Name == ""}
+	p.config = ProducerConfig{
 		Pipeline:    config.Pipeline,
 		Stage:       stage.GetName(),
 		Name:        cmp.Or(config.Name, rand.Text()),
+		Append:      config.Append,
 		WindowBytes: cmp.Or(config.WindowBytes, defaultProducerWindowBytes),
-	}}
+	}
 	if err := wire.ValidateName("producer", p.config.Name); err != nil {
 		return nil, err
 	}
@@ -96,6 +105,9 @@ func (c *Client) NewProducer(ctx context.Context, config ProducerConfig) (*Produ
 		}
 		for index, partition := range p.partitions {
 			partition.stored = positions[index]
+			if config.Append {
+				partition.last = partition.stored
+			}
 		}
 	}
 	p.lifetime, p.cancel = context.WithCancel(c.lifetime)
@@ -129,8 +141,8 @@ func (p *Producer) Flush(ctx context.Context) error {
 		return err
 	}
 	for _, partition := range p.partitions {
-		if partition.last.sequence > 0 {
-			if err := partition.verifyPosition(partition.stored); err != nil {
+		if partition.isStarted {
+			if err := partition.verifyRepetition(); err != nil {
 				return err
 			}
 		}
@@ -138,52 +150,77 @@ func (p *Producer) Flush(ctx context.Context) error {
 	return nil
 }
 
-// Close flushes and stops the Producer. A nil result means that the cluster stores exactly the published messages.
+// StoredCount returns the number of messages that are known to be stored under the Producer's name, in all of its runs.
+func (p *Producer) StoredCount() uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.countStored()
+}
+
+func (p *Producer) countStored() (count uint64) {
+	for _, partition := range p.partitions {
+		count += partition.stored.sequence
+	}
+	return count
+}
+
+// IsUnconfirmed reports whether NewProducer or, after it, Close reached no quorum. The pipeline may then have been
+// deleted in another network partition, which discards the messages.
+func (p *Producer) IsUnconfirmed() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isUnconfirmed
+}
+
+// Close flushes and stops the Producer. A nil result means that all published messages are stored. It returns NOT_FOUND
+// if it can reach a quorum, and the pipeline was deleted.
 func (p *Producer) Close(ctx context.Context) error {
 	err := p.Flush(ctx)
+	if err == nil && p.StoredCount() > 0 {
+		err = p.checkDeletion(ctx)
+	}
 	p.mutex.Lock()
 	p.recordFailure(cmp.Or(err, ErrClosed))
 	p.mutex.Unlock()
 	p.streams.Wait()
+	if err == nil && p.isAnonymous {
+		p.forgetName(ctx)
+	}
+	return err
+}
 
-	var usedPartitions []uint32
-	for _, partition := range p.partitions {
-		if partition.last.sequence > 0 {
-			usedPartitions = append(usedPartitions, partition.task.GetPartition())
-		}
-	}
-	if err != nil || len(usedPartitions) == 0 {
-		return err
-	}
-	if !p.isAnonymous {
-		return p.verifyStoredPositions(ctx)
-	}
-	ctx, cancel := context.WithTimeout(ctx, forgetTimeout)
+// checkDeletion returns only NOT_FOUND: the messages are stored, so an unreachable cluster is no failure.
+func (p *Producer) checkDeletion(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, closeConfirmTimeout)
 	defer cancel()
-	// A failure costs only a few bytes in the checkpoints of the partitions.
-	_, _ = callIdempotent(ctx, p.client, p.client.rpc.ForgetProducer, &furrowv1.ForgetProducerRequest{
-		Pipeline: p.config.Pipeline, Stage: p.config.Stage, Producer: p.config.Name, Partitions: usedPartitions,
-	})
+	pipeline, err := p.client.confirmPipeline(ctx, p.config.Pipeline, p.pipelineID, wire.IsRetryable)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if errcode.Of(err) == errcode.NotFound {
+		p.recordFailure(err)
+		return p.failure
+	}
+	p.isUnconfirmed = err != nil || pipeline.GetIsUnconfirmed()
 	return nil
 }
 
-// verifyStoredPositions detects messages of an earlier run that committed after NewProducer read the positions. The
-// tasks acknowledged this run's messages of the same sequence numbers as duplicates.
-func (p *Producer) verifyStoredPositions(ctx context.Context) error {
-	positions, err := p.getStoredPositions(ctx)
-	if err != nil {
-		return err
-	}
-	for index, partition := range p.partitions {
-		if err := partition.verifyPosition(positions[index]); err != nil {
-			return err
+func (p *Producer) forgetName(ctx context.Context) {
+	request := &furrowv1.ForgetProducerRequest{Pipeline: p.config.Pipeline, PipelineId: p.pipelineID, Stage: p.config.Stage, Producer: p.config.Name}
+	for _, partition := range p.partitions {
+		if partition.isStarted {
+			request.Partitions = append(request.Partitions, partition.task.GetPartition())
 		}
 	}
-	return nil
+	if len(request.Partitions) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, forgetTimeout)
+		defer cancel()
+		// A failure costs only a few bytes in the checkpoints of the partitions.
+		_, _ = callIdempotent(ctx, p.client, p.client.rpc.ForgetProducer, request)
+	}
 }
 
 func (p *Producer) getStoredPositions(ctx context.Context) ([]producerPosition, error) {
-	request := &furrowv1.GetProducerRequest{Pipeline: p.config.Pipeline, Stage: p.config.Stage, Producer: p.config.Name}
+	request := &furrowv1.GetProducerRequest{Pipeline: p.config.Pipeline, PipelineId: p.pipelineID, Stage: p.config.Stage, Producer: p.config.Name}
 	response, err := callIdempotent(ctx, p.client, p.client.rpc.GetProducer, request)
 	if err != nil {
 		return nil, err
@@ -209,6 +246,10 @@ func (p *Producer) waitUntil(ctx context.Context, isSatisfied func() bool) error
 
 // recordFailure stops all partitions, which then fail their pending messages. It requires the mutex.
 func (p *Producer) recordFailure(err error) {
+	if errcode.Of(err) == errcode.NotFound {
+		err = errcode.New(errcode.NotFound, "pipeline %q was deleted, which discarded its unconsumed messages; it had stored %d of producer %q",
+			p.config.Pipeline, p.countStored(), p.config.Name)
+	}
 	p.failure = cmp.Or(p.failure, err)
 	p.progress.broadcast()
 	p.cancel()

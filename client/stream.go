@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -122,6 +123,8 @@ func (s *streamSupervisor) handleEvent(event streamEvent) error {
 		return event.err
 	case event.attempt == s.current:
 		s.setRoute(event.route)
+	case event.attempt == s.candidate && errcode.Of(event.err) == errcode.NotFound:
+		return event.err // The current node has not learned that the pipeline was deleted.
 	case event.attempt == s.candidate && (event.err != nil || event.route.GetIsDetached()):
 		s.rejectCandidate()
 	case event.attempt == s.candidate:

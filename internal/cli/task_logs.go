@@ -23,7 +23,11 @@ func newLogsCommand(connector *connector) *cobra.Command {
 				ctx, cancel = context.WithTimeout(ctx, in.timeout)
 				defer cancel()
 			}
-			request.Pipeline, request.Stage = in.arguments[0], in.arguments[1]
+			pipeline, err := in.client.GetPipeline(ctx, in.arguments[0])
+			if err != nil {
+				return err
+			}
+			request.Pipeline, request.PipelineId, request.Stage = pipeline.GetName(), pipeline.GetId(), in.arguments[1]
 			for ; ; time.Sleep(logPollInterval) {
 				logs, err := in.client.GetTaskLogs(ctx, request)
 				if isFollowing && ctx.Err() != nil {

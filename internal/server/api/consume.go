@@ -1,16 +1,13 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
@@ -18,104 +15,8 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-const (
-	defaultFetchCount = 100
-	maxFetchBytes     = 4 << 20
-	maxFetchWait      = time.Minute
-	// partitionTimeout is how long an unavailable partition delays the results of the others.
-	partitionTimeout = 2 * time.Second
-	// maxConcurrentTasks bounds the goroutines of a request that addresses many tasks.
-	maxConcurrentTasks = 256
-)
-
-// fetchedPartition is one partition's part of a Fetch.
-type fetchedPartition struct {
-	queue  *resultQueue
-	cursor *furrowv1.Cursor
-}
-
-// fetch assembles the response of a Fetch.
-type fetch struct {
-	partitions     []fetchedPartition
-	response       *furrowv1.FetchResponse
-	remainingCount int
-	remainingBytes int
-}
-
-func (s *server) Fetch(
-	ctx context.Context, request *connect.Request[furrowv1.FetchRequest],
-) (*connect.Response[furrowv1.FetchResponse], error) {
-	consumer, wait := request.Msg.GetConsumer(), time.Duration(request.Msg.GetWaitMs())*time.Millisecond
-	if err := authorizeConsumer(ctx, consumer); err != nil {
-		return nil, err
-	}
-	if wait > maxFetchWait {
-		return nil, errcode.New(errcode.InvalidArgument, "wait_ms %d exceeds the limit of %d", wait.Milliseconds(), maxFetchWait.Milliseconds())
-	}
-	pipeline, tasks, err := s.findOutputTasks(ctx, request.Msg.GetPipeline(), request.Msg.GetStage(), request.Msg.GetDeadLetters())
-	if err != nil {
-		return nil, err
-	}
-
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	changed := newSignal()
-	f := &fetch{
-		response:       &furrowv1.FetchResponse{},
-		remainingCount: int(min(cmp.Or(request.Msg.GetMaxCount(), defaultFetchCount), maxRequestMessageCount)),
-		remainingBytes: maxFetchBytes,
-	}
-	for _, task := range tasks {
-		queue := s.subscribe(task, selectOutput(request.Msg.GetDeadLetters()), consumer, nil, changed, fail)
-		context.AfterFunc(ctx, queue.unsubscribe)
-		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
-		f.partitions = append(f.partitions, fetchedPartition{queue, cursor})
-	}
-	return buildResponse(f.response, f.waitForResults(ctx, changed, wait))
-}
-
-// waitForResults returns when the response is full, or holds all committed results. It waits for wait if there are none.
-func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Duration) error {
-	startTime := time.Now()
-	for {
-		hasCaughtUp := f.takeResults()
-		timeout := time.Duration(0)
-		if len(f.response.GetResults()) == 0 {
-			timeout = wait
-		}
-		if !hasCaughtUp && f.remainingCount > 0 && f.remainingBytes > 0 {
-			timeout = max(timeout, partitionTimeout)
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(timeout - time.Since(startTime)):
-			if !hasCaughtUp && len(f.response.GetResults()) == 0 {
-				return errcode.New(errcode.Unavailable, "some partitions did not answer within %v, and the others have no results", timeout)
-			}
-			return nil
-		}
-	}
-}
-
-func (f *fetch) takeResults() (hasCaughtUp bool) {
-	hasCaughtUp = true
-	for _, partition := range f.partitions {
-		results, size := partition.queue.takeResults(f.remainingCount, f.remainingBytes)
-		f.remainingCount, f.remainingBytes = f.remainingCount-len(results), f.remainingBytes-size
-		for _, result := range results {
-			if partition.cursor.GetSequence() == 0 {
-				f.response.Cursors = append(f.response.Cursors, partition.cursor)
-			}
-			partition.cursor.Sequence = result.GetSequence()
-			result.Stage, result.Partition = partition.cursor.GetStage(), partition.cursor.GetPartition()
-		}
-		f.response.Results = append(f.response.Results, results...)
-		hasCaughtUp = hasCaughtUp && partition.queue.hasCaughtUp()
-	}
-	return hasCaughtUp
-}
+// maxConcurrentTasks bounds the goroutines of a request that addresses many tasks.
+const maxConcurrentTasks = 256
 
 func (s *server) Acknowledge(
 	ctx context.Context, request *connect.Request[furrowv1.AcknowledgeRequest],
@@ -124,7 +25,7 @@ func (s *server) Acknowledge(
 	if err := authorizeConsumer(ctx, consumer); err != nil {
 		return nil, err
 	}
-	pipeline, err := s.findPipeline(ctx, request.Msg.GetPipeline())
+	pipeline, err := s.findBoundPipeline(ctx, request.Msg.GetPipeline(), request.Msg.GetPipelineId())
 	if err != nil {
 		return nil, err
 	}
@@ -133,6 +34,10 @@ func (s *server) Acknowledge(
 		task, err := findOutputTask(pipeline, cursor.GetStage(), cursor.GetPartition(), deadLetters)
 		if err != nil {
 			return nil, err
+		}
+		expectedID := gateway.FormatResultID(task, selectOutput(deadLetters), cursor.GetSequence())
+		if id := cursor.GetResultId(); id != "" && id != expectedID {
+			return nil, wire.NewForeignResultError(id, pipeline.Spec.GetName())
 		}
 		sequences[task] = max(sequences[task], cursor.GetSequence())
 	}
@@ -149,7 +54,11 @@ func (s *server) DeleteConsumer(
 	if err := authorizeConsumer(ctx, consumer); err != nil {
 		return nil, err
 	}
-	_, tasks, err := s.findOutputTasks(ctx, request.Msg.GetPipeline(), "", deadLetters)
+	pipeline, _, err := s.resolvePipeline(ctx, request.Msg.GetPipeline(), request.Msg.GetPipelineId(), request.Msg.GetPipelineId() == 0)
+	if err != nil {
+		return nil, err
+	}
+	tasks, err := listOutputTasks(pipeline, "", deadLetters)
 	if err != nil {
 		return nil, err
 	}
@@ -171,15 +80,9 @@ func (s *server) awaitTasks(ctx context.Context, tasks []ident.TaskID, start fun
 	return group.Wait()
 }
 
-func (s *server) findOutputTasks(
-	ctx context.Context, pipelineName, stageName string, deadLetters bool,
-) (*controlstate.Pipeline, []ident.TaskID, error) {
-	pipeline, err := s.findPipeline(ctx, pipelineName)
-	if err != nil {
-		return nil, nil, err
-	}
+func listOutputTasks(pipeline *controlstate.Pipeline, stageName string, deadLetters bool) ([]ident.TaskID, error) {
 	stageIndexes, err := wire.SelectOutputs(pipeline.Spec, stageName, deadLetters)
-	return pipeline, listTasks(pipeline, stageIndexes...), err
+	return listTasks(pipeline, stageIndexes...), err
 }
 
 func findOutputTask(pipeline *controlstate.Pipeline, stageName string, partition uint32, deadLetters bool) (ident.TaskID, error) {

@@ -42,13 +42,14 @@ type server struct {
 	node   *node.Node
 	logger *slog.Logger
 
-	routePusher routePusher
+	routePusher   routePusher
+	pipelineReads pipelineReads
 }
 
 // NewHandler returns the handler of the API, gRPC reflection, /metrics, /healthz and the dashboard. Only /healthz
 // and the dashboard's static files need no token.
 func NewHandler(config Config) http.Handler {
-	s := &server{loop: config.Loop, node: config.Node, logger: config.Logger, routePusher: routePusher{}}
+	s := &server{loop: config.Loop, node: config.Node, logger: config.Logger, routePusher: routePusher{}, pipelineReads: pipelineReads{}}
 	s.loop.Post(func() {
 		s.node.Control.Watch(s.routePusher.handleControlChange)
 		s.node.Detector.Watch(s.routePusher.handleHealthChange)

@@ -114,11 +114,14 @@ func describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pipeline {
 func (s *server) GetPipeline(
 	ctx context.Context, request *connect.Request[furrowv1.GetPipelineRequest],
 ) (*connect.Response[furrowv1.Pipeline], error) {
-	pipeline, err := s.findPipeline(ctx, request.Msg.GetName())
-	if err != nil {
+	pipeline, isUnconfirmed, err := s.resolvePipeline(ctx, request.Msg.GetName(), request.Msg.GetId(), request.Msg.GetConfirm())
+	if err != nil && request.Msg.GetConfirm() {
+		return respondToMutation[furrowv1.Pipeline](nil, err)
+	} else if err != nil {
 		return nil, err
 	}
 	response := describePipeline(pipeline)
+	response.IsUnconfirmed = isUnconfirmed
 	if !hasRole(ctx, pki.RoleRead) {
 		// A publisher needs only the topology. Commands and settings may hold secrets.
 		response.Spec = &furrowv1.PipelineSpec{Name: pipeline.Spec.GetName()}
@@ -145,7 +148,7 @@ func (s *server) ListPipelines(
 func (s *server) SetPipelinePaused(
 	ctx context.Context, request *connect.Request[furrowv1.SetPipelinePausedRequest],
 ) (*connect.Response[furrowv1.SetPipelinePausedResponse], error) {
-	pipeline, err := s.findPipeline(ctx, request.Msg.GetName())
+	pipeline, err := s.findBoundPipeline(ctx, request.Msg.GetName(), request.Msg.GetId())
 	if err == nil {
 		operation := controlstate.SetPaused{ID: pipeline.ID, IsPaused: request.Msg.GetIsPaused()}
 		scope := fmt.Sprintf("set paused %s %t", request.Msg.GetName(), operation.IsPaused)
@@ -164,7 +167,7 @@ func (s *server) deletePipeline(ctx context.Context, request *furrowv1.DeletePip
 	id := ident.PipelineID(request.GetId())
 	requestID := hashRequestID(fmt.Sprintf("delete %s %d", request.GetName(), id), request.GetRequestId())
 	if id == 0 {
-		pipeline, err := s.findPipeline(ctx, request.GetName())
+		pipeline, _, err := s.findCurrentPipeline(ctx, request.GetName(), 0)
 		if err != nil {
 			return err
 		}
@@ -183,7 +186,7 @@ func (s *server) MoveTask(
 }
 
 func (s *server) moveTask(ctx context.Context, request *furrowv1.MoveTaskRequest) error {
-	pipeline, err := s.findPipeline(ctx, request.GetPipeline())
+	pipeline, err := s.findBoundPipeline(ctx, request.GetPipeline(), request.GetPipelineId())
 	if err != nil {
 		return err
 	}

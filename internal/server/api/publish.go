@@ -11,6 +11,8 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/producerhash"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -34,7 +36,13 @@ func (s *server) Publish(
 	if err != nil {
 		return nil, err
 	}
-	tasks, err := s.findSourceTasks(ctx, request.Msg.GetPipeline(), request.Msg.GetStage())
+	// A request that names no id and continues no producer binds its client to a pipeline.
+	isBinding := request.Msg.GetPipelineId() == 0 && firstSequence == 1
+	pipeline, isUnconfirmed, err := s.resolvePipeline(ctx, request.Msg.GetPipeline(), request.Msg.GetPipelineId(), isBinding)
+	if err != nil {
+		return nil, err
+	}
+	tasks, err := listSourceTasks(pipeline, request.Msg.GetStage())
 	if err != nil {
 		return nil, err
 	}
@@ -48,26 +56,63 @@ func (s *server) Publish(
 			"first_sequence counts the messages of one partition, but the keys select %d partitions", len(batches))
 	}
 
+	response := &furrowv1.PublishResponse{AcknowledgedCount: uint32(len(messages)), PipelineId: uint64(pipeline.ID), IsUnconfirmed: isUnconfirmed}
 	var group errgroup.Group
 	for id, batch := range batches {
 		group.Go(func() error {
+			position, err := s.publishBatch(ctx, id, producer, firstSequence, request.Msg.PreviousHash, batch)
 			if isAnonymous {
-				defer s.loop.Post(func() { s.node.Gateway.ForgetProducer(id, producer) })
+				s.loop.Post(func() { s.node.Gateway.ForgetProducer(id, producer) })
+			} else {
+				response.Position = encodePosition(position)
 			}
-			return s.awaitCompletion(ctx, func(done func(error)) func() {
-				return s.node.Gateway.Publish(id, producer, firstSequence, getKnownPreviousHash(firstSequence), batch, done)
-			})
+			return err
 		})
 	}
-	return buildResponse(&furrowv1.PublishResponse{AcknowledgedCount: uint32(len(messages))}, group.Wait())
+	return buildResponse(response, group.Wait())
 }
 
-// getKnownPreviousHash returns the running hash before firstSequence, which a node knows only for the first message.
-func getKnownPreviousHash(firstSequence uint64) *uint64 {
+// publishBatch succeeds only if the stored messages of producer end with batch.
+func (s *server) publishBatch(
+	ctx context.Context, id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, batch []gateway.Message,
+) (gateway.ProducerPosition, error) {
 	if firstSequence == 1 {
-		return new(uint64(0))
+		previousHash = new(uint64(0))
 	}
-	return nil
+	stored, err := awaitResult(ctx, s, func(done func(gateway.ProducerPosition, error)) func() {
+		return s.node.Gateway.Publish(id, producer, firstSequence, previousHash, batch, done)
+	})
+	if err == nil && stored.Sequence == 0 { // The owner runs protocol version 1.
+		stored, err = s.getProducerPosition(ctx, id, producer)
+	}
+	lastSequence := firstSequence - 1 + uint64(len(batch))
+	switch {
+	case err != nil:
+	case stored.Sequence != lastSequence:
+		err = errcode.New(errcode.ProducerMismatch, "producer %q has %d messages stored in partition %d, so messages %d to %d "+
+			"cannot be verified; continue from the position that GetProducer returns", producer, stored.Sequence, id.Partition(), firstSequence, lastSequence)
+	case previousHash != nil && extendHash(*previousHash, batch) != stored.Hash:
+		err = errcode.New(errcode.ProducerMismatch, "messages 1 to %d of producer %q differ from those stored in partition %d",
+			lastSequence, producer, id.Partition())
+	}
+	return stored, err
+}
+
+func (s *server) getProducerPosition(ctx context.Context, id ident.TaskID, producer string) (gateway.ProducerPosition, error) {
+	return awaitResult(ctx, s, func(done func(gateway.ProducerPosition, error)) func() {
+		return s.node.Gateway.GetProducerPosition(id, producer, done)
+	})
+}
+
+func extendHash(hash uint64, messages []gateway.Message) uint64 {
+	for _, message := range messages {
+		hash = producerhash.Extend(hash, message.Key, message.Payload)
+	}
+	return hash
+}
+
+func encodePosition(position gateway.ProducerPosition) *furrowv1.ProducerPosition {
+	return &furrowv1.ProducerPosition{Sequence: position.Sequence, Hash: position.Hash}
 }
 
 // decodeMessages validates a batch.
@@ -88,20 +133,28 @@ func decodeMessages(firstSequence uint64, encoded []*furrowv1.Message) ([]gatewa
 	return messages, nil
 }
 
-// findProducerTasks is findSourceTasks for a request that names a producer.
-func (s *server) findProducerTasks(ctx context.Context, producer, pipelineName, stageName string) ([]ident.TaskID, error) {
-	if err := wire.ValidateName("producer", producer); err != nil {
-		return nil, err
-	}
-	return s.findSourceTasks(ctx, pipelineName, stageName)
+// producerRequest names a producer of a stage.
+type producerRequest interface {
+	GetPipeline() string
+	GetPipelineId() uint64
+	GetStage() string
+	GetProducer() string
 }
 
-// findSourceTasks returns the tasks of a source stage, indexed by partition.
-func (s *server) findSourceTasks(ctx context.Context, pipelineName, stageName string) ([]ident.TaskID, error) {
-	pipeline, err := s.findPipeline(ctx, pipelineName)
+// findProducerTasks returns the tasks that hold the positions of the producer, indexed by partition.
+func (s *server) findProducerTasks(ctx context.Context, request producerRequest) ([]ident.TaskID, error) {
+	if err := wire.ValidateName("producer", request.GetProducer()); err != nil {
+		return nil, err
+	}
+	pipeline, _, err := s.resolvePipeline(ctx, request.GetPipeline(), request.GetPipelineId(), request.GetPipelineId() == 0)
 	if err != nil {
 		return nil, err
 	}
+	return listSourceTasks(pipeline, request.GetStage())
+}
+
+// listSourceTasks returns the tasks of a source stage, indexed by partition.
+func listSourceTasks(pipeline *controlstate.Pipeline, stageName string) ([]ident.TaskID, error) {
 	stageIndex, err := wire.SelectSource(pipeline.Spec, stageName)
 	if err != nil {
 		return nil, err
@@ -113,7 +166,7 @@ func (s *server) GetProducer(
 	ctx context.Context, request *connect.Request[furrowv1.GetProducerRequest],
 ) (*connect.Response[furrowv1.GetProducerResponse], error) {
 	producer := request.Msg.GetProducer()
-	tasks, err := s.findProducerTasks(ctx, producer, request.Msg.GetPipeline(), request.Msg.GetStage())
+	tasks, err := s.findProducerTasks(ctx, request.Msg)
 	if err != nil {
 		return nil, err
 	}
@@ -121,21 +174,19 @@ func (s *server) GetProducer(
 	group, ctx := errgroup.WithContext(ctx)
 	for partition, id := range tasks {
 		group.Go(func() error {
-			position, err := awaitResult(ctx, s, func(done func(gateway.ProducerPosition, error)) func() {
-				return s.node.Gateway.GetProducerPosition(id, producer, done)
-			})
-			positions[partition] = &furrowv1.ProducerPosition{Sequence: position.Sequence, Hash: position.Hash}
+			position, err := s.getProducerPosition(ctx, id, producer)
+			positions[partition] = encodePosition(position)
 			return err
 		})
 	}
-	return buildResponse(&furrowv1.GetProducerResponse{Positions: positions}, group.Wait())
+	return buildResponse(&furrowv1.GetProducerResponse{Positions: positions, PipelineId: uint64(tasks[0].Pipeline())}, group.Wait())
 }
 
 func (s *server) ForgetProducer(
 	ctx context.Context, request *connect.Request[furrowv1.ForgetProducerRequest],
 ) (*connect.Response[furrowv1.ForgetProducerResponse], error) {
 	producer := request.Msg.GetProducer()
-	tasks, err := s.findProducerTasks(ctx, producer, request.Msg.GetPipeline(), request.Msg.GetStage())
+	tasks, err := s.findProducerTasks(ctx, request.Msg)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -23,12 +24,18 @@ type publishSession struct {
 	producer string
 	window   *semaphore.Weighted
 
-	receivedSequence  atomic.Uint64
-	committedSequence atomic.Uint64
+	receivedSequence atomic.Uint64
+	committed        atomic.Pointer[committedBatch]
 	// sentSequence belongs to the sender.
 	sentSequence uint64
 	// cancels belongs to the event loop, and is nil once the stream has ended.
 	cancels map[*furrowv1.PublishStreamRequest]func()
+}
+
+// committedBatch is the outcome of a stream's latest batch.
+type committedBatch struct {
+	lastSequence uint64
+	stored       gateway.ProducerPosition
 }
 
 func (s *server) PublishStream(
@@ -58,6 +65,7 @@ func (s *server) PublishStream(
 		window:   semaphore.NewWeighted(publishWindowBytes),
 		cancels:  map[*furrowv1.PublishStreamRequest]func(){},
 	}
+	p.committed.Store(&committedBatch{})
 	s.loop.Post(func() { s.routePusher.addTracker(p.routes) })
 	defer s.loop.Post(func() {
 		s.routePusher.removeTracker(p.routes)
@@ -82,21 +90,22 @@ func (p *publishSession) handleRequest(request *furrowv1.PublishStreamRequest) e
 		if p.cancels == nil {
 			return
 		}
-		p.cancels[request] = p.node.Gateway.Publish(p.task, p.producer, firstSequence, &previousHash, messages, func(err error) {
+		done := func(stored gateway.ProducerPosition, err error) {
 			delete(p.cancels, request)
 			p.window.Release(windowBytes)
-			p.finishBatch(lastSequence, err)
-		})
+			p.finishBatch(&committedBatch{lastSequence, stored}, err)
+		}
+		p.cancels[request] = p.node.Gateway.Publish(p.task, p.producer, firstSequence, &previousHash, messages, done)
 	})
 	return nil
 }
 
 // finishBatch runs on the event loop. Acknowledgements are cumulative, so none may follow a failed batch.
-func (p *publishSession) finishBatch(lastSequence uint64, err error) {
+func (p *publishSession) finishBatch(batch *committedBatch, err error) {
 	if err != nil {
 		p.fail(err)
-	} else if p.ctx.Err() == nil {
-		p.committedSequence.Store(max(p.committedSequence.Load(), lastSequence))
+	} else if p.ctx.Err() == nil && batch.lastSequence > p.committed.Load().lastSequence {
+		p.committed.Store(batch)
 		p.changed.notify()
 	}
 }
@@ -110,8 +119,9 @@ func (p *publishSession) cancelBatches() {
 
 func (p *publishSession) takeResponse(route *furrowv1.Route) (response *furrowv1.PublishStreamResponse, isEmpty bool) {
 	response = &furrowv1.PublishStreamResponse{Route: route}
-	if committed := p.committedSequence.Load(); committed > p.sentSequence {
-		response.AcknowledgedSequence, p.sentSequence = committed, committed
+	if committed := p.committed.Load(); committed.lastSequence > p.sentSequence {
+		p.sentSequence = committed.lastSequence
+		response.AcknowledgedSequence, response.Stored = committed.lastSequence, encodePosition(committed.stored)
 	}
 	return response, response.GetAcknowledgedSequence() == 0
 }

@@ -16,6 +16,18 @@ const (
 	disseminationPollInterval = 20 * time.Millisecond
 )
 
+// findBoundPipeline returns the pipeline with the id that a request is bound to or, if that is zero, the named one.
+func (s *server) findBoundPipeline(ctx context.Context, name string, id uint64) (*controlstate.Pipeline, error) {
+	if id == 0 {
+		return s.findPipeline(ctx, name)
+	}
+	pipeline, err := s.findPipelineByID(ctx, ident.PipelineID(id))
+	if err == nil && pipeline.Spec.GetName() != name {
+		return nil, errcode.New(errcode.InvalidArgument, "pipeline id %d does not belong to pipeline %.200q", id, name)
+	}
+	return pipeline, err
+}
+
 // findPipeline returns the named pipeline. It allows this node's view disseminationTimeout to learn of it.
 func (s *server) findPipeline(ctx context.Context, name string) (*controlstate.Pipeline, error) {
 	for deadline := time.Now().Add(disseminationTimeout); ; time.Sleep(disseminationPollInterval) {

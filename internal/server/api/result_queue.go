@@ -79,6 +79,12 @@ func (q *resultQueue) takeResults(maxCount, maxBytes int) (taken []*furrowv1.Res
 	return taken, encodedBytes
 }
 
+func (q *resultQueue) isEmpty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.results) == 0
+}
+
 // hasCaughtUp reports whether all results that were committed when the subscription started have been taken.
 func (q *resultQueue) hasCaughtUp() bool {
 	q.mutex.Lock()

@@ -15,7 +15,7 @@ import (
 func (s *server) GetTaskLogs(
 	ctx context.Context, request *connect.Request[furrowv1.GetTaskLogsRequest],
 ) (*connect.Response[furrowv1.TaskLogs], error) {
-	pipeline, err := s.findPipeline(ctx, request.Msg.GetPipeline())
+	pipeline, err := s.findBoundPipeline(ctx, request.Msg.GetPipeline(), request.Msg.GetPipelineId())
 	if err != nil {
 		return nil, err
 	}

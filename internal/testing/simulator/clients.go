@@ -85,7 +85,7 @@ func (p *Producer) PendingCount() int { return len(p.messages) - p.acknowledgedC
 func (p *Producer) sendFrom(firstIndex int) {
 	for index := firstIndex; index < len(p.messages); index++ {
 		previousHash := p.hashes[index]
-		cancel := p.node.Gateway.Publish(p.task, p.name, uint64(index+1), &previousHash, p.messages[index:index+1], func(err error) {
+		cancel := p.node.Gateway.Publish(p.task, p.name, uint64(index+1), &previousHash, p.messages[index:index+1], func(_ gateway.ProducerPosition, err error) {
 			if err != nil {
 				p.LastError = err
 				return

@@ -63,7 +63,8 @@ func TestGatewayReachesTheOwnerThroughARelay(t *testing.T) {
 		name := excludeNames(c.listNodes(), c.GetTaskStatus(c.source).Replicas...)[0]
 		cutLink(name, c.getOwner(c.source))
 		require.NoError(c.t, c.Await(func(done func(error)) {
-			c.Node(name).Gateway.Publish(c.source, "other", 1, nil, []gateway.Message{{Payload: []byte("relayed")}}, done)
+			c.Node(name).Gateway.Publish(c.source, "other", 1, nil, []gateway.Message{{Payload: []byte("relayed")}},
+				func(_ gateway.ProducerPosition, err error) { done(err) })
 		}))
 		c.published = append(c.published, "relayed")
 		c.requireDelivery()

@@ -190,6 +190,11 @@ type PublishRequest struct {
 	Producer string `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// The number of messages[0] among the producer's messages to that partition, counted from 1.
 	FirstSequence uint64 `protobuf:"varint,5,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	// The hash of the position that precedes messages[0], from GetProducer or the previous response. With it, a request
+	// whose sequence numbers are stored with other messages always fails with PRODUCER_MISMATCH.
+	PreviousHash *uint64 `protobuf:"fixed64,6,opt,name=previous_hash,json=previousHash,proto3,oneof" json:"previous_hash,omitempty"`
+	// If not zero, the request applies only to the pipeline with this id, and fails with NOT_FOUND once that is deleted.
+	PipelineId    uint64 `protobuf:"varint,7,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,11 +264,30 @@ func (x *PublishRequest) GetFirstSequence() uint64 {
 	return 0
 }
 
+func (x *PublishRequest) GetPreviousHash() uint64 {
+	if x != nil && x.PreviousHash != nil {
+		return *x.PreviousHash
+	}
+	return 0
+}
+
+func (x *PublishRequest) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
+}
+
 type PublishResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	AcknowledgedCount uint32                 `protobuf:"varint,1,opt,name=acknowledged_count,json=acknowledgedCount,proto3" json:"acknowledged_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With a producer, its position after the last message.
+	Position   *ProducerPosition `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	PipelineId uint64            `protobuf:"varint,3,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	// The node has no contact with a quorum, which may have deleted the pipeline.
+	IsUnconfirmed bool `protobuf:"varint,4,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublishResponse) Reset() {
@@ -303,11 +327,34 @@ func (x *PublishResponse) GetAcknowledgedCount() uint32 {
 	return 0
 }
 
+func (x *PublishResponse) GetPosition() *ProducerPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *PublishResponse) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
+}
+
+func (x *PublishResponse) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 type GetProducerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pipeline      string                 `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
-	Stage         string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
-	Producer      string                 `protobuf:"bytes,3,opt,name=producer,proto3" json:"producer,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Pipeline string                 `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	Stage    string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Producer string                 `protobuf:"bytes,3,opt,name=producer,proto3" json:"producer,omitempty"`
+	// As in PublishRequest.
+	PipelineId    uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,10 +410,18 @@ func (x *GetProducerRequest) GetProducer() string {
 	return ""
 }
 
+func (x *GetProducerRequest) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
+}
+
 type GetProducerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Indexed by partition.
 	Positions     []*ProducerPosition `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	PipelineId    uint64              `protobuf:"varint,2,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +461,13 @@ func (x *GetProducerResponse) GetPositions() []*ProducerPosition {
 		return x.Positions
 	}
 	return nil
+}
+
+func (x *GetProducerResponse) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
 }
 
 // ProducerPosition identifies the messages that one partition has stored of one producer.
@@ -463,11 +525,13 @@ func (x *ProducerPosition) GetHash() uint64 {
 }
 
 type ForgetProducerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pipeline      string                 `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
-	Stage         string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
-	Producer      string                 `protobuf:"bytes,3,opt,name=producer,proto3" json:"producer,omitempty"`
-	Partitions    []uint32               `protobuf:"varint,4,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Pipeline   string                 `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	Stage      string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Producer   string                 `protobuf:"bytes,3,opt,name=producer,proto3" json:"producer,omitempty"`
+	Partitions []uint32               `protobuf:"varint,4,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	// As in PublishRequest.
+	PipelineId    uint64 `protobuf:"varint,5,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -530,6 +594,13 @@ func (x *ForgetProducerRequest) GetPartitions() []uint32 {
 	return nil
 }
 
+func (x *ForgetProducerRequest) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
+}
+
 type ForgetProducerResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -573,10 +644,12 @@ type FetchRequest struct {
 	// Empty selects every final stage or, with dead_letters, every stage that has a dead-letter output.
 	Stage       string `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	DeadLetters bool   `protobuf:"varint,4,opt,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
-	// Default 100. A response also ends after 4 MiB.
+	// Default 100. A response also ends after 4 MiB. The partitions that have results share both limits equally.
 	MaxCount uint32 `protobuf:"varint,5,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
 	// How long to wait for a result if there is none; at most 60,000.
-	WaitMs        uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// As in PublishRequest.
+	PipelineId    uint64 `protobuf:"varint,7,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -653,6 +726,13 @@ func (x *FetchRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *FetchRequest) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
+}
+
 type FetchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -708,10 +788,13 @@ func (x *FetchResponse) GetCursors() []*Cursor {
 
 // Cursor covers the results of one partition up to and including sequence.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stage         string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
-	Partition     uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Stage     string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Sequence  uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// If set, the id of the result at sequence. Acknowledge fails with CONFLICT if that result has another id, as it does
+	// in a pipeline that was recreated.
+	ResultId      string `protobuf:"bytes,4,opt,name=result_id,json=resultId,proto3" json:"result_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,12 +850,21 @@ func (x *Cursor) GetSequence() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetResultId() string {
+	if x != nil {
+		return x.ResultId
+	}
+	return ""
+}
+
 type AcknowledgeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pipeline      string                 `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
-	Consumer      string                 `protobuf:"bytes,2,opt,name=consumer,proto3" json:"consumer,omitempty"`
-	Cursors       []*Cursor              `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	DeadLetters   bool                   `protobuf:"varint,4,opt,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Pipeline    string                 `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	Consumer    string                 `protobuf:"bytes,2,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Cursors     []*Cursor              `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	DeadLetters bool                   `protobuf:"varint,4,opt,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	// As in PublishRequest.
+	PipelineId    uint64 `protobuf:"varint,5,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +927,13 @@ func (x *AcknowledgeRequest) GetDeadLetters() bool {
 	return false
 }
 
+func (x *AcknowledgeRequest) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
+}
+
 type AcknowledgeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -872,10 +971,12 @@ func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
 }
 
 type DeleteConsumerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pipeline      string                 `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
-	Consumer      string                 `protobuf:"bytes,2,opt,name=consumer,proto3" json:"consumer,omitempty"`
-	DeadLetters   bool                   `protobuf:"varint,3,opt,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Pipeline    string                 `protobuf:"bytes,1,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	Consumer    string                 `protobuf:"bytes,2,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	DeadLetters bool                   `protobuf:"varint,3,opt,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	// As in PublishRequest.
+	PipelineId    uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -929,6 +1030,13 @@ func (x *DeleteConsumerRequest) GetDeadLetters() bool {
 		return x.DeadLetters
 	}
 	return false
+}
+
+func (x *DeleteConsumerRequest) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
 }
 
 type DeleteConsumerResponse struct {
@@ -1168,8 +1276,11 @@ type PublishStreamResponse struct {
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// If not zero, all messages up to this sequence number are committed.
 	AcknowledgedSequence uint64 `protobuf:"varint,2,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The committed position of the producer, at or after acknowledged_sequence. The committed messages are the client's
+	// own only if those yield this position.
+	Stored        *ProducerPosition `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublishStreamResponse) Reset() {
@@ -1214,6 +1325,13 @@ func (x *PublishStreamResponse) GetAcknowledgedSequence() uint64 {
 		return x.AcknowledgedSequence
 	}
 	return 0
+}
+
+func (x *PublishStreamResponse) GetStored() *ProducerPosition {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
 }
 
 type ConsumeStreamRequest struct {
@@ -1393,56 +1511,77 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"binary_key\x18\b \x01(\fR\tbinaryKey\"\xb5\x01\n" +
+	"binary_key\x18\b \x01(\fR\tbinaryKey\"\x92\x02\n" +
 	"\x0ePublishRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12.\n" +
 	"\bmessages\x18\x03 \x03(\v2\x12.furrow.v1.MessageR\bmessages\x12\x1a\n" +
 	"\bproducer\x18\x04 \x01(\tR\bproducer\x12%\n" +
-	"\x0efirst_sequence\x18\x05 \x01(\x04R\rfirstSequence\"@\n" +
+	"\x0efirst_sequence\x18\x05 \x01(\x04R\rfirstSequence\x12(\n" +
+	"\rprevious_hash\x18\x06 \x01(\x06H\x00R\fpreviousHash\x88\x01\x01\x12\x1f\n" +
+	"\vpipeline_id\x18\a \x01(\x04R\n" +
+	"pipelineIdB\x10\n" +
+	"\x0e_previous_hash\"\xc1\x01\n" +
 	"\x0fPublishResponse\x12-\n" +
-	"\x12acknowledged_count\x18\x01 \x01(\rR\x11acknowledgedCount\"b\n" +
+	"\x12acknowledged_count\x18\x01 \x01(\rR\x11acknowledgedCount\x127\n" +
+	"\bposition\x18\x02 \x01(\v2\x1b.furrow.v1.ProducerPositionR\bposition\x12\x1f\n" +
+	"\vpipeline_id\x18\x03 \x01(\x04R\n" +
+	"pipelineId\x12%\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"\x83\x01\n" +
 	"\x12GetProducerRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1a\n" +
-	"\bproducer\x18\x03 \x01(\tR\bproducer\"P\n" +
+	"\bproducer\x18\x03 \x01(\tR\bproducer\x12\x1f\n" +
+	"\vpipeline_id\x18\x04 \x01(\x04R\n" +
+	"pipelineId\"q\n" +
 	"\x13GetProducerResponse\x129\n" +
-	"\tpositions\x18\x01 \x03(\v2\x1b.furrow.v1.ProducerPositionR\tpositions\"B\n" +
+	"\tpositions\x18\x01 \x03(\v2\x1b.furrow.v1.ProducerPositionR\tpositions\x12\x1f\n" +
+	"\vpipeline_id\x18\x02 \x01(\x04R\n" +
+	"pipelineId\"B\n" +
 	"\x10ProducerPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x85\x01\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xa6\x01\n" +
 	"\x15ForgetProducerRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1a\n" +
 	"\bproducer\x18\x03 \x01(\tR\bproducer\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x04 \x03(\rR\n" +
-	"partitions\"\x18\n" +
-	"\x16ForgetProducerResponse\"\xb5\x01\n" +
+	"partitions\x12\x1f\n" +
+	"\vpipeline_id\x18\x05 \x01(\x04R\n" +
+	"pipelineId\"\x18\n" +
+	"\x16ForgetProducerResponse\"\xd6\x01\n" +
 	"\fFetchRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12\x14\n" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\x12!\n" +
 	"\fdead_letters\x18\x04 \x01(\bR\vdeadLetters\x12\x1b\n" +
 	"\tmax_count\x18\x05 \x01(\rR\bmaxCount\x12\x17\n" +
-	"\await_ms\x18\x06 \x01(\rR\x06waitMs\"i\n" +
+	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x1f\n" +
+	"\vpipeline_id\x18\a \x01(\x04R\n" +
+	"pipelineId\"i\n" +
 	"\rFetchResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.furrow.v1.ResultR\aresults\x12+\n" +
-	"\acursors\x18\x02 \x03(\v2\x11.furrow.v1.CursorR\acursors\"X\n" +
+	"\acursors\x18\x02 \x03(\v2\x11.furrow.v1.CursorR\acursors\"u\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x9c\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1b\n" +
+	"\tresult_id\x18\x04 \x01(\tR\bresultId\"\xbd\x01\n" +
 	"\x12AcknowledgeRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12+\n" +
 	"\acursors\x18\x03 \x03(\v2\x11.furrow.v1.CursorR\acursors\x12!\n" +
-	"\fdead_letters\x18\x04 \x01(\bR\vdeadLetters\"\x15\n" +
-	"\x13AcknowledgeResponse\"r\n" +
+	"\fdead_letters\x18\x04 \x01(\bR\vdeadLetters\x12\x1f\n" +
+	"\vpipeline_id\x18\x05 \x01(\x04R\n" +
+	"pipelineId\"\x15\n" +
+	"\x13AcknowledgeResponse\"\x93\x01\n" +
 	"\x15DeleteConsumerRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
-	"\fdead_letters\x18\x03 \x01(\bR\vdeadLetters\"\x18\n" +
+	"\fdead_letters\x18\x03 \x01(\bR\vdeadLetters\x12\x1f\n" +
+	"\vpipeline_id\x18\x04 \x01(\x04R\n" +
+	"pipelineId\"\x18\n" +
 	"\x16DeleteConsumerResponse\"\x80\x01\n" +
 	"\x05Route\x12+\n" +
 	"\x11preferred_address\x18\x01 \x01(\tR\x10preferredAddress\x12)\n" +
@@ -1458,10 +1597,11 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bproducer\x18\x02 \x01(\tR\bproducer\x127\n" +
 	"\bprevious\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\bprevious\x12.\n" +
-	"\bmessages\x18\x04 \x03(\v2\x12.furrow.v1.MessageR\bmessages\"t\n" +
+	"\bmessages\x18\x04 \x03(\v2\x12.furrow.v1.MessageR\bmessages\"\xa9\x01\n" +
 	"\x15PublishStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x123\n" +
-	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\"\x98\x02\n" +
+	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x123\n" +
+	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\x98\x02\n" +
 	"\x14ConsumeStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
@@ -1515,22 +1655,24 @@ var file_furrow_v1_message_api_proto_goTypes = []any{
 }
 var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
-	6,  // 1: furrow.v1.GetProducerResponse.positions:type_name -> furrow.v1.ProducerPosition
-	1,  // 2: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
-	11, // 3: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
-	11, // 4: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
-	17, // 5: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
-	6,  // 6: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
-	0,  // 7: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
-	16, // 8: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
-	17, // 9: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
-	16, // 10: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
-	1,  // 11: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	6,  // 1: furrow.v1.PublishResponse.position:type_name -> furrow.v1.ProducerPosition
+	6,  // 2: furrow.v1.GetProducerResponse.positions:type_name -> furrow.v1.ProducerPosition
+	1,  // 3: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
+	11, // 4: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
+	11, // 5: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
+	17, // 6: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
+	6,  // 7: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
+	0,  // 8: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
+	16, // 9: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
+	6,  // 10: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
+	17, // 11: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
+	16, // 12: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
+	1,  // 13: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_message_api_proto_init() }
@@ -1538,6 +1680,7 @@ func file_furrow_v1_message_api_proto_init() {
 	if File_furrow_v1_message_api_proto != nil {
 		return
 	}
+	file_furrow_v1_message_api_proto_msgTypes[2].OneofWrappers = []any{}
 	file_furrow_v1_message_api_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

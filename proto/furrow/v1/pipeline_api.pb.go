@@ -28,9 +28,11 @@ type Pipeline struct {
 	// A pipeline that is recreated under the same name has another id.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Raised by each update.
-	Revision      uint64        `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	IsPaused      bool          `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
-	Spec          *PipelineSpec `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
+	Revision uint64        `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	IsPaused bool          `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	Spec     *PipelineSpec `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Set by GetPipeline: the node has no contact with a quorum, which may have deleted the pipeline.
+	IsUnconfirmed bool `protobuf:"varint,6,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +100,13 @@ func (x *Pipeline) GetSpec() *PipelineSpec {
 		return x.Spec
 	}
 	return nil
+}
+
+func (x *Pipeline) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 type SubmitPipelineRequest struct {
@@ -243,8 +252,12 @@ func (x *UpdatePipelineRequest) GetId() uint64 {
 }
 
 type GetPipelineRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// If not zero, the request applies only to the pipeline with this id, and fails with NOT_FOUND once that is deleted.
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Ask a quorum whether the pipeline still exists. Otherwise the answer comes from the node's view, which may be stale.
+	Confirm       bool `protobuf:"varint,3,opt,name=confirm,proto3" json:"confirm,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +297,20 @@ func (x *GetPipelineRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *GetPipelineRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GetPipelineRequest) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
 }
 
 type ListPipelinesRequest struct {
@@ -651,10 +678,12 @@ func (x *TaskStatus) GetId() string {
 }
 
 type SetPipelinePausedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	IsPaused      bool                   `protobuf:"varint,2,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
-	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IsPaused  bool                   `protobuf:"varint,2,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	RequestId string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If not zero, the request applies only to the pipeline with this id, and fails with NOT_FOUND once that is deleted.
+	Id            uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +737,13 @@ func (x *SetPipelinePausedRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *SetPipelinePausedRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type SetPipelinePausedResponse struct {
@@ -849,7 +885,9 @@ type MoveTaskRequest struct {
 	Stage     string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	Partition uint32                 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The new owner.
-	Node          string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	// If not zero, the request applies only to the pipeline with this id, and fails with NOT_FOUND once that is deleted.
+	PipelineId    uint64 `protobuf:"varint,5,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +950,13 @@ func (x *MoveTaskRequest) GetNode() string {
 	return ""
 }
 
+func (x *MoveTaskRequest) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
+}
+
 type MoveTaskResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -952,13 +997,14 @@ var File_furrow_v1_pipeline_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x18furrow/v1/pipeline.proto\"\x94\x01\n" +
+	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x18furrow/v1/pipeline.proto\"\xbb\x01\n" +
 	"\bPipeline\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12+\n" +
-	"\x04spec\x18\x05 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\"w\n" +
+	"\x04spec\x18\x05 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12%\n" +
+	"\x0eis_unconfirmed\x18\x06 \x01(\bR\risUnconfirmed\"w\n" +
 	"\x15SubmitPipelineRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x12\n" +
 	"\x04yaml\x18\x02 \x01(\tR\x04yaml\x12\x1d\n" +
@@ -970,9 +1016,11 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x04R\x02id\"(\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\"R\n" +
 	"\x12GetPipelineRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x16\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
+	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"\x16\n" +
 	"\x14ListPipelinesRequest\"J\n" +
 	"\x15ListPipelinesResponse\x121\n" +
 	"\tpipelines\x18\x01 \x03(\v2\x13.furrow.v1.PipelineR\tpipelines\".\n" +
@@ -1002,24 +1050,27 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\foutput_count\x18\f \x01(\x04R\voutputCount\x12#\n" +
 	"\rbacklog_count\x18\r \x01(\x04R\fbacklogCount\x12%\n" +
 	"\x0eretained_bytes\x18\x0e \x01(\x03R\rretainedBytes\x12\x0e\n" +
-	"\x02id\x18\x0f \x01(\tR\x02id\"j\n" +
+	"\x02id\x18\x0f \x01(\tR\x02id\"z\n" +
 	"\x18SetPipelinePausedRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_paused\x18\x02 \x01(\bR\bisPaused\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"\x1b\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\"\x1b\n" +
 	"\x19SetPipelinePausedResponse\"Z\n" +
 	"\x15DeletePipelineRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\"\x18\n" +
-	"\x16DeletePipelineResponse\"u\n" +
+	"\x16DeletePipelineResponse\"\x96\x01\n" +
 	"\x0fMoveTaskRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\tR\x04node\"\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\x12\x1f\n" +
+	"\vpipeline_id\x18\x05 \x01(\x04R\n" +
+	"pipelineId\"\x12\n" +
 	"\x10MoveTaskResponseB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (

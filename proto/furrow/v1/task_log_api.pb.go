@@ -29,7 +29,9 @@ type GetTaskLogsRequest struct {
 	// The node whose lines are read. Default: the task's owner.
 	Node string `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
 	// The cursor of the previous response. Without it, or on another node, all retained lines are returned.
-	Cursor        *TaskLogCursor `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor *TaskLogCursor `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If not zero, the request applies only to the pipeline with this id, and fails with NOT_FOUND once that is deleted.
+	PipelineId    uint64 `protobuf:"varint,6,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *GetTaskLogsRequest) GetCursor() *TaskLogCursor {
 		return x.Cursor
 	}
 	return nil
+}
+
+func (x *GetTaskLogsRequest) GetPipelineId() uint64 {
+	if x != nil {
+		return x.PipelineId
+	}
+	return 0
 }
 
 // TaskLogs is recent output of a task's processes on one node.
@@ -288,13 +297,15 @@ var File_furrow_v1_task_log_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_task_log_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/task_log_api.proto\x12\tfurrow.v1\"\xaa\x01\n" +
+	"\x1cfurrow/v1/task_log_api.proto\x12\tfurrow.v1\"\xcb\x01\n" +
 	"\x12GetTaskLogsRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\rR\tpartition\x12\x12\n" +
 	"\x04node\x18\x04 \x01(\tR\x04node\x120\n" +
-	"\x06cursor\x18\x05 \x01(\v2\x18.furrow.v1.TaskLogCursorR\x06cursor\"\xa3\x01\n" +
+	"\x06cursor\x18\x05 \x01(\v2\x18.furrow.v1.TaskLogCursorR\x06cursor\x12\x1f\n" +
+	"\vpipeline_id\x18\x06 \x01(\x04R\n" +
+	"pipelineId\"\xa3\x01\n" +
 	"\bTaskLogs\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12,\n" +
 	"\x05lines\x18\x02 \x03(\v2\x16.furrow.v1.TaskLogLineR\x05lines\x120\n" +

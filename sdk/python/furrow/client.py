@@ -2,26 +2,18 @@
 
 import base64
 import os
-import secrets
-import struct
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass, field
+from contextlib import contextmanager
+from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from furrow._config_file import read_config_file
 from furrow._connection import Connection, FurrowError
-from furrow._context import encode_payload
-from furrow._xxhash import compute_hash
+from furrow._producer import Producer
 
 __all__ = ["Client", "Consumer", "FurrowError", "Producer", "Result"]
-
-_MAX_PAYLOAD_BYTES = 16 << 20
-_MAX_KEY_BYTES = 4 << 10
-_BATCH_BYTES = 256 << 10
-_MESSAGE_OVERHEAD_BYTES = 64
 
 
 class Result(NamedTuple):
@@ -35,99 +27,19 @@ class Result(NamedTuple):
     sequence: int
 
 
-class _Position(NamedTuple):
-    sequence: int = 0
-    running_hash: int = 0
-
-
-@dataclass
-class _Partition:
-    stored: _Position = field(default_factory=_Position)
-    last: _Position = field(default_factory=_Position)
-    pending: list[dict[str, str]] = field(default_factory=list)
-
-
-class Producer:
-    """Publishes to one stage. Sequence numbers make each retry add no duplicates. See Client.open_producer."""
-
-    def __init__(self, connection: Connection, pipeline: str, stage: str, name: str) -> None:
-        self._connection = connection
-        self._is_named = bool(name)
-        self._target = {"pipeline": pipeline, "stage": stage, "producer": name or secrets.token_hex(16)}
-        self._partitions = [_Partition(stored) for stored in self._get_stored_positions()]
-        self._pending_bytes = 0
-
-    def publish(self, payload: bytes | str, key: str = "") -> None:
-        """Return when the message is fsynced on three nodes. After a timeout it stays pending: retry with flush."""
-        self.publish_all([(key, payload)])
-
-    def publish_all(self, messages: Iterable[tuple[str, bytes | str]]) -> None:
-        """Publish (key, payload) pairs in batches."""
-        if self._pending_bytes:
-            raise FurrowError("CONFLICT", "messages of a failed call are pending; call flush to retry them")
-        for key, payload in messages:
-            self._enqueue_message(key, encode_payload(payload))
-            if self._pending_bytes >= _BATCH_BYTES:
-                self.flush()
-        self.flush()
-
-    def flush(self) -> None:
-        """Send the pending messages, and wait for their acknowledgement."""
-        for partition in self._partitions:
-            if partition.pending:
-                first_sequence = partition.last.sequence - len(partition.pending) + 1
-                request = {**self._target, "firstSequence": first_sequence, "messages": partition.pending}
-                self._connection.call_procedure("Publish", request)
-                partition.pending = []
-        self._pending_bytes = 0
-
-    def _enqueue_message(self, key: str, payload: bytes) -> None:
-        encoded_key = key.encode()
-        for name, value, limit in (("payload", payload, _MAX_PAYLOAD_BYTES), ("key", encoded_key, _MAX_KEY_BYTES)):
-            if len(value) > limit:
-                raise FurrowError("TOO_LARGE", f"message {name} of {len(value)} bytes exceeds the limit of {limit}")
-        partition = self._partitions[compute_hash(encoded_key) % len(self._partitions)]
-        sequence, running_hash = partition.last
-        if self._is_named:
-            running_hash = compute_hash(struct.pack("<QQ", running_hash, len(encoded_key)) + encoded_key + payload)
-        position = _Position(sequence + 1, running_hash)
-        if position.sequence == partition.stored.sequence:
-            self._verify_position(position, partition.stored)
-        elif position.sequence > partition.stored.sequence:
-            partition.pending.append({"key": key, "payload": base64.b64encode(payload).decode()})
-            self._pending_bytes += len(encoded_key) + len(payload) + _MESSAGE_OVERHEAD_BYTES
-        partition.last = position
-
-    def _get_stored_positions(self) -> list[_Position]:
-        positions = self._connection.call_procedure("GetProducer", self._target)["positions"]
-        return [_Position(int(position.get("sequence", 0)), int(position.get("hash", 0))) for position in positions]
-
-    def _verify_position(self, published: _Position, stored: _Position) -> None:
-        if published != stored:
-            raise FurrowError(
-                "PRODUCER_MISMATCH",
-                f"the {published.sequence} messages of producer {self._target['producer']!r} to one partition differ "
-                f"from the {stored.sequence} that it stores; repeat the same input, or use another producer name",
-            )
-
-    def _finish_run(self) -> None:
-        self.flush()
-        if self._is_named:
-            for partition, stored in zip(self._partitions, self._get_stored_positions(), strict=True):
-                self._verify_position(partition.last, stored)
-        else:
-            used = [index for index, partition in enumerate(self._partitions) if partition.last.sequence]
-            with suppress(FurrowError):  # A failure costs only a few bytes in the checkpoints of the partitions.
-                self._connection.call_procedure("ForgetProducer", {**self._target, "partitions": used})
-
-
 class Consumer:
     """Reads results from durable cursors. See Client.create_consumer."""
 
     def __init__(self, connection: Connection, pipeline: str, stage: str, name: str, dead_letters: bool) -> None:
         self._connection = connection
-        self._stage = stage
-        self._target = {"pipeline": pipeline, "consumer": name, "deadLetters": dead_letters}
+        self._pipeline, self._stage = pipeline, stage
+        self._cursor_name = {"consumer": name, "deadLetters": dead_letters}
+
+    @cached_property
+    def _target(self) -> dict[str, Any]:
+        """The first request binds the consumer to the pipeline that has the name at that time."""
+        pipeline_id = self._connection.confirm_pipeline(self._pipeline)["id"]
+        return {"pipeline": self._pipeline, "pipelineId": pipeline_id, **self._cursor_name}
 
     def fetch(self, max_count: int = 100, wait_seconds: float = 0) -> list[Result]:
         """Return the oldest unacknowledged results, or none if none arrives within wait_seconds."""
@@ -142,7 +54,10 @@ class Consumer:
 
     def acknowledge(self, results: Iterable[Result]) -> None:
         """Durably move the cursors past results, and past all earlier results of their partitions."""
-        cursors = [{"stage": item.stage, "partition": item.partition, "sequence": item.sequence} for item in results]
+        cursors = [
+            {"stage": item.stage, "partition": item.partition, "sequence": item.sequence, "resultId": item.id}
+            for item in results
+        ]
         self._connection.call_procedure("Acknowledge", {**self._target, "cursors": cursors})
 
 
@@ -184,13 +99,15 @@ class Client:
         )
 
     @contextmanager
-    def open_producer(self, pipeline: str, name: str = "", *, stage: str = "") -> Iterator[Producer]:
+    def open_producer(
+        self, pipeline: str, name: str = "", *, stage: str = "", append: bool = False
+    ) -> Iterator[Producer]:
         """Start a run of a producer.
 
-        A run with the name of an earlier one must publish the same messages again, from the first. It skips those that
-        are stored. If they differ, it raises PRODUCER_MISMATCH, at the latest when the with block ends.
+        With append, it continues after the messages that earlier runs of that name have stored. Otherwise it must first
+        repeat those, with enqueue or one publish_all. It skips them, and raises PRODUCER_MISMATCH if they differ.
         """
-        producer = Producer(self._connection, pipeline, stage, name)
+        producer = Producer(self._connection, pipeline, stage, name, append)
         yield producer
         producer._finish_run()
 

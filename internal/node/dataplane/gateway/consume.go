@@ -34,6 +34,11 @@ type Result struct {
 // Size returns the credit that the result uses until it is passed to Subscription.Release.
 func (r Result) Size() int { return steplog.Message{Key: r.Key, Payload: r.Payload}.Size() }
 
+// FormatResultID returns the ID of the result with the given sequence number.
+func FormatResultID(task ident.TaskID, output Output, sequence uint64) string {
+	return steplog.NewMessageIDPrefix(task, steplog.Edge(output)).FormatID(sequence)
+}
+
 // Subscription is a consumer's stream of results from one task.
 type Subscription struct {
 	task        ident.TaskID

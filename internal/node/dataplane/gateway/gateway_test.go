@@ -42,7 +42,7 @@ func (f *fixture) publish(firstSequence uint64, previousHash *uint64, payloads .
 		messages = append(messages, gateway.Message{Payload: []byte(payload)})
 	}
 	return f.Await(func(done func(error)) {
-		f.gateway.Publish(f.task, "producer", firstSequence, previousHash, messages, done)
+		f.gateway.Publish(f.task, "producer", firstSequence, previousHash, messages, func(_ gateway.ProducerPosition, err error) { done(err) })
 	})
 }
 

@@ -34,12 +34,17 @@ type producerKey struct {
 // Publish sends consecutive messages of a producer to a task without inputs. The caller must not modify their
 // payloads before done. previousHash, if not nil, is the running hash before the first of them.
 //
-// done(nil) means that the messages have committed, in this call or an earlier one. Calls for one task and producer
-// take effect and complete in order, and an error also ends those that follow. After an error or a cancellation the
-// messages may still commit; repeating the call is always safe.
-func (g *Gateway) Publish(id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, messages []Message, done func(error)) (cancel func()) {
+// Success means that the sequence numbers have committed, in this call or an earlier one, and reports the producer's
+// committed position. The caller compares that with its own messages, because another run of the producer may have used
+// the same numbers. The position is zero if the owner runs protocol version 1.
+//
+// Calls for one task and producer take effect and complete in order, and an error also ends those that follow. After an
+// error or a cancellation the messages may still commit; repeating the call is always safe.
+func (g *Gateway) Publish(
+	id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, messages []Message, done func(ProducerPosition, error),
+) (cancel func()) {
 	if err := g.checkPublish(producer, firstSequence, messages); err != nil {
-		return g.failLater(err, done)
+		return g.failLater(err, func(err error) { done(ProducerPosition{}, err) })
 	}
 	key := producerKey{id, producer}
 	if g.producers[key] == nil {
@@ -56,12 +61,12 @@ func (g *Gateway) Publish(id ident.TaskID, producer string, firstSequence uint64
 	publishes := splitMessages(producer, firstSequence, previousHash, messages)
 	for index, publish := range publishes {
 		content := &proxypb.Request{Operation: &proxypb.Request_Publish{Publish: publish}}
-		requests = append(requests, queue.add(content, func(_ *proxypb.Reply, err error) {
+		requests = append(requests, queue.add(content, func(reply *proxypb.Reply, err error) {
 			if err != nil {
 				cancel()
 			}
 			if err != nil || index == len(publishes)-1 {
-				done(err)
+				done(decodePosition(reply), err)
 			}
 		}))
 	}
@@ -119,12 +124,14 @@ func continuePublish(previous *proxypb.Publish) *proxypb.Publish {
 	return next
 }
 
-// GetProducerPosition returns a position that includes every message that was acknowledged before the call.
+// GetProducerPosition returns a position that includes every message that the task accepted before the call.
 func (g *Gateway) GetProducerPosition(id ident.TaskID, producer string, done func(ProducerPosition, error)) (cancel func()) {
 	content := &proxypb.Request{Operation: &proxypb.Request_GetProducer{GetProducer: producer}}
-	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) {
-		done(ProducerPosition{Sequence: reply.GetProducer().GetSequence(), Hash: reply.GetProducer().GetHash()}, err)
-	})
+	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) { done(decodePosition(reply), err) })
+}
+
+func decodePosition(reply *proxypb.Reply) ProducerPosition {
+	return ProducerPosition{Sequence: reply.GetProducer().GetSequence(), Hash: reply.GetProducer().GetHash()}
 }
 
 // ForgetProducer declares that a producer has finished. The task evicts its position after many more have finished.

@@ -102,7 +102,8 @@ func TestPausedPipelineRefusesPublishesUntilResumed(t *testing.T) {
 	f.waitForState(f.source, runner.StatePaused)
 	f.publish(1, 0)
 	err := f.Await(func(done func(error)) {
-		f.DrawActiveNode().Gateway.Publish(f.source, "producer", 1, nil, []gateway.Message{{Key: "key", Payload: f.published[0]}}, done)
+		f.DrawActiveNode().Gateway.Publish(f.source, "producer", 1, nil, []gateway.Message{{Key: "key", Payload: f.published[0]}},
+			func(_ gateway.ProducerPosition, err error) { done(err) })
 	})
 	require.Equal(t, errcode.Backpressure, errcode.Of(err))
 	require.ErrorContains(t, err, "paused")

@@ -112,7 +112,10 @@ func TestProducerExposesLostEntries(t *testing.T) {
 	f.World.RunFor(10 * time.Second)
 	survivor := f.findGatewayOutside(id)
 	publish := func(sequence uint64) error {
-		return f.Await(func(done func(error)) { survivor.Publish(id, "p", sequence, nil, []gateway.Message{{}}, done) })
+		return f.Await(func(done func(error)) {
+			survivor.Publish(id, "p", sequence, nil, []gateway.Message{{}},
+				func(_ gateway.ProducerPosition, err error) { done(err) })
+		})
 	}
 	require.NoError(t, publish(1))
 	f.rollBackReplicas(id, func() { require.NoError(t, publish(2)) })

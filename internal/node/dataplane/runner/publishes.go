@@ -52,12 +52,32 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 		q.newest[publish.Producer] = queued
 	}
 	if isLogged {
-		c.completeAfterCommit()
+		q.reportLoggedPosition(c, publish.Producer)
 		return
 	}
-	newest := q.newest[publish.Producer]
-	newest.calls = append(newest.calls, c)
+	q.reportAcceptedPosition(c, publish.Producer)
 	q.task.scheduleAdvance()
+}
+
+// reportAcceptedPosition answers c with the position of producer, once all of its accepted messages have committed.
+func (q *publishQueue) reportAcceptedPosition(c *call, producer string) {
+	if newest := q.newest[producer]; newest != nil {
+		newest.calls = append(newest.calls, c)
+		return
+	}
+	reply := newPositionReply(q.task.writer.State().Producer(producer))
+	q.task.writer.ConfirmOwnership(func() { c.complete(reply) })
+}
+
+// reportLoggedPosition acknowledges a duplicate. The task cannot verify one that ends before the position of its
+// producer, so the sender compares that position with its own messages.
+func (q *publishQueue) reportLoggedPosition(c *call, producer string) {
+	reply := newPositionReply(q.task.writer.State().Producer(producer))
+	q.task.writer.AfterCommit(func() { c.complete(reply) })
+}
+
+func newPositionReply(producer *steplogpb.Producer) *proxypb.Reply {
+	return &proxypb.Reply{Producer: &steplogpb.Producer{Sequence: producer.GetSequence(), Hash: producer.GetHash()}}
 }
 
 // checkContinuity reports whether publish agrees with the producer's last accepted message. If not, it answers c.
@@ -116,10 +136,11 @@ func (q *publishQueue) markLogged() {
 	q.messages[0] = nil
 	q.messages = q.messages[1:]
 	q.takenCount--
-	if producer := oldest.published.Producer.Name; q.newest[producer] == oldest {
+	producer := oldest.published.Producer.Name
+	if q.newest[producer] == oldest {
 		delete(q.newest, producer)
 	}
 	for _, c := range oldest.calls {
-		c.completeAfterCommit()
+		q.reportLoggedPosition(c, producer)
 	}
 }

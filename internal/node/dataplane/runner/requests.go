@@ -98,8 +98,7 @@ func (s *requestServer) executeCall(c *call) {
 	case *proxypb.Request_Publish:
 		s.publishes.acceptPublish(c, operation.Publish)
 	case *proxypb.Request_GetProducer:
-		producer := writer.State().Producer(operation.GetProducer)
-		writer.ConfirmOwnership(func() { c.complete(&proxypb.Reply{Producer: producer}) })
+		s.publishes.reportAcceptedPosition(c, operation.GetProducer)
 	case *proxypb.Request_ForgetProducer:
 		writer.Append(&steplogpb.Record{ForgottenProducer: operation.ForgetProducer})
 		c.completeAfterCommit()

@@ -104,3 +104,9 @@ func ValidateName(parameter, name string) error {
 	}
 	return nil
 }
+
+// NewForeignResultError refuses the acknowledgement of a result that does not belong to the consumer's output.
+func NewForeignResultError(resultID, pipeline string) error {
+	return errcode.New(errcode.Conflict, "result %.200q is not in the output that this consumer reads: "+
+		"it belongs to another stage or output, or to a deleted pipeline of the name %q", resultID, pipeline)
+}

@@ -1,0 +1,168 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const (
+	defaultFetchCount = 100
+	maxFetchBytes     = 4 << 20
+	maxFetchWait      = time.Minute
+	// partitionTimeout is how long an unavailable partition delays the results of the others.
+	partitionTimeout = 2 * time.Second
+)
+
+// fetchedPartition is one partition's part of a Fetch.
+type fetchedPartition struct {
+	queue        *resultQueue
+	cursor       *furrowv1.Cursor
+	hasLiveOwner bool
+}
+
+// isAwaited reports whether the partition's first delivery is still expected.
+func (p fetchedPartition) isAwaited() bool {
+	return p.hasLiveOwner && p.queue.isEmpty() && !p.queue.hasCaughtUp()
+}
+
+// fetch assembles the response of a Fetch.
+type fetch struct {
+	partitions     []fetchedPartition
+	response       *furrowv1.FetchResponse
+	remainingCount int
+	remainingBytes int
+}
+
+func (s *server) Fetch(
+	ctx context.Context, request *connect.Request[furrowv1.FetchRequest],
+) (*connect.Response[furrowv1.FetchResponse], error) {
+	consumer, wait := request.Msg.GetConsumer(), time.Duration(request.Msg.GetWaitMs())*time.Millisecond
+	if err := authorizeConsumer(ctx, consumer); err != nil {
+		return nil, err
+	}
+	if wait > maxFetchWait {
+		return nil, errcode.New(errcode.InvalidArgument, "wait_ms %d exceeds the limit of %d", wait.Milliseconds(), maxFetchWait.Milliseconds())
+	}
+	pipeline, err := s.findBoundPipeline(ctx, request.Msg.GetPipeline(), request.Msg.GetPipelineId())
+	if err != nil {
+		return nil, err
+	}
+	tasks, err := listOutputTasks(pipeline, request.Msg.GetStage(), request.Msg.GetDeadLetters())
+	if err != nil {
+		return nil, err
+	}
+	hasLiveOwner, err := s.findLiveOwners(ctx, tasks)
+	if err != nil {
+		return nil, err
+	}
+	// The first partitions get what does not divide equally, which is everything if max_count is 1.
+	rand.Shuffle(len(tasks), func(a, b int) { tasks[a], tasks[b] = tasks[b], tasks[a] })
+
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	changed := newSignal()
+	f := &fetch{
+		response:       &furrowv1.FetchResponse{},
+		remainingCount: int(min(cmp.Or(request.Msg.GetMaxCount(), defaultFetchCount), maxRequestMessageCount)),
+		remainingBytes: maxFetchBytes,
+	}
+	for _, task := range tasks {
+		queue := s.subscribe(task, selectOutput(request.Msg.GetDeadLetters()), consumer, nil, changed, fail)
+		context.AfterFunc(ctx, queue.unsubscribe)
+		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
+		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, hasLiveOwner[task]})
+	}
+	return buildResponse(f.response, f.waitForResults(ctx, changed, wait))
+}
+
+func (s *server) findLiveOwners(ctx context.Context, tasks []ident.TaskID) (hasLiveOwner map[ident.TaskID]bool, _ error) {
+	return readState(ctx, s, func(state *controlstate.State) (map[ident.TaskID]bool, error) {
+		isLive := map[ident.TaskID]bool{}
+		for _, id := range tasks {
+			task, found := state.Task(id)
+			isLive[id] = found && state.IsLive(task.Owner) && s.node.Detector.Health(task.Owner.Name) != detector.Failed
+		}
+		return isLive, nil
+	})
+}
+
+// waitForResults returns when the response is full, or holds all committed results. It waits for wait if there are none.
+func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Duration) error {
+	startTime := time.Now()
+	f.waitForPartitions(ctx, changed)
+	for {
+		f.takeResults()
+		hasCaughtUp := !slices.ContainsFunc(f.partitions, func(p fetchedPartition) bool { return !p.queue.hasCaughtUp() })
+		timeout := time.Duration(0)
+		if len(f.response.GetResults()) == 0 {
+			timeout = wait
+		}
+		if !hasCaughtUp && !f.isFull() {
+			timeout = max(timeout, partitionTimeout)
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		case <-time.After(timeout - time.Since(startTime)):
+			if !hasCaughtUp && len(f.response.GetResults()) == 0 {
+				return errcode.New(errcode.Unavailable, "some partitions did not answer within %v, and the others have no results", timeout)
+			}
+			return nil
+		}
+	}
+}
+
+// waitForPartitions keeps the partitions that answer first from filling every response of a lagging consumer.
+func (f *fetch) waitForPartitions(ctx context.Context, changed signal) {
+	ctx, cancel := context.WithTimeout(ctx, partitionTimeout)
+	defer cancel()
+	for ctx.Err() == nil && slices.ContainsFunc(f.partitions, fetchedPartition.isAwaited) {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (f *fetch) isFull() bool { return f.remainingCount <= 0 || f.remainingBytes <= 0 }
+
+// takeResults divides the remaining count and bytes equally among the partitions that have results.
+func (f *fetch) takeResults() {
+	for !f.isFull() {
+		ready := slices.DeleteFunc(slices.Clone(f.partitions), func(p fetchedPartition) bool { return p.queue.isEmpty() })
+		if len(ready) == 0 {
+			return
+		}
+		shareCount, shareBytes := max(1, f.remainingCount/len(ready)), max(1, f.remainingBytes/len(ready))
+		for _, partition := range ready {
+			results, size := partition.queue.takeResults(min(shareCount, f.remainingCount), min(shareBytes, f.remainingBytes))
+			f.remainingCount, f.remainingBytes = f.remainingCount-len(results), f.remainingBytes-size
+			f.addResults(partition.cursor, results)
+		}
+	}
+}
+
+func (f *fetch) addResults(cursor *furrowv1.Cursor, results []*furrowv1.Result) {
+	for _, result := range results {
+		if cursor.GetSequence() == 0 {
+			f.response.Cursors = append(f.response.Cursors, cursor)
+		}
+		cursor.Sequence, cursor.ResultId = result.GetSequence(), result.GetId()
+		result.Stage, result.Partition = cursor.GetStage(), cursor.GetPartition()
+	}
+	f.response.Results = append(f.response.Results, results...)
+}
