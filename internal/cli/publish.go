@@ -35,6 +35,7 @@ func newPublishCommand(connector *connector) *cobra.Command {
 		Short: "Publish each line of standard input, or each file, as a message",
 		Long: "Publish each line of standard input, or each file, as a message. The exit status is 0 when all are\n" +
 			"fsynced on three nodes.\n\nWith --producer, repeating an interrupted command with the same input adds no duplicates.\n" +
+			"Add --append for a source that cannot repeat its input.\n" +
 			"After the first acknowledgement the command retries without limit, unless --timeout is given.",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if p.isKeyFileName && len(p.paths) == 0 {
@@ -52,6 +53,7 @@ func newPublishCommand(connector *connector) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&p.config.Name, "producer", "", "`ID` that makes the command safe to repeat (default: a new producer)")
+	flags.BoolVar(&p.config.Append, "append", false, "continue after the stored messages of --producer, instead of repeating them")
 	flags.StringVar(&p.config.Stage, "stage", "", "`NAME` of the source stage, if the pipeline has several")
 	flags.StringVar(&p.key, "key", "", "`KEY` of the messages")
 	flags.StringVar(&p.keySeparator, "key-separator", "", "split each line into key and payload at the first `SEPARATOR`")
@@ -102,7 +104,13 @@ func (p *publisher) run(ctx context.Context, in *invocation) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
-	return p.producer.Close(ctx)
+	if err := p.producer.Close(ctx); err != nil {
+		return err
+	}
+	if p.producer.IsUnconfirmed() {
+		in.PrintErrf("furrow: warning: no quorum confirmed that pipeline %s still exists; if it was deleted, the messages are discarded\n", p.config.Pipeline)
+	}
+	return nil
 }
 
 // waitWhileProgressing runs wait, and repeats it after a timeout while acknowledgements are still expected.
