@@ -25,6 +25,12 @@ const (
 	SpaceArtifact
 )
 
+// RepairableSpaces lists the spaces whose owners can fetch a damaged record again.
+var RepairableSpaces = []Space{SpaceEntries, SpaceCache, SpaceArtifact}
+
+// IsRepairable reports whether s is one of RepairableSpaces.
+func (s Space) IsRepairable() bool { return slices.Contains(RepairableSpaces, s) }
+
 // Stream names a sparse sequence of records. The owner of Space chooses the meaning of ID.
 type Stream struct {
 	Space Space
@@ -56,8 +62,11 @@ type DiskUsage struct {
 //
 // Writes are visible at once and become durable in call order: after a crash the store holds a prefix of them that
 // includes everything covered by a completed Sync. A restarted node cannot tell that from an older copy of its disk.
-// After corruption the node has a new ident.Member.Disk, and the store holds only a subset of SpaceEntries.
-// A write or read error ends the process.
+// A write error ends the process.
+//
+// A record that cannot be read is damaged. In a repairable space, it stays listed but is not found, also after a restart,
+// until it is replaced or deleted. Any other damage ends the node's run before a caller can observe it. The next run has
+// a new ident.Member.Disk, and its store holds only a subset of SpaceEntries.
 type Store interface {
 	// Put stores value, which the caller must not modify afterwards, replacing any record at that index.
 	Put(stream Stream, index uint64, value []byte)
@@ -73,4 +82,7 @@ type Store interface {
 	ListIndexes(stream Stream) []uint64
 	// Usage returns how full the store is.
 	Usage() DiskUsage
+	// WatchDamage sets the listener of a repairable space. It runs at least once for each record that is or becomes
+	// damaged, and never from within a call to the Store.
+	WatchDamage(space Space, listener func(stream Stream, index uint64))
 }

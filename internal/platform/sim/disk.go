@@ -12,22 +12,23 @@ import (
 type DiskImage struct {
 	id        uint64
 	streams   map[platform.Stream]map[uint64][]byte
+	isDamaged map[recordID]bool
 	liveBytes int64
 }
 
 func (d *DiskImage) clone() DiskImage {
 	cloned := *d
-	cloned.streams = maps.Clone(d.streams)
+	cloned.streams, cloned.isDamaged = maps.Clone(d.streams), maps.Clone(d.isDamaged)
 	for stream, records := range d.streams {
 		cloned.streams[stream] = maps.Clone(records)
 	}
 	return cloned
 }
 
-// Get returns the record at index.
+// Get returns the record at index, unless it is damaged.
 func (d *DiskImage) Get(stream platform.Stream, index uint64) (value []byte, found bool) {
 	value, found = d.streams[stream][index]
-	return value, found
+	return value, found && !d.isDamaged[recordID{stream, index}]
 }
 
 // ListStreams returns the non-empty streams of space, sorted by ID.
@@ -48,6 +49,7 @@ func (d *DiskImage) put(stream platform.Stream, index uint64, value []byte) {
 	}
 	d.liveBytes += int64(len(value) - len(records[index]))
 	records[index] = value
+	delete(d.isDamaged, recordID{stream, index})
 }
 
 func (d *DiskImage) deleteRange(stream platform.Stream, from, to uint64) {
@@ -56,6 +58,7 @@ func (d *DiskImage) deleteRange(stream platform.Stream, from, to uint64) {
 		if from <= index && index < to {
 			d.liveBytes -= int64(len(value))
 			delete(records, index)
+			delete(d.isDamaged, recordID{stream, index})
 		}
 	}
 	if len(records) == 0 {
@@ -78,7 +81,7 @@ func (h *Host) RestoreDisk(image DiskImage) {
 // WipeDisk crashes the host and gives it an empty disk.
 func (h *Host) WipeDisk() {
 	h.Crash()
-	h.disk = DiskImage{id: h.world.Random.Uint64(), streams: map[platform.Stream]map[uint64][]byte{}}
+	h.disk = DiskImage{id: h.world.Random.Uint64(), streams: map[platform.Stream]map[uint64][]byte{}, isDamaged: map[recordID]bool{}}
 }
 
 // CorruptDisk crashes the host and leaves what the WAL salvages from a corrupt disk: a new disk id and a subset of the
@@ -90,8 +93,8 @@ func (h *Host) CorruptDisk() {
 	survivalChance := h.world.Random.Float64()
 	for _, stream := range corrupted.ListStreams(platform.SpaceEntries) {
 		for _, index := range corrupted.ListIndexes(stream) {
-			if h.world.DrawChance(survivalChance) {
-				h.disk.put(stream, index, corrupted.streams[stream][index])
+			if value, isIntact := corrupted.Get(stream, index); isIntact && h.world.DrawChance(survivalChance) {
+				h.disk.put(stream, index, value)
 			}
 		}
 	}
@@ -105,10 +108,12 @@ type store struct {
 	unsynced  []func(*DiskImage)
 	waiting   []func()
 	isSyncing bool
+
+	damageListeners map[platform.Space]func(platform.Stream, uint64)
 }
 
 func newStore(owner *process) *store {
-	return &store{DiskImage: owner.host.disk.clone(), process: owner}
+	return &store{DiskImage: owner.host.disk.clone(), process: owner, damageListeners: map[platform.Space]func(platform.Stream, uint64){}}
 }
 
 func (s *store) Put(stream platform.Stream, index uint64, value []byte) {

@@ -27,11 +27,13 @@ func NewMemory(capacityBytes int64) *Memory {
 }
 
 // CloneAfterPowerLoss returns what a restart would find: the synced data, and a random subset of the unsynced sectors.
+// It may also erase whole pages that have an unsynced sector, including their synced bytes.
 func (m *Memory) CloneAfterPowerLoss(random *rand.Rand) *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clone := NewMemory(m.capacityBytes)
 	lossChance := []float64{0, 0.01, 0.5, 1}[random.IntN(4)]
+	eraseChance := []float64{0, 0.1, 1}[random.IntN(3)]
 	for _, path := range slices.Sorted(maps.Keys(m.files)) {
 		file := m.files[path]
 		if !file.isListed {
@@ -41,6 +43,9 @@ func (m *Memory) CloneAfterPowerLoss(random *rand.Rand) *Memory {
 		for _, offset := range slices.Sorted(maps.Keys(file.syncedSectors)) {
 			if random.Float64() < lossChance {
 				copy(data[offset:], file.syncedSectors[offset])
+			}
+			if random.Float64() < eraseChance {
+				copy(data[offset-offset%PageBytes:], bytes.Repeat([]byte{0xff}, PageBytes))
 			}
 		}
 		clone.files[path] = &memoryFile{fs: clone, data: data, isListed: true}
@@ -168,5 +173,7 @@ func (f *memoryFile) Sync() error {
 	f.syncedSectors = nil
 	return nil
 }
+
+func (*memoryFile) DropCache() error { return nil }
 
 func (*memoryFile) Close() error { return nil }

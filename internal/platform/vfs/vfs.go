@@ -3,6 +3,9 @@ package vfs
 
 import "io"
 
+// PageBytes is the unit in which a disk is written. A power loss can destroy all of a page that was being written.
+const PageBytes = 4 << 10
+
 // FS is a file system. Its methods and those of its files may be called concurrently.
 type FS interface {
 	// Open opens a file for reading and writing, and creates it if it is missing.
@@ -26,6 +29,9 @@ type File interface {
 	Size() (int64, error)
 	// Sync makes the earlier writes and the length durable.
 	Sync() error
+	// DropCache makes later reads of synced bytes come from the medium. The cache can hold other bytes than the medium
+	// after a failed Sync, or when the medium has been damaged.
+	DropCache() error
 }
 
 // Allocator is a File that can reserve space without writing it.

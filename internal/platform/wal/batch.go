@@ -33,6 +33,11 @@ func (b *batch) getExtentData(extentIndex int) []byte {
 	return b.data[b.extents[extentIndex].start:end]
 }
 
+// padToPage ends the last extent. Writing whole pages also saves the kernel from reading the rest of a recycled one.
+func (b *batch) padToPage() {
+	b.data = append(b.data, make([]byte, int(alignToPage(int64(len(b.data))))-len(b.data))...)
+}
+
 // copyRecord fills buffer with the record at source, if it is part of this batch.
 func (b *batch) copyRecord(buffer []byte, source location) bool {
 	for extentIndex, candidate := range b.extents {

@@ -33,10 +33,11 @@ func (s *Store) compactSegments() {
 
 func (s *Store) countGarbageBytes() int64 {
 	closed := s.segments[:len(s.segments)-1]
-	garbageBytes := s.segments[len(closed)].usedBytes - s.index.liveBytes
+	garbageBytes := s.segments[len(closed)].usedBytes - s.index.liveBytes - s.index.damagedCount*recordHeaderBytes
 	for _, current := range closed {
-		// The space that a segment wastes because the next record did not fit would be wasted again.
-		garbageBytes += max(current.usedBytes, current.header.FileBytes-maxRecordBytes)
+		// The space that a segment wastes because the next record did not fit would be wasted again, and
+		// copies need summaries too.
+		garbageBytes += max(current.usedBytes, current.header.FileBytes-maxRecordBytes) - current.summaryBytes
 	}
 	return garbageBytes
 }
@@ -50,19 +51,16 @@ func (s *Store) isWorthCompacting() bool {
 
 func (s *Store) releaseOldestSegment() {
 	oldest := s.segments[0]
-	for stream, bounds := range oldest.streams {
-		locations := s.index.streams[stream]
-		start, _ := searchLocations(locations, bounds.first)
-		for position := start; position < len(locations) && locations[position].index <= bounds.last; position++ {
-			if source := locations[position]; source.segment == oldest {
-				locations[position] = s.appendRecord(s.readRecord(source))
-				locations[position].segment.noteRecord(stream, source.index)
-				s.stats.CompactedBytes += int64(source.size)
-			}
-		}
+	for stream, source := range s.index.listLocations(oldest) {
+		s.index.put(stream, s.appendRecord(s.readRecord(stream, source)))
+		s.stats.CompactedBytes += int64(source.size)
 	}
 	oldest.streams = nil
 	s.segments = s.segments[1:]
 	s.appendRecord(record{kind: kindRelease, index: s.segments[0].header.Sequence})
-	s.Sync(func() { s.pool.returnFile(oldest.file) })
+	s.Sync(func() { s.pool.returnFile(oldest.file, !oldest.isDamaged) })
+}
+
+func (s *Store) isReleased(candidate *segment) bool {
+	return candidate.header.Sequence < s.segments[0].header.Sequence
 }

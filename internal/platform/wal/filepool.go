@@ -118,13 +118,13 @@ func (p *filePool) discardIdleSpares() {
 }
 
 // returnFile takes back a used file whose content is no longer needed.
-func (p *filePool) returnFile(file *segmentFile) {
+func (p *filePool) returnFile(file *segmentFile, isReusable bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.usedCount--
 	// A busy store keeps more spares, because creating a file writes it once more.
 	isNeeded := int64(len(p.spares)) <= 2*reserveSegments+p.usedCount && p.usedCount+int64(len(p.spares)) < p.getMaxFileCount()
-	if isNeeded && file.size == p.segmentBytes {
+	if isNeeded && isReusable && file.size == p.segmentBytes {
 		p.spares = append(p.spares, file)
 		sendSignal(p.hasSpare)
 	} else {

@@ -1,13 +1,13 @@
 package wal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/vfs"
 )
 
 // A segment file is a header followed by records. Integers are little-endian.
@@ -17,9 +17,16 @@ import (
 //
 // Each checksum covers the rest of its header or record. A record's checksum is seeded with the random salt of its
 // segment, which invalidates whatever a recycled file held before.
+//
+// The records of one fsync form a batch, which starts with a marker and is padded with zeros to a whole page. No write
+// therefore touches a page that holds synced records.
 const (
-	formatVersion = 1
+	formatVersion = 2
+	// unalignedFormatVersion is still read. It has no padding, no batchSummary and no kindDamaged.
+	unalignedFormatVersion = 1
 
+	pageBytes          = vfs.PageBytes
+	indexOffset        = 34
 	checksumBytes      = 4
 	segmentHeaderBytes = 64
 	recordHeaderBytes  = 42
@@ -66,8 +73,8 @@ func decodeSegmentHeader(data []byte) (header segmentHeader, err error) {
 	switch {
 	case err != nil || header.Magic != magic || byteOrder.Uint32(data) != crc32.Checksum(fields, crcTable):
 		return header, errNoHeader
-	case header.Version != formatVersion:
-		return header, fmt.Errorf("disk format version %d is unknown to this release, which reads version %d; upgrade Furrow",
+	case header.Version != formatVersion && header.Version != unalignedFormatVersion:
+		return header, fmt.Errorf("disk format version %d is unknown to this release, which reads up to version %d; upgrade Furrow",
 			header.Version, formatVersion)
 	}
 	return header, nil
@@ -82,8 +89,11 @@ const (
 	kindDelete
 	// kindRelease declares that no segment with a sequence below index holds a live record.
 	kindRelease
-	// kindBatch starts the writes of one fsync, and so proves that all earlier bytes were durable. index is the salt.
+	// kindBatch starts the writes of one fsync, and so proves that all earlier bytes were durable. index is the salt,
+	// and the rest is the batchSummary of the previous batch.
 	kindBatch
+	// kindDamaged replaces the record at index, whose value was lost.
+	kindDamaged
 )
 
 type record struct {
@@ -118,29 +128,13 @@ func decodeRecord(data []byte, salt uint64) (decoded record, isValid bool) {
 		return decoded, false
 	}
 	end := recordHeaderBytes + int(valueBytes)
-	decoded = record{kind: recordKind(data[8]), index: byteOrder.Uint64(data[34:]), value: data[recordHeaderBytes:end:end]}
+	decoded = record{kind: recordKind(data[8]), index: byteOrder.Uint64(data[indexOffset:]), value: data[recordHeaderBytes:end:end]}
 	decoded.stream.Space = platform.Space(data[9])
 	for part := range decoded.stream.ID {
 		decoded.stream.ID[part] = byteOrder.Uint64(data[10+8*part:])
 	}
-	isWellFormed := decoded.kind >= kindPut && decoded.kind <= kindBatch && (decoded.kind != kindDelete || valueBytes == 8)
+	isWellFormed := decoded.kind >= kindPut && decoded.kind <= kindDamaged && (decoded.kind != kindDelete || valueBytes == 8)
 	return decoded, isWellFormed && byteOrder.Uint32(data) == crc32.Update(uint32(salt), crcTable, data[checksumBytes:end])
 }
 
-// scanRecords visits the intact records of a segment's data. After an invalid record it continues at the next batch;
-// that such a batch exists shows that the record was durable, so it is corrupt and not a torn write.
-func scanRecords(data []byte, salt uint64, visit func(found record, offset int)) (end int, isCorrupt bool) {
-	batchMarker := record{kind: kindBatch, index: salt}.appendTo(nil, salt)
-	for end = min(segmentHeaderBytes, len(data)); ; {
-		if found, isValid := decodeRecord(data[end:], salt); isValid {
-			visit(found, end)
-			end += found.size()
-			continue
-		}
-		distance := bytes.Index(data[end:], batchMarker)
-		if distance < 0 {
-			return end, isCorrupt
-		}
-		end, isCorrupt = end+distance, true
-	}
-}
+func alignToPage(offset int64) int64 { return (offset + pageBytes - 1) / pageBytes * pageBytes }

@@ -68,16 +68,19 @@ func (c content) put(stream platform.Stream, index uint64, value []byte) {
 }
 
 func (h *harness) readContent() content {
-	result := content{}
+	result, damagedCount := content{}, int64(0)
 	for _, space := range []platform.Space{platform.SpaceConsensus, platform.SpaceEntries} {
 		for _, stream := range h.ListStreams(space) {
 			for _, index := range h.ListIndexes(stream) {
-				value, found := h.Get(stream, index)
-				require.True(h.t, found)
-				result.put(stream, index, value)
+				if value, found := h.Get(stream, index); found {
+					result.put(stream, index, value)
+				} else {
+					damagedCount++
+				}
 			}
 		}
 	}
+	require.Equal(h.t, h.Stats().UnrepairedCount, damagedCount)
 	return result
 }
 

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"furrow.example/furrow/internal/platform"
@@ -10,8 +11,12 @@ import (
 // segment is one file's share of the log.
 type segment struct {
 	header segmentHeader
-	// usedBytes includes the bytes that are still buffered.
+	// usedBytes includes the bytes that are still buffered, but not the padding of the last batch.
 	usedBytes int64
+	// summaryBytes is the part of usedBytes that batch summaries take.
+	summaryBytes int64
+	// isDamaged makes the scrub release the segment, and keeps its file from being reused.
+	isDamaged bool
 	// file is set by the writer goroutine, before it completes the segment's first batch.
 	file *segmentFile
 	// streams bounds the indexes that were written to the segment, so that compaction need not search all records.
@@ -19,6 +24,18 @@ type segment struct {
 }
 
 type indexRange struct{ first, last uint64 }
+
+// addRecord extends the used bytes to the end of added, and returns its location.
+func (s *segment) addRecord(added locatedRecord) location {
+	s.usedBytes = added.offset + added.byteCount
+	if added.kind == kindBatch {
+		s.summaryBytes += added.byteCount - recordHeaderBytes
+	}
+	if added.kind == kindDamaged {
+		return location{index: added.index, segment: s}
+	}
+	return location{index: added.index, segment: s, offset: uint32(added.offset), size: uint32(added.byteCount)}
+}
 
 func (s *segment) noteRecord(stream platform.Stream, index uint64) {
 	if s.streams == nil {
@@ -36,13 +53,17 @@ type location struct {
 	index   uint64
 	segment *segment
 	offset  uint32
-	size    uint32
+	// size is 0 for a damaged record.
+	size uint32
 }
+
+func (l location) isDamaged() bool { return l.size == 0 }
 
 // recordIndex maps each stream to the locations of its live records, sorted by index.
 type recordIndex struct {
-	streams   map[platform.Stream][]location
-	liveBytes int64
+	streams      map[platform.Stream][]location
+	liveBytes    int64
+	damagedCount int64
 }
 
 func newRecordIndex() *recordIndex { return &recordIndex{streams: map[platform.Stream][]location{}} }
@@ -59,12 +80,48 @@ func (x *recordIndex) find(stream platform.Stream, index uint64) (location, bool
 	return location{}, false
 }
 
+// listLocations returns the live records of source. The caller may replace them meanwhile.
+func (x *recordIndex) listLocations(source *segment) iter.Seq2[platform.Stream, location] {
+	return func(yield func(platform.Stream, location) bool) {
+		for stream, bounds := range source.streams {
+			locations := x.streams[stream]
+			start, _ := searchLocations(locations, bounds.first)
+			for position := start; position < len(locations) && locations[position].index <= bounds.last; position++ {
+				if locations[position].segment == source && !yield(stream, locations[position]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// listDamaged returns the stream and index of each damaged record.
+func (x *recordIndex) listDamaged() iter.Seq2[platform.Stream, uint64] {
+	return func(yield func(platform.Stream, uint64) bool) {
+		for stream, locations := range x.streams {
+			for _, stored := range locations {
+				if stored.isDamaged() && !yield(stream, stored.index) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// countLocation adds counted to the totals if sign is 1, and removes it if sign is -1.
+func (x *recordIndex) countLocation(counted location, sign int64) {
+	x.liveBytes += sign * int64(counted.size)
+	if counted.isDamaged() {
+		x.damagedCount += sign
+	}
+}
+
 func (x *recordIndex) put(stream platform.Stream, added location) {
 	locations := x.streams[stream]
-	x.liveBytes += int64(added.size)
+	x.countLocation(added, 1)
 	added.segment.noteRecord(stream, added.index)
 	if position, found := searchLocations(locations, added.index); found {
-		x.liveBytes -= int64(locations[position].size)
+		x.countLocation(locations[position], -1)
 		locations[position] = added
 	} else {
 		x.streams[stream] = slices.Insert(locations, position, added)
@@ -80,7 +137,7 @@ func (x *recordIndex) deleteRange(stream platform.Stream, from, to uint64) bool 
 		return false
 	}
 	for _, deleted := range locations[start:end] {
-		x.liveBytes -= int64(deleted.size)
+		x.countLocation(deleted, -1)
 	}
 	if start == 0 {
 		x.setLocations(stream, locations[end:]) // Trimming a log must not move its remainder.
@@ -96,7 +153,7 @@ func (x *recordIndex) deleteWhere(isDeleted func(platform.Stream, location) bool
 			if !isDeleted(stream, candidate) {
 				return false
 			}
-			x.liveBytes -= int64(candidate.size)
+			x.countLocation(candidate, -1)
 			return true
 		}))
 	}

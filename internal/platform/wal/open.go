@@ -64,21 +64,21 @@ func recoverStore(options Options, content *directoryContent) (*Store, error) {
 		if last.header.Owner != options.Owner {
 			return nil, fmt.Errorf("%s was written with the credentials of another node or cluster", options.Directory)
 		}
-		// After a crash of the process alone, the end of the log may be readable without being durable.
-		if err := last.file.Sync(); err != nil {
-			return nil, err
-		}
 	}
 	replayed, err := replaySegments(content.segments)
 	if err != nil {
 		return nil, err
 	}
-	if replayed.isCorrupt() {
+	damagedCount, isCorrupt := replayed.index.damagedCount, replayed.isCorrupt()
+	if damagedCount > 0 {
+		options.Logger.Error("stored records are damaged", "directory", options.Directory, "record_count", damagedCount)
+	}
+	if isCorrupt {
 		options.Logger.Error("disk is corrupt; rejoining as a new member with the intact log entries",
 			"directory", options.Directory, "segment", replayed.lastCorruptSequence)
 		replayed.discardUnsalvageable()
 	}
-	if replayed.isCorrupt() || len(content.segments) == 0 {
+	if isCorrupt || len(content.segments) == 0 {
 		replayed.disk = rand.Uint64()
 	}
 
@@ -90,14 +90,20 @@ func recoverStore(options Options, content *directoryContent) (*Store, error) {
 		open:     &batch{},
 		writing:  &batch{},
 		toWriter: make(chan *batch, 1),
+		stats:    Stats{DamagedCount: damagedCount},
+		summary:  replayed.summary,
+
+		damageListeners: map[platform.Space]func(platform.Stream, uint64){},
+		stateDamaged:    make(chan struct{}, 1),
 	}
+	store.scrubber = startScrubber(store)
 	store.commitAlarm = platform.NewAlarm(options.Clock, store.startCommit)
 	for _, file := range content.unusedFiles {
-		store.pool.returnFile(file)
+		store.pool.returnFile(file, true)
 	}
 	for _, found := range content.segments {
 		if found.header.Sequence < replayed.firstLiveSequence {
-			store.pool.returnFile(found.file)
+			store.pool.returnFile(found.file, !found.isDamaged)
 		} else {
 			store.segments = append(store.segments, found)
 		}
@@ -113,12 +119,13 @@ func chooseSegmentBytes(limitBytes int64) int64 {
 	return min(max(int64(1)<<(bits.Len64(uint64(limitBytes/targetFileCount))-1), minSegmentBytes), maxSegmentBytes)
 }
 
-// Run performs the store's disk writes until ctx ends or a write fails. After a failed fsync the state of the file is
-// unknown, so the caller must end the process.
+// Run performs the store's disk writes and its scrub until ctx ends, a write fails or it finds ErrStateDamaged. After a
+// failed fsync the state of the file is unknown, so the caller must stop using the store.
 func (s *Store) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.pool.run(groupContext) })
 	group.Go(func() error { return s.writeBatches(groupContext) })
+	group.Go(func() error { return s.scrubber.readSegments(groupContext) })
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
 	}
@@ -132,6 +139,8 @@ func (s *Store) writeBatches(ctx context.Context) error {
 			if err := next.write(ctx, s.pool); err != nil {
 				return err
 			}
+		case <-s.stateDamaged:
+			return ErrStateDamaged
 		case <-ctx.Done():
 			return nil
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -59,24 +58,17 @@ func (c *directoryContent) addFile(fs vfs.FS, path string) error {
 }
 
 func (f *segmentFile) readHeader() (header segmentHeader, err error) {
+	// After a crash of the process alone, cached pages may be readable without being durable. Sync writes them, unless an
+	// earlier fsync has failed: the kernel then counts them as written.
+	if err := errors.Join(f.Sync(), f.DropCache()); err != nil {
+		return header, err
+	}
 	if f.size, err = f.Size(); err != nil {
 		return header, err
 	}
-	data, err := f.readPrefix(nil, segmentHeaderBytes)
-	if err != nil {
-		return header, err
-	}
-	return decodeSegmentHeader(data)
-}
-
-// readPrefix returns up to length bytes from the start of the file, reusing buffer.
-func (f *segmentFile) readPrefix(buffer []byte, length int64) ([]byte, error) {
-	buffer = slices.Grow(buffer[:0], int(length))[:length]
-	count, err := f.ReadAt(buffer, 0)
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return buffer[:count], err
+	scan := scanner{file: f, limit: min(f.size, segmentHeaderBytes)}
+	header, err = decodeSegmentHeader(scan.readBytes(0, segmentHeaderBytes))
+	return header, cmp.Or(scan.err, err)
 }
 
 func (c *directoryContent) close() (err error) {
@@ -97,17 +89,26 @@ type replay struct {
 	disk  uint64
 	// firstLiveSequence is the oldest segment that has not been released.
 	firstLiveSequence uint64
-	// lastCorruptSequence is the newest segment of this disk id that is missing or has lost durable bytes.
+	// lastCorruptSequence is the newest segment of this disk id that is missing or has lost unknown records.
 	lastCorruptSequence uint64
+	// summary describes the last batch.
+	summary batchSummary
 }
 
-func (r *replay) isCorrupt() bool { return r.lastCorruptSequence >= r.firstLiveSequence }
+// isCorrupt reports whether a live record that cannot be repaired may have been lost.
+func (r *replay) isCorrupt() bool {
+	for stream := range r.index.listDamaged() {
+		if !stream.Space.IsRepairable() {
+			return true
+		}
+	}
+	return r.lastCorruptSequence >= r.firstLiveSequence
+}
 
 func replaySegments(segments []*segment) (*replay, error) {
 	result := &replay{index: newRecordIndex(), firstLiveSequence: 1}
-	var data []byte
 	previous := &segment{}
-	for _, current := range segments {
+	for position, current := range segments {
 		header := current.header
 		if header.Sequence != previous.header.Sequence+1 || header.PreviousBytes != previous.usedBytes {
 			result.lastCorruptSequence = max(header.Sequence-1, previous.header.Sequence)
@@ -119,25 +120,46 @@ func replaySegments(segments []*segment) (*replay, error) {
 		}
 		result.disk = header.Disk
 
-		var err error
-		if data, err = current.file.readPrefix(data, min(current.file.size, maxSegmentBytes)); err != nil {
-			return nil, fmt.Errorf("read %s: %w", current.file.path, err)
+		result.summary = batchSummary{start: segmentHeaderBytes, end: segmentHeaderBytes}
+		scan := scanSegment(segments[position:], func(found locatedRecord) { result.applyRecord(found, current) })
+		if scan.err != nil {
+			return nil, scan.err
 		}
-		end, isCorrupt := scanRecords(data, header.Salt, func(found record, offset int) { result.applyRecord(found, current, offset) })
-		if isCorrupt || current.file.size < header.FileBytes {
+		if scan.hasGap || current.file.size < header.FileBytes {
 			result.lastCorruptSequence = header.Sequence
 		}
-		current.usedBytes = int64(end)
+		current.usedBytes, current.isDamaged = scan.end, scan.hasDamage
 		previous = current
 	}
 	result.index.deleteWhere(func(_ platform.Stream, l location) bool { return l.segment.header.Sequence < result.firstLiveSequence })
 	return result, nil
 }
 
-func (r *replay) applyRecord(found record, source *segment, offset int) {
-	switch found.kind {
-	case kindPut:
-		r.index.put(found.stream, location{index: found.index, segment: source, offset: uint32(offset), size: uint32(found.size())})
+// scanSegment visits the records of segments[0]. The segment after it tells where it ends, and what its last batch held.
+func scanSegment(segments []*segment, visit func(locatedRecord)) *scanner {
+	current := segments[0]
+	scan := &scanner{file: current.file, header: current.header, limit: min(current.file.size, maxSegmentBytes), visit: visit}
+	if len(segments) == 1 || segments[1].header.Sequence != current.header.Sequence+1 {
+		scan.scanRecords()
+		return scan
+	}
+	next := scanner{file: segments[1].file, header: segments[1].header, limit: segments[1].file.size}
+	scan.limit = min(scan.limit, next.header.PreviousBytes)
+	scan.scanRecords()
+	if scan.end < next.header.PreviousBytes {
+		if marker, found := next.readMarker(segmentHeaderBytes); found {
+			scan.finishBatch(decodeMarker(marker.record))
+		}
+		scan.err = cmp.Or(scan.err, next.err)
+	}
+	return scan
+}
+
+func (r *replay) applyRecord(found locatedRecord, source *segment) {
+	r.summary.addRecord(found)
+	switch stored := source.addRecord(found); found.kind {
+	case kindPut, kindDamaged:
+		r.index.put(found.stream, stored)
 	case kindDelete:
 		r.index.deleteRange(found.stream, found.index, byteOrder.Uint64(found.value))
 	case kindRelease:
@@ -158,16 +180,12 @@ func Scan(fs vfs.FS, directory string, visit func(stream platform.Stream, index 
 	if err != nil {
 		return err
 	}
-	var data []byte
-	for _, current := range content.segments {
-		if data, err = current.file.readPrefix(data, min(current.file.size, maxSegmentBytes)); err != nil {
-			break
-		}
-		scanRecords(data, current.header.Salt, func(found record, _ int) {
+	for position := range content.segments {
+		err = errors.Join(err, scanSegment(content.segments[position:], func(found locatedRecord) {
 			if found.kind == kindPut {
 				visit(found.stream, found.index, found.value)
 			}
-		})
+		}).err)
 	}
 	return errors.Join(err, content.close())
 }

@@ -3,6 +3,7 @@
 // The log is the only copy of the data: a value is written once and found through an index in memory. All writes
 // that arrive during one fsync share the next. The log is a sequence of segments in prewritten, recycled files;
 // compaction copies the live records of the oldest segment to the end of the log and recycles its file.
+// A scrub rereads the segments continuously, and a damaged record is reported to the owner of its space.
 package wal
 
 import (
@@ -38,18 +39,32 @@ type Store struct {
 	commitAlarm   *platform.Alarm
 	stats         Stats
 	recentBytes   decay.Sum
+	// summary describes the batch that was appended to last.
+	summary batchSummary
+
+	scrubber        *scrubber
+	damageListeners map[platform.Space]func(platform.Stream, uint64)
+	// stateDamaged makes Run return ErrStateDamaged.
+	stateDamaged chan struct{}
 }
 
 // Stats counts the work of a store since it was opened.
 type Stats struct {
 	CommitCount int64
-	// WrittenBytes includes CompactedBytes, but not the prewriting of files.
+	// WrittenBytes includes CompactedBytes and padding, but not the prewriting of files.
 	WrittenBytes   int64
 	CompactedBytes int64
+	ScrubbedBytes  int64
+	// DamagedCount is the number of live records that were found damaged. UnrepairedCount of them still are.
+	DamagedCount, UnrepairedCount int64
 }
 
 // Stats returns the store's counters.
-func (s *Store) Stats() Stats { return s.stats }
+func (s *Store) Stats() Stats {
+	stats := s.stats
+	stats.UnrepairedCount = s.index.damagedCount
+	return stats
+}
 
 // Disk returns the id for ident.Member.Disk. It is new if the directory was empty or corrupt.
 func (s *Store) Disk() uint64 { return s.disk }
@@ -75,22 +90,11 @@ func (s *Store) Get(stream platform.Stream, index uint64) (value []byte, found b
 	if !found {
 		return nil, false
 	}
-	return s.readRecord(source).value, true
-}
-
-// readRecord panics if the record cannot be read: the next start finds the corruption, and takes a new disk id.
-func (s *Store) readRecord(source location) record {
-	buffer := make([]byte, source.size)
-	if !s.open.copyRecord(buffer, source) && !s.writing.copyRecord(buffer, source) {
-		if count, err := source.segment.file.ReadAt(buffer, int64(source.offset)); count < len(buffer) {
-			panic(fmt.Errorf("read %s at offset %d: %w", source.segment.file.path, source.offset, err))
-		}
+	stored := s.readRecord(stream, source)
+	if stored.kind == kindDamaged && !stream.Space.IsRepairable() {
+		panic(abortedRead{})
 	}
-	found, isValid := decodeRecord(buffer, source.segment.header.Salt)
-	if !isValid {
-		panic(fmt.Errorf("read %s at offset %d: checksum mismatch", source.segment.file.path, source.offset))
-	}
-	return found
+	return stored.value, stored.kind == kindPut
 }
 
 // ListStreams implements platform.Store.
@@ -118,11 +122,14 @@ func (s *Store) Sync(done func()) {
 
 func (s *Store) appendRecord(appended record) location {
 	last := s.segments[len(s.segments)-1]
-	if last.usedBytes+int64(recordHeaderBytes+appended.size()) > last.header.FileBytes {
+	offset := last.usedBytes
+	if len(s.open.data) == 0 {
+		offset = alignToPage(offset) + int64(s.summary.encodeMarker(0).size())
+	}
+	if offset+int64(appended.size()) > last.header.FileBytes {
 		last = s.startSegment(last)
 	} else if len(s.open.data) == 0 {
 		s.startExtent(last)
-		s.encodeRecord(last, record{kind: kindBatch, index: last.header.Salt})
 	}
 	if len(s.open.data) >= unsyncedBytes {
 		s.commitAlarm.FireWithin(0)
@@ -131,14 +138,22 @@ func (s *Store) appendRecord(appended record) location {
 }
 
 func (s *Store) encodeRecord(target *segment, encoded record) location {
-	offset := target.usedBytes
+	located := locatedRecord{record: encoded, offset: target.usedBytes, byteCount: int64(encoded.size())}
 	s.open.data = encoded.appendTo(s.open.data, target.header.Salt)
-	target.usedBytes += int64(encoded.size())
-	return location{index: encoded.index, segment: target, offset: uint32(offset), size: uint32(encoded.size())}
+	s.summary.addRecord(located)
+	return target.addRecord(located)
 }
 
+// startExtent starts the open batch's writes to target on a new page.
 func (s *Store) startExtent(target *segment) {
+	s.open.padToPage()
+	target.usedBytes = alignToPage(target.usedBytes)
 	s.open.extents = append(s.open.extents, extent{segment: target, fileOffset: target.usedBytes, start: len(s.open.data)})
+	if target.usedBytes == 0 {
+		s.open.data = target.header.appendTo(s.open.data)
+		target.usedBytes = segmentHeaderBytes
+	}
+	s.encodeRecord(target, s.summary.encodeMarker(target.header.Salt))
 	s.commitAlarm.FireWithin(unsyncedDelay)
 }
 
@@ -154,8 +169,6 @@ func (s *Store) startSegment(previous *segment) *segment {
 	}}
 	s.segments = append(s.segments, started)
 	s.startExtent(started)
-	s.open.data = started.header.appendTo(s.open.data)
-	started.usedBytes = segmentHeaderBytes
 	return started
 }
 
@@ -169,6 +182,7 @@ func (s *Store) startCommit() {
 		s.finishCommit()
 		return
 	}
+	s.writing.padToPage()
 	s.stats.CommitCount++
 	s.stats.WrittenBytes += int64(len(s.writing.data))
 	s.recentBytes.Add(int64(len(s.writing.data)), s.options.Clock.Now())

@@ -101,26 +101,27 @@ func writeThreeSegments(t testing.TB, disk vfs.FS) *harness {
 }
 
 func TestCorruptionGivesANewDiskIDAndSalvagesEntries(t *testing.T) {
-	overwrite := func(segmentIndex int, offset int64) func(vfs.FS, []*segment) {
+	overwrite := func(segmentIndex int, offset int64, length int) func(vfs.FS, []*segment) {
 		return func(_ vfs.FS, segments []*segment) {
-			_, err := segments[segmentIndex].file.WriteAt([]byte("corrupt"), offset)
+			_, err := segments[segmentIndex].file.WriteAt(make([]byte, length), offset)
 			require.NoError(t, err)
 		}
 	}
 	truncate := func(segmentIndex int, size int64) func(vfs.FS, []*segment) {
 		return func(disk vfs.FS, segments []*segment) {
 			file := segments[segmentIndex].file
-			prefix, err := file.readPrefix(nil, size)
+			prefix := make([]byte, size)
+			_, err := file.ReadAt(prefix, 0)
 			require.NoError(t, err)
 			require.NoError(t, disk.Remove(file.path))
 			writeFile(t, disk, file.path, prefix)
 		}
 	}
 	for name, corrupt := range map[string]func(vfs.FS, []*segment){
-		"record in a closed segment":   overwrite(1, 500_000),
-		"record in the last segment":   overwrite(2, 100_000),
-		"header of the first segment":  overwrite(0, 20),
-		"header of the middle segment": overwrite(1, 20),
+		"batches in a closed segment":  overwrite(1, 500_000, 30_000),
+		"batches in the last segment":  overwrite(2, 100_000, 30_000),
+		"header of the first segment":  overwrite(0, 20, 10),
+		"header of the middle segment": overwrite(1, 20, 10),
 		"truncated closed segment":     truncate(0, 300_000),
 		"truncated last segment":       truncate(2, 100_000),
 	} {
@@ -203,7 +204,7 @@ func writeFile(t testing.TB, disk vfs.FS, path string, data []byte) {
 
 func TestOpenRefusesForeignDirectories(t *testing.T) {
 	for expected, header := range map[string]segmentHeader{
-		"disk format version 2 is unknown": {Version: formatVersion + 1, Sequence: 1, Owner: 7},
+		"disk format version 3 is unknown": {Version: formatVersion + 1, Sequence: 1, Owner: 7},
 		"another node or cluster":          {Version: formatVersion, Sequence: 1, Owner: 8},
 	} {
 		disk := vfs.NewMemory(1 << 30)

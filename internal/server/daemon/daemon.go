@@ -61,10 +61,21 @@ type Daemon struct {
 }
 
 // Run runs a node until ctx ends or its disk fails.
-func Run(ctx context.Context, config Config) (err error) {
+// It restarts a node that has lost votes or fences, which then rejoins as a new member.
+func Run(ctx context.Context, config Config) error {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
+	for {
+		err := wal.RunUntilDamaged(func() error { return runIncarnation(ctx, config) })
+		if !errors.Is(err, wal.ErrStateDamaged) || ctx.Err() != nil {
+			return err
+		}
+		config.Logger.Error("node restarts", "error", err)
+	}
+}
+
+func runIncarnation(ctx context.Context, config Config) (err error) {
 	d := &Daemon{config: config, Loop: eventloop.New(config.System.WallTime)}
 	defer func() { err = errors.Join(err, d.closeResources()) }()
 	for _, start := range []func() error{d.loadCredentials, d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
@@ -78,8 +89,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.Store.Run(ctx) })
 	group.Go(func() error {
-		d.Loop.Run(ctx)
-		return nil
+		return wal.RunUntilDamaged(func() error {
+			d.Loop.Run(ctx)
+			return nil
+		})
 	})
 	if config.System.OnStart != nil {
 		config.System.OnStart(d)
@@ -187,7 +200,7 @@ func (d *Daemon) startNode() (err error) {
 			DiskLimit:   config.DiskLimit,
 			Handlers:    slices.Sorted(maps.Keys(config.Handlers)),
 		}},
-		Launcher: executor.NewLauncher(d.Loop.Post, subprocess.NewFactory(subprocesses, executor.NewInProcessFactory(config.Handlers))),
+		Launcher: d.trackInstances(executor.NewLauncher(d.Loop.Post, subprocess.NewFactory(subprocesses, executor.NewInProcessFactory(config.Handlers)))),
 	})
 	d.Node.Query.ReadLogs = taskLogs.ReadLogs
 	return nil

@@ -14,15 +14,16 @@ import (
 	"furrow.example/furrow/internal/network/transport"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/platform/eventloop"
+	"furrow.example/furrow/internal/platform/wal"
 )
 
 const maxConcurrentScrapes = 4
 
 // NewHandler returns the handler of /metrics.
-func NewHandler(loop *eventloop.Loop, node *node.Node, network *transport.Transport) http.Handler {
+func NewHandler(loop *eventloop.Loop, node *node.Node, store *wal.Store, network *transport.Transport) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
-		&nodeCollector{loop: loop, node: node},
+		&nodeCollector{loop: loop, node: node, store: store},
 		transportCollector{network},
 		collectors.NewBuildInfoCollector(),
 		collectors.NewGoCollector(collectors.WithGoCollectorMemStatsMetricsDisabled()),

@@ -12,14 +12,16 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform/eventloop"
+	"furrow.example/furrow/internal/platform/wal"
 )
 
 // loopTimeout is below the default scrape timeout of Prometheus, so that a failed scrape names its cause.
 const loopTimeout = 5 * time.Second
 
 type nodeCollector struct {
-	loop *eventloop.Loop
-	node *node.Node
+	loop  *eventloop.Loop
+	node  *node.Node
+	store *wal.Store
 
 	// These belong to the event loop. A task's counts include those of its earlier owners, so the node's totals are the
 	// sums of the increases between scrapes.
@@ -38,6 +40,7 @@ func (c *nodeCollector) Collect(output chan<- prometheus.Metric) {
 	err := c.loop.Call(ctx, func() {
 		samples.addGauge("furrow_event_loop_delay_seconds", "How long this scrape waited for the event loop.", time.Since(startTime).Seconds(), nil)
 		c.collectNode(&samples)
+		collectStore(&samples, c.store.Stats())
 		c.collectCluster(&samples)
 		statuses := c.node.Runner.ListStatuses()
 		collectTasks(&samples, statuses)

@@ -115,5 +115,8 @@ func (f *file) flushWrites(writes []write, size int64) error {
 	return nil
 }
 
+// DropCache does nothing, because the real file stands for the medium.
+func (*file) DropCache() error { return nil }
+
 // Close keeps the unsynced writes, as a page cache does.
 func (f *file) Close() error { return f.backing.Close() }

@@ -177,11 +177,15 @@ func (f *FS) CutPower(random *rand.Rand) error {
 	return err
 }
 
-// tearWrites returns a random subset of the sectors of writes, with adjacent sectors joined.
+// tearWrites returns a random subset of the sectors of writes, with adjacent sectors joined. It may first erase the page
+// in which a write starts, with the synced bytes that share it.
 func tearWrites(writes []write, random *rand.Rand) []write {
 	const sectorBytes = 512
 	var surviving []write
 	for _, rest := range writes {
+		if random.IntN(2) == 0 {
+			surviving = append(surviving, write{rest.offset - rest.offset%vfs.PageBytes, make([]byte, vfs.PageBytes)})
+		}
 		for isKept := random.IntN(2) == 0; len(rest.data) > 0; isKept = !isKept {
 			sectorCount := 1 + random.IntN(len(rest.data)/sectorBytes+1)
 			length := min(sectorCount*sectorBytes-int(rest.offset%sectorBytes), len(rest.data))

@@ -99,6 +99,20 @@ func TestPowerLossDiscardsOrTearsUnsyncedWrites(t *testing.T) {
 	require.Len(t, outcomes, 2)
 }
 
+func TestPowerLossCanEraseSyncedBytesOfAWrittenPage(t *testing.T) {
+	const syncedBytes = vfs.PageBytes + 100
+	survivingCounts := map[int]bool{}
+	for seed := range uint64(20) {
+		disk := newTestDisk(t)
+		require.NoError(t, disk.write("a", 0, string(bytes.Repeat([]byte("s"), syncedBytes))).Sync())
+		require.NoError(t, disk.SyncDirectory(disk.config.DataDirectory))
+		disk.write("a", syncedBytes, "u")
+		require.NoError(t, disk.CutPower(rand.New(rand.NewPCG(seed, 0))))
+		survivingCounts[bytes.Count([]byte(disk.readRealFiles()["a"]), []byte("s"))] = true
+	}
+	require.Equal(t, map[int]bool{vfs.PageBytes: true, syncedBytes: true}, survivingCounts)
+}
+
 func TestProcessCrashKeepsUnsyncedWrites(t *testing.T) {
 	disk := newTestDisk(t)
 	disk.write("a", 0, "unsynced")
