@@ -18,7 +18,7 @@ import (
 // It skips messages that may have been trimmed, and runs in which a disk has lost data.
 func (t *trial) checkThreeCopies(message gateway.Message) {
 	published := t.findStep(message.Payload)
-	lossCount := t.counts["fault: stale disk"] + t.counts["fault: stale quorum"] + t.counts["fault: lost disk"]
+	lossCount := t.counts["fault: stale disk"] + t.counts["fault: stale quorum"] + t.counts["fault: lost disk"] + t.counts["fault: damaged records"]
 	if lossCount > 0 || t.accepted[published.task][published] != nil ||
 		len(spec.ListReaders(t.pipeline.Spec, published.task.StageIndex())) == 0 {
 		return

@@ -153,6 +153,7 @@ var faultKinds = []faultKind{
 	{"fleet power loss", (*faultInjector).cutAllPower},
 	{"stale disk", (*faultInjector).rollBackDisk},
 	{"stale quorum", (*faultInjector).rollBackQuorum},
+	{"damaged records", (*faultInjector).damageRecords},
 	lostDisk,
 }
 

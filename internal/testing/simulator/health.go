@@ -46,13 +46,14 @@ func (c *Cluster) checkHealth() error {
 }
 
 func (c *Cluster) checkTaskHealth(record *controlstate.Task) error {
-	if status := c.GetTaskStatus(record.ID); status.State != "running" || status.IsUnderReplicated {
+	status := c.GetTaskStatus(record.ID)
+	if status.State != "running" || status.IsUnderReplicated {
 		return fmt.Errorf("task %+v has status %+v", record, status)
 	}
 	if c.countInactive(record.Witnesses.Members) > 1 {
 		return fmt.Errorf("task %+v has lost two witnesses", record)
 	}
-	return nil
+	return c.checkDamageRepaired(record.ID, status.Replicas)
 }
 
 func (c *Cluster) countInactive(members []ident.Member) (count int) {

@@ -56,6 +56,7 @@ func New(env platform.Env, control Control) *Service {
 		s.collectAlarm.FireWithin(collectionInterval)
 	}
 	platform.HandleMessages(env, platform.ServiceArtifact, s.handleEnvelope)
+	env.Store.WatchDamage(platform.SpaceArtifact, s.replaceDamagedCopy)
 	control.Watch(s.handleChange)
 	return s
 }

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"fmt"
 	"math"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -58,29 +57,29 @@ func (b *messageBuffer) length() uint64 { return b.diskEnd - b.diskStart + uint6
 
 func (b *messageBuffer) push(messages []steplog.Message) { b.memory = append(b.memory, messages...) }
 
-// pop removes count messages, from 1 to length. It returns the last of them, and the size of those in memory.
-func (b *messageBuffer) pop(count uint64) (last steplog.Message, memoryBytes int) {
+// pop removes count messages, from 1 to length. It returns the last of them, unless its record is damaged, and the size of
+// those in memory.
+func (b *messageBuffer) pop(count uint64) (last steplog.Message, memoryBytes int, isIntact bool) {
 	if diskCount := min(count, b.diskEnd-b.diskStart); diskCount > 0 {
 		b.diskStart += diskCount
 		count -= diskCount
 		value, found := b.store.Get(b.stream, b.diskStart-1)
 		var part proxypb.Part
-		if err := part.UnmarshalVT(value); err != nil || !found {
-			panic(fmt.Sprintf("read cached input %d of stream %v: found %t, error %v", b.diskStart-1, b.stream, found, err))
+		if isIntact = found && part.UnmarshalVT(value) == nil; isIntact {
+			last = decodePart(&part)
 		}
-		last = decodePart(&part)
 		b.store.Delete(b.stream, b.diskStart-diskCount, b.diskStart)
 	}
 	if count > 0 {
-		last = b.memory[count-1]
+		last, isIntact = b.memory[count-1], true
 	}
-	return last, b.removeFromMemory(int(count))
+	return last, b.removeFromMemory(int(count)), isIntact
 }
 
 // clear removes all messages, and returns the size of those in memory.
 func (b *messageBuffer) clear() (memoryBytes int) {
 	if b.length() > 0 {
-		_, memoryBytes = b.pop(b.length())
+		_, memoryBytes, _ = b.pop(b.length())
 	}
 	return memoryBytes
 }

@@ -108,21 +108,26 @@ func (b *Inbox) Seek(positions steplog.InputPositions) {
 	for _, in := range b.inputs {
 		target := positions[in.upstream]
 		if !in.skipTo(target) {
-			in.close()
-			in.refusal = nil
-			in.subscription = b.proxy.Subscribe(SubscriptionConfig{
-				Task:          in.upstream,
-				Edge:          steplog.EdgeTo(b.consumer),
-				After:         target,
-				WindowBytes:   b.windowBytes,
-				ConsumerEpoch: b.epoch,
-				Released:      in.released,
-				Receive:       func(batch Batch) { b.receiveBatch(in, batch) },
-			})
+			b.resubscribe(in, target)
 		}
 		in.position, in.hasGap = target, false
 		b.markReady(in)
 	}
+}
+
+// resubscribe discards the buffer of in, and requests the messages after position.
+func (b *Inbox) resubscribe(in *input, position steplog.Position) {
+	in.close()
+	in.refusal = nil
+	in.subscription = b.proxy.Subscribe(SubscriptionConfig{
+		Task:          in.upstream,
+		Edge:          steplog.EdgeTo(b.consumer),
+		After:         position,
+		WindowBytes:   b.windowBytes,
+		ConsumerEpoch: b.epoch,
+		Released:      in.released,
+		Receive:       func(batch Batch) { b.receiveBatch(in, batch) },
+	})
 }
 
 // TakeFrom removes the next message of one upstream task.
@@ -131,7 +136,11 @@ func (b *Inbox) TakeFrom(upstream ident.TaskID) (Input, bool) {
 	if in == nil || in.hasGap || in.buffer.length() == 0 {
 		return Input{}, false
 	}
-	message, memoryBytes := in.buffer.pop(1)
+	message, memoryBytes, isIntact := in.buffer.pop(1)
+	if !isIntact {
+		b.resubscribe(in, in.position)
+		return Input{}, false
+	}
 	in.position = message.Position
 	in.subscription.GrantCredit(memoryBytes)
 	return Input{Message: message, Upstream: upstream, ID: in.idPrefix.FormatID(message.Sequence)}, true
@@ -276,9 +285,9 @@ func (in *input) skipTo(target steplog.Position) bool {
 	if target.Sequence == in.position.Sequence {
 		return in.hasGap || in.position == target
 	}
-	last, memoryBytes := in.buffer.pop(target.Sequence - in.position.Sequence)
+	last, memoryBytes, isIntact := in.buffer.pop(target.Sequence - in.position.Sequence)
 	in.subscription.GrantCredit(memoryBytes)
-	return last.Position == target
+	return isIntact && last.Position == target
 }
 
 func (in *input) close() {

@@ -54,7 +54,7 @@ type Status struct {
 	Code errcode.Code
 	// Replicas names the current replica set, owner first.
 	Replicas []string
-	// IsUnderReplicated is true while some untrimmed entry is not on three current replicas, or a lost witness is being replaced.
+	// IsUnderReplicated is true while some untrimmed entry is not intact on three current replicas, or a lost witness is being replaced.
 	IsUnderReplicated bool
 	// IsWaitingForDisk means that appended entries cannot commit until the disk of a follower has space for them.
 	IsWaitingForDisk bool

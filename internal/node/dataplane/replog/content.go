@@ -74,6 +74,7 @@ func (c *content) isStoredLocally(index uint64) bool {
 }
 
 // loadEntries returns local entries of one run: the one at firstIndex, and further ones within lastIndex and maxBytes.
+// It returns none if the first is missing or proves to be damaged.
 func (c *content) loadEntries(firstIndex, lastIndex uint64, maxBytes int) *replogpb.Entries {
 	epoch, runEnd := c.layout.FindRun(firstIndex)
 	entries := &replogpb.Entries{Epoch: epoch, FirstIndex: firstIndex}

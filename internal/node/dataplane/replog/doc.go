@@ -7,7 +7,7 @@
 // The Service of a node plays three roles:
 //
 //   - Replica and witness: server.go answers owners from the packages replica and witness; collector.go deletes what
-//     is no longer needed.
+//     is no longer needed, and restorer.go replaces damaged entries.
 //   - Owner: one Log per task. failover.go opens it, replication.go commits entries, forwarding.go relieves a full
 //     uplink, followers.go and witnesses.go replace members, repair.go restores the third copy, fetcher.go reads from
 //     other nodes, and capacity.go applies backpressure.

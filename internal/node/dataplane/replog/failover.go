@@ -29,7 +29,8 @@ type failover struct {
 
 type fencedReplica struct {
 	member ident.Member
-	held   manifest.Extents
+	// held includes damaged.
+	held, damaged manifest.Extents
 }
 
 // startFailover runs after the local replica has been fenced.
@@ -91,7 +92,7 @@ func (l *Log) finishFencing() {
 			l.addHolder(member.Name)
 		}
 	}
-	l.recordFencedReplica(l.env.Self, slices.Clone(l.localExtents()))
+	l.recordFencedReplica(l.env.Self, l.local.ReportToFailover())
 	// The manifest must stay on live witnesses even if the failover has to wait for a replica.
 	l.service.reviewAlarm.FireWithin(reviewDelay)
 }
@@ -99,14 +100,14 @@ func (l *Log) finishFencing() {
 func (l *Log) handleFenceReplicaReply(from ident.Member, reply *replogpb.Holdings) {
 	if holdings, isValid := manifest.DecodeHoldings(reply); isValid && l.phase == phaseAdopting {
 		l.raiseBounds(holdings.FirstIndex, holdings.CommitIndex)
-		l.recordFencedReplica(from, holdings.Extents)
+		l.recordFencedReplica(from, holdings)
 	}
 }
 
-func (l *Log) recordFencedReplica(member ident.Member, held manifest.Extents) {
+func (l *Log) recordFencedReplica(member ident.Member, holdings manifest.Holdings) {
 	for position, named := range l.layout.LastSegment().Replicas {
 		if member.HasSameDisk(named) {
-			l.failover.replies[position] = &fencedReplica{member: member, held: held}
+			l.failover.replies[position] = &fencedReplica{member: member, held: holdings.Extents, damaged: holdings.Damaged}
 		}
 	}
 }
@@ -157,7 +158,7 @@ func (l *Log) findRequiredIndex() (requiredIndex uint64, isKnown bool) {
 	shortestUnrestarted, longestRestarted := manifest.MaxIndex, uint64(0)
 	for position, reply := range l.failover.replies {
 		switch {
-		case reply == nil:
+		case reply == nil || l.isDamaged(reply):
 		case reply.member == l.layout.LastSegment().Replicas[position]:
 			shortestUnrestarted = min(shortestUnrestarted, l.findEnd(reply.held))
 		default:
@@ -170,6 +171,12 @@ func (l *Log) findRequiredIndex() (requiredIndex uint64, isKnown bool) {
 	return longestRestarted, l.canTrustRestarted()
 }
 
+// isDamaged reports whether a replica cannot read an entry that it has stored and this node lacks. It then counts as lost:
+// it is not complete, and the entry may be an uncommitted one that no other node has.
+func (l *Log) isDamaged(reply *fencedReplica) bool {
+	return l.layout.FindHeld(reply.damaged, l.lastIndex+1) <= l.findEnd(reply.held)
+}
+
 // canTrustRestarted reports whether one of the restarted replicas that have replied has every committed entry.
 //
 // If all three have replied or are lost, that holds unless three disks have lost data, and disk marks serve only to
@@ -179,6 +186,7 @@ func (l *Log) canTrustRestarted() bool {
 	hasIntact, hasUnverified, areOthersLost := false, false, true
 	for position, named := range l.layout.LastSegment().Replicas {
 		switch reply := l.failover.replies[position]; {
+		case reply != nil && l.isDamaged(reply):
 		case reply != nil:
 			verdict := l.marks.VerifyDisk(named, reply.member)
 			hasIntact, hasUnverified = hasIntact || verdict == diskmark.Intact, hasUnverified || verdict == diskmark.Unknown

@@ -203,10 +203,15 @@ func (f *fetcher) finishNext() (found bool) {
 				pending.lastIndex = f.lastIndex
 			}
 		}
-		if pending.index > pending.lastIndex || f.isStoredLocally(pending.index) {
-			if f.takeFetch(position).done != nil {
-				pending.done(f.readLocal(pending.index, pending.maxBytes))
-			}
+		if pending.index <= pending.lastIndex && !f.isStoredLocally(pending.index) {
+			continue
+		}
+		if pending.done == nil {
+			f.takeFetch(position)
+			return true
+		}
+		if entries := f.readLocal(pending.index, pending.maxBytes); len(entries) > 0 || pending.index > f.lastIndex {
+			f.takeFetch(position).done(entries)
 			return true
 		}
 	}

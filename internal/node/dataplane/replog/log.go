@@ -54,6 +54,8 @@ type Log struct {
 	holders          []string
 	repairStartTime  time.Duration
 	isRepairReported bool
+	// damageReportDeadline is until when another node counts as having a damaged entry.
+	damageReportDeadline time.Duration
 
 	witnesses *witnessClient
 	fetcher   *fetcher
@@ -106,8 +108,8 @@ func (l *Log) Read(from uint64, maxBytes int, done func([]Entry)) {
 		panic(fmt.Sprintf("read the log of task %v in phase %s", l.task, l.formatPhase()))
 	}
 	from = max(from, l.firstIndex)
-	if from > l.lastIndex || l.isStoredLocally(from) {
-		done(l.readLocal(from, maxBytes))
+	if entries := l.readLocal(from, maxBytes); len(entries) > 0 || from > l.lastIndex {
+		done(entries)
 		return
 	}
 	l.fetcher.startRead(from, maxBytes, done)
@@ -188,7 +190,7 @@ func (l *Log) scheduleAdvance() {
 // it appends, trims or reads is sent by the same call. The observer may close the Log in any of them.
 func (l *Log) advanceProtocol() {
 	for _, step := range [...]func(*Log){
-		(*Log).reportFence, (*Log).advanceFailover, (*Log).advanceCommit, (*Log).finishFetches, (*Log).reportCapacity,
+		(*Log).restoreTail, (*Log).reportFence, (*Log).advanceFailover, (*Log).advanceCommit, (*Log).finishFetches, (*Log).reportCapacity,
 	} {
 		if l.phase != phaseClosed {
 			step(l)

@@ -128,6 +128,9 @@ func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex,
 		}
 		entries := l.loadEntries(index, min(lastIndex, l.layout.FindHeld(f.sent, index)-1), maxBytes)
 		extent, byteCount, _ := measureEntries(entries)
+		if byteCount == 0 {
+			continue // The entry is damaged, and no longer stored locally.
+		}
 		if !admitsBytes(l.peers.get(name).usage, class, queue.byteCount+byteCount) {
 			l.pollDisk(name)
 			return true

@@ -153,7 +153,7 @@ func (s *server) serveFenceReplica(origin request) {
 		s.sendRejection(origin)
 		return
 	}
-	reply := &replogpb.Message_FenceReplicaReply{FenceReplicaReply: target.Holdings().Encode()}
+	reply := &replogpb.Message_FenceReplicaReply{FenceReplicaReply: target.ReportToFailover().Encode()}
 	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
 

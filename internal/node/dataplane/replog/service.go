@@ -38,6 +38,7 @@ type Service struct {
 	peers    *peerTable
 	proposer *witnessProposer
 	renewer  *epochRenewer
+	restorer *restorer
 	repairs  repairQueue
 
 	logs      map[ident.TaskID]*Log
@@ -73,6 +74,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 	s.peers = newPeerTable(env, control, s.outbox)
 	s.proposer = newWitnessProposer(env, control, s.listLogs)
 	s.renewer = newEpochRenewer(env, control)
+	s.restorer = newRestorer(env, control, s.outbox, s.replicas, s.handleDamageChange)
 
 	startLoadReporter(env, control, s.listLogs)
 	witnesses := witness.Load(env.Store)
@@ -152,8 +154,13 @@ func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
 			if log, found := s.logs[task]; found {
 				log.releaseIfUnused(from.Name)
 			}
+		case message.GetReadReply() != nil && message.Epoch == restoreEpoch:
+			s.restorer.handleReply(from.Name, task, message.GetReadReply().GetEntries())
 		case s.server.serveRequest(from.Name, message):
 			s.fenceOlderLog(task, message.Epoch)
+			if message.Epoch == restoreEpoch && s.logs[task] != nil {
+				s.logs[task].noteDamageReport(from.Name, message.GetRead())
+			}
 		default:
 			if log, found := s.logs[task]; found && log.epoch == message.GetEpoch() && !log.isFenced {
 				log.handleReply(from, message)

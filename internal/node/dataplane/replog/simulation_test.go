@@ -30,9 +30,12 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", firstSeed+offset), func(t *testing.T) {
 			t.Parallel()
 			simulateSeed(t, firstSeed+offset)
+			simulateSeed(t, firstSeed+offset, damageRecords, damageRecords, damageRecords)
 		})
 	}
 }
+
+func damageRecords(host *sim.Host) { host.DamageRandomRecords(2 * time.Second) }
 
 // In these seeds, a new follower's first reply and its second write are both lost.
 func TestLostFirstReplyCostsOneTimeout(t *testing.T) {
@@ -61,7 +64,8 @@ type simulation struct {
 	*cluster
 	images map[string][]sim.DiskImage
 	// releaseTimes says until when messages are withheld.
-	releaseTimes map[messageSource]time.Duration
+	releaseTimes    map[messageSource]time.Duration
+	extraDiskFaults []func(*sim.Host)
 }
 
 type messageSource struct {
@@ -69,12 +73,14 @@ type messageSource struct {
 	bodyType reflect.Type
 }
 
-func simulateSeed(t *testing.T, seed uint64) sim.Traffic {
+func simulateSeed(t *testing.T, seed uint64, extraDiskFaults ...func(*sim.Host)) sim.Traffic {
 	nodeCounts := []int{3, 4, 5, 5, 6, 8, 15}
 	s := &simulation{
 		cluster:      newCluster(t, seed, nodeCounts[seed%uint64(len(nodeCounts))], 2),
 		images:       map[string][]sim.DiskImage{},
 		releaseTimes: map[messageSource]time.Duration{},
+
+		extraDiskFaults: extraDiskFaults,
 	}
 	for _, h := range s.histories {
 		h.assign("n0", "n1")
@@ -174,7 +180,9 @@ func (s *simulation) useLog(h *history) {
 	if host := drawValue(s, s.Hosts()...); host.IsRunning() {
 		service := s.nodes[host.Name].service
 		for index, last := service.LocalCommitted(h.task); index <= last; index++ {
-			if entry, found := service.ReadLocalCommitted(h.task, index); !found || entry.Epoch != h.epochs[index-1] {
+			entry, found := service.ReadLocalCommitted(h.task, index)
+			isDamaged := service.replicas.GetOrCreate(h.task).Damaged().Contains(entry.Epoch, index)
+			if found == isDamaged || entry.Epoch != h.epochs[index-1] {
 				s.t.Fatalf("node %s serves epoch %d at index %d of task %v, expected %d", host.Name, entry.Epoch, index, h.task, h.epochs[index-1])
 			}
 		}
@@ -225,7 +233,8 @@ func (s *simulation) damageHost(host *sim.Host) {
 	}
 	rollBack := func(*sim.Host) { host.RestoreDisk(drawValue(s, append(s.images[host.Name], host.CopyDisk())...)) }
 	remove := func(*sim.Host) { s.removeNode(host.Name) }
-	s.damageDisk(host.Name, drawValue(s, (*sim.Host).WipeDisk, (*sim.Host).CorruptDisk, rollBack, rollBack, remove))
+	kinds := []func(*sim.Host){(*sim.Host).WipeDisk, (*sim.Host).CorruptDisk, rollBack, rollBack, remove}
+	s.damageDisk(host.Name, drawValue(s, append(kinds, s.extraDiskFaults...)...))
 }
 
 func (s *simulation) partitionHosts() {

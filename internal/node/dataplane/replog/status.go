@@ -14,7 +14,7 @@ import (
 // Status returns the state of the log, and why it makes no progress if that is so.
 func (l *Log) Status() Status {
 	status := Status{Phase: l.formatPhase(), Replicas: l.listReplicaNames()}
-	status.IsUnderReplicated = l.isUnderReplicated() || l.isReplacingLostWitness()
+	status.IsUnderReplicated = l.isUnderReplicated() || l.isReplacingLostWitness() || l.hasDamagedReplica()
 	if l.phase != phaseClosed {
 		status.Code, status.Reason = l.explainStall()
 		status.IsWaitingForDisk = l.findFollowerWithoutSpace() != ""

@@ -76,6 +76,8 @@ func (m *Manifest) isValid() bool {
 // Holdings is what a replica stores and knows of one log.
 type Holdings struct {
 	Extents Extents
+	// Damaged is the part of Extents that cannot be read. Only the reply to a fence lists such entries.
+	Damaged Extents
 	// FirstIndex is the first index that the replica does not know to be trimmed.
 	FirstIndex uint64
 	// CommitIndex is a lower bound of the commit index, and at least FirstIndex-1.
@@ -86,27 +88,36 @@ const numbersPerExtent = 3
 
 // Encode returns the wire form of h.
 func (h Holdings) Encode() *replogpb.Holdings {
-	numbers := make([]uint64, 0, numbersPerExtent*len(h.Extents))
-	for _, extent := range h.Extents {
+	return &replogpb.Holdings{Extents: h.Extents.encode(), DamagedExtents: h.Damaged.encode(), FirstIndex: h.FirstIndex, CommitIndex: h.CommitIndex}
+}
+
+func (x Extents) encode() []uint64 {
+	numbers := make([]uint64, 0, numbersPerExtent*len(x))
+	for _, extent := range x {
 		numbers = append(numbers, extent.Epoch, extent.First, extent.Last)
 	}
-	return &replogpb.Holdings{Extents: numbers, FirstIndex: h.FirstIndex, CommitIndex: h.CommitIndex}
+	return numbers
 }
 
 // DecodeHoldings is the inverse of Holdings.Encode. isValid is false if encoded is nil or breaks an invariant.
 func DecodeHoldings(encoded *replogpb.Holdings) (decoded Holdings, isValid bool) {
-	if encoded == nil || len(encoded.Extents)%numbersPerExtent != 0 {
-		return Holdings{}, false
+	decoded = Holdings{FirstIndex: encoded.GetFirstIndex(), CommitIndex: encoded.GetCommitIndex()}
+	isValid = encoded != nil && decoded.Extents.addEncoded(encoded.Extents) && decoded.Damaged.addEncoded(encoded.DamagedExtents)
+	return decoded, isValid && AreValidBounds(decoded.FirstIndex, decoded.CommitIndex)
+}
+
+func (x *Extents) addEncoded(encoded []uint64) (isValid bool) {
+	if len(encoded)%numbersPerExtent != 0 {
+		return false
 	}
-	decoded = Holdings{FirstIndex: encoded.FirstIndex, CommitIndex: encoded.CommitIndex}
-	for numbers := range slices.Chunk(encoded.Extents, numbersPerExtent) {
+	for numbers := range slices.Chunk(encoded, numbersPerExtent) {
 		extent := Extent{Epoch: numbers[0], First: numbers[1], Last: numbers[2]}
 		if !extent.IsValid() {
-			return Holdings{}, false
+			return false
 		}
-		decoded.Extents.Add(extent)
+		x.Add(extent)
 	}
-	return decoded, AreValidBounds(decoded.FirstIndex, decoded.CommitIndex)
+	return true
 }
 
 // AreValidBounds reports whether a log can have this first index and this commit index.

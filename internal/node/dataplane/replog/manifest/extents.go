@@ -34,6 +34,17 @@ func (x *Extents) AddAll(added Extents) {
 	}
 }
 
+// Remove removes one entry, and reports whether x included it.
+func (x *Extents) Remove(epoch, index uint64) bool {
+	if !x.Contains(epoch, index) {
+		return false
+	}
+	position := x.search(epoch, index)
+	parts := Extents{{Epoch: epoch, First: (*x)[position].First, Last: index - 1}, {Epoch: epoch, First: index + 1, Last: (*x)[position].Last}}
+	*x = slices.Replace(*x, position, position+1, slices.DeleteFunc(parts, func(part Extent) bool { return part.First > part.Last })...)
+	return true
+}
+
 // Trim removes the entries of all epochs before firstIndex.
 func (x *Extents) Trim(firstIndex uint64) {
 	*x = slices.DeleteFunc(*x, func(extent Extent) bool { return extent.Last < firstIndex })

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
@@ -20,7 +22,9 @@ type Replica struct {
 	// accepted is the newest replica set for which a write was accepted.
 	accepted manifest.Version
 	holdings manifest.Holdings
-	sizes    sizeIndex
+	// damaged is disjoint from holdings.Extents. sizes counts both.
+	damaged manifest.Extents
+	sizes   sizeIndex
 	// unrecordedBytes is the size of the entries that were stored after the last record.
 	unrecordedBytes int
 
@@ -58,14 +62,21 @@ func (r *Replica) Accepted() manifest.Version { return r.accepted }
 func (r *Replica) Put(epoch, index uint64, data []byte) {
 	if index >= r.holdings.FirstIndex && !r.holdings.Extents.Contains(epoch, index) {
 		r.disk.Put(EntryStream(r.task, epoch), index, data)
+		if r.damaged.Remove(epoch, index) {
+			r.holdings.Extents.Add(manifest.Extent{Epoch: epoch, First: index, Last: index})
+			return
+		}
 		r.noteEntry(epoch, index, len(data))
 		r.unrecordedBytes += len(data)
 	}
 }
 
-// Get returns the data of an entry.
+// Get returns the data of an entry. One that proves to be damaged is not found, and leaves the holdings.
 func (r *Replica) Get(epoch, index uint64) (data []byte, found bool) {
-	return r.disk.Get(EntryStream(r.task, epoch), index)
+	if data, found = r.disk.Get(EntryStream(r.task, epoch), index); !found {
+		r.MarkDamaged(epoch, index)
+	}
+	return data, found
 }
 
 // Read returns the longest stored prefix of extent that fits in maxBytes. The first entry may exceed maxBytes.
@@ -147,12 +158,13 @@ func (r *Replica) noteEntry(epoch, index uint64, byteCount int) {
 }
 
 func (r *Replica) deleteEntries(firstRetainedIndex uint64) {
-	for _, extent := range r.holdings.Extents {
+	for _, extent := range slices.Concat(r.holdings.Extents, r.damaged) {
 		if extent.First < firstRetainedIndex {
 			r.disk.Delete(EntryStream(r.task, extent.Epoch), extent.First, min(extent.Last+1, firstRetainedIndex))
 		}
 	}
 	r.holdings.Extents.Trim(firstRetainedIndex)
+	r.damaged.Trim(firstRetainedIndex)
 	r.sizes.trim(firstRetainedIndex)
 }
 

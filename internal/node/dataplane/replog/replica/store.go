@@ -23,6 +23,11 @@ func EntryStream(task ident.TaskID, epoch uint64) platform.Stream {
 	return platform.Stream{Space: platform.SpaceEntries, ID: [3]uint64{uint64(task), epoch}}
 }
 
+// DecodeEntryStream is the inverse of EntryStream.
+func DecodeEntryStream(stream platform.Stream) (task ident.TaskID, epoch uint64) {
+	return ident.TaskID(stream.ID[0]), stream.ID[1]
+}
+
 // Store holds the replicas of one node.
 type Store struct {
 	disk     platform.Store
@@ -33,10 +38,14 @@ type Store struct {
 func Load(disk platform.Store) *Store {
 	store := &Store{disk: disk, replicas: map[ident.TaskID]*Replica{}}
 	for _, stream := range disk.ListStreams(platform.SpaceEntries) {
-		loaded := store.GetOrCreate(ident.TaskID(stream.ID[0]))
+		task, epoch := DecodeEntryStream(stream)
+		loaded := store.GetOrCreate(task)
 		for _, index := range disk.ListIndexes(stream) {
-			data, _ := disk.Get(stream, index)
-			loaded.noteEntry(stream.ID[1], index, len(data))
+			data, found := disk.Get(stream, index)
+			loaded.noteEntry(epoch, index, len(data))
+			if !found {
+				loaded.MarkDamaged(epoch, index)
+			}
 		}
 	}
 	for _, task := range disk.ListIndexes(recordStream) {

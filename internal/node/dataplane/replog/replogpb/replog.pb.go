@@ -1233,9 +1233,11 @@ type Holdings struct {
 	// The first index that is not trimmed.
 	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// A lower bound of the commit index.
-	CommitIndex   uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitIndex uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The part of extents that the replica cannot read. Only the reply to a FenceReplica lists such entries.
+	DamagedExtents []uint64 `protobuf:"varint,4,rep,packed,name=damaged_extents,json=damagedExtents,proto3" json:"damaged_extents,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
@@ -1287,6 +1289,13 @@ func (x *Holdings) GetCommitIndex() uint64 {
 		return x.CommitIndex
 	}
 	return 0
+}
+
+func (x *Holdings) GetDamagedExtents() []uint64 {
+	if x != nil {
+		return x.DamagedExtents
+	}
+	return nil
 }
 
 // Version is the encoding of manifest.Version.
@@ -1751,12 +1760,13 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x12\n" +
-	"\x04data\x18\x03 \x03(\fR\x04data\"h\n" +
+	"\x04data\x18\x03 \x03(\fR\x04data\"\x91\x01\n" +
 	"\bHoldings\x12\x18\n" +
 	"\aextents\x18\x01 \x03(\x04R\aextents\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\"9\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12'\n" +
+	"\x0fdamaged_extents\x18\x04 \x03(\x04R\x0edamagedExtents\"9\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\"\x96\x03\n" +
