@@ -43,6 +43,20 @@ var catalog = []defect{
 		check: check{"internal/testing/simulator", randomTrials, "P3: task .* was restarted within epoch"},
 	},
 	{
+		name:     "P2 replay old steps with the current code",
+		file:     "internal/node/dataplane/runner/revisions.go",
+		original: "if mayReplay(current.stage) {",
+		mutated:  "if true {",
+		check:    check{"internal/testing/simulator", randomTrials, "P2: step .* did not start from the state of the previous"},
+	},
+	{
+		name:     "resume timers by the calendar clock",
+		file:     "internal/node/dataplane/runner/timers.go",
+		original: "-timer.ElapsedNanoseconds)-unloggedTime",
+		mutated:  "-max(0, clock.WallTime().UnixNano()-timer.SetUnixNanoseconds))",
+		check:    check{"internal/testing/simulator", randomTrials, "the timer of step .* expired .* early"},
+	},
+	{
 		name:     "P4 skip the replica fence",
 		file:     "internal/node/dataplane/replog/replica/replica.go",
 		original: "if version.Epoch < r.fenceEpoch {",

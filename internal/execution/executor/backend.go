@@ -2,6 +2,7 @@ package executor
 
 import (
 	"fmt"
+	"maps"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
@@ -34,7 +35,7 @@ func NewTaskConfig(id ident.TaskID, pipeline *furrowv1.PipelineSpec) task.Config
 		Stage:       stage.Name,
 		Partition:   id.Partition(),
 		Parallelism: int(stage.Parallelism),
-		Settings:    stage.Config,
+		Settings:    maps.Clone(stage.Config), // A handler that modified the original would change later replays.
 	}
 }
 

@@ -13,8 +13,11 @@ import (
 type stepContext struct {
 	step   *Step
 	result Result
+	source rand.PCG
 	random *rand.Rand
-	err    error
+	// isRecording means that the function passed to Record is running.
+	isRecording bool
+	err         error
 }
 
 func (c *stepContext) Emit(key string, payload []byte) { c.EmitTo("", key, payload) }
@@ -41,7 +44,8 @@ func (c *stepContext) IsReplay() bool { return c.step.IsReplay }
 
 func (c *stepContext) Rand() *rand.Rand {
 	if c.random == nil {
-		c.random = rand.New(rand.NewPCG(c.step.Seed, 0))
+		c.source.Seed(c.step.Seed, 0)
+		c.random = rand.New(&c.source)
 	}
 	return c.random
 }
@@ -50,9 +54,11 @@ func (c *stepContext) Rand() *rand.Rand {
 func (c *stepContext) Record(compute func() ([]byte, error)) ([]byte, error) {
 	var record Record
 	switch index := len(c.result.Records); {
+	case c.isRecording: // The outer call logs the result.
+		return compute()
 	case !c.step.IsReplay:
-		value, err := compute()
-		record.Value = bytes.Clone(value)
+		value, err := c.computeInIsolation(compute)
+		record.Value = append([]byte(nil), value...) // The log decodes an empty value as nil.
 		if err != nil {
 			record.Error = cmp.Or(err.Error(), "error without text")
 		}
@@ -67,4 +73,13 @@ func (c *stepContext) Record(compute func() ([]byte, error)) ([]byte, error) {
 		return bytes.Clone(record.Value), errors.New(record.Error)
 	}
 	return bytes.Clone(record.Value), nil
+}
+
+// computeInIsolation calls compute, which a replay skips, without an effect on later results of Rand and Record.
+func (c *stepContext) computeInIsolation(compute func() ([]byte, error)) ([]byte, error) {
+	c.Rand()
+	defer func(saved rand.PCG) { c.source, c.isRecording = saved, false }(c.source)
+	c.source.Seed(c.step.Seed, uint64(len(c.result.Records)+1))
+	c.isRecording = true
+	return compute()
 }

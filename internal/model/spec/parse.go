@@ -57,7 +57,7 @@ func Parse(source []byte) (*File, error) {
 
 var stageKeys = []string{
 	"name", "inputs", "handler", "command", "artifact", "parallelism", "constraints", "resources", "standby", "config",
-	"checkpoint", "max_attempts", "on_failure", "timeout",
+	"checkpoint", "max_attempts", "on_failure", "timeout", "replays_revision",
 }
 
 func (f *File) addStage(stage fields) {
@@ -77,6 +77,7 @@ func (f *File) addStage(stage fields) {
 		MaxAttempts:         parseField(stage, "max_attempts", "a positive whole number", parseCount),
 		DeadLetter:          parseChoice(stage, "on_failure", "stop", "dead_letter"),
 		TimeoutMs:           parseField(stage, "timeout", "a duration of at least 1ms, such as 30s", parseMilliseconds),
+		ReplaysRevision:     uint64(parseField(stage, "replays_revision", "a revision of the pipeline", parseCount)),
 	}
 	f.Pipeline.Stages = append(f.Pipeline.Stages, parsed)
 	if path := stage.getText("artifact"); path != "" {

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"maps"
 	"slices"
 
 	"furrow.example/furrow/errcode"
@@ -34,6 +35,24 @@ func CheckUpdate(current, updated *furrowv1.PipelineSpec, explainState func(stag
 				return errcode.New(errcode.InvalidSpec, "stage %q: handler changes from %q to %q, which would lose the state of its tasks: %s",
 					before.Name, before.Handler, after.Handler, reason)
 			}
+		}
+	}
+	return nil
+}
+
+// HasSameCode reports whether two specs of a stage compute the same state from the same steps.
+func HasSameCode(first, second *furrowv1.StageSpec) bool {
+	return first.GetHandler() == second.GetHandler() && slices.Equal(first.GetCommand(), second.GetCommand()) &&
+		first.GetArtifact() == second.GetArtifact() && maps.Equal(first.GetConfig(), second.GetConfig())
+}
+
+// CheckReplayedRevisions returns INVALID_SPEC if a stage would replay the steps of code that has yet to run.
+// currentRevision is 0 for a new pipeline.
+func CheckReplayedRevisions(pipeline *furrowv1.PipelineSpec, currentRevision uint64) error {
+	for _, stage := range pipeline.Stages {
+		if stage.ReplaysRevision > currentRevision {
+			return errcode.New(errcode.InvalidSpec,
+				"stage %q: replays_revision is %d, but the pipeline has had no such revision", stage.Name, stage.ReplaysRevision)
 		}
 	}
 	return nil

@@ -18,6 +18,7 @@ import (
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // artifactCluster is a cluster and one archive.
@@ -179,4 +180,26 @@ func TestArtifactDownloadRejectsCorruptSources(t *testing.T) {
 	require.Empty(t, c.World.Host(others[0]).Env().Store.ListStreams(platform.SpaceArtifact))
 	replaceFirstChunk(sources[2], original)
 	require.NoError(t, c.fetchArchive(others[0]))
+}
+
+func TestReplacedArtifactIsKeptUntilNoTaskNeedsIt(t *testing.T) {
+	c := startArtifactCluster(t, 6, 6)
+	require.NoError(t, c.uploadArchive("n1"))
+	// The simulator runs only handlers, so this spec bypasses the rule that an artifact requires a command.
+	newSpec := func(hash string) *furrowv1.PipelineSpec {
+		stage := &furrowv1.StageSpec{Name: "run", Handler: "count", Artifact: hash, Parallelism: 1, Constraints: map[string]string{"name": "n6"}}
+		return &furrowv1.PipelineSpec{Name: "coded", Stages: []*furrowv1.StageSpec{stage}}
+	}
+	require.NoError(t, c.Execute(c.Node("n1"), controlstate.CreatePipeline{ID: 1, Spec: newSpec(c.hash)}))
+	c.NewProducer(ident.NewTaskID(1, 0, 0), "producer").Publish("key", nil)
+	c.World.RunFor(5 * time.Second)
+
+	c.World.Host("n6").Crash()
+	require.NoError(t, c.Execute(c.Node("n1"), controlstate.UpdatePipeline{ID: 1, Revision: 1, Spec: newSpec("")}))
+	c.World.RunFor(artifact.RetentionPeriod + time.Minute)
+	c.requireCopies(3, 5)
+
+	c.World.Host("n6").Start()
+	c.World.RunFor(artifact.RetentionPeriod + 2*time.Minute)
+	c.requireCopies(0, 0)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
@@ -25,6 +26,9 @@ type step struct {
 	key                     string
 	input                   *step // nil for a published message
 	stateBefore, stateAfter uint64
+	// timerDeadline is the earliest virtual time at which the step's timer may expire, or 0 if it set none.
+	timerDeadline   time.Duration
+	hasTimerExpired bool
 }
 
 func (s *step) String() string { return fmt.Sprintf("#%d(epoch %d)", s.index, s.epoch) }

@@ -24,7 +24,7 @@ func (t *trial) runOperatorAction() {
 	if !found {
 		return
 	}
-	action := drawElement(random, "drain", "move", "pause", "update")
+	action := drawElement(random, "drain", "move", "pause", "update", "update")
 	switch action {
 	case "drain":
 		// A drain ends with a restart, and must not reduce the voters for which the fault budget was drawn.
@@ -40,8 +40,9 @@ func (t *trial) runOperatorAction() {
 	case "update":
 		updated := proto.CloneOf(pipeline.Spec)
 		for _, stage := range updated.Stages {
-			stateBytes, _ := splitParameters(stage.Config)
-			stage.Config["parameters"] = fmt.Sprintf("%s@%d", stateBytes, pipeline.Revision+1)
+			if stateBytes, _ := splitParameters(stage.Config); random.IntN(4) > 0 { // The other stages must not restart.
+				stage.Config["parameters"] = fmt.Sprintf("%s@%d", stateBytes, pipeline.Revision+1)
+			}
 		}
 		t.submitAction(through, controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: updated})
 	}

@@ -69,7 +69,8 @@ func RunTrial(seed uint64) (result TrialResult) {
 
 func (t *trial) run(seed uint64) (err error) {
 	random := rand.New(rand.NewPCG(seed, 1))
-	handlers := (&workload{history: t.history, liveInstances: map[instanceKey]*tracedTask{}}).newRegistry()
+	getTime := func() time.Duration { return t.cluster.World.Now() }
+	handlers := (&workload{history: t.history, getTime: getTime, liveInstances: map[instanceKey]*tracedTask{}}).newRegistry()
 	nodeCount := drawElement(random, 3, 4, 5, 7, 9, 9, 10, 13)
 	if random.IntN(100) == 0 {
 		nodeCount = fifteenVoterNodeCount
@@ -112,7 +113,9 @@ func (t *trial) runRound() error {
 	duration, voterCount := world.DrawDuration(maxRoundDuration), len(t.cluster.DrawActiveNode().Control.State().Voters())
 	t.faults.runRound(duration, drawFaultBudget(world, voterCount))
 	t.stallConsumers(false)
-	checkRecovered := func() error { return cmp.Or(t.undoOperatorActions(), t.checkDelivered(), t.cluster.checkHealth()) }
+	checkRecovered := func() error {
+		return cmp.Or(t.undoOperatorActions(), t.checkDelivered(), t.checkTimersExpired(), t.cluster.checkHealth())
+	}
 	err := t.cluster.WaitUntil(checkRecovered)
 	if err != nil && t.cluster.isShrunkQuorumDestroyed(voterCount) {
 		t.counts["rounds that needed a forced recovery"]++

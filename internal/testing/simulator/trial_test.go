@@ -66,7 +66,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			"fault: stale disk", "fault: lost disk", "fault: fleet power loss", "checked acknowledgement", "probe answered ",
 			"probe answered NO_QUORUM", "task restored", "replicas changed", "voters changed", "route changed",
 			"fault at: voters changed", "fault at: checkpoint started", "fault at: log trimmed", "fault at: witness change started",
-			"operator: drain", "operator: pause", "operator: update", "explicit error: no quorum", "fault: damaged records", "replica restored",
+			"operator: drain", "operator: pause", "operator: update", "retired code launched", "explicit error: no quorum", "fault: damaged records", "replica restored",
 			"fault: stale quorum", "fault: slow processors", "epaxos: FoundAccepted", "epaxos: Validations", "epaxos: RestartActivations",
 		} {
 			require.Positive(t, totals[name], name)

@@ -7,6 +7,9 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
@@ -44,7 +47,8 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 // workload provides handlers that record their steps in a history.
 type workload struct {
 	*history
-	// liveInstances holds, for each task, epoch and revision, the instance that has run steps outside replay.
+	getTime func() time.Duration
+	// liveInstances holds, for each task, epoch and version of its config, the instance that has run steps outside replay.
 	liveInstances map[instanceKey]*tracedTask
 }
 
@@ -67,7 +71,8 @@ func (w *workload) newRegistry() task.Registry {
 	}
 }
 
-// tracedTask emits one output for each input. Its state is a hash chain over its inputs and all determinants.
+// tracedTask emits one output for each input. Its state is a hash chain over its inputs, all determinants and its
+// config, so a step that is replayed with the config of another revision produces another state.
 type tracedTask struct {
 	*workload
 	config     task.Config
@@ -78,12 +83,18 @@ type tracedTask struct {
 }
 
 func (t *tracedTask) Process(ctx task.Context, message task.Message) error {
+	if message.Timer != "" {
+		t.checkTimerExpiry(message.Timer)
+		return nil
+	}
+	_, revision := splitParameters(t.config.Settings)
 	stageIndex, _ := spec.FindStage(t.pipeline.Spec, t.config.Stage)
 	id := ident.NewTaskID(t.pipeline.ID, stageIndex, t.config.Partition)
 	current := &step{task: id, epoch: ctx.Epoch(), key: message.Key, input: t.acceptOutput(message.Payload), stateBefore: t.state}
 	if t.isStateful {
 		reading, _ := ctx.Record(func() ([]byte, error) { return []byte{byte(len(t.steps))}, nil })
 		t.state = t.state*1_000_003 + uint64(current.input.index) + ctx.Rand().Uint64() + uint64(ctx.Now().UnixNano()) + uint64(reading[0])
+		t.state += xxhash.Sum64String(revision)
 	}
 	current.stateAfter = t.state
 
@@ -92,13 +103,13 @@ func (t *tracedTask) Process(ctx task.Context, message task.Message) error {
 		ctx.Emit(message.Key, nil)
 		return nil
 	}
-	_, revision := splitParameters(t.config.Settings)
 	key := instanceKey{task: id, epoch: ctx.Epoch(), revision: revision}
 	if other := t.liveInstances[key]; other != nil && other != t {
 		t.reportViolation("P3: task %v was restarted within epoch %d", id, ctx.Epoch())
 	}
 	t.liveInstances[key], t.isLive = t, true
 	ctx.Emit(message.Key, t.addStep(current).encodePayload(len(message.Payload)))
+	t.setTimer(ctx, current)
 	return nil
 }
 

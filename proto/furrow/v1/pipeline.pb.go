@@ -105,9 +105,12 @@ type StageSpec struct {
 	// Send a failed message to the dead-letter output instead of stopping the task.
 	DeadLetter bool `protobuf:"varint,14,opt,name=dead_letter,json=deadLetter,proto3" json:"dead_letter,omitempty"`
 	// The longest time that the handler may take for one message.
-	TimeoutMs     uint64 `protobuf:"varint,15,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutMs uint64 `protobuf:"varint,15,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// This code replays the steps of all revisions up to this one, in place of the code that ran them. That can change
+	// the task's state, so it is only for code that can no longer run.
+	ReplaysRevision uint64 `protobuf:"varint,20,opt,name=replays_revision,json=replaysRevision,proto3" json:"replays_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StageSpec) Reset() {
@@ -245,6 +248,13 @@ func (x *StageSpec) GetTimeoutMs() uint64 {
 	return 0
 }
 
+func (x *StageSpec) GetReplaysRevision() uint64 {
+	if x != nil {
+		return x.ReplaysRevision
+	}
+	return 0
+}
+
 var File_furrow_v1_pipeline_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_proto_rawDesc = "" +
@@ -252,7 +262,7 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\x18furrow/v1/pipeline.proto\x12\tfurrow.v1\"P\n" +
 	"\fPipelineSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x06stages\x18\x02 \x03(\v2\x14.furrow.v1.StageSpecR\x06stages\"\x8d\x05\n" +
+	"\x06stages\x18\x02 \x03(\v2\x14.furrow.v1.StageSpecR\x06stages\"\xb8\x05\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12\x18\n" +
@@ -271,7 +281,8 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\vdead_letter\x18\x0e \x01(\bR\n" +
 	"deadLetter\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x0f \x01(\x04R\ttimeoutMs\x1a>\n" +
+	"timeout_ms\x18\x0f \x01(\x04R\ttimeoutMs\x12)\n" +
+	"\x10replays_revision\x18\x14 \x01(\x04R\x0freplaysRevision\x1a>\n" +
 	"\x10ConstraintsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +

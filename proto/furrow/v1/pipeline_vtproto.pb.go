@@ -102,6 +102,13 @@ func (m *StageSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplaysRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplaysRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TimeoutMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
@@ -327,6 +334,9 @@ func (m *StageSpec) SizeVT() (n int) {
 	}
 	if m.TimeoutMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
+	}
+	if m.ReplaysRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplaysRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1035,6 +1045,25 @@ func (m *StageSpec) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaysRevision", wireType)
+			}
+			m.ReplaysRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplaysRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

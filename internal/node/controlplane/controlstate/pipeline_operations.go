@@ -69,6 +69,7 @@ func (o UpdatePipeline) apply(state *State) verdict {
 	}
 	updated := *pipeline
 	updated.Spec, updated.Revision = state.interner.internSpec(o.Spec), o.Revision+1
+	state.retireCode(pipeline, &updated)
 	state.storePipeline(updated)
 	return succeeded
 }

@@ -37,16 +37,19 @@ func decodeNode(encoded *controlstatepb.Node) *Node {
 func (p *Pipeline) encode() *controlstatepb.Pipeline {
 	return &controlstatepb.Pipeline{
 		Id: uint64(p.ID), Spec: p.Spec, Revision: p.Revision, IsPaused: p.IsPaused, Version: p.Version,
+		CodeRevisions: p.CodeRevisions, RetiredCode: p.RetiredCode,
 	}
 }
 
 func decodePipeline(encoded *controlstatepb.Pipeline) *Pipeline {
 	return &Pipeline{
-		ID:       ident.PipelineID(encoded.GetId()),
-		Spec:     encoded.GetSpec(),
-		Revision: encoded.GetRevision(),
-		IsPaused: encoded.GetIsPaused(),
-		Version:  encoded.GetVersion(),
+		ID:            ident.PipelineID(encoded.GetId()),
+		Spec:          encoded.GetSpec(),
+		Revision:      encoded.GetRevision(),
+		CodeRevisions: encoded.GetCodeRevisions(),
+		RetiredCode:   encoded.GetRetiredCode(),
+		IsPaused:      encoded.GetIsPaused(),
+		Version:       encoded.GetVersion(),
 	}
 }
 
@@ -72,6 +75,7 @@ func EncodeTasks(tasks []*Task) *controlstatepb.TaskList {
 			Epoch:             task.Epoch,
 			Standby:           task.Standby,
 			MoveId:            task.MoveID,
+			MinRevision:       task.MinRevision,
 			KibPerSecond:      task.KiBPerSecond,
 			WitnessGeneration: task.Witnesses.Generation,
 			WitnessSetIndex:   encoder.internWitnessSet(task.Witnesses.Members),
@@ -140,6 +144,7 @@ func DecodeTasks(list *controlstatepb.TaskList) ([]*Task, error) {
 			Epoch:        task.GetEpoch(),
 			Standby:      task.GetStandby(),
 			MoveID:       task.GetMoveId(),
+			MinRevision:  task.GetMinRevision(),
 			KiBPerSecond: task.GetKibPerSecond(),
 			Witnesses:    WitnessSet{Generation: task.GetWitnessGeneration(), Members: witnessSets[task.GetWitnessSetIndex()]},
 			Version:      task.GetVersion(),

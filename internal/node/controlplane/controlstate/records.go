@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -55,7 +56,11 @@ type Pipeline struct {
 	Spec *furrowv1.PipelineSpec
 	// Revision starts at 1 and is raised by UpdatePipeline.
 	Revision uint64
-	IsPaused bool
+	// CodeRevisions holds, for each stage, the revision since which it has had its code. If empty, that is Revision.
+	CodeRevisions []uint64
+	// RetiredCode holds the earlier code that some task could still need at the last update. See retired_code.go.
+	RetiredCode []*controlstatepb.StageCode
+	IsPaused    bool
 	// Version counts the changes of this record.
 	Version uint64
 }
@@ -82,6 +87,8 @@ type Task struct {
 	KiBPerSecond uint32
 	// MoveID identifies the planned move that chose Standby. It is 0 if none did.
 	MoveID uint32
+	// MinRevision is the lowest revision of the pipeline whose code may run or replay a step of this task.
+	MinRevision uint64
 	// Version counts the changes of this record.
 	Version uint64
 }

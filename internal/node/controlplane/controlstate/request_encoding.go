@@ -59,6 +59,9 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return decodeAssignment(kind.Assign)
 	case *controlstatepb.Operation_SetLoad:
 		return SetLoad{Task: ident.TaskID(kind.SetLoad.GetTask()), Epoch: kind.SetLoad.GetEpoch(), KiBPerSecond: kind.SetLoad.GetKibPerSecond()}
+	case *controlstatepb.Operation_SetMinRevision:
+		arguments := kind.SetMinRevision
+		return SetMinRevision{Task: ident.TaskID(arguments.GetTask()), Epoch: arguments.GetEpoch(), Revision: arguments.GetRevision()}
 	case *controlstatepb.Operation_SetStandby:
 		assignment := decodeAssignment(kind.SetStandby)
 		return SetStandby{Task: assignment.Task, Epoch: assignment.Epoch, Standby: assignment.Standby, MoveID: kind.SetStandby.GetMoveId()}
@@ -146,6 +149,11 @@ func (o Assign) encode() *controlstatepb.Operation {
 func (o SetLoad) encode() *controlstatepb.Operation {
 	encoded := &controlstatepb.SetLoad{Task: uint64(o.Task), Epoch: o.Epoch, KibPerSecond: o.KiBPerSecond}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_SetLoad{SetLoad: encoded}}
+}
+
+func (o SetMinRevision) encode() *controlstatepb.Operation {
+	encoded := &controlstatepb.SetMinRevision{Task: uint64(o.Task), Epoch: o.Epoch, Revision: o.Revision}
+	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_SetMinRevision{SetMinRevision: encoded}}
 }
 
 func (o SetStandby) encode() *controlstatepb.Operation {

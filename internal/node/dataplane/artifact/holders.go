@@ -22,13 +22,28 @@ func ListHashes(pipeline *furrowv1.PipelineSpec) (hashes []string) {
 	return hashes
 }
 
-// getTaskHash returns "" for a task without an artifact.
-func getTaskHash(state *controlstate.State, id ident.TaskID) string {
-	pipeline, found := state.Pipeline(id.Pipeline())
-	if !found || id.StageIndex() >= len(pipeline.Spec.GetStages()) {
-		return ""
+// listTaskHashes returns the artifacts of a task's current code, and of the retired code that it may need for a replay.
+func listTaskHashes(state *controlstate.State, task *controlstate.Task) []string {
+	pipeline, found := state.Pipeline(task.ID.Pipeline())
+	if !found || task.ID.StageIndex() >= len(pipeline.Spec.GetStages()) {
+		return nil
 	}
-	return pipeline.Spec.GetStages()[id.StageIndex()].GetArtifact()
+	hashes := []string{pipeline.Spec.GetStages()[task.ID.StageIndex()].GetArtifact()}
+	for _, code := range pipeline.RetiredCode {
+		if task.MayNeedCode(code) {
+			hashes = append(hashes, code.GetStage().GetArtifact())
+		}
+	}
+	return slices.DeleteFunc(hashes, func(hash string) bool { return hash == "" })
+}
+
+// listReferencedHashes returns the artifacts that the tasks of a pipeline may need.
+func listReferencedHashes(state *controlstate.State, pipeline *controlstate.Pipeline) []string {
+	stages := slices.Clone(pipeline.Spec.GetStages())
+	for _, code := range state.ListNeededCode(pipeline) {
+		stages = append(stages, code.GetStage())
+	}
+	return ListHashes(&furrowv1.PipelineSpec{Stages: stages})
 }
 
 // rankNodes returns the nodes that are not down, in the rendezvous order of hash.
@@ -66,7 +81,7 @@ func (s *Service) listSources(hash string) (names []string) {
 	priorities := map[string]int{}
 	if pipeline, found := s.references[hash]; found {
 		for _, task := range state.TasksOfPipeline(pipeline) {
-			if getTaskHash(state, task.ID) == hash {
+			if slices.Contains(listTaskHashes(state, task), hash) {
 				priorities[task.Owner.Name], priorities[task.Standby] = 1, 1
 			}
 		}

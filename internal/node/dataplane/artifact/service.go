@@ -102,7 +102,7 @@ func (s *Service) ReadChunk(hash string, index uint64) []byte {
 }
 
 func (s *Service) handleChange(change controlstate.Change) {
-	s.hasNewPipelines = s.hasNewPipelines || len(change.Pipelines) > 0
+	s.hasNewPipelines = s.hasNewPipelines || len(change.Pipelines) > 0 || slices.ContainsFunc(change.Tasks, s.hasRetiredCode)
 	if len(s.references) > 0 || slices.ContainsFunc(change.Pipelines, s.hasArtifacts) {
 		s.reconcileAlarm.FireWithin(reconcileDelay)
 	}
@@ -110,7 +110,13 @@ func (s *Service) handleChange(change controlstate.Change) {
 
 func (s *Service) hasArtifacts(id ident.PipelineID) bool {
 	pipeline, found := s.control.State().Pipeline(id)
-	return found && len(ListHashes(pipeline.Spec)) > 0
+	return found && len(listReferencedHashes(s.control.State(), pipeline)) > 0
+}
+
+// hasRetiredCode reports whether a change of the task's record can end a reference.
+func (s *Service) hasRetiredCode(id ident.TaskID) bool {
+	pipeline, found := s.control.State().Pipeline(id.Pipeline())
+	return found && len(pipeline.RetiredCode) > 0
 }
 
 // reconcileArtifacts starts the downloads and offers that the view calls for.
@@ -119,14 +125,14 @@ func (s *Service) reconcileArtifacts() {
 	if s.hasNewPipelines {
 		s.hasNewPipelines, s.references = false, map[string]ident.PipelineID{}
 		for _, pipeline := range state.Pipelines() {
-			for _, hash := range ListHashes(pipeline.Spec) {
+			for _, hash := range listReferencedHashes(state, pipeline) {
 				s.references[hash] = pipeline.ID
 			}
 		}
 	}
 	s.isNeeded = map[string]bool{}
 	for _, task := range slices.Concat(state.TasksOwnedBy(s.env.Self.Name), state.TasksWithStandby(s.env.Self.Name)) {
-		if hash := getTaskHash(state, task.ID); hash != "" {
+		for _, hash := range listTaskHashes(state, task) {
 			s.isNeeded[hash] = true
 		}
 	}

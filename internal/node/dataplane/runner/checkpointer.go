@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"time"
 
 	"furrow.example/furrow/internal/node/dataplane/steplog"
@@ -28,14 +29,22 @@ type backlog struct {
 	stepCount   int
 	inputBytes  int64
 	handlerTime time.Duration
-	// hasOutdatedSteps means that the code of an earlier revision ran some of them.
-	hasOutdatedSteps bool
+	// firstRevision is the pipeline revision of the first of them.
+	firstRevision uint64
+	// hasUnverifiedSteps means that another replay of them could produce another state.
+	hasUnverifiedSteps bool
 }
 
-func (b *backlog) add(stepCount, inputBytes int, handlerTime time.Duration) {
+func (b *backlog) add(revision uint64, stepCount, inputBytes int, handlerTime time.Duration) {
+	b.firstRevision = cmp.Or(b.firstRevision, revision)
 	b.stepCount += stepCount
 	b.inputBytes += int64(inputBytes)
 	b.handlerTime += handlerTime
+}
+
+// isReplayable reports whether the code that the stage has had since codeRevision reproduces all the steps.
+func (b *backlog) isReplayable(codeRevision uint64) bool {
+	return !b.hasUnverifiedSteps && b.firstRevision >= codeRevision
 }
 
 func getIntervalBytes(checkpointBytes int64) int64 {
@@ -122,13 +131,15 @@ func (c *checkpointer) isDue(replay backlog) bool {
 }
 
 // startCheckpoint appends the first record of a checkpoint. With a step, that record holds the whole snapshot.
-func (c *checkpointer) startCheckpoint(step *steplogpb.Step, snapshot []byte, hasSnapshot bool) steplog.Record {
+func (c *checkpointer) startCheckpoint(step *steplogpb.Step, snapshot []byte, source *instance) steplog.Record {
 	firstChunk := snapshot
 	if step == nil {
 		firstChunk = snapshot[:min(len(snapshot), chunkBytes)]
 	}
-	checkpoint := &steplogpb.Checkpoint{HasSnapshot: hasSnapshot, SnapshotBytes: uint64(len(snapshot)), Data: firstChunk}
-	record := c.task.writer.Append(&steplogpb.Record{Step: step, Checkpoint: checkpoint})
+	checkpoint := &steplogpb.Checkpoint{
+		HasSnapshot: !source.traits.IsStateless, SnapshotBytes: uint64(len(snapshot)), Data: firstChunk, Revision: source.revision,
+	}
+	record := c.task.writer.Append(c.task.timerClock.addElapsedTime(&steplogpb.Record{Step: step, Checkpoint: checkpoint}))
 
 	c.task.env.Logger.Debug("checkpoint started", "task", c.task.id, "index", record.Index)
 	c.uncommittedCount++

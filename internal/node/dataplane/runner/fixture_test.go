@@ -38,6 +38,9 @@ type fixture struct {
 	replayCount, snapshotCount int
 	// launchError, if set, fails each launch of the handler "number".
 	launchError error
+	// launchedFactors holds the setting "factor" of each launch of the handler "sum". Those of brokenFactor fail.
+	launchedFactors []string
+	brokenFactor    string
 }
 
 func formatChain(middleSettings string) string {
@@ -61,6 +64,7 @@ func startChainWithoutConsumer(t *testing.T, seed uint64, middleSettings string)
 		"number": func(config task.Config) (task.Task, error) {
 			return &numberingTask{fixture: f, config: config}, f.launchError
 		},
+		"sum": f.newSummingTask,
 		"ticker": func(config task.Config) (task.Task, error) {
 			return &tickerTask{numberingTask{fixture: f, config: config}}, nil
 		},

@@ -1,15 +1,18 @@
 package runner
 
 import (
+	"slices"
+
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // instance is a launched copy of a task's code. A standby can launch it and pass it on, started or not.
 type instance struct {
 	executor.Instance
-	revision uint64
+	stageCode
 	// When the launch ends, either isReady or err is set, and onLaunch runs.
 	isReady  bool
 	traits   executor.Traits
@@ -17,9 +20,11 @@ type instance struct {
 	onLaunch func()
 }
 
-func launchInstance(launcher executor.Launcher, id ident.TaskID, pipeline *controlstate.Pipeline) *instance {
-	launched := &instance{revision: pipeline.Revision, onLaunch: func() {}}
-	launched.Instance = launcher.Launch(id, pipeline.Spec, func(traits executor.Traits, err error) {
+func launchInstance(launcher executor.Launcher, id ident.TaskID, pipeline *controlstate.Pipeline, code stageCode) *instance {
+	definition := &furrowv1.PipelineSpec{Name: pipeline.Spec.Name, Stages: slices.Clone(pipeline.Spec.Stages)}
+	definition.Stages[id.StageIndex()] = code.stage
+	launched := &instance{stageCode: code, onLaunch: func() {}}
+	launched.Instance = launcher.Launch(id, definition, func(traits executor.Traits, err error) {
 		launched.isReady, launched.traits, launched.err = err == nil, traits, err
 		launched.onLaunch()
 	})

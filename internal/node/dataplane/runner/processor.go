@@ -59,9 +59,12 @@ func (p *processor) advanceProcessing() {
 		return
 	}
 	task := p.task
-	isOutdated := p.instance.revision != task.pipeline.Revision
-	// A checkpoint between two revisions spares the new code from replaying the steps of the old code.
-	requiresCheckpoint := p.backlog.hasOutdatedSteps || isOutdated && p.backlog.stepCount > 0
+	isOutdated := !p.instance.adoptCode(getCurrentCode(task.pipeline, task.id))
+	// New code starts from a snapshot, because it must not replay the steps of other code.
+	requiresCheckpoint := p.backlog.stepCount > 0 && (isOutdated || !p.backlog.isReplayable(task.pipeline.GetCodeRevision(task.id.StageIndex())))
+	if !isOutdated && !requiresCheckpoint && !task.checkpointer.hasUnsentChunks() {
+		task.releaser.releaseCode(task)
+	}
 	limit := task.throttle.getBatchLimit(p.inputs.countDeferredBytes())
 	switch {
 	case task.checkpointer.canStart() && (requiresCheckpoint || task.checkpointer.isDue(p.backlog)) &&
@@ -130,7 +133,7 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 	inputBytes, loggedBytes := 0, 0
 	for _, pending := range batch {
 		inputBytes += getMessageSize(pending.message)
-		record := p.task.writer.Append(&steplogpb.Record{Step: pending.step})
+		record := p.task.writer.Append(p.task.timerClock.addElapsedTime(&steplogpb.Record{Step: pending.step}))
 		p.inputs.markLogged(record)
 		loggedBytes += record.EncodedBytes
 	}
@@ -147,7 +150,7 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 			p.task.writer.AfterCommit(func() { inbox.Release(consumed, isUrgent) })
 		}
 	} else {
-		p.backlog.add(len(batch), inputBytes, handlerTime)
+		p.backlog.add(p.instance.revision, len(batch), inputBytes, handlerTime)
 		p.task.checkpointer.addChunkCredit(max(inputBytes, loggedBytes))
 	}
 
@@ -198,7 +201,7 @@ func (p *processor) takeSnapshot(done func(snapshot []byte)) {
 
 // appendCheckpoint starts a checkpoint. If step is not nil, snapshot follows it, and both commit together.
 func (p *processor) appendCheckpoint(step *steplogpb.Step, snapshot []byte) {
-	record := p.task.checkpointer.startCheckpoint(step, snapshot, !p.instance.traits.IsStateless)
+	record := p.task.checkpointer.startCheckpoint(step, snapshot, p.instance)
 	if step != nil {
 		p.inputs.markLogged(record)
 	}

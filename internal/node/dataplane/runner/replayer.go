@@ -106,7 +106,7 @@ func (r *replayer) replayBatch() {
 	startTime := r.task.env.Clock.Now()
 	r.instance.Process(steps, func(results []executor.Result, err error) {
 		r.isBusy = false
-		r.backlog.add(len(steps), batchBytes, r.task.env.Clock.Now()-startTime)
+		r.backlog.add(records[0].Step.Revision, len(steps), batchBytes, r.task.env.Clock.Now()-startTime)
 		r.task.scheduleAdvance()
 		r.checkResults(records, results, err)
 	})
@@ -142,8 +142,8 @@ func (r *replayer) takeMessage(step *steplogpb.Step) (message task.Message, foun
 func (r *replayer) checkResults(records []steplog.Record, results []executor.Result, err error) {
 	for index, result := range results {
 		logged := records[index].Step
-		if logged.Revision != r.instance.revision {
-			r.backlog.hasOutdatedSteps = true // Other code may emit other outputs.
+		if r.mayDiverge(logged) {
+			r.backlog.hasUnverifiedSteps = true
 		} else if difference := compareOutputs(logged.Outputs, result.Outputs); difference != "" {
 			r.reportDivergence(records[index], difference)
 			return
@@ -160,6 +160,12 @@ func (r *replayer) checkResults(records []steplog.Record, results []executor.Res
 	}
 }
 
+// mayDiverge reports whether an update since the step has accepted whatever state its replay produces.
+func (r *replayer) mayDiverge(step *steplogpb.Step) bool {
+	return step.Revision <= r.instance.stage.ReplaysRevision ||
+		step.Revision < r.task.pipeline.Revision && r.task.getStage().CheckpointEveryStep
+}
+
 // reportStatelessCode halts the task, because the next checkpoint of a stateless instance would discard its state.
 func (r *replayer) reportStatelessCode() {
 	r.task.supervisor.haltTask(StateFailed, fmt.Sprintf(
@@ -170,7 +176,7 @@ func (r *replayer) reportStatelessCode() {
 func (r *replayer) reportDivergence(record steplog.Record, difference string) {
 	r.task.supervisor.haltTask(StateReplayDiverged, appendTaskError(fmt.Sprintf(
 		"the replay of the step at log index %d diverged; state must depend only on inputs, Now, Rand and Record, "+
-			"or update the stage with checkpoint: every_step", record.Index), difference))
+			"or update the stage with checkpoint: every_step%s", record.Index, r.task.supervisor.describeRetiredCode()), difference))
 }
 
 // compareOutputs describes the first difference in count or keys, or returns "". Payloads may differ.

@@ -19,7 +19,7 @@ type pendingStep struct {
 // The log records that order, so any fair choice is correct.
 type inputSelector struct {
 	task       *ownedTask
-	revision   uint64
+	instance   *instance
 	timers     *timerQueue
 	needsStart bool
 	// deferred was taken from its source, and starts the next batch.
@@ -31,8 +31,8 @@ func newInputSelector(owner *ownedTask, instance *instance) *inputSelector {
 	owner.requests.publishes.rewind()
 	return &inputSelector{
 		task:       owner,
-		revision:   instance.revision,
-		timers:     newTimerQueue(owner.env.Clock, state.ListTimers(), owner.scheduleAdvance),
+		instance:   instance,
+		timers:     newTimerQueue(owner.env.Clock, state.ListTimers(), owner.timerClock.getUnloggedTime(), owner.scheduleAdvance),
 		needsStart: instance.traits.HasStart && !state.HasStarted(),
 	}
 }
@@ -52,7 +52,7 @@ func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep
 			s.task.scheduleAdvance() // The throttle decides again, with the size of this input.
 			break
 		}
-		next.attemptCount = s.task.writer.State().CountAttempts(next.message.ID, s.revision)
+		next.attemptCount = s.task.writer.State().CountAttempts(next.message.ID, s.instance.revision)
 		if next.attemptCount > 0 {
 			next.step.RetriedMessageId = next.message.ID
 			if len(batch) == 0 {

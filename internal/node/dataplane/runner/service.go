@@ -10,6 +10,7 @@ package runner
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
@@ -22,6 +23,12 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
+// Control is the part of the control plane that tasks use.
+type Control interface {
+	proxy.Control
+	Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
+}
+
 // Detector is the part of the failure detector that standbys use.
 type Detector interface {
 	Health(name string) detector.Health
@@ -31,11 +38,12 @@ type Detector interface {
 // dependencies is what all tasks and standbys of a node share.
 type dependencies struct {
 	env      platform.Env
-	control  proxy.Control
+	control  Control
 	logs     *replog.Service
 	launcher executor.Launcher
 	proxy    *proxy.Proxy
 	downlink *downlinkScheduler
+	releaser *codeReleaser
 }
 
 // Service runs every task whose owner is this incarnation of this node.
@@ -47,11 +55,12 @@ type Service struct {
 }
 
 // New starts the Service.
-func New(env platform.Env, control proxy.Control, detector Detector, logs *replog.Service, launcher executor.Launcher) *Service {
+func New(env platform.Env, control Control, detector Detector, logs *replog.Service, launcher executor.Launcher) *Service {
 	s := &Service{
 		dependencies: &dependencies{env: env, control: control, logs: logs, launcher: launcher, downlink: newDownlinkScheduler(env)},
 		tasks:        map[ident.TaskID]*ownedTask{},
 	}
+	s.releaser = newCodeReleaser(env.Clock, control)
 	s.proxy = proxy.New(env, proxy.Config{Control: control, Replicas: logs, Service: platform.ServiceDelivery, OnMessage: s.handleMessage})
 	s.standbys = newStandbySet(s.dependencies, detector)
 	control.Watch(s.handleChange)

@@ -67,11 +67,12 @@ func (s *standby) ensureSessions() {
 
 // keepInstanceLaunched holds an instance of the current revision, if the stage asks for one.
 func (s *standby) keepInstanceLaunched(pipeline *controlstate.Pipeline) {
-	if s.instance != nil && (s.instance.revision != pipeline.Revision || s.instance.err != nil) {
+	code := getCurrentCode(pipeline, s.id)
+	if s.instance != nil && (!s.instance.adoptCode(code) || s.instance.err != nil) {
 		s.closeInstance()
 	}
 	if s.instance == nil && pipeline.Spec.Stages[s.id.StageIndex()].Standby {
-		s.instance = launchInstance(s.launcher, s.id, pipeline)
+		s.instance = launchInstance(s.launcher, s.id, pipeline, code)
 	}
 }
 

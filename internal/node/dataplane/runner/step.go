@@ -60,18 +60,16 @@ type stepEncoder struct {
 	pipelineID ident.PipelineID
 	stages     []*furrowv1.StageSpec
 	// readers holds the indexes of the stages that read this task's stage.
-	readers     []int
-	revision    uint64
-	isStateless bool
+	readers  []int
+	instance *instance
 }
 
 func newStepEncoder(id ident.TaskID, pipeline *furrowv1.PipelineSpec, instance *instance) stepEncoder {
 	return stepEncoder{
-		pipelineID:  id.Pipeline(),
-		stages:      pipeline.Stages,
-		readers:     spec.ListReaders(pipeline, id.StageIndex()),
-		revision:    instance.revision,
-		isStateless: instance.traits.IsStateless,
+		pipelineID: id.Pipeline(),
+		stages:     pipeline.Stages,
+		readers:    spec.ListReaders(pipeline, id.StageIndex()),
+		instance:   instance,
 	}
 }
 
@@ -85,11 +83,11 @@ func (e stepEncoder) encodeResult(step *steplogpb.Step, call executor.Step, resu
 		step.TimerChanges = append(step.TimerChanges, encoded)
 	}
 	step.UnixNanoseconds = call.Time.UnixNano()
-	if e.isStateless {
+	if e.instance.traits.IsStateless {
 		return
 	}
 
-	step.NeedsReplay, step.Revision, step.Seed = true, e.revision, call.Seed
+	step.NeedsReplay, step.Revision, step.Seed = true, e.instance.revision, call.Seed
 	for _, record := range result.Records {
 		step.RecordedValues = append(step.RecordedValues, &steplogpb.RecordedValue{Value: record.Value, Error: []byte(record.Error)})
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
@@ -16,7 +17,8 @@ const (
 )
 
 // supervisor keeps one instance of a task's code running. Each instance is launched, replayed and then processes new
-// inputs, until it fails or its revision is outdated. Its successor recovers from the log, as after a failover.
+// inputs, until it fails or its code is replaced. Its successor recovers from the log, as after a failover. If the log
+// ends with steps of replaced code, an instance of that code first replays them, takes a checkpoint and ends.
 type supervisor struct {
 	task *ownedTask
 	// instance is nil between two instances. Otherwise exactly one of replayer and processor drives it.
@@ -40,21 +42,68 @@ type supervisor struct {
 func newSupervisor(task *ownedTask, warm *instance) *supervisor {
 	s := &supervisor{task: task, cancelLoad: func() {}}
 	s.restartAlarm = platform.NewAlarm(task.env.Clock, task.scheduleAdvance)
-	if warm != nil && (warm.err != nil || warm.revision != task.pipeline.Revision) {
+	if warm != nil && warm.err != nil {
 		warm.Close()
 		warm = nil
 	}
-	s.startInstance(warm)
+	if warm == nil {
+		s.launchCode(getCurrentCode(task.pipeline, task.id))
+	} else {
+		s.useInstance(warm)
+	}
 	return s
 }
 
-func (s *supervisor) startInstance(warm *instance) {
-	s.instance = warm
-	if warm == nil {
-		s.instance = launchInstance(s.task.launcher, s.task.id, s.task.pipeline)
+func (s *supervisor) launchCode(code stageCode) {
+	s.useInstance(launchInstance(s.task.launcher, s.task.id, s.task.pipeline, code))
+}
+
+func (s *supervisor) useInstance(launched *instance) {
+	launched.onLaunch = s.task.scheduleAdvance
+	s.instance, s.replayer = launched, &replayer{task: s.task, instance: launched}
+}
+
+// prepareReplayCode makes the instance one that may replay the history, which can take a new launch. It reports false
+// if there is no such code.
+func (s *supervisor) prepareReplayCode() bool {
+	replay, task := s.replayer, s.task
+	if s.isPipelineStale() {
+		return false
 	}
-	s.instance.onLaunch = s.task.scheduleAdvance
-	s.replayer = &replayer{task: s.task, instance: s.instance}
+	var stepRevisions []uint64
+	if replay.history != nil {
+		stepRevisions = replay.history.StepRevisions
+	}
+	code, err := selectReplayCode(task.pipeline, task.id, stepRevisions)
+	switch {
+	case err != nil && replay.isFinal: // An earlier history may lack the checkpoint that covers its steps.
+		s.haltTask(StateFailed, err.Error())
+	case err == nil && !s.instance.adoptCode(code):
+		s.instance.Close()
+		if code.revision < task.pipeline.Revision {
+			task.logEvent("retired code launched", "revision", code.revision)
+		}
+		if s.launchCode(code); replay.history != nil {
+			s.replayer.setHistory(replay.history, replay.isFinal)
+		}
+	}
+	return err == nil
+}
+
+// isPipelineStale reports, during a replay, whether the task has run a revision that this node has yet to learn of.
+// An assignment can arrive before an earlier update.
+func (s *supervisor) isPipelineStale() bool {
+	history, revision := s.replayer.history, s.task.pipeline.Revision
+	return revision < s.task.minRevision || history != nil && revision < history.MaxRevision
+}
+
+// describeRetiredCode returns a suffix for the reason of a failure, if the instance runs code that was replaced.
+func (s *supervisor) describeRetiredCode() string {
+	if spec.HasSameCode(s.instance.stage, s.task.getStage()) {
+		return ""
+	}
+	return fmt.Sprintf("; the code of revision %d must replay its steps and take a snapshot before newer code starts; %s",
+		s.instance.revision, describeReplayOverride(s.instance.revision))
 }
 
 // provideHistory gives the instance a history to replay. Unless isFinal, it may be extended or replaced later.
@@ -77,23 +126,24 @@ func (s *supervisor) advanceInstance() {
 		if task.writer != nil && !task.checkpointer.hasUnsentChunks() {
 			s.restartInstance()
 		}
+	case s.replayer != nil && !s.prepareReplayCode():
 	case s.instance.err != nil:
 		s.handleInstanceError("start the task", s.instance.err)
 	case !s.instance.isReady:
 	case s.processor != nil:
 		s.processor.advanceProcessing()
 	case s.replayer.advanceReplay():
-		if s.instance.traits.IsStateless {
-			s.statelessRevision = s.instance.revision
-		}
 		s.processor = newProcessor(task, s.instance, s.replayer.backlog)
 		s.replayer, s.state, s.reason = nil, "", ""
 		s.processor.advanceProcessing()
 	}
+	if s.processor != nil && s.instance.traits.IsStateless {
+		s.statelessRevision = s.instance.revision
+	}
 }
 
 func (s *supervisor) restartInstance() {
-	s.startInstance(nil)
+	s.launchCode(getCurrentCode(s.task.pipeline, s.task.id))
 	log := s.task.log
 	s.cancelLoad = steplog.LoadHistory(s.task.env.Clock, log, log.LastIndex(), nil, func(history *steplog.History, err error) {
 		s.cancelLoad = func() {} // Frees the loader and its history.
@@ -105,10 +155,9 @@ func (s *supervisor) restartInstance() {
 	})
 }
 
-// handleNewRevision retries a stopped task, and replaces an instance that has processed nothing yet. A processor
-// replaces its instance by itself, after a checkpoint.
+// handleNewRevision retries a stopped task. A live instance is replaced at its next advance, if its code has changed.
 func (s *supervisor) handleNewRevision() {
-	if s.processor == nil && s.state != StateDataUnavailable {
+	if s.instance == nil && s.state != StateDataUnavailable {
 		s.stop()
 		s.errorCount, s.state, s.reason, s.isHalted = 0, "", "", false
 	}
@@ -125,7 +174,7 @@ func (s *supervisor) handleMessageFailure(failure *steplogpb.Failure) {
 // handleInstanceError handles a failure that no new message has caused. Such failures are retried without a limit.
 func (s *supervisor) handleInstanceError(operation string, err error) {
 	s.errorCount++
-	reason := fmt.Sprintf("attempt %d to %s failed, and will be repeated", s.errorCount, operation)
+	reason := fmt.Sprintf("attempt %d to %s failed, and will be repeated%s", s.errorCount, operation, s.describeRetiredCode())
 	s.stopAndBackOff(s.errorCount, StateFailed, appendTaskError(reason, err.Error()))
 }
 

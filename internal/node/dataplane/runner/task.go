@@ -19,11 +19,14 @@ type ownedTask struct {
 	id       ident.TaskID
 	epoch    uint64
 	pipeline *controlstate.Pipeline
+	// minRevision is the MinRevision of the task's record, or the higher one that this owner is about to propose.
+	minRevision uint64
 
 	log *replog.Log
-	// writer and checkpointer are nil until the adopted log has been read.
+	// writer, checkpointer and timerClock are nil until the adopted log has been read.
 	writer       *steplog.Writer
 	checkpointer *checkpointer
+	timerClock   *timerClock
 	inbox        *proxy.Inbox
 	outbox       *proxy.Outbox
 	requests     *requestServer
@@ -45,6 +48,7 @@ type ownedTask struct {
 func startTask(shared *dependencies, record *controlstate.Task, pipeline *controlstate.Pipeline, prepared preparation) *ownedTask {
 	t := &ownedTask{dependencies: shared, id: record.ID, epoch: record.Epoch, pipeline: pipeline, inbox: prepared.inbox}
 	t.logEvent("task acquired", "pipeline", pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
+	t.minRevision = record.MinRevision
 	t.acquisitionTime = t.env.Clock.Now()
 	t.advanceAlarm = platform.NewAlarm(t.env.Clock, t.advanceTask)
 	t.log = t.logs.Open(record, t)
@@ -123,6 +127,7 @@ func (t *ownedTask) finishRecovery(history *steplog.History, err error) {
 	}
 	t.writer = steplog.NewWriter(t.log, t.epoch, history, t.deliverRecord)
 	t.checkpointer = newCheckpointer(t, history.CheckpointBytes)
+	t.timerClock = newTimerClock(t)
 	t.outbox.Open(history.State)
 	t.releaseAfterCommit(history.CheckpointIndex, history.FindReplayStart())
 	t.requests.start()
@@ -207,6 +212,9 @@ func (t *ownedTask) close() {
 	t.advanceAlarm.Stop()
 	t.cancelLoad()
 	t.throttle.stop()
+	if t.timerClock != nil {
+		t.timerClock.alarm.Stop()
+	}
 	t.supervisor.stop()
 	t.inbox.Close()
 	t.outbox.Close()

@@ -29,13 +29,11 @@ type queuedTimer struct {
 	heapIndex int
 }
 
-// newTimerQueue resumes logged timers. The clock of the node that set a timer may differ from this one by years, so
-// the remaining time is limited to the timer's whole delay.
-func newTimerQueue(clock platform.Clock, logged []*steplogpb.Timer, onExpiry func()) *timerQueue {
+// newTimerQueue resumes logged timers, all of which have run for unloggedTime longer than the log says.
+func newTimerQueue(clock platform.Clock, logged []*steplogpb.Timer, unloggedTime time.Duration, onExpiry func()) *timerQueue {
 	q := &timerQueue{clock: clock, alarm: platform.NewAlarm(clock, onExpiry), byName: map[string]*queuedTimer{}}
 	for _, timer := range logged {
-		elapsed := max(0, clock.WallTime().Sub(time.Unix(0, timer.SetUnixNanoseconds)))
-		q.push(timer.Name, timer.Index, max(0, time.Duration(timer.DelayNanoseconds))-elapsed)
+		q.push(timer.Name, timer.Index, time.Duration(max(0, timer.DelayNanoseconds)-timer.ElapsedNanoseconds)-unloggedTime)
 	}
 	return q
 }

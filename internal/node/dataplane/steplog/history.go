@@ -3,6 +3,7 @@ package steplog
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog"
@@ -19,6 +20,10 @@ type History struct {
 	Snapshot    []byte
 	// Steps holds the steps that need replay after the snapshot, without the payloads of their outputs.
 	Steps []Record
+	// StepRevisions holds the distinct pipeline revisions of Steps, in log order.
+	StepRevisions []uint64
+	// MaxRevision is the highest revision whose code took the snapshot or ran one of Steps.
+	MaxRevision uint64
 	// State is the effect of all records up to LastIndex.
 	State *State
 	// LastIndex is the last entry that was read.
@@ -68,6 +73,7 @@ func (h *History) addEntry(entry replog.Entry) error {
 		h.hasCheckpoint = true
 		h.State = decodeState(record.Checkpoint.State)
 		h.HasSnapshot, h.Snapshot = record.Checkpoint.HasSnapshot, record.Checkpoint.Data
+		h.MaxRevision = record.Checkpoint.Revision
 		h.snapshotBytes = record.Checkpoint.SnapshotBytes
 		h.CheckpointBytes = int64(record.EncodedBytes)
 	case h.hasCheckpoint && record.SnapshotChunk.GetCheckpointIndex() == h.CheckpointIndex:
@@ -106,6 +112,9 @@ func (h *History) addStep(record Record) error {
 		output.Payload = nil
 	}
 	h.Steps = append(h.Steps, record)
+	if !slices.Contains(h.StepRevisions, step.Revision) {
+		h.StepRevisions, h.MaxRevision = append(h.StepRevisions, step.Revision), max(h.MaxRevision, step.Revision)
+	}
 	return nil
 }
 

@@ -22,7 +22,7 @@ type State struct {
 	producers map[string]*steplogpb.Producer
 	// forgottenProducers is the eviction order of producers.
 	forgottenProducers []string
-	timers             map[string]*steplogpb.Timer
+	timers             timerTable
 	cursors            map[cursorKey]Position
 	// acknowledged is, for each client edge, the highest position that all its consumers have ever reached together.
 	acknowledged map[Edge]Position
@@ -60,7 +60,10 @@ func (s *State) MayHaveEvictedProducers() bool {
 }
 
 // ListTimers returns the pending timers, sorted by name.
-func (s *State) ListTimers() []*steplogpb.Timer { return platform.ListSortedValues(s.timers) }
+func (s *State) ListTimers() []*steplogpb.Timer { return s.timers.listTimers() }
+
+// HasUnexpiredTimers reports whether logging elapsed time may bring a pending timer closer to its expiry.
+func (s *State) HasUnexpiredTimers() bool { return s.timers.hasUnexpired() }
 
 // Cursor returns the last message that a consumer has acknowledged.
 func (s *State) Cursor(edge Edge, consumer string) (position Position, found bool) {
@@ -98,6 +101,7 @@ func (s *State) InputCount() uint64 { return s.inputCount }
 func (s *State) OutputCount() uint64 { return s.outputCount }
 
 func (s *State) apply(record Record) {
+	s.timers.advanceClock(record.ElapsedNanoseconds)
 	switch {
 	case record.Step != nil:
 		s.applyStep(record)
@@ -125,7 +129,7 @@ func (s *State) applyStep(record Record) {
 			s.producers[producer.Name] = producer
 		}
 	case *steplogpb.Step_Timer:
-		delete(s.timers, input.Timer.Name)
+		s.timers.removeTimer(input.Timer.Name)
 	}
 
 	s.outputCount += uint64(len(step.Outputs))
@@ -138,18 +142,7 @@ func (s *State) applyStep(record Record) {
 			}
 		}
 	}
-	for _, change := range step.TimerChanges {
-		if change.IsCanceled {
-			delete(s.timers, change.Name)
-			continue
-		}
-		s.timers[change.Name] = &steplogpb.Timer{
-			Name:               change.Name,
-			Index:              record.Index,
-			SetUnixNanoseconds: step.UnixNanoseconds,
-			DelayNanoseconds:   change.DelayNanoseconds,
-		}
-	}
+	s.timers.applyChanges(record)
 }
 
 func (s *State) applyCursor(cursor *steplogpb.Cursor) {

@@ -43,7 +43,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		outputs:            decodeEdgePositions(encoded.GetOutputs()),
 		producers:          indexValues(encoded.GetProducers(), (*steplogpb.Producer).GetName),
 		forgottenProducers: encoded.GetForgottenProducers(),
-		timers:             indexValues(encoded.GetTimers(), (*steplogpb.Timer).GetName),
+		timers:             decodeTimers(encoded.GetTimers()),
 		cursors:            map[cursorKey]Position{},
 		acknowledged:       decodeEdgePositions(encoded.GetAcknowledged()),
 		failures:           indexValues(encoded.GetFailures(), (*steplogpb.Failure).GetMessageId),

@@ -149,6 +149,7 @@ type Operation struct {
 	//	*Operation_SetStandby
 	//	*Operation_SetWitnesses
 	//	*Operation_RevokeToken
+	//	*Operation_SetMinRevision
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -326,6 +327,15 @@ func (x *Operation) GetRevokeToken() string {
 	return ""
 }
 
+func (x *Operation) GetSetMinRevision() *SetMinRevision {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetMinRevision); ok {
+			return x.SetMinRevision
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -390,6 +400,10 @@ type Operation_RevokeToken struct {
 	RevokeToken string `protobuf:"bytes,14,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
 
+type Operation_SetMinRevision struct {
+	SetMinRevision *SetMinRevision `protobuf:"bytes,20,opt,name=set_min_revision,json=setMinRevision,proto3,oneof"`
+}
+
 func (*Operation_Join) isOperation_Kind() {}
 
 func (*Operation_MarkDown) isOperation_Kind() {}
@@ -419,6 +433,8 @@ func (*Operation_SetStandby) isOperation_Kind() {}
 func (*Operation_SetWitnesses) isOperation_Kind() {}
 
 func (*Operation_RevokeToken) isOperation_Kind() {}
+
+func (*Operation_SetMinRevision) isOperation_Kind() {}
 
 // Admission names one join of one member.
 type Admission struct {
@@ -612,6 +628,67 @@ func (x *SetLoad) GetKibPerSecond() uint32 {
 	return 0
 }
 
+// SetMinRevision is the encoding of controlstate.SetMinRevision.
+type SetMinRevision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMinRevision) Reset() {
+	*x = SetMinRevision{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMinRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMinRevision) ProtoMessage() {}
+
+func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMinRevision.ProtoReflect.Descriptor instead.
+func (*SetMinRevision) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetMinRevision) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *SetMinRevision) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SetMinRevision) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // SetWitnesses is the encoding of controlstate.SetWitnesses.
 type SetWitnesses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -623,7 +700,7 @@ type SetWitnesses struct {
 
 func (x *SetWitnesses) Reset() {
 	*x = SetWitnesses{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +712,7 @@ func (x *SetWitnesses) String() string {
 func (*SetWitnesses) ProtoMessage() {}
 
 func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +725,7 @@ func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses.ProtoReflect.Descriptor instead.
 func (*SetWitnesses) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetWitnesses) GetTasks() []*SetWitnesses_Change {
@@ -686,7 +763,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +775,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +788,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Node) GetMember() *identpb.Member {
@@ -806,13 +883,15 @@ type Pipeline struct {
 	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	IsPaused      bool                   `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	CodeRevisions []uint64               `protobuf:"varint,10,rep,packed,name=code_revisions,json=codeRevisions,proto3" json:"code_revisions,omitempty"`
+	RetiredCode   []*StageCode           `protobuf:"bytes,11,rep,name=retired_code,json=retiredCode,proto3" json:"retired_code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pipeline) Reset() {
 	*x = Pipeline{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +903,7 @@ func (x *Pipeline) String() string {
 func (*Pipeline) ProtoMessage() {}
 
 func (x *Pipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +916,7 @@ func (x *Pipeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
 func (*Pipeline) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pipeline) GetId() uint64 {
@@ -875,6 +954,89 @@ func (x *Pipeline) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Pipeline) GetCodeRevisions() []uint64 {
+	if x != nil {
+		return x.CodeRevisions
+	}
+	return nil
+}
+
+func (x *Pipeline) GetRetiredCode() []*StageCode {
+	if x != nil {
+		return x.RetiredCode
+	}
+	return nil
+}
+
+// StageCode is the spec that a stage had during a range of revisions, in which its code did not change.
+type StageCode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StageIndex    uint32                 `protobuf:"varint,1,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
+	FirstRevision uint64                 `protobuf:"varint,2,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
+	LastRevision  uint64                 `protobuf:"varint,3,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
+	Stage         *v1.StageSpec          `protobuf:"bytes,4,opt,name=stage,proto3" json:"stage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageCode) Reset() {
+	*x = StageCode{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageCode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageCode) ProtoMessage() {}
+
+func (x *StageCode) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageCode.ProtoReflect.Descriptor instead.
+func (*StageCode) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StageCode) GetStageIndex() uint32 {
+	if x != nil {
+		return x.StageIndex
+	}
+	return 0
+}
+
+func (x *StageCode) GetFirstRevision() uint64 {
+	if x != nil {
+		return x.FirstRevision
+	}
+	return 0
+}
+
+func (x *StageCode) GetLastRevision() uint64 {
+	if x != nil {
+		return x.LastRevision
+	}
+	return 0
+}
+
+func (x *StageCode) GetStage() *v1.StageSpec {
+	if x != nil {
+		return x.Stage
+	}
+	return nil
+}
+
 // TaskList holds task records. Each distinct member and witness set appears once, and is referenced by index.
 type TaskList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -887,7 +1049,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1061,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1074,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaskList) GetMembers() []*identpb.Member {
@@ -948,7 +1110,7 @@ type ExecutedRequests struct {
 
 func (x *ExecutedRequests) Reset() {
 	*x = ExecutedRequests{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1122,7 @@ func (x *ExecutedRequests) String() string {
 func (*ExecutedRequests) ProtoMessage() {}
 
 func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1135,7 @@ func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedRequests.ProtoReflect.Descriptor instead.
 func (*ExecutedRequests) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExecutedRequests) GetIds() []uint64 {
@@ -1012,7 +1174,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1186,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +1199,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Snapshot) GetClusterId() uint64 {
@@ -1135,7 +1297,7 @@ type SetWitnesses_Change struct {
 
 func (x *SetWitnesses_Change) Reset() {
 	*x = SetWitnesses_Change{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1309,7 @@ func (x *SetWitnesses_Change) String() string {
 func (*SetWitnesses_Change) ProtoMessage() {}
 
 func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1322,7 @@ func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses_Change.ProtoReflect.Descriptor instead.
 func (*SetWitnesses_Change) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *SetWitnesses_Change) GetTask() uint64 {
@@ -1193,7 +1355,7 @@ type TaskList_WitnessSet struct {
 
 func (x *TaskList_WitnessSet) Reset() {
 	*x = TaskList_WitnessSet{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1367,7 @@ func (x *TaskList_WitnessSet) String() string {
 func (*TaskList_WitnessSet) ProtoMessage() {}
 
 func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1380,7 @@ func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_WitnessSet.ProtoReflect.Descriptor instead.
 func (*TaskList_WitnessSet) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *TaskList_WitnessSet) GetMemberIndexes() []uint32 {
@@ -1239,13 +1401,14 @@ type TaskList_Task struct {
 	Version           uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	KibPerSecond      uint32                 `protobuf:"varint,8,opt,name=kib_per_second,json=kibPerSecond,proto3" json:"kib_per_second,omitempty"`
 	MoveId            uint32                 `protobuf:"varint,9,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	MinRevision       uint64                 `protobuf:"varint,15,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TaskList_Task) Reset() {
 	*x = TaskList_Task{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1420,7 @@ func (x *TaskList_Task) String() string {
 func (*TaskList_Task) ProtoMessage() {}
 
 func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1433,7 @@ func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_Task.ProtoReflect.Descriptor instead.
 func (*TaskList_Task) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9, 1}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *TaskList_Task) GetId() uint64 {
@@ -1336,6 +1499,13 @@ func (x *TaskList_Task) GetMoveId() uint32 {
 	return 0
 }
 
+func (x *TaskList_Task) GetMinRevision() uint64 {
+	if x != nil {
+		return x.MinRevision
+	}
+	return 0
+}
+
 var File_furrow_controlstate_v1_controlstate_proto protoreflect.FileDescriptor
 
 const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
@@ -1348,7 +1518,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\xf5\x06\n" +
+	"operations\"\xc9\a\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -1367,7 +1537,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\vset_standby\x18\f \x01(\v2\".furrow.controlstate.v1.AssignmentH\x00R\n" +
 	"setStandby\x12K\n" +
 	"\rset_witnesses\x18\r \x01(\v2$.furrow.controlstate.v1.SetWitnessesH\x00R\fsetWitnesses\x12#\n" +
-	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeTokenB\x06\n" +
+	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12R\n" +
+	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevisionB\x06\n" +
 	"\x04kind\"[\n" +
 	"\tAdmission\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
@@ -1383,7 +1554,11 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\aSetLoad\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
-	"\x0ekib_per_second\x18\x03 \x01(\rR\fkibPerSecond\"\xd8\x01\n" +
+	"\x0ekib_per_second\x18\x03 \x01(\rR\fkibPerSecond\"V\n" +
+	"\x0eSetMinRevision\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xd8\x01\n" +
 	"\fSetWitnesses\x12A\n" +
 	"\x05tasks\x18\x01 \x03(\v2+.furrow.controlstate.v1.SetWitnesses.ChangeR\x05tasks\x121\n" +
 	"\amembers\x18\x02 \x03(\v2\x17.furrow.ident.v1.MemberR\amembers\x1aR\n" +
@@ -1412,20 +1587,29 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\aversion\x18\f \x01(\x04R\aversion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9a\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x02\n" +
 	"\bPipeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"\x9d\x04\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12%\n" +
+	"\x0ecode_revisions\x18\n" +
+	" \x03(\x04R\rcodeRevisions\x12D\n" +
+	"\fretired_code\x18\v \x03(\v2!.furrow.controlstate.v1.StageCodeR\vretiredCode\"\xa4\x01\n" +
+	"\tStageCode\x12\x1f\n" +
+	"\vstage_index\x18\x01 \x01(\rR\n" +
+	"stageIndex\x12%\n" +
+	"\x0efirst_revision\x18\x02 \x01(\x04R\rfirstRevision\x12#\n" +
+	"\rlast_revision\x18\x03 \x01(\x04R\flastRevision\x12*\n" +
+	"\x05stage\x18\x04 \x01(\v2\x14.furrow.v1.StageSpecR\x05stage\"\xc0\x04\n" +
 	"\bTaskList\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.furrow.ident.v1.MemberR\amembers\x12N\n" +
 	"\fwitness_sets\x18\x02 \x03(\v2+.furrow.controlstate.v1.TaskList.WitnessSetR\vwitnessSets\x12;\n" +
 	"\x05tasks\x18\x03 \x03(\v2%.furrow.controlstate.v1.TaskList.TaskR\x05tasks\x1a3\n" +
 	"\n" +
 	"WitnessSet\x12%\n" +
-	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\x1a\x9b\x02\n" +
+	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\x1a\xbe\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vowner_index\x18\x02 \x01(\rR\n" +
@@ -1436,7 +1620,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x11witness_set_index\x18\x06 \x01(\rR\x0fwitnessSetIndex\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12$\n" +
 	"\x0ekib_per_second\x18\b \x01(\rR\fkibPerSecond\x12\x17\n" +
-	"\amove_id\x18\t \x01(\rR\x06moveId\"@\n" +
+	"\amove_id\x18\t \x01(\rR\x06moveId\x12!\n" +
+	"\fmin_revision\x18\x0f \x01(\x04R\vminRevision\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xde\x04\n" +
@@ -1468,7 +1653,7 @@ func file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_controlstate_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: furrow.controlstate.v1.Batch
 	(*Request)(nil),             // 1: furrow.controlstate.v1.Request
@@ -1476,54 +1661,60 @@ var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Admission)(nil),           // 3: furrow.controlstate.v1.Admission
 	(*Assignment)(nil),          // 4: furrow.controlstate.v1.Assignment
 	(*SetLoad)(nil),             // 5: furrow.controlstate.v1.SetLoad
-	(*SetWitnesses)(nil),        // 6: furrow.controlstate.v1.SetWitnesses
-	(*Node)(nil),                // 7: furrow.controlstate.v1.Node
-	(*Pipeline)(nil),            // 8: furrow.controlstate.v1.Pipeline
-	(*TaskList)(nil),            // 9: furrow.controlstate.v1.TaskList
-	(*ExecutedRequests)(nil),    // 10: furrow.controlstate.v1.ExecutedRequests
-	(*Snapshot)(nil),            // 11: furrow.controlstate.v1.Snapshot
-	(*SetWitnesses_Change)(nil), // 12: furrow.controlstate.v1.SetWitnesses.Change
-	nil,                         // 13: furrow.controlstate.v1.Node.LabelsEntry
-	(*TaskList_WitnessSet)(nil), // 14: furrow.controlstate.v1.TaskList.WitnessSet
-	(*TaskList_Task)(nil),       // 15: furrow.controlstate.v1.TaskList.Task
-	(*identpb.Member)(nil),      // 16: furrow.ident.v1.Member
-	(*v1.PipelineSpec)(nil),     // 17: furrow.v1.PipelineSpec
+	(*SetMinRevision)(nil),      // 6: furrow.controlstate.v1.SetMinRevision
+	(*SetWitnesses)(nil),        // 7: furrow.controlstate.v1.SetWitnesses
+	(*Node)(nil),                // 8: furrow.controlstate.v1.Node
+	(*Pipeline)(nil),            // 9: furrow.controlstate.v1.Pipeline
+	(*StageCode)(nil),           // 10: furrow.controlstate.v1.StageCode
+	(*TaskList)(nil),            // 11: furrow.controlstate.v1.TaskList
+	(*ExecutedRequests)(nil),    // 12: furrow.controlstate.v1.ExecutedRequests
+	(*Snapshot)(nil),            // 13: furrow.controlstate.v1.Snapshot
+	(*SetWitnesses_Change)(nil), // 14: furrow.controlstate.v1.SetWitnesses.Change
+	nil,                         // 15: furrow.controlstate.v1.Node.LabelsEntry
+	(*TaskList_WitnessSet)(nil), // 16: furrow.controlstate.v1.TaskList.WitnessSet
+	(*TaskList_Task)(nil),       // 17: furrow.controlstate.v1.TaskList.Task
+	(*identpb.Member)(nil),      // 18: furrow.ident.v1.Member
+	(*v1.PipelineSpec)(nil),     // 19: furrow.v1.PipelineSpec
+	(*v1.StageSpec)(nil),        // 20: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
 	2,  // 1: furrow.controlstate.v1.Request.operations:type_name -> furrow.controlstate.v1.Operation
-	7,  // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
+	8,  // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
 	3,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
-	16, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
+	18, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
 	3,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
-	8,  // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	8,  // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	8,  // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
+	9,  // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	9,  // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	9,  // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
 	4,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
 	5,  // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
 	4,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
-	6,  // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
-	16, // 13: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	16, // 14: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	12, // 15: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	16, // 16: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	16, // 17: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	13, // 18: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	17, // 19: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	16, // 20: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	14, // 21: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	15, // 22: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	16, // 23: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	7,  // 24: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	8,  // 25: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	9,  // 26: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	10, // 27: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	10, // 28: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	7,  // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
+	6,  // 13: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
+	18, // 14: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	18, // 15: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	14, // 16: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	18, // 17: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	18, // 18: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	15, // 19: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	19, // 20: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	10, // 21: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	20, // 22: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	18, // 23: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	16, // 24: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	17, // 25: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	18, // 26: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	8,  // 27: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	9,  // 28: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	11, // 29: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	12, // 30: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	12, // 31: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -1547,6 +1738,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetStandby)(nil),
 		(*Operation_SetWitnesses)(nil),
 		(*Operation_RevokeToken)(nil),
+		(*Operation_SetMinRevision)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1554,7 +1746,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_controlstate_proto_rawDesc), len(file_furrow_controlstate_v1_controlstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -186,8 +186,11 @@ type Record struct {
 	Cursor            *Cursor                `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Failure           *Failure               `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	ForgottenProducer string                 `protobuf:"bytes,6,opt,name=forgotten_producer,json=forgottenProducer,proto3" json:"forgotten_producer,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Any record may also advance the timers that were pending before it, by a time that its writer has measured on its
+	// monotonic clock.
+	ElapsedNanoseconds int64 `protobuf:"varint,10,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -260,6 +263,13 @@ func (x *Record) GetForgottenProducer() string {
 		return x.ForgottenProducer
 	}
 	return ""
+}
+
+func (x *Record) GetElapsedNanoseconds() int64 {
+	if x != nil {
+		return x.ElapsedNanoseconds
+	}
+	return 0
 }
 
 // Position names a message of an edge, and the record that holds it by its first entry.
@@ -915,9 +925,12 @@ type Timer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The index of the step that set the timer.
-	Index              uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	SetUnixNanoseconds int64  `protobuf:"fixed64,3,opt,name=set_unix_nanoseconds,json=setUnixNanoseconds,proto3" json:"set_unix_nanoseconds,omitempty"`
-	DelayNanoseconds   int64  `protobuf:"varint,4,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// Only nodes of protocol version 1 read this.
+	SetUnixNanoseconds int64 `protobuf:"fixed64,3,opt,name=set_unix_nanoseconds,json=setUnixNanoseconds,proto3" json:"set_unix_nanoseconds,omitempty"`
+	DelayNanoseconds   int64 `protobuf:"varint,4,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
+	// A lower bound of the time since the timer was set.
+	ElapsedNanoseconds int64 `protobuf:"varint,5,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -976,6 +989,13 @@ func (x *Timer) GetSetUnixNanoseconds() int64 {
 func (x *Timer) GetDelayNanoseconds() int64 {
 	if x != nil {
 		return x.DelayNanoseconds
+	}
+	return 0
+}
+
+func (x *Timer) GetElapsedNanoseconds() int64 {
+	if x != nil {
+		return x.ElapsedNanoseconds
 	}
 	return 0
 }
@@ -1126,7 +1146,9 @@ type Checkpoint struct {
 	HasSnapshot   bool   `protobuf:"varint,2,opt,name=has_snapshot,json=hasSnapshot,proto3" json:"has_snapshot,omitempty"`
 	SnapshotBytes uint64 `protobuf:"varint,3,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	// The start of the snapshot. SnapshotChunk records, interleaved with later steps, hold the rest.
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// The pipeline revision whose code took the snapshot.
+	Revision      uint64 `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1209,13 @@ func (x *Checkpoint) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 // SnapshotChunk continues the snapshot of the checkpoint at checkpoint_index.
@@ -1502,7 +1531,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd5\x02\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x86\x03\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -1511,7 +1540,9 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0esnapshot_chunk\x18\x03 \x01(\v2 .furrow.steplog.v1.SnapshotChunkR\rsnapshotChunk\x121\n" +
 	"\x06cursor\x18\x04 \x01(\v2\x19.furrow.steplog.v1.CursorR\x06cursor\x124\n" +
 	"\afailure\x18\x05 \x01(\v2\x1a.furrow.steplog.v1.FailureR\afailure\x12-\n" +
-	"\x12forgotten_producer\x18\x06 \x01(\tR\x11forgottenProducer\"R\n" +
+	"\x12forgotten_producer\x18\x06 \x01(\tR\x11forgottenProducer\x12/\n" +
+	"\x13elapsed_nanoseconds\x18\n" +
+	" \x01(\x03R\x12elapsedNanoseconds\"R\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -1557,12 +1588,13 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x11delay_nanoseconds\x18\x02 \x01(\x03R\x10delayNanoseconds\x12\x1f\n" +
 	"\vis_canceled\x18\x03 \x01(\bR\n" +
-	"isCanceled\"\x90\x01\n" +
+	"isCanceled\"\xc1\x01\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
 	"\x14set_unix_nanoseconds\x18\x03 \x01(\x10R\x12setUnixNanoseconds\x12+\n" +
-	"\x11delay_nanoseconds\x18\x04 \x01(\x03R\x10delayNanoseconds\"\x90\x01\n" +
+	"\x11delay_nanoseconds\x18\x04 \x01(\x03R\x10delayNanoseconds\x12/\n" +
+	"\x13elapsed_nanoseconds\x18\x05 \x01(\x03R\x12elapsedNanoseconds\"\x90\x01\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x127\n" +
@@ -1574,13 +1606,15 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"message_id\x18\x01 \x01(\tR\tmessageId\x12#\n" +
 	"\rattempt_count\x18\x02 \x01(\rR\fattemptCount\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\x9a\x01\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xb6\x01\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.furrow.steplog.v1.StateR\x05state\x12!\n" +
 	"\fhas_snapshot\x18\x02 \x01(\bR\vhasSnapshot\x12%\n" +
 	"\x0esnapshot_bytes\x18\x03 \x01(\x04R\rsnapshotBytes\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"N\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1a\n" +
+	"\brevision\x18\n" +
+	" \x01(\x04R\brevision\"N\n" +
 	"\rSnapshotChunk\x12)\n" +
 	"\x10checkpoint_index\x18\x01 \x01(\x04R\x0fcheckpointIndex\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"[\n" +

@@ -189,6 +189,11 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ElapsedNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedNanoseconds))
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.ForgottenProducer) > 0 {
 		i -= len(m.ForgottenProducer)
 		copy(dAtA[i:], m.ForgottenProducer)
@@ -872,6 +877,11 @@ func (m *Timer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ElapsedNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedNanoseconds))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DelayNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayNanoseconds))
 		i--
@@ -1049,6 +1059,11 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Revision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Data) > 0 {
 		i -= len(m.Data)
@@ -1483,6 +1498,9 @@ func (m *Record) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ElapsedNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1751,6 +1769,9 @@ func (m *Timer) SizeVT() (n int) {
 	if m.DelayNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DelayNanoseconds))
 	}
+	if m.ElapsedNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1822,6 +1843,9 @@ func (m *Checkpoint) SizeVT() (n int) {
 	l = len(m.Data)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Revision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2473,6 +2497,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ForgottenProducer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedNanoseconds", wireType)
+			}
+			m.ElapsedNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3965,6 +4008,25 @@ func (m *Timer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedNanoseconds", wireType)
+			}
+			m.ElapsedNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElapsedNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4436,6 +4498,25 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				m.Data = []byte{}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			m.Revision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,64 @@
+package runner
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// stageCode is what an instance runs: a spec of its stage, and a revision of the pipeline that had that code.
+type stageCode struct {
+	stage    *furrowv1.StageSpec
+	revision uint64
+}
+
+func getCurrentCode(pipeline *controlstate.Pipeline, id ident.TaskID) stageCode {
+	return stageCode{stage: pipeline.Spec.Stages[id.StageIndex()], revision: pipeline.Revision}
+}
+
+// adoptCode replaces c with next if an instance of one serves for the other, and otherwise reports false.
+func (c *stageCode) adoptCode(next stageCode) bool {
+	isEquivalent := c.stage == next.stage ||
+		spec.HasSameCode(c.stage, next.stage) && c.stage.MemoryBytes == next.stage.MemoryBytes && c.stage.TimeoutMs == next.stage.TimeoutMs
+	if isEquivalent {
+		*c = next
+	}
+	return isEquivalent
+}
+
+// selectReplayCode returns the code that replays steps of the given revisions: the current code if it may, and otherwise
+// that of the last step. One code suffices, because a checkpoint separates the steps of different code.
+func selectReplayCode(pipeline *controlstate.Pipeline, id ident.TaskID, stepRevisions []uint64) (stageCode, error) {
+	mayReplay := func(stage *furrowv1.StageSpec) bool {
+		return stage != nil && !slices.ContainsFunc(stepRevisions, func(revision uint64) bool {
+			return revision > stage.ReplaysRevision && !spec.HasSameCode(stage, pipeline.FindCode(id.StageIndex(), revision))
+		})
+	}
+	current := getCurrentCode(pipeline, id)
+	if mayReplay(current.stage) {
+		return current, nil
+	}
+	revision := slices.Max(stepRevisions)
+	retired := pipeline.FindCode(id.StageIndex(), revision)
+	if !mayReplay(retired) {
+		return stageCode{}, fmt.Errorf("the log has steps of revision %d, whose code was replaced before all nodes had protocol version %d; %s",
+			stepRevisions[0], controlstate.RetiredCodeProtocolVersion, describeReplayOverride(revision))
+	}
+	// An update may have raised a limit that the retired code exceeds.
+	retired = proto.CloneOf(retired)
+	retired.TimeoutMs = max(retired.TimeoutMs, current.stage.TimeoutMs)
+	if limit := current.stage.MemoryBytes; retired.MemoryBytes != 0 && (limit == 0 || limit > retired.MemoryBytes) {
+		retired.MemoryBytes = limit
+	}
+	return stageCode{stage: retired, revision: revision}, nil
+}
+
+func describeReplayOverride(revision uint64) string {
+	return fmt.Sprintf("to replay these steps with the current code, which may change the state, update the stage with replays_revision: %d", revision)
+}
