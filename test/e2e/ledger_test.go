@@ -22,6 +22,7 @@ stages:
 `
 	// ledgerTaskIndex is the index of a task of the stage ledger in the pipeline's status.
 	ledgerTaskIndex = 2
+	ledgerTaskCount = 5
 	ledgerKeyCount  = 7
 )
 
