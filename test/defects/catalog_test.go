@@ -18,6 +18,27 @@ var catalog = []defect{
 		check:    check{"internal/testing/simulator", randomTrials, "P1: message .* was acknowledged with [12] synced copies"},
 	},
 	{
+		name:     "P1 leave a damaged entry unrepaired",
+		file:     "internal/node/dataplane/replog/restorer.go",
+		original: "r.isDamaged[task] = true",
+		mutated:  "delete(r.isDamaged, task)",
+		check:    check{"internal/testing/simulator", randomTrials, "P1: entry .* stays damaged"},
+	},
+	{
+		name:     "P1 count a damaged replica as a short one",
+		file:     "internal/node/dataplane/replog/replica/damage.go",
+		original: "reported.Extents.AddAll(r.damaged)",
+		mutated:  "reported.Damaged = nil",
+		check:    check{"internal/node/dataplane/replog", "TestDamagedReplicaIsNeitherCompleteNorShortInAFailover", "no-loss"},
+	},
+	{
+		name:     "P1 share a page between two commits",
+		file:     "internal/platform/wal/format.go",
+		original: "= vfs.PageBytes",
+		mutated:  "= vfs.PageBytes / 8",
+		check:    check{"internal/platform/wal", "TestPowerLossWithTornWritesKeepsAPrefixThatIncludesSyncedWrites", "does not contain"},
+	},
+	{
 		name:     "P2 trim before the consumer's checkpoint",
 		file:     "internal/node/dataplane/proxy/retention.go",
 		original: "min(o.checkpointIndex, o.findRetainIndex())",
