@@ -77,15 +77,19 @@ func TestScrubOfAnIntactStoreWritesNothing(t *testing.T) {
 	require.EqualValues(t, 1, store.Stats().CommitCount)
 }
 
-func TestScrubRepairsADamagedSegmentHeader(t *testing.T) {
+func TestScrubContainsDamageThatAStartCouldNotAttribute(t *testing.T) {
 	disk := newFaultyFS()
 	store := writeThreeSegments(t, disk)
-	expected := store.readContent()
-	disk.files[store.segments[1].file.path].damageMedium(20, []byte("damage"))
+	expected, reported := store.readContent(), store.watchEntries()
+	disk.files[store.segments[1].file.path].damageMedium(0, make([]byte, 30*pageBytes))
 	store.scrubFor(2 * scrubPause)
 
 	reopened := openHarness(t, disk)
 	require.Equal(t, store.Disk(), reopened.Disk())
+	require.Len(t, *reported, 10)
+	for _, index := range *reported {
+		delete(expected, fmt.Sprint(entryStream, index))
+	}
 	require.Equal(t, expected, reopened.readContent())
 }
 
@@ -123,7 +127,7 @@ func TestStartNamesTheRecordsOfADamagedPageOrTakesANewDiskID(t *testing.T) {
 
 	var newDiskCount, namedCount int
 	for position, damaged := range store.segments {
-		for offset := int64(pageBytes); offset < []int64{damaged.usedBytes, store.summary.start}[position]; offset += pageBytes {
+		for offset := int64(0); offset < []int64{damaged.usedBytes, store.summary.start}[position]; offset += pageBytes {
 			clone := disk.CloneAfterPowerLoss(random)
 			file, _ := clone.Open(damaged.file.path)
 			_, err := file.WriteAt(bytes.Repeat([]byte{0xff}, pageBytes), offset)

@@ -90,7 +90,7 @@ const (
 	// kindRelease declares that no segment with a sequence below index holds a live record.
 	kindRelease
 	// kindBatch starts the writes of one fsync, and so proves that all earlier bytes were durable. index is the salt,
-	// and the rest is the batchSummary of the previous batch.
+	// and the rest holds a copy of the segment header and the batchSummary of the previous batch.
 	kindBatch
 	// kindDamaged replaces the record at index, whose value was lost.
 	kindDamaged

@@ -11,6 +11,8 @@ import (
 // segment is one file's share of the log.
 type segment struct {
 	header segmentHeader
+	// encodedHeader is set in the segments that this run writes.
+	encodedHeader []byte
 	// usedBytes includes the bytes that are still buffered, but not the padding of the last batch.
 	usedBytes int64
 	// summaryBytes is the part of usedBytes that batch summaries take.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"slices"
 
 	"furrow.example/furrow/internal/platform"
 )
@@ -51,14 +52,20 @@ func (s *batchSummary) appendNumbers(numbers ...uint64) {
 	}
 }
 
-// encodeMarker returns the first record of the next batch. Its value is valid until the next addRecord.
-func (s *batchSummary) encodeMarker(salt uint64) record {
-	return record{kind: kindBatch, stream: platform.Stream{ID: [3]uint64{uint64(s.start), uint64(s.end)}}, index: salt, value: s.entries}
+func (s *batchSummary) measureMarker() int64 {
+	return recordHeaderBytes + segmentHeaderBytes + int64(len(s.entries))
+}
+
+// encodeMarker returns the first record of the next batch, which goes to target.
+func (s *batchSummary) encodeMarker(target *segment) record {
+	bounds := platform.Stream{ID: [3]uint64{uint64(s.start), uint64(s.end)}}
+	return record{kind: kindBatch, stream: bounds, index: target.header.Salt, value: slices.Concat(target.encodedHeader, s.entries)}
 }
 
 // decodeMarker returns the summary of the batch before marker. It is empty in format 1.
 func decodeMarker(marker record) batchSummary {
-	return batchSummary{start: int64(marker.stream.ID[0]), end: int64(marker.stream.ID[1]), entries: bytes.Clone(marker.value)}
+	entries := marker.value[min(len(marker.value), segmentHeaderBytes):]
+	return batchSummary{start: int64(marker.stream.ID[0]), end: int64(marker.stream.ID[1]), entries: bytes.Clone(entries)}
 }
 
 // locatedRecord is a record and the bytes that it occupies in its segment.

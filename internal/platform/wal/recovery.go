@@ -35,6 +35,9 @@ func openDirectory(fs vfs.FS, directory string) (*directoryContent, error) {
 			return nil, errors.Join(fmt.Errorf("open %s: %w", path, err), content.close())
 		}
 	}
+	if err := content.recoverHeaders(); err != nil {
+		return nil, errors.Join(err, content.close())
+	}
 	slices.SortFunc(content.segments, func(a, b *segment) int { return cmp.Compare(a.header.Sequence, b.header.Sequence) })
 	return content, nil
 }
@@ -128,7 +131,7 @@ func replaySegments(segments []*segment) (*replay, error) {
 		if scan.hasGap || current.file.size < header.FileBytes {
 			result.lastCorruptSequence = header.Sequence
 		}
-		current.usedBytes, current.isDamaged = scan.end, scan.hasDamage
+		current.usedBytes, current.isDamaged = scan.end, current.isDamaged || scan.hasDamage
 		previous = current
 	}
 	result.index.deleteWhere(func(_ platform.Stream, l location) bool { return l.segment.header.Sequence < result.firstLiveSequence })

@@ -41,9 +41,8 @@ func (s *scanner) scanRecords() {
 			if next, found = s.findMarker(); !found {
 				return
 			}
-			previous := decodeMarker(next.record)
-			s.finishBatch(previous)
-			next.value = previous.entries
+			s.finishBatch(decodeMarker(next.record))
+			next.value = nil // finishBatch may have moved the window.
 		}
 		s.visitRecord(next)
 	}

@@ -124,7 +124,7 @@ func (s *Store) appendRecord(appended record) location {
 	last := s.segments[len(s.segments)-1]
 	offset := last.usedBytes
 	if len(s.open.data) == 0 {
-		offset = alignToPage(offset) + int64(s.summary.encodeMarker(0).size())
+		offset = alignToPage(offset) + s.summary.measureMarker()
 	}
 	if offset+int64(appended.size()) > last.header.FileBytes {
 		last = s.startSegment(last)
@@ -150,10 +150,11 @@ func (s *Store) startExtent(target *segment) {
 	target.usedBytes = alignToPage(target.usedBytes)
 	s.open.extents = append(s.open.extents, extent{segment: target, fileOffset: target.usedBytes, start: len(s.open.data)})
 	if target.usedBytes == 0 {
-		s.open.data = target.header.appendTo(s.open.data)
+		target.encodedHeader = target.header.appendTo(nil)
+		s.open.data = append(s.open.data, target.encodedHeader...)
 		target.usedBytes = segmentHeaderBytes
 	}
-	s.encodeRecord(target, s.summary.encodeMarker(target.header.Salt))
+	s.encodeRecord(target, s.summary.encodeMarker(target))
 	s.commitAlarm.FireWithin(unsyncedDelay)
 }
 

@@ -118,12 +118,13 @@ func TestCorruptionGivesANewDiskIDAndSalvagesEntries(t *testing.T) {
 		}
 	}
 	for name, corrupt := range map[string]func(vfs.FS, []*segment){
-		"batches in a closed segment":  overwrite(1, 500_000, 30_000),
-		"batches in the last segment":  overwrite(2, 100_000, 30_000),
-		"header of the first segment":  overwrite(0, 20, 10),
-		"header of the middle segment": overwrite(1, 20, 10),
-		"truncated closed segment":     truncate(0, 300_000),
-		"truncated last segment":       truncate(2, 100_000),
+		"batches in a closed segment": overwrite(1, 500_000, 30_000),
+		"batches in the last segment": overwrite(2, 100_000, 30_000),
+		"start of the first segment":  overwrite(0, 20, 30_000),
+		"start of the last segment":   overwrite(2, 20, 30_000),
+		"start of the middle segment": overwrite(1, 20, 30_000),
+		"truncated closed segment":    truncate(0, 300_000),
+		"truncated last segment":      truncate(2, 100_000),
 	} {
 		t.Run(name, func(t *testing.T) {
 			disk := vfs.NewMemory(1 << 30)
