@@ -22,7 +22,9 @@ import (
 const (
 	// fixturePath is the directory of a stopped three-node cluster. Its keys protect nothing else. Every later release
 	// must open it, so a new disk format adds a fixture and keeps this one.
-	fixturePath = "testdata/disk-format-1.tar.gz"
+	fixturePath = "testdata/disk-format-2.tar.gz"
+	// firstFixturePath was written by the first release.
+	firstFixturePath = "testdata/disk-format-1.tar.gz"
 
 	fixturePythonPipeline = `
 name: python
@@ -92,16 +94,20 @@ func TestWriteDiskFixture(t *testing.T) {
 	require.NoError(t, os.WriteFile(fixturePath, packed, 0o644))
 }
 
-func unpackFixture(t *testing.T) *cluster {
+func unpackFixture(t *testing.T, path string) *cluster {
 	c := newCluster(t)
-	packed, err := os.ReadFile(fixturePath)
+	packed, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.NoError(t, archive.Unpack(bytes.NewReader(packed), c.directory))
 	return c
 }
 
-func TestDiskFormat1Opens(t *testing.T) {
-	c := unpackFixture(t)
+func TestDiskFormat1Opens(t *testing.T) { testFixtureOpens(t, firstFixturePath) }
+
+func TestDiskFormat2Opens(t *testing.T) { testFixtureOpens(t, fixturePath) }
+
+func testFixtureOpens(t *testing.T, path string) {
+	c := unpackFixture(t, path)
 	// The stored ports are ephemeral ones on some hosts, where any client may take them.
 	port := 9900
 	c.writeFile("layout.json", regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(c.readFile("layout.json"), func(string) (address string) {
@@ -134,7 +140,7 @@ func TestDiskFormat1Opens(t *testing.T) {
 
 func TestNewerDiskFormatIsRefusedAndLeftUnchanged(t *testing.T) {
 	const checksumEnd, versionOffset, headerEnd = 4, 12, 64
-	c := unpackFixture(t)
+	c := unpackFixture(t, fixturePath)
 	paths, _ := filepath.Glob(c.getPath("node1/wal/*"))
 	for _, path := range paths {
 		segment, err := os.ReadFile(path)
