@@ -27,6 +27,8 @@ measure how much of the charge reached the device. The remaining 1.9 is the part
 
 ## Decisions inside it
 
+[disk-damage.md](disk-damage.md) has the changes of format 2.
+
 - **Segments are released strictly oldest first.** Choosing the emptiest segment would copy less, but then a deletion
   record must be kept as long as any older segment exists. In order, a deletion can always be dropped, and the live
   segments are one range of sequence numbers, so a missing file is detectable.

@@ -38,6 +38,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is {{ $value | humanizePercentage }} full. Look for a consumer that has stopped."
+      - alert: FurrowDiskDamaged
+        expr: furrow_disk_damaged_records_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found {{ $value }} damaged records since it started. Its disk may be failing."
       - alert: FurrowBacklogGrowing
         expr: furrow_backlog_messages > 1000 and deriv(furrow_backlog_messages[10m]) > 0
         for: 10m
