@@ -45,6 +45,7 @@ type Context interface {
 	// EmitTo sends a copy of payload to one of the stages that read this one.
 	EmitTo(stage, key string, payload []byte)
 	// SetTimer sets or replaces a durable timer. After delay, Process receives a Message with that Timer.
+	// The time during which the task has no owner does not count.
 	SetTimer(name string, delay time.Duration)
 	// CancelTimer removes a timer, if it is set.
 	CancelTimer(name string)
