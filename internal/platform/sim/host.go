@@ -20,8 +20,12 @@ type Host struct {
 	DiskCapacity int64
 	// SyncDelay is the duration of one fsync.
 	SyncDelay time.Duration
-	// MessageTime is the CPU time of sending or receiving one message.
-	MessageTime time.Duration
+	// MessageTime is the CPU time of sending or receiving one message, and KibibyteTime is added for each KiB of it.
+	MessageTime, KibibyteTime time.Duration
+	// CPULimit, if not zero, is the CPU time that the host has per second, in seconds. Otherwise it has one core.
+	CPULimit float64
+	// Link degrades the host's link. It may be changed at any time.
+	Link HostLink
 	// WallTimeOffset is the error of the host's calendar time.
 	WallTimeOffset time.Duration
 	// ClockRate is the speed of the monotonic clock relative to virtual time. It is read at Start.
@@ -31,14 +35,22 @@ type Host struct {
 	boot    func(platform.Env)
 	disk    DiskImage
 	process *process
+	radio   radio
+	cpuTime time.Duration
 }
 
 // AddHost adds a stopped host with an empty disk. boot builds the host's state machines at each Start.
 func (w *World) AddHost(name string, boot func(env platform.Env)) *Host {
+	host := w.AddClientHost(name, boot)
+	w.hostOrder = append(w.hostOrder, host)
+	return host
+}
+
+// AddClientHost is AddHost for a machine that is no node, and that Hosts does not list.
+func (w *World) AddClientHost(name string, boot func(env platform.Env)) *Host {
 	host := &Host{Name: name, DiskCapacity: 1 << 30, SyncDelay: 10 * time.Millisecond, ClockRate: 1, world: w, boot: boot}
 	host.WipeDisk()
 	w.hosts[name] = host
-	w.hostOrder = append(w.hostOrder, host)
 	return host
 }
 
@@ -91,6 +103,9 @@ func (h *Host) IsRunning() bool { return h.process != nil && !h.process.hasEnded
 
 // IsPaused reports whether the host has a paused process.
 func (h *Host) IsPaused() bool { return h.IsRunning() && h.process.isPaused }
+
+// CPUTime returns the CPU time that all processes of the host have used.
+func (h *Host) CPUTime() time.Duration { return h.cpuTime }
 
 // Env returns the environment of the latest process.
 func (h *Host) Env() platform.Env { return h.process.env }

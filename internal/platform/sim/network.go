@@ -1,17 +1,16 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/network/congestion"
 	"furrow.example/furrow/internal/platform"
 )
-
-// lateDelayFactor is the largest extra delay of a duplicated or reordered message, in multiples of Link.Delay.
-const lateDelayFactor = 30
 
 // Packet is a message on its way.
 type Packet struct {
@@ -26,6 +25,8 @@ type Packet struct {
 type Traffic struct {
 	MessageCount int64
 	ByteCount    int64
+	// WireByteCount counts the packets of the transport model, with their headers, copies and retransmissions.
+	WireByteCount int64
 	// Digest covers the time, receiver and size of every message. Two runs of one seed have the same digest.
 	Digest uint64
 }
@@ -41,24 +42,39 @@ type network struct {
 	handlers           map[platform.Service]func(ident.Member, []byte)
 	reconnectListeners []func(string)
 	peers              map[string]*peer
-	// dataEndTime and bulkEndTime are when the queued messages of each class will have been sent.
+	// Without Link.HasTransport, dataEndTime and bulkEndTime are when the queued messages of each class will have been sent.
 	dataEndTime, bulkEndTime time.Duration
+
+	scheduler
+	bulkThrottleEndTime time.Duration
+	// typicalRTT is recomputed at typicalRTTExpiry.
+	typicalRTT, typicalRTTExpiry time.Duration
 }
 
 // peer is what a sender tracks per receiver.
 type peer struct {
+	world   *World
+	network *network
+	path    path
+	lanes   [classCount]lane
+	flight
+	dialer
 	hasDropped bool
 	isRevoked  bool
 	// inFlight holds the ordered messages of each class. A message waits for those before it.
-	inFlight [platform.ClassBulk + 1][]*transmission
+	inFlight [classCount][]*transmission
 }
 
 type transmission struct {
 	packet                  Packet
 	departureTime, deadline time.Duration
-	isOrdered               bool
-	isSettled               bool
-	isLost                  bool
+	// missingBytes is the part of a message in the transport model that has not arrived.
+	missingBytes int
+	// isExpress means that each packet is sent twice, regardless of the windows.
+	isExpress bool
+	isOrdered bool
+	isSettled bool
+	isLost    bool
 }
 
 func newNetwork(owner *process) *network {
@@ -66,6 +82,7 @@ func newNetwork(owner *process) *network {
 		world:     owner.host.world,
 		process:   owner,
 		processor: processor{process: owner},
+		scheduler: scheduler{uplink: congestion.NewUplink()},
 		handlers:  map[platform.Service]func(ident.Member, []byte){},
 		peers:     map[string]*peer{},
 	}
@@ -74,8 +91,12 @@ func newNetwork(owner *process) *network {
 func (n *network) getPeer(name string) *peer {
 	found := n.peers[name]
 	if found == nil {
-		found = &peer{}
+		found = &peer{world: n.world, network: n, path: path{from: n.process.host, to: &Host{Name: name, world: n.world}}}
+		found.window = n.uplink.NewPath()
 		n.peers[name] = found
+	}
+	if found.path.to.process == nil { // The host may be added after the first message to it.
+		found.path.to = cmp.Or(n.world.hosts[name], found.path.to)
 	}
 	return found
 }
@@ -94,65 +115,22 @@ func (n *network) Send(to string, service platform.Service, class platform.Class
 		n.process.AfterFunc(0, func() { n.receivePacket(packet) })
 		return
 	}
-	n.processor.chargeMessage()
+	n.processor.chargeMessage(size)
 	world.traffic.MessageCount++
 	world.traffic.ByteCount += int64(size)
 	world.traffic.Digest = world.traffic.Digest*31 + xxhash.Sum64String(to) + uint64(world.now) + uint64(size)
 
-	n.startTransmission(packet, world.DrawChance(world.Link.Reordering))
+	switch isLate := world.DrawChance(world.Link.Reordering); {
+	case isLate || !world.Link.HasTransport:
+		n.startTransmission(packet, isLate)
+	case class == platform.ClassHeartbeat:
+		n.getPeer(to).sendHeartbeat(packet)
+	default:
+		n.getPeer(to).enqueueMessage(packet)
+	}
 	if world.DrawChance(world.Link.Duplication) {
 		n.startTransmission(packet, true)
 	}
-}
-
-func (n *network) startTransmission(packet Packet, isLate bool) {
-	world := n.world
-	sent := &transmission{packet: packet}
-	if packet.Class != platform.ClassHeartbeat {
-		sent.deadline = world.now + world.Link.RetransmitFor
-		sent.isOrdered = !isLate
-	}
-	if sent.isOrdered {
-		queue := &n.getPeer(packet.To).inFlight[packet.Class]
-		*queue = append(*queue, sent)
-	}
-	var extraDelay time.Duration
-	if isLate {
-		extraDelay = world.DrawDuration(lateDelayFactor * world.Link.Delay)
-	}
-	queueDelay := n.reserveBandwidth(packet)
-	sent.departureTime = world.now + queueDelay
-	n.attemptTransmission(sent, extraDelay+queueDelay)
-}
-
-// reserveBandwidth returns the time until packet has left the sender.
-func (n *network) reserveBandwidth(packet Packet) time.Duration {
-	now, rate := n.world.now, n.world.Link.BytesPerSecond
-	if rate == 0 || packet.Class < platform.ClassData {
-		return 0
-	}
-	duration := time.Duration(len(packet.Payload)) * time.Second / time.Duration(rate)
-	n.bulkEndTime = max(now, n.bulkEndTime) + duration
-	if packet.Class == platform.ClassBulk {
-		return n.bulkEndTime - now
-	}
-	n.dataEndTime = max(now, n.dataEndTime) + duration
-	return n.dataEndTime - now
-}
-
-// attemptTransmission makes one attempt. A link that is cut afterwards does not stop a message that is already on its way.
-func (n *network) attemptTransmission(sent *transmission, extraDelay time.Duration) {
-	world, link := n.world, n.world.Link
-	isReachable := world.CanReach(sent.packet.From.Name, sent.packet.To) && !n.process.hasEnded
-	sent.isLost = !isReachable || world.DrawChance(link.Loss)
-	if sent.isLost && world.now < sent.deadline && !n.process.hasEnded {
-		world.After(n.RoundTripTime(""), func() { n.attemptTransmission(sent, 0) })
-		return
-	}
-	if !isReachable && sent.packet.Class != platform.ClassHeartbeat {
-		n.getPeer(sent.packet.To).hasDropped = true
-	}
-	world.After(link.Delay+world.DrawDuration(link.Jitter)+extraDelay, func() { n.settleTransmission(sent) })
 }
 
 // settleTransmission ends a transmission, and delivers every message that no longer waits for an earlier one.
@@ -175,7 +153,7 @@ func (n *network) deliverTransmission(sent *transmission) {
 	case sent.isLost:
 	case receiver != nil && receiver.IsRunning():
 		target := receiver.process.network
-		target.processor.queueMessage(sent.packet.Class, func() { target.receivePacket(sent.packet) })
+		target.processor.queueMessage(sent.packet.Class, len(sent.packet.Payload), func() { target.receivePacket(sent.packet) })
 	case sent.packet.Class != platform.ClassHeartbeat:
 		n.getPeer(sent.packet.To).hasDropped = true
 	}
@@ -186,7 +164,7 @@ func (n *network) receivePacket(packet Packet) {
 	if sender.isRevoked {
 		return
 	}
-	if sender.hasDropped && n.world.CanReach(packet.To, packet.From.Name) {
+	if sender.hasDropped && !sender.hasAlmostFullLane() && n.world.CanReach(packet.To, packet.From.Name) {
 		sender.hasDropped = false
 		for _, listener := range n.reconnectListeners {
 			listener(packet.From.Name)
@@ -213,30 +191,29 @@ func (n *network) Revoke(name string) { n.getPeer(name).isRevoked = true }
 
 func (n *network) QueueDelay() time.Duration { return n.processor.urgentDelay }
 
-func (n *network) RoundTripTime(string) time.Duration {
-	return max(time.Millisecond, 2*n.world.Link.Delay+n.world.Link.Jitter)
-}
-
-func (n *network) IsCongested(string) bool { return n.world.DrawChance(n.world.CongestionChance) }
-
-func (n *network) QueuedBytes(name string) (byteCount int) {
-	for _, queue := range n.getPeer(name).inFlight {
-		for _, sent := range queue {
-			if sent.departureTime > n.world.now {
-				byteCount += len(sent.packet.Payload)
-			}
-		}
+func (n *network) RoundTripTime(name string) time.Duration {
+	if found := n.peers[name]; found != nil {
+		return found.estimateRTT()
 	}
-	return byteCount
+	return n.estimateTypicalRTT()
 }
 
-// Simulated links have no addresses or handshakes.
+func (n *network) IsCongested(name string) bool {
+	return n.world.DrawChance(n.world.CongestionChance) || n.getPeer(name).hasDataBacklog()
+}
 
-func (*network) Forget(string)            {}
-func (*network) SetAddress(_, _ string)   {}
-func (*network) ScheduleHandshake(string) {}
+func (n *network) QueuedBytes(name string) int {
+	if n.world.Link.HasTransport {
+		return n.getPeer(name).countUnsentBytes()
+	}
+	return n.getPeer(name).countBytesBeforeDeparture()
+}
 
-// ThrottleInboundBulk has no effect, because simulated downlinks have no bandwidth limit.
-func (*network) ThrottleInboundBulk(time.Duration) {}
-func (*network) EnsureSession(string)              {}
-func (*network) HasSession(string) bool            { return true }
+func (n *network) ThrottleInboundBulk(duration time.Duration) {
+	n.bulkThrottleEndTime = n.world.now + duration
+}
+
+// Simulated hosts have no addresses.
+
+func (*network) Forget(string)          {}
+func (*network) SetAddress(_, _ string) {}

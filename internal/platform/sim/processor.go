@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"furrow.example/furrow/internal/platform"
@@ -13,23 +14,30 @@ type processor struct {
 	busyUntil time.Duration
 	// An event that serves the queues is scheduled while either holds a message.
 	urgent, regular []queuedMessage
+	regularBytes    int
 	urgentDelay     time.Duration
 }
 
 type queuedMessage struct {
 	arrivalTime time.Duration
+	size        int
 	handle      func()
 }
 
 // chargeMessage accounts for one sent or received message.
-func (p *processor) chargeMessage() {
+func (p *processor) chargeMessage(size int) {
+	p.charge(p.process.host.MessageTime + p.process.host.KibibyteTime*time.Duration(size)/1024)
+}
+
+func (p *processor) charge(cpuTime time.Duration) {
 	host := p.process.host
-	p.busyUntil = max(p.busyUntil, host.world.now) + host.MessageTime
+	host.cpuTime += cpuTime
+	p.busyUntil = max(p.busyUntil, host.world.now) + time.Duration(float64(cpuTime)/cmp.Or(host.CPULimit, 1))
 }
 
 func (p *processor) hasMessages() bool { return len(p.urgent)+len(p.regular) > 0 }
 
-func (p *processor) queueMessage(class platform.Class, handle func()) {
+func (p *processor) queueMessage(class platform.Class, size int, handle func()) {
 	host := p.process.host
 	if !p.hasMessages() {
 		if host.MessageTime == 0 {
@@ -39,10 +47,11 @@ func (p *processor) queueMessage(class platform.Class, handle func()) {
 		}
 		p.scheduleNext()
 	}
-	if queued := (queuedMessage{arrivalTime: host.world.now, handle: handle}); class <= platform.ClassUrgent {
+	if queued := (queuedMessage{arrivalTime: host.world.now, size: size, handle: handle}); class <= platform.ClassUrgent {
 		p.urgent = append(p.urgent, queued)
 	} else {
 		p.regular = append(p.regular, queued)
+		p.regularBytes += size
 	}
 }
 
@@ -58,8 +67,9 @@ func (p *processor) handleNext() {
 		p.urgentDelay = platform.UpdateQueueDelay(p.urgentDelay, p.process.host.world.now-next.arrivalTime)
 	} else {
 		next, p.regular = p.regular[0], p.regular[1:]
+		p.regularBytes -= next.size
 	}
-	p.chargeMessage()
+	p.chargeMessage(next.size)
 	p.process.dispatchEvent(next.handle)
 	if p.hasMessages() {
 		p.scheduleNext()

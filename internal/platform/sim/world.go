@@ -16,7 +16,7 @@ import (
 type World struct {
 	// Link describes every link. It may be changed at any time.
 	Link Link
-	// CongestionChance is the probability that a call of IsCongested returns true.
+	// CongestionChance is the probability that a call of IsCongested returns true although the path is not congested.
 	CongestionChance float64
 	// Random is the source of all randomness in the run.
 	Random *rand.Rand
