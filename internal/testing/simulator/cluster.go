@@ -42,6 +42,10 @@ type Options struct {
 	ZoneCount int
 	// Handlers are added to the stock handlers.
 	Handlers task.Registry
+	// Link defaults to RadioLink.
+	Link sim.Link
+	// Labels replaces the labels of the first nodes. A map with several entries has no deterministic encoding.
+	Labels []map[string]string
 }
 
 // Cluster is a set of simulated nodes named n1, n2 and so on.
@@ -49,6 +53,7 @@ type Cluster struct {
 	World *sim.World
 
 	zoneCount int
+	labels    []map[string]string
 	handlers  task.Registry
 	nodes     map[string]*node.Node
 	events    *eventHooks
@@ -56,17 +61,18 @@ type Cluster struct {
 	incarnations []*node.Node
 }
 
-// StartCluster bootstraps a cluster on RadioLink and waits until it is healthy. If the environment variable
+// StartCluster bootstraps a cluster and waits until it is healthy. If the environment variable
 // FURROW_SIM_LOG is set, the nodes log to standard output.
 func StartCluster(options Options) (*Cluster, error) {
 	c := &Cluster{
 		World:     sim.NewWorld(options.Seed),
 		zoneCount: cmp.Or(options.ZoneCount, 3),
+		labels:    options.Labels,
 		handlers:  handlers.Stock(),
 		nodes:     map[string]*node.Node{},
 	}
 	maps.Copy(c.handlers, options.Handlers)
-	c.World.Link = RadioLink
+	c.World.Link = cmp.Or(options.Link, RadioLink)
 	c.installEventHooks(os.Getenv("FURROW_SIM_LOG") != "")
 
 	founder := c.Node(c.AddNode().Name)
@@ -83,13 +89,17 @@ func StartCluster(options Options) (*Cluster, error) {
 func (c *Cluster) AddNode() *sim.Host {
 	index := len(c.World.Hosts())
 	name := fmt.Sprint("n", index+1)
+	labels := map[string]string{"name": name}
+	if index < len(c.labels) {
+		labels = c.labels[index]
+	}
 	host := c.World.AddHost(name, func(env platform.Env) {
 		c.nodes[name] = node.New(env, node.Config{
 			Control: control.Config{JoinAddresses: c.chooseJoinAddresses(name), Node: controlstate.Node{
 				Member:      env.Self,
 				Address:     name,
 				Zone:        fmt.Sprint("z", index%c.zoneCount),
-				Labels:      map[string]string{"name": name},
+				Labels:      labels,
 				CPU:         4,
 				MemoryBytes: 4 << 30,
 				DiskLimit:   2 << 30,

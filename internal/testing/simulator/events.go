@@ -8,7 +8,7 @@ import (
 
 // eventHooks holds the listeners for the log events of all nodes.
 type eventHooks struct {
-	listeners []func(host, message string)
+	listeners []func(host string, record slog.Record)
 	logger    *slog.Logger
 }
 
@@ -24,6 +24,11 @@ func (c *Cluster) installEventHooks(isPrinted bool) {
 // OnEvent adds a listener for the events that nodes log, such as "log fenced", so that a fault can hit a protocol
 // step. The listener runs inside the node: it must stop or start hosts through World.After.
 func (c *Cluster) OnEvent(listener func(host, message string)) {
+	c.OnRecord(func(host string, record slog.Record) { listener(host, record.Message) })
+}
+
+// OnRecord is OnEvent for a listener that needs the attributes of the events.
+func (c *Cluster) OnRecord(listener func(host string, record slog.Record)) {
 	c.events.listeners = append(c.events.listeners, listener)
 }
 
@@ -37,7 +42,7 @@ func (eventHandler) Enabled(context.Context, slog.Level) bool { return true }
 
 func (h eventHandler) Handle(ctx context.Context, record slog.Record) error {
 	for _, listener := range h.hooks.listeners {
-		listener(h.host, record.Message)
+		listener(h.host, record)
 	}
 	return h.Handler.Handle(ctx, record)
 }

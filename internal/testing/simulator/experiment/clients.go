@@ -1,0 +1,166 @@
+package experiment
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/node"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/testing/testbed/workload"
+	"furrow.example/furrow/task"
+)
+
+const (
+	producerWindowBytes = 8 << 20
+	acknowledgeInterval = time.Second
+	consumerName        = "consumer"
+)
+
+// producer is an open-loop Poisson source.
+type producer struct {
+	experiment *Experiment
+	generator  *workload.Generator
+	partitions []*publisher
+	timer      platform.Timer
+}
+
+func (e *Experiment) startProducer(id checker.EndpointID, delay time.Duration) *producer {
+	endpoint, p := e.Plan.Topology.Endpoints[id], &producer{experiment: e, generator: e.Plan.NewGenerator(id)}
+	for _, target := range e.Plan.Topology.ListTasks(endpoint.Pipeline, endpoint.Stage) {
+		partition := &publisher{name: fmt.Sprintf("producer-%d-%d", id, target)}
+		partition.stream = stream{
+			experiment: e, task: e.GetTaskID(target), selectNodes: (*gateway.Gateway).SelectProducerNodes, onActivate: partition.resendMessages,
+		}
+		partition.start(partition.name)
+		p.partitions = append(p.partitions, partition)
+	}
+	p.timer = e.World.After(delay, p.scheduleMessage)
+	return p
+}
+
+// SetLoadFactor multiplies the scenario's input rates by factor, from now on.
+func (e *Experiment) SetLoadFactor(factor float64) {
+	e.loadFactor = factor
+	for index := range e.Plan.Topology.Endpoints {
+		if p := e.producers[checker.EndpointID(index)]; p != nil {
+			p.timer.Stop()
+			p.scheduleMessage()
+		}
+	}
+}
+
+func (p *producer) scheduleMessage() {
+	e := p.experiment
+	if seconds := p.generator.DrawInterval() / e.loadFactor; seconds < (e.scenario.Warmup + e.scenario.Duration).Seconds() {
+		p.timer = e.World.After(time.Duration(seconds*float64(time.Second)), func() {
+			p.publish(p.generator.DrawMessage(e.World.Now()))
+			p.scheduleMessage()
+		})
+	}
+}
+
+func (p *producer) publish(publication workload.Publication) {
+	header{scheduledAt: p.experiment.World.Now(), sender: publication.Record.Message.Sender}.encodeInto(publication.Payload)
+	p.experiment.meter.undeliveredCount++
+	partition := p.partitions[task.SelectPartition(publication.Key, len(p.partitions))]
+	partition.pending = append(partition.pending, gateway.Message{Key: publication.Key, Payload: publication.Payload})
+	partition.sendMessages()
+}
+
+// publisher sends a producer's messages to one task.
+type publisher struct {
+	stream
+	name              string
+	acknowledgedCount int
+	// pending holds the unacknowledged messages. The first sentCount of them, with sentBytes, have been sent.
+	pending              []gateway.Message
+	sentCount, sentBytes int
+}
+
+func (p *publisher) resendMessages() {
+	p.sentCount, p.sentBytes = 0, 0
+	p.sendMessages()
+}
+
+func (p *publisher) sendMessages() {
+	for p.sentCount < len(p.pending) && p.sentBytes < producerWindowBytes {
+		firstIndex, batchBytes := p.sentCount, 0
+		for ; p.sentCount < len(p.pending) && batchBytes < maxBatchBytes; p.sentCount++ {
+			batchBytes += len(p.pending[p.sentCount].Payload)
+		}
+		p.sentBytes += batchBytes
+		batch := slices.Clip(p.pending[firstIndex:p.sentCount])
+		firstSequence, lastSequence := uint64(p.acknowledgedCount+firstIndex+1), p.acknowledgedCount+p.sentCount
+		p.sendRequest(batchBytes, func(target *node.Node) {
+			p.cancels[firstSequence] = target.Gateway.Publish(p.task, p.name, firstSequence, nil, batch, func(_ gateway.ProducerPosition, err error) {
+				delete(p.cancels, firstSequence)
+				p.sendResponse(0, err, func() { p.handleAcknowledgement(lastSequence) })
+			})
+		})
+	}
+}
+
+func (p *publisher) handleAcknowledgement(sequence int) {
+	for ; p.acknowledgedCount < sequence; p.acknowledgedCount++ {
+		p.pending, p.sentCount, p.sentBytes = p.pending[1:], p.sentCount-1, p.sentBytes-len(p.pending[0].Payload)
+	}
+	p.sendMessages()
+}
+
+// consumer reads and acknowledges the results of one task.
+type consumer struct {
+	stream
+	receivedCount, acknowledgedCount uint64
+}
+
+func (e *Experiment) startConsumer(id checker.EndpointID) *consumer {
+	c := &consumer{}
+	c.stream = stream{experiment: e, task: e.GetTaskID(id), selectNodes: (*gateway.Gateway).SelectConsumerNodes, onActivate: c.subscribe}
+	c.start(fmt.Sprint("consumer-", id))
+	c.acknowledgePeriodically()
+	return c
+}
+
+func (c *consumer) subscribe() {
+	afterSequence := c.receivedCount
+	c.acknowledgedCount = 0
+	c.sendRequest(0, func(target *node.Node) {
+		var subscription *gateway.Subscription
+		deliver := func(results []gateway.Result, _ uint64, err error) {
+			if err != nil {
+				c.sendResponse(0, err, nil)
+			}
+			for _, result := range results {
+				c.sendResponse(result.Size(), nil, func() { c.receiveResult(subscription, result) })
+			}
+		}
+		subscription = target.Gateway.Consume(c.task, gateway.OutputResults, consumerName, &afterSequence, deliver)
+		c.cancels[0] = subscription.Close
+	})
+}
+
+func (c *consumer) receiveResult(subscription *gateway.Subscription, result gateway.Result) {
+	if result.Sequence != c.receivedCount+1 { // The link has dropped messages, which would end a real connection.
+		c.active.isClosed = true
+		return
+	}
+	c.receivedCount++
+	c.experiment.meter.observeResult(decodeHeader(result.Payload))
+	// A real stream returns its credit in acknowledgements, which need no message of their own.
+	c.active.node.Env.Clock.AfterFunc(c.experiment.World.Link.Delay, func() { subscription.Release(result.Size()) })
+}
+
+func (c *consumer) acknowledgePeriodically() {
+	c.env.Clock.AfterFunc(acknowledgeInterval, c.acknowledgePeriodically)
+	if sequence := c.receivedCount; sequence > c.acknowledgedCount {
+		c.acknowledgedCount = sequence
+		c.sendRequest(0, func(target *node.Node) {
+			c.cancels[sequence] = target.Gateway.Acknowledge(c.task, gateway.OutputResults, consumerName, sequence, func(error) {
+				delete(c.cancels, sequence)
+			})
+		})
+	}
+}

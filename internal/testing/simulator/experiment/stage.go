@@ -1,0 +1,75 @@
+package experiment
+
+import (
+	"encoding/binary"
+	"io"
+	"time"
+
+	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/testing/testbed/scenario"
+	"furrow.example/furrow/task"
+)
+
+const (
+	stageHandler = "experiment_stage"
+	headerBytes  = 20
+)
+
+// header starts every payload. sender and epoch name the instance that computed it.
+type header struct {
+	scheduledAt time.Duration
+	epoch       uint64
+	sender      checker.EndpointID
+}
+
+func (h header) encodeInto(payload []byte) {
+	binary.BigEndian.PutUint64(payload, uint64(h.scheduledAt))
+	binary.BigEndian.PutUint64(payload[8:], h.epoch)
+	binary.BigEndian.PutUint32(payload[16:], uint32(h.sender))
+}
+
+func decodeHeader(payload []byte) header {
+	return header{
+		scheduledAt: time.Duration(binary.BigEndian.Uint64(payload)),
+		epoch:       binary.BigEndian.Uint64(payload[8:]),
+		sender:      checker.EndpointID(binary.BigEndian.Uint32(payload[16:])),
+	}
+}
+
+// stageTask emits one output for each input, and has a state of the stage's size.
+type stageTask struct {
+	experiment *Experiment
+	id         checker.EndpointID
+	state      []byte
+}
+
+func (e *Experiment) newStageTask(config task.Config) (task.Task, error) {
+	for stageIndex := 0; ; stageIndex++ {
+		if first, _ := e.Plan.FindTask(config.Pipeline, stageIndex, 0); e.Plan.GetStage(first).Name == config.Stage {
+			id, _ := e.Plan.FindTask(config.Pipeline, stageIndex, config.Partition)
+			return &stageTask{experiment: e, id: id, state: make([]byte, max(1, e.Plan.GetStage(id).StateSize))}, nil
+		}
+	}
+}
+
+func (t *stageTask) Process(ctx task.Context, message task.Message) error {
+	e, input, size := t.experiment, decodeHeader(message.Payload), len(message.Payload)
+	e.meter.observeOutput(input)
+	if outputSize := e.Plan.GetStage(t.id).OutputSize; outputSize != (scenario.RandomSize{}) {
+		size = max(headerBytes, int(outputSize.Draw(e.World.Random)))
+	}
+	payload := make([]byte, size)
+	header{scheduledAt: input.scheduledAt, epoch: ctx.Epoch(), sender: t.id}.encodeInto(payload)
+	ctx.Emit(message.Key, payload)
+	return nil
+}
+
+func (t *stageTask) Snapshot(w io.Writer) error {
+	_, err := w.Write(t.state)
+	return err
+}
+
+func (t *stageTask) Restore(r io.Reader) error {
+	_, err := io.ReadFull(r, t.state)
+	return err
+}
