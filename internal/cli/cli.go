@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -12,8 +13,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"furrow.example/furrow/internal/server/daemon"
 	"furrow.example/furrow/task"
 )
+
+// duplicateNodeExitStatus is EX_CONFIG of sysexits.h. The systemd unit does not restart an agent after it.
+const duplicateNodeExitStatus = 78
 
 // Main runs the process's command line, and returns its exit status. Nodes run the given handlers.
 func Main(handlers task.Registry, extraCommands ...*cobra.Command) int {
@@ -25,6 +30,9 @@ func Main(handlers task.Registry, extraCommands ...*cobra.Command) int {
 	root.AddCommand(extraCommands...)
 	if err := root.ExecuteContext(ctx); err != nil {
 		root.PrintErrln("furrow:", err)
+		if errors.Is(err, daemon.ErrDuplicateNode) {
+			return duplicateNodeExitStatus
+		}
 		return 1
 	}
 	return 0

@@ -41,8 +41,8 @@ type fault struct {
 type scenario struct {
 	nodeCount, largeMessagePeriod int
 	faults                        []fault
-	// hasRelays is required by faults that partition the network.
-	hasRelays bool
+	// recreateCluster, if not nil, moves the cluster to the network that the faults need.
+	recreateCluster func(*devCluster)
 }
 
 var defaultFaults = []fault{
@@ -84,8 +84,8 @@ func getSetting(t *testing.T, variable string) int {
 func runTrial(t *testing.T, furrowPath string, selected scenario, seed uint64) {
 	faults := slices.DeleteFunc(slices.Clone(selected.faults), func(f fault) bool { return f.minNodeCount > selected.nodeCount })
 	i := &injector{devCluster: startDevCluster(t, furrowPath, selected.nodeCount), random: rand.New(rand.NewPCG(seed, 0))}
-	if selected.hasRelays {
-		i.recreateBehindRelays()
+	if selected.recreateCluster != nil {
+		selected.recreateCluster(i.devCluster)
 	}
 	options := Options{
 		Config: i.config, MessageRate: 200, LargeMessagePeriod: selected.largeMessagePeriod,
@@ -232,15 +232,19 @@ func (i *injector) killVoterMajority() {
 	require.Equal(i.t, errcode.NoQuorum, errcode.Of(err), "%v", err)
 	i.refused = append(i.refused, Submission{Name: name + "-refused", Error: err.Error(), Code: errcode.NoQuorum})
 
-	connection := i.newClient(i.config)
+	require.Equal(i.t, "1 tile", i.deliverPayload(ctx, i.newClient(i.config), name, "tile"))
+}
+
+// deliverPayload publishes payload to the named pipeline, and returns the payload of its first result.
+func (i *injector) deliverPayload(ctx context.Context, connection *client.Client, name, payload string) string {
 	producer, err := connection.NewProducer(ctx, client.ProducerConfig{Pipeline: name})
 	require.NoError(i.t, err)
-	require.NoError(i.t, producer.Publish(ctx, client.Message{Payload: []byte("tile")}, nil))
+	require.NoError(i.t, producer.Publish(ctx, client.Message{Payload: []byte(payload)}, nil))
 	require.NoError(i.t, producer.Close(ctx))
 	consumer, err := connection.NewConsumer(ctx, client.ConsumerConfig{Pipeline: name, Name: "test"})
 	require.NoError(i.t, err)
 	result, err := consumer.Receive(ctx)
 	require.NoError(i.t, err)
-	require.Equal(i.t, "1 tile", string(result.Payload))
 	require.NoError(i.t, consumer.Close(ctx))
+	return string(result.Payload)
 }

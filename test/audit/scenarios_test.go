@@ -68,7 +68,7 @@ func TestPromisesHoldUnderOperationsAndPartitions(t *testing.T) {
 		faults = append(faults, furtherOperationFaults...)
 	}
 	faults = slices.DeleteFunc(faults, func(f fault) bool { return !strings.Contains(f.name, os.Getenv("FURROW_AUDIT_FAULT")) })
-	runSeeds(t, buildFurrow(t), scenario{nodeCount: 7, faults: faults, hasRelays: true})
+	runSeeds(t, buildFurrow(t), scenario{nodeCount: 7, faults: faults, recreateCluster: (*devCluster).recreateBehindRelays})
 }
 
 // starveNodes lets nodes run for about 7% of the time. Its stalls are both shorter and longer than the failure timeout.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"strconv"
 	"time"
 
 	"furrow.example/furrow/internal/platform/vfs"
@@ -77,47 +76,4 @@ func (c *Config) applyDefaults() error {
 		}
 	}
 	return nil
-}
-
-// deriveAdvertisedAddresses fills in the advertised addresses that are not set, from the addresses of the sockets.
-func (c *Config) deriveAdvertisedAddresses(nodeAddress, apiAddress net.Addr) (err error) {
-	if c.Advertise == "" {
-		if c.Advertise, err = replaceWildcard(nodeAddress, findOnlyInterfaceAddress); err != nil {
-			return err
-		}
-	}
-	if c.AdvertiseAPI == "" {
-		c.AdvertiseAPI, err = replaceWildcard(apiAddress, func() (string, error) {
-			host, _, err := net.SplitHostPort(c.Advertise)
-			return host, err
-		})
-	}
-	return err
-}
-
-func replaceWildcard(bound net.Addr, getHost func() (string, error)) (string, error) {
-	address, err := net.ResolveUDPAddr("udp", bound.String())
-	if err != nil || !address.IP.IsUnspecified() {
-		return bound.String(), err
-	}
-	host, err := getHost()
-	return net.JoinHostPort(host, strconv.Itoa(address.Port)), err
-}
-
-// findOnlyInterfaceAddress refuses to choose among several networks, because only one of them may be the mesh.
-func findOnlyInterfaceAddress() (string, error) {
-	addresses, err := net.InterfaceAddrs()
-	if err != nil {
-		return "", err
-	}
-	var candidates []string
-	for _, address := range addresses {
-		if network, ok := address.(*net.IPNet); ok && network.IP.IsGlobalUnicast() && network.IP.To4() != nil {
-			candidates = append(candidates, network.IP.String())
-		}
-	}
-	if len(candidates) != 1 {
-		return "", fmt.Errorf("set --advertise to the HOST:PORT at which other nodes reach this one; its IPv4 addresses are %v", candidates)
-	}
-	return candidates[0], nil
 }

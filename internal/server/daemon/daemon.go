@@ -87,6 +87,11 @@ func runIncarnation(ctx context.Context, config Config) (err error) {
 	config.Logger.Info("node started", "member", d.Node.Env.Self.String(), "address", d.config.Advertise, "api", d.config.AdvertiseAPI)
 
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(d.watchForDuplicate(ctx))
+	group.Go(func() error {
+		d.followAddresses(ctx)
+		return nil
+	})
 	group.Go(func() error { return d.Store.Run(ctx) })
 	group.Go(func() error {
 		return wal.RunUntilDamaged(func() error {

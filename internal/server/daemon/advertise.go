@@ -1,0 +1,135 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"furrow.example/furrow/internal/network/udpbatch"
+)
+
+const addressPollInterval = time.Second
+
+// deriveAdvertisedAddresses fills in the advertised addresses that are not set, from the addresses of the sockets.
+func (c *Config) deriveAdvertisedAddresses(nodeAddress, apiAddress net.Addr) (err error) {
+	if c.Advertise == "" {
+		if c.Advertise, err = replaceWildcard(nodeAddress, findOnlyInterfaceAddress); err != nil {
+			return err
+		}
+	}
+	if c.AdvertiseAPI == "" {
+		c.AdvertiseAPI, err = replaceWildcard(apiAddress, func() (string, error) {
+			host, _, err := net.SplitHostPort(c.Advertise)
+			return host, err
+		})
+	}
+	return err
+}
+
+func replaceWildcard(bound net.Addr, getHost func() (string, error)) (string, error) {
+	address, err := net.ResolveUDPAddr("udp", bound.String())
+	if err != nil || !address.IP.IsUnspecified() {
+		return bound.String(), err
+	}
+	host, err := getHost()
+	return net.JoinHostPort(host, strconv.Itoa(address.Port)), err
+}
+
+// findOnlyInterfaceAddress refuses to choose among several networks, because only one of them may be the mesh.
+func findOnlyInterfaceAddress() (string, error) {
+	assigned, err := listInterfaceAddresses()
+	if err != nil {
+		return "", err
+	}
+	var candidates []string
+	for _, address := range assigned {
+		if address.ip.Is4() {
+			candidates = append(candidates, address.ip.String())
+		}
+	}
+	if len(candidates) != 1 {
+		return "", fmt.Errorf("set --advertise to the HOST:PORT at which other nodes reach this one; its IPv4 addresses are %v", candidates)
+	}
+	return candidates[0], nil
+}
+
+// followAddresses advertises the addresses that replace the initial ones, as after a new DHCP lease, until ctx ends.
+func (d *Daemon) followAddresses(ctx context.Context) {
+	node := newAddressTracker(d.config.Advertise, d.sockets.node.LocalAddr())
+	api := newAddressTracker(d.config.AdvertiseAPI, d.sockets.apiUDP.LocalAddr())
+	for node.canChange || api.canChange {
+		if assigned, err := listInterfaceAddresses(); err != nil {
+			d.config.Logger.Debug("cannot list the network interfaces", "error", err)
+		} else if hasNodeChanged, hasAPIChanged := node.update(assigned), api.update(assigned); hasNodeChanged || hasAPIChanged {
+			address, apiAddress := node.address, api.address
+			d.config.Logger.Info("address changed", "address", address, "api", apiAddress)
+			d.Loop.Post(func() { d.Node.Control.SetAddresses(address, apiAddress) })
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(addressPollInterval):
+		}
+	}
+}
+
+// interfaceAddress is a global unicast address of this machine.
+type interfaceAddress struct {
+	interfaceName string
+	ip            netip.Addr
+}
+
+func listInterfaceAddresses() (assigned []interfaceAddress, err error) {
+	interfaces, err := net.Interfaces()
+	if err != nil {
+		return nil, err
+	}
+	for _, device := range interfaces {
+		addresses, err := device.Addrs()
+		if err != nil {
+			return nil, err
+		}
+		for _, address := range addresses {
+			if prefix, err := netip.ParsePrefix(address.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
+				assigned = append(assigned, interfaceAddress{device.Name, prefix.Addr()})
+			}
+		}
+	}
+	return assigned, nil
+}
+
+// addressTracker keeps an advertised address on the interface that had it. A host name, an address of another machine
+// such as a NAT router, and the address of a socket that is bound to one IP address never change.
+type addressTracker struct {
+	address       string
+	interfaceName string
+	canChange     bool
+}
+
+func newAddressTracker(advertised string, bound net.Addr) *addressTracker {
+	_, err := netip.ParseAddrPort(advertised)
+	return &addressTracker{address: advertised, canChange: err == nil && udpbatch.ConvertAddress(bound).Addr().IsUnspecified()}
+}
+
+// update replaces an address that is no longer assigned by one of the same interface and IP version, if there is one.
+func (t *addressTracker) update(assigned []interfaceAddress) (hasChanged bool) {
+	if !t.canChange {
+		return false
+	}
+	current := netip.MustParseAddrPort(t.address)
+	if index := slices.IndexFunc(assigned, func(a interfaceAddress) bool { return a.ip == current.Addr() }); index >= 0 {
+		t.interfaceName = assigned[index].interfaceName
+		return false
+	}
+	for _, candidate := range assigned {
+		if candidate.interfaceName == t.interfaceName && candidate.ip.Is4() == current.Addr().Is4() {
+			t.address = netip.AddrPortFrom(candidate.ip, current.Port()).String()
+			return true
+		}
+	}
+	return false
+}
