@@ -38,7 +38,8 @@ func newBootstrapCommand(connector *connector) *cobra.Command {
 		Use:   "bootstrap",
 		Short: "Found the cluster, once",
 		Long: "Found the cluster on the node at --address, or at the first configured address. This needs " + devcluster.AuthorityFile + ".\n\n" +
-			"Run it once in a cluster's life. The other nodes join through their --join addresses.",
+			"Run it once in a cluster's life. The other nodes join through their --join addresses.\n" +
+			"A founder that restarts before the cluster has three nodes may need it again; `furrow cluster status` then says so.",
 		Args: requireArguments(0),
 		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
 			authority, err := pki.LoadAuthority(filepath.Join(cmp.Or(directory, filepath.Dir(connector.getConfigPath())), devcluster.AuthorityFile))
@@ -59,6 +60,9 @@ func printClusterStatus(command *cobra.Command, status *furrowv1.ClusterStatus) 
 		command.Println("              This node is not a member yet, so what follows may be stale.")
 	}
 	command.Printf("Quorum:       %s\n", formatBool(status.GetHasQuorum()))
+	if reason := status.GetNoQuorumReason(); reason != "" {
+		command.Printf("              %s\n", reason)
+	}
 	command.Printf("Voters:       %s (target %d)\n", formatNames(status.GetVoters()), status.GetTargetVoterCount())
 	if absent := status.GetAbsentVoters(); len(absent) > 0 {
 		command.Printf("              absent: %s\n", formatNames(absent))

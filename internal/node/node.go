@@ -5,7 +5,6 @@ import (
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/detector"
-	"furrow.example/furrow/internal/node/controlplane/diskmark"
 	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/node/controlplane/scheduler"
 	"furrow.example/furrow/internal/node/dataplane/artifact"
@@ -48,7 +47,7 @@ func New(env platform.Env, config Config) *Node {
 	// The parts that choose among many peers must see links as they are. The others need particular nodes.
 	relayedEnv := env
 	relayedEnv.Network = n.Control.RelayedNetwork()
-	n.Logs = replog.New(relayedEnv, n.Control, n.Detector, n.Placement, diskmark.New(relayedEnv, n.Control.State()))
+	n.Logs = replog.New(relayedEnv, n.Control, n.Detector, n.Placement, n.Control.DiskMarks())
 	n.Artifacts = artifact.New(relayedEnv, n.Control)
 	n.Runner = runner.New(relayedEnv, n.Control, n.Detector, n.Logs, config.Launcher)
 	n.Gateway = gateway.New(relayedEnv, n.Control, n.Detector, n.Logs)

@@ -122,8 +122,8 @@ var catalog = []defect{
 	{
 		name:     "P6 count a rolled-back voter like any other",
 		file:     "internal/node/controlplane/epaxos/quorum.go",
-		original: "(voters.all|q.wiped).count() >= q.enlarged",
-		mutated:  "(voters.all|q.wiped).count() >= q.majority",
+		original: "(voters.all|q.wiped|q.absent).count() >= q.enlarged",
+		mutated:  "(voters.all|q.wiped|q.absent).count() >= q.majority",
 		check:    check{"internal/node/controlplane/epaxos", "TestFaultCase02RestartedVoterCompletesNoMajority", "Error"},
 	},
 	{
@@ -132,6 +132,27 @@ var catalog = []defect{
 		original: "max(majority, maxRollbacks+1)",
 		mutated:  "majority",
 		check:    check{"internal/node/controlplane/epaxos", "TestThreeVotersSurviveTwoLosses", "is committed as both"},
+	},
+	{
+		name:     "P6 let a restarted founder vote alone",
+		file:     "internal/node/controlplane/control/service.go",
+		original: "return !a.founder.isSuspended(epoch)",
+		mutated:  "return true",
+		check:    check{"internal/testing/simulator", randomTrials, "P6: .* is cut off with the rolled-back founder"},
+	},
+	{
+		name:     "P6 resume without absent voters whatever the disk marks say",
+		file:     "internal/node/controlplane/epaxos/absence.go",
+		original: "verdict == diskmark.Unknown && unrestartedCount == 0",
+		mutated:  "unrestartedCount == 0",
+		check:    check{"internal/testing/simulator", "TestTwoRolledBackVotersWaitForTheAbsentIntactOne", "P6: rolled-back voters"},
+	},
+	{
+		name:     "P5 wait for absent voters after a shutdown",
+		file:     "internal/node/controlplane/epaxos/restart.go",
+		original: "s.group.absence.start()",
+		mutated:  "",
+		check:    check{"internal/testing/simulator", randomTrials, "did not resume without"},
 	},
 	{
 		name:     "EPaxos with one ballot variable",

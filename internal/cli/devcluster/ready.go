@@ -18,8 +18,9 @@ const (
 )
 
 // bootstrapOnce founds the cluster, unless an earlier run did: the first node's disk may have been wiped since.
+// A single node has no join address to confirm its disk, and so needs the request after each restart.
 func (c *Cluster) bootstrapOnce(ctx context.Context) error {
-	if c.layout.IsBootstrapped {
+	if c.layout.IsBootstrapped && len(c.processes) > 1 {
 		return nil
 	}
 	founder := c.processes[0]

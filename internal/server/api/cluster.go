@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -91,6 +92,9 @@ func (s *server) addDiskUsage(ctx context.Context, nodes []*furrowv1.Node) error
 	reports, err := s.collectReports(ctx, liveNames, &querypb.Request{})
 	for _, node := range nodes {
 		overview.ApplyUsage(node, reports[node.GetName()])
+		if node.GetIsVoter() && !node.GetHasUsage() && slices.Contains(liveNames, node.GetName()) {
+			node.Status = "silent"
+		}
 	}
 	return err
 }

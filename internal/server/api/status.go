@@ -8,11 +8,12 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
-	"furrow.example/furrow/internal/node/controlplane/scheduler"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query"
@@ -50,9 +51,10 @@ func (s *server) GetClusterStatus(
 		return nil, err
 	}
 	var group errgroup.Group
+	var quorum *furrowv1.ClusterStatus
 	group.Go(func() (err error) {
-		status.HasQuorum, err = awaitResult(ctx, s, func(done func(bool, error)) func() {
-			s.node.Control.CheckQuorum(func(hasQuorum bool) { done(hasQuorum, nil) })
+		quorum, err = awaitResult(ctx, s, func(done func(*furrowv1.ClusterStatus, error)) func() {
+			s.node.Control.InspectQuorum(func(result control.QuorumStatus) { done(summarizeQuorum(s.node.Control.State(), result), nil) })
 			return nil
 		})
 		return err
@@ -65,7 +67,9 @@ func (s *server) GetClusterStatus(
 			})
 		}
 	}
-	return buildResponse(status, group.Wait())
+	err := group.Wait()
+	proto.Merge(status, quorum)
+	return buildResponse(status, err)
 }
 
 // GetOverview also answers on a node that is not a member.
@@ -86,22 +90,11 @@ func (s *server) summarizeCluster() *furrowv1.ClusterStatus {
 	status := &furrowv1.ClusterStatus{
 		Node:          s.node.Env.Self.Name,
 		IsMember:      s.node.Control.IsMember(),
-		NodeCount:     uint32(len(state.Nodes())),
 		PipelineCount: uint32(len(state.Pipelines())),
 	}
 	for _, node := range state.Nodes() {
-		if node.Status != controlstate.NodeDown {
-			status.LiveNodeCount++
-		}
 		if node.Status == controlstate.NodeDraining {
 			status.DrainingNodes = append(status.DrainingNodes, node.Member.Name)
-		}
-	}
-	status.TargetVoterCount = uint32(scheduler.CountVoters(int(status.GetLiveNodeCount()) - len(status.GetDrainingNodes())))
-	for _, voter := range slices.SortedFunc(slices.Values(state.Voters()), ident.Member.Compare) {
-		status.Voters = append(status.Voters, voter.Name)
-		if !state.IsLive(voter) {
-			status.AbsentVoters = append(status.AbsentVoters, voter.Name)
 		}
 	}
 	for _, pipeline := range state.Pipelines() {

@@ -59,6 +59,8 @@ type Cluster struct {
 	events    *eventHooks
 	// incarnations holds every node that has run.
 	incarnations []*node.Node
+	// bootstrapImage is the founder's disk directly after the bootstrap.
+	bootstrapImage sim.DiskImage
 }
 
 // StartCluster bootstraps a cluster and waits until it is healthy. If the environment variable
@@ -79,6 +81,7 @@ func StartCluster(options Options) (*Cluster, error) {
 	if err := c.Await(func(done func(error)) { founder.Control.Bootstrap(done) }); err != nil {
 		return nil, fmt.Errorf("bootstrap: %w", err)
 	}
+	c.bootstrapImage = c.World.Hosts()[0].CopyDisk()
 	for range options.NodeCount - 1 {
 		c.AddNode()
 	}

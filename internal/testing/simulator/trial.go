@@ -103,6 +103,9 @@ func (t *trial) run(seed uint64) (err error) {
 	if random.IntN(8) == 0 {
 		return t.runExcessiveRound()
 	}
+	if random.IntN(3) == 0 {
+		return t.runOutageRound()
+	}
 	return nil
 }
 
@@ -113,6 +116,11 @@ func (t *trial) runRound() error {
 	duration, voterCount := world.DrawDuration(maxRoundDuration), len(t.cluster.DrawActiveNode().Control.State().Voters())
 	t.faults.runRound(duration, drawFaultBudget(world, voterCount))
 	t.stallConsumers(false)
+	return t.checkRecovery(voterCount)
+}
+
+// checkRecovery ends a round that began with voterCount voters.
+func (t *trial) checkRecovery(voterCount int) error {
 	checkRecovered := func() error {
 		return cmp.Or(t.undoOperatorActions(), t.checkDelivered(), t.checkTimersExpired(), t.cluster.checkHealth())
 	}

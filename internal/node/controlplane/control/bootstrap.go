@@ -14,6 +14,9 @@ const surveyTimeout = 3 * time.Second
 // Bootstrap founds a cluster whose only member and voter is this node. A wiped node must never found a second
 // cluster, so every join address has to confirm that it knows none. The errors are ALREADY_EXISTS, UNAVAILABLE for a
 // silent join address, and CONFLICT for a concurrent Bootstrap on another node.
+//
+// On a restarted founder that waits for a confirmation (see founderCheck), Bootstrap is that confirmation, and keeps the
+// stored cluster. The join addresses must then know no later configuration.
 func (s *Service) Bootstrap(done func(error)) {
 	if err := s.checkOwnBootstrap(); err != nil {
 		s.env.Clock.AfterFunc(0, func() { done(err) })
@@ -30,6 +33,11 @@ func (s *Service) Bootstrap(done func(error)) {
 				done(err)
 				return
 			}
+			if s.founder.isWaiting() {
+				s.founder.isConfirmed = true
+				done(nil)
+				return
+			}
 			s.view.Fork(func(state *controlstate.State) { state.Bootstrap(max(1, s.env.Random.Uint64()), s.joiner.node) })
 			s.announceChange()
 			// The join peers must learn of the cluster before their permissions expire.
@@ -40,7 +48,7 @@ func (s *Service) Bootstrap(done func(error)) {
 }
 
 func (s *Service) checkOwnBootstrap() error {
-	return s.checkBootstrapReply(surveyReply{s.env.Self, s.view.Position(), s.prober.reserveFounder(s.env.Self.Name)})
+	return s.checkBootstrapReply(surveyReply{member: s.env.Self, position: s.view.Position(), founder: s.prober.reserveFounder(s.env.Self.Name)})
 }
 
 func (s *Service) checkJoinPeers(replies map[string]surveyReply) error {
@@ -61,7 +69,7 @@ func (s *Service) checkJoinPeers(replies map[string]surveyReply) error {
 
 func (s *Service) checkBootstrapReply(reply surveyReply) error {
 	switch {
-	case reply.position.Epoch() != 0:
+	case reply.position.Epoch() > s.state.ConfigEpoch() || s.view.HasCluster() && !s.founder.isWaiting():
 		return errcode.New(errcode.AlreadyExists, "bootstrap: node %q already belongs to a cluster", reply.member.Name)
 	case reply.founder != s.env.Self.Name:
 		return errcode.New(errcode.Conflict, "bootstrap: node %q is founding a cluster", reply.founder)

@@ -68,10 +68,15 @@ func TestFaultCase06PowerLossDuringSubmission(t *testing.T) {
 }
 
 func TestFaultCase06PowerLossDuringBootstrap(t *testing.T) {
+	t.Run("with join addresses", func(t *testing.T) { checkPowerLossDuringBootstrap(t, "n0", "n1", "n2") })
+	t.Run("without", func(t *testing.T) { checkPowerLossDuringBootstrap(t, "n0") })
+}
+
+func checkPowerLossDuringBootstrap(t *testing.T, joinAddresses ...string) {
 	for seed := range uint64(60) {
 		c := newTestCluster(t, seed)
 		for _, name := range nameNodes(0, 3) {
-			c.addNode(name, "n0")
+			c.addNode(name, joinAddresses...)
 		}
 		c.Host("n0").SyncDelay = 200 * time.Millisecond
 		c.startBootstrap("n0")
@@ -79,7 +84,8 @@ func TestFaultCase06PowerLossDuringBootstrap(t *testing.T) {
 		c.crashNodes("n0")
 		c.startNodes("n0")
 		c.RunFor(5 * time.Second)
-		if !c.services["n0"].view.HasCluster() {
+		// A founder with nobody to ask cannot tell this from a rollback, and needs the command again.
+		if !c.services["n0"].view.HasCluster() || len(joinAddresses) == 1 {
 			require.NoError(t, c.bootstrap("n0"))
 		}
 		c.waitForConvergence()

@@ -36,19 +36,24 @@ type surveyReply struct {
 	member ident.Member
 	// position is durable on member.
 	position view.Position
-	founder  string
+	// founder and joinAddresses answer a bootstrap probe.
+	founder       string
+	joinAddresses []string
 }
 
 // prober runs surveys and answers those of other nodes.
 type prober struct {
 	local
-	surveys map[uint64]*survey
+	addresses *addressBook
+	surveys   map[uint64]*survey
 	// founder is the only node that this one permits to bootstrap until founderDeadline.
 	founder         string
 	founderDeadline time.Duration
 }
 
-func newProber(shared local) *prober { return &prober{local: shared, surveys: map[uint64]*survey{}} }
+func newProber(shared local, addresses *addressBook) *prober {
+	return &prober{local: shared, addresses: addresses, surveys: map[uint64]*survey{}}
+}
 
 func (p *prober) start(s *survey) {
 	s.targets = slices.Compact(slices.Sorted(slices.Values(s.targets)))
@@ -82,7 +87,7 @@ func (p *prober) handleProbe(from string, probe *controlpb.Probe) {
 	}
 	reply := &controlpb.ProbeReply{Id: probe.GetId(), Target: probe.GetTarget(), Position: p.view.Position().Encode()}
 	if probe.GetIsBootstrap() {
-		reply.Founder = p.reserveFounder(from)
+		reply.Founder, reply.JoinAddresses = p.reserveFounder(from), p.addresses.joinAddresses
 	}
 	p.env.Store.Sync(func() {
 		p.sendUrgent(from, &controlpb.Envelope{Body: &controlpb.Envelope_ProbeReply{ProbeReply: reply}})
@@ -94,7 +99,7 @@ func (p *prober) handleProbeReply(from ident.Member, reply *controlpb.ProbeReply
 	if s == nil || !slices.Contains(s.targets, reply.GetTarget()) {
 		return
 	}
-	s.replies[reply.GetTarget()] = surveyReply{from, view.DecodePosition(reply.GetPosition()), reply.GetFounder()}
+	s.replies[reply.GetTarget()] = surveyReply{from, view.DecodePosition(reply.GetPosition()), reply.GetFounder(), reply.GetJoinAddresses()}
 	if len(s.replies) >= s.requiredCount {
 		s.alarm.Reset(0)
 	}

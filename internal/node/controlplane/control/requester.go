@@ -93,8 +93,7 @@ func (r *requester) admitRequest(c *call, checkTimeout time.Duration) {
 	case r.byteCount > maxQueueBytes:
 		r.refuseRequest(c, errcode.New(errcode.Backpressure, "node %q has more than %d bytes of pending requests", r.env.Self.Name, maxQueueBytes))
 	case !r.view.HasCluster():
-		r.refuseRequest(c, errcode.New(errcode.NoQuorum,
-			"node %q knows no cluster: check its join addresses, or bootstrap a new cluster", r.env.Self.Name))
+		r.refuseRequest(c, errcode.New(errcode.NoQuorum, "%s", r.explainMissingCluster()))
 	case c.IsSubmission:
 		nodeCount := max(len(r.listMembers(requiredCopyCount)), len(r.group.Config().Voters))
 		r.group.CountResponders(min(nodeCount, requiredCopyCount), checkTimeout, func(responderCount int, hasQuorum bool) {
@@ -112,7 +111,7 @@ func (r *requester) admitSubmission(c *call, responderCount int, hasQuorum bool,
 	case r.state.HasExecuted(c.ID):
 		r.completeRequest(c)
 	case !hasQuorum:
-		r.refuseRequest(c, errcode.New(errcode.NoQuorum, "no majority of the voters %v answered within %s",
+		r.refuseRequest(c, errcode.New(errcode.NoQuorum, "no quorum of the voters %v answered within %s; see `furrow cluster status`",
 			listNames(r.state.Voters()), checkTimeout))
 	case responderCount < requiredCopyCount:
 		r.refuseRequest(c, r.newMissingVotersError(responderCount))

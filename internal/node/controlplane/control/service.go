@@ -9,6 +9,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/control/view"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/diskmark"
 	"furrow.example/furrow/internal/node/controlplane/epaxos"
 	"furrow.example/furrow/internal/node/messaging/relay"
 	"furrow.example/furrow/internal/platform"
@@ -42,8 +43,10 @@ type Service struct {
 	pusher    *pusher
 	prober    *prober
 	joiner    *joiner
+	founder   *founderCheck
 
 	relayedNetwork *relay.Network
+	diskMarks      *diskmark.Service
 
 	watchers []func(controlstate.Change)
 	// isStarted is false within New, so that changes accumulate until the watchers are registered.
@@ -61,14 +64,16 @@ func New(env platform.Env, config Config) *Service {
 	s.relayedNetwork = relay.NewNetwork(env, s.state)
 	consensusEnv := env
 	consensusEnv.Network = s.relayedNetwork
-	s.group = epaxos.NewGroup(consensusEnv, application{s})
+	s.diskMarks = diskmark.New(consensusEnv, s.state)
+	s.group = epaxos.NewGroup(consensusEnv, application{s}, s.diskMarks)
 	s.addresses = newAddressBook(s.local, config)
 	s.fetcher = newFetcher(s.local)
 	s.publisher = newPublisher(s.local)
 	s.uplink = newUplink(s.local, s.addresses, s.fetcher, s.publisher)
 	s.pusher = newPusher(s.local)
 	s.batcher = newBatcher(s.local, s.group, s.pusher)
-	s.prober = newProber(s.local)
+	s.prober = newProber(s.local, s.addresses)
+	s.founder = &founderCheck{local: s.local, addresses: s.addresses, prober: s.prober}
 	s.requester = newRequester(s.local, s.group, s.batcher, s.prober)
 	s.joiner = newJoiner(s.local, config.Node, s.requester)
 	platform.HandleMessages(env, platform.ServiceControl, s.handleEnvelope)
@@ -86,6 +91,9 @@ func (s *Service) State() *controlstate.State { return s.state }
 
 // RelayedNetwork returns the node's network with routes through the members of the view.
 func (s *Service) RelayedNetwork() *relay.Network { return s.relayedNetwork }
+
+// DiskMarks returns the node's detector of rolled-back disks.
+func (s *Service) DiskMarks() *diskmark.Service { return s.diskMarks }
 
 // Watch adds a listener that runs after each change of the view, before any other event.
 func (s *Service) Watch(watcher func(controlstate.Change)) { s.watchers = append(s.watchers, watcher) }
@@ -113,12 +121,6 @@ func (s *Service) Propose(requestID uint64, operations []controlstate.Operation,
 func (s *Service) Submit(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error)) {
 	request := controlstate.Request{ID: requestID, IsSubmission: true, Operations: slices.Clone(operations)}
 	s.requester.startRequest(request, timeout, done)
-}
-
-// Reconfigure proposes to replace the voters of the current configuration. It has no effect on a non-voter, or if
-// another Reconfigure precedes it; the caller watches Change.Voters and decides again.
-func (s *Service) Reconfigure(voters []ident.Member) {
-	s.batcher.reconfigureVoters(slices.Clone(voters))
 }
 
 // CheckQuorum reports whether a quorum of voters answers within two seconds.
@@ -184,6 +186,7 @@ func (s *Service) announceChange() {
 		s.env.Logger.Info("voters changed", "voters", listNames(s.state.Voters()), "config_epoch", s.state.ConfigEpoch())
 		s.group.Adopt(epaxos.Config{Epoch: s.state.ConfigEpoch(), Voters: s.state.Voters()})
 		s.requester.redirectCalls()
+		s.founder.start()
 	}
 	if !change.IsEmpty() {
 		s.joiner.reconcileMembership()
@@ -224,3 +227,5 @@ func (a application) Restore(config epaxos.Config, snapshot []byte) error {
 
 // Abandon leaves the retry to the requesters, which resend until they see the outcome.
 func (a application) Abandon(command epaxos.Command) { a.batcher.finishCommand(command) }
+
+func (a application) CanResume(epoch uint64) bool { return !a.founder.isSuspended(epoch) }

@@ -1,6 +1,12 @@
 package epaxos
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/diskmark"
+)
 
 const (
 	absenceProbeTimeout = time.Second
@@ -8,52 +14,87 @@ const (
 	absenceProbeCount = 7
 )
 
-// absenceCheck lets two of three voters continue without the third, which they could otherwise never replace.
+// absenceCheck lets a majority that is no quorum continue without the other voters, which it could otherwise never
+// replace.
 //
-// A voter that has been silent for absenceProbeCount probes is one of the maxRollbacks losses, so one of the other two
-// keeps its state. Each of those probes needs the replies of both: a voter that is itself isolated proves nothing.
-// The first message of the third voter ends the exception. Quorums are majorities even after a wrong verdict.
+// A voter that has been silent for absenceProbeCount probes is one of the maxRollbacks losses, so fewer of the responders
+// can have lost state. Each of those probes needs the replies of the same majority: a voter that is itself isolated
+// proves nothing. There are two exceptions to the quorum sizes:
+//
+//   - Two of three unrestarted voters are a regular quorum.
+//   - Absent voters complete an enlarged quorum as wiped ones do, if disk marks leave a regular quorum of intact
+//     responders. Only as many are counted as are missing, so every decision needs every responder.
+//
+// The first message of another voter or incarnation ends the exception. Quorums are majorities even after a wrong verdict.
 type absenceCheck struct {
 	group   *Group
 	replica *replica
 
-	isProbing bool
+	isProbing         bool
+	hasRestartedVoter bool
 	// responders are the only voters that have answered the last probeCount probes.
-	responders voterSet
+	responders []ident.Member
 	probeCount int
 }
 
-// start is called while instances stay uncommitted.
+// start is called while instances stay uncommitted, or a restarted voter finds no quorum.
 func (c *absenceCheck) start() {
-	if q := c.replica.quorums; q.regular > q.majority && !c.isProbing {
+	if q := c.replica.quorums; (q.regular > q.majority || c.hasRestartedVoter) && !c.isProbing {
 		c.isProbing = true
 		c.group.probeAllVoters(c.replica.config, absenceProbeTimeout, c.handleProbeResult)
 	}
 }
 
 func (c *absenceCheck) handleProbeResult(result *probeResult) {
-	r, responders := c.replica, result.responders.all
+	r, q := c.replica, &c.replica.quorums
 	c.isProbing = false
-	if responders != c.responders {
-		c.responders, c.probeCount = responders, 0
+	if responders := result.listResponders(); !slices.Equal(responders, c.responders) {
+		c.responders, c.probeCount, q.absent = responders, 0, 0
 	}
-	if r.isClosed || responders.count() != r.quorums.majority {
+	if r.isClosed || len(c.responders) < q.majority || q.isQuorum(result.responders) {
 		return
 	}
-	if c.probeCount++; c.probeCount < absenceProbeCount {
+	intactCount := c.countIntactResponders(result) // The observers are queried during all probes.
+	c.probeCount = min(c.probeCount+1, absenceProbeCount)
+	switch hasWaited := c.probeCount == absenceProbeCount; {
+	case hasWaited && result.responders.unrestarted.count() >= q.majority:
+		q.regular = q.majority
+	case hasWaited && intactCount >= max(q.majority, maxRollbacks+1):
+		q.completeWithAbsentVoters(result.responders.all)
+	default:
 		c.start()
 		return
 	}
-	r.env.Logger.Warn("voting without an absent voter", "epoch", r.config.Epoch)
-	r.quorums.regular = r.quorums.majority
+	r.env.Logger.Warn("voting without an absent voter", "epoch", r.config.Epoch, "responders", c.responders)
+	r.counters.AbsenceExceptions++
 	r.restartAttempts()
+}
+
+// countIntactResponders returns how many responders may be relied on to have all their votes.
+//
+// If all have restarted, the observers of their disks may be as absent as the other voters, and it must suffice that no
+// reachable one knows of a rollback. But an unrestarted responder may be on the minority side of a partition, which one
+// rolled-back voter must not turn into a majority. Then a majority of its observers has to confirm each restarted disk.
+func (c *absenceCheck) countIntactResponders(result *probeResult) int {
+	unrestartedCount := result.responders.unrestarted.count()
+	count := unrestartedCount
+	for index, earlier := range c.replica.config.Voters {
+		if reply, hasReplied := result.replies[index]; hasReplied && reply.member != earlier {
+			verdict := c.group.marks.VerifyDisk(earlier, reply.member)
+			if verdict == diskmark.Intact || verdict == diskmark.Unknown && unrestartedCount == 0 {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 // noteMessage also takes the probe replies that a slow disk has delayed beyond absenceProbeTimeout. Other messages do
 // not interrupt the probes, because a voter that sends but does not receive never votes.
-func (c *absenceCheck) noteMessage(from voter, isProbeReply bool) {
-	if !c.responders.contains(from.index) && (isProbeReply || c.probeCount == absenceProbeCount) {
-		c.probeCount = 0
-		c.replica.quorums.regular = newQuorums(len(c.replica.config.Voters)).regular
+func (c *absenceCheck) noteMessage(sender ident.Member, isRestarted, isProbeReply bool) {
+	c.hasRestartedVoter = c.hasRestartedVoter || isRestarted
+	if !slices.Contains(c.responders, sender) && (isProbeReply || c.probeCount == absenceProbeCount) {
+		q := &c.replica.quorums
+		c.probeCount, q.regular, q.absent = 0, newQuorums(len(c.replica.config.Voters)).regular, 0
 	}
 }

@@ -43,6 +43,7 @@ func (r *replica) castVote(from voter, target *instance, request *epaxospb.Insta
 		reply = r.validateValue(target, proposed.dependencies)
 	}
 	r.monitor.postponeRecovery(target)
+	r.owner.noteVote()
 	r.env.Store.Sync(func() {
 		if !r.isClosed {
 			r.sendMessage(from.index, reply)

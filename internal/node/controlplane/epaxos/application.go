@@ -1,5 +1,10 @@
 package epaxos
 
+import (
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/diskmark"
+)
+
 // Application is the replicated state machine.
 //
 // It may also learn executed commands and snapshots from elsewhere, and so be ahead of its Group. It therefore keeps
@@ -22,4 +27,14 @@ type Application interface {
 	// Abandon returns a command that Propose accepted and that the Group no longer resubmits, because this node has
 	// stopped voting or has skipped the end of an epoch. The command may or may not have been executed.
 	Abandon(command Command)
+	// CanResume reports whether this node may act as a restarted voter of epoch. Until then it answers no probe, and
+	// so neither votes nor counts as available. A configuration of fewer than three voters has no other defense
+	// against a rolled-back disk.
+	CanResume(epoch uint64) bool
+}
+
+// DiskMarks detects rolled-back disks. diskmark.Service implements it.
+type DiskMarks interface {
+	NoteWrite()
+	VerifyDisk(earlier, current ident.Member) diskmark.Verdict
 }

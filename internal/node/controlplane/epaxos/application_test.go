@@ -145,3 +145,5 @@ func (n *testNode) learnFrom(parent *testNode) {
 		n.Execute(parent.state.Config.Epoch, applied.ID, applied.Command)
 	}
 }
+
+func (*testNode) CanResume(uint64) bool { return true }

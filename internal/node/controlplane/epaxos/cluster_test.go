@@ -22,10 +22,11 @@ const (
 
 // cluster is a set of simulated nodes, addressed by index. It checks the safety properties in every test.
 type cluster struct {
-	t       testing.TB
-	world   *sim.World
-	history *history
-	hosts   []*sim.Host
+	t        testing.TB
+	world    *sim.World
+	history  *history
+	observer *markObserver
+	hosts    []*sim.Host
 	// nodes holds the latest incarnation on each host.
 	nodes                []*testNode
 	incarnations         []*testNode
@@ -36,14 +37,14 @@ type cluster struct {
 
 // newCluster starts nodeCount nodes, of which the first voterCount are the voters of epoch 1.
 func newCluster(t testing.TB, seed uint64, voterCount, nodeCount int) *cluster {
-	c := &cluster{t: t, world: sim.NewWorld(seed), nodes: make([]*testNode, nodeCount)}
+	c := &cluster{t: t, world: sim.NewWorld(seed), observer: newMarkObserver(), nodes: make([]*testNode, nodeCount)}
 	c.history = newHistory(t, c.world)
 	for index := range nodeCount {
 		c.hosts = append(c.hosts, c.world.AddHost(fmt.Sprintf("n%d", index), func(env platform.Env) {
 			env.Store = observedStore{env.Store, c.history}
 			node := &testNode{cluster: c, pending: map[uint64]bool{}}
 			c.nodes[index], c.incarnations = node, append(c.incarnations, node)
-			node.group = NewGroup(env, node)
+			node.group = NewGroup(env, node, c.observer.startIncarnation(env))
 			node.group.Start()
 		}))
 		c.hosts[index].Start()

@@ -26,6 +26,8 @@ type Counters struct {
 	SnapshotDownloads uint64
 	// RestartActivations counts the configurations in which this node has voted as a restarted voter.
 	RestartActivations uint64
+	// AbsenceExceptions counts the times that this node has begun to count quorums without absent voters.
+	AbsenceExceptions uint64
 }
 
 // RecoveryCounters has one counter for each rule of recovery, in the order in which the rules apply.

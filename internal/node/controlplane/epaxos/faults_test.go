@@ -17,6 +17,8 @@ type faultInjector struct {
 	// unreliableHosts are the only hosts that lose fsynced state, and diskImages the old copies of their disks.
 	unreliableHosts []int
 	diskImages      map[int][]sim.DiskImage
+	// absentHosts exchange messages only with each other.
+	absentHosts []int
 	// lossByKind adds to the link's loss.
 	lossByKind map[epaxospb.Kind]float64
 }
@@ -28,10 +30,12 @@ func startFaults(c *cluster, size simulationSize) *faultInjector {
 		diskImages: map[int][]sim.DiskImage{}, lossByKind: map[epaxospb.Kind]float64{},
 	}
 	world.Link.Jitter = drawElement(world, []time.Duration{0, 5 * time.Millisecond, 30 * time.Millisecond})
-	c.filterMessages(func(_, _ int, envelope *epaxospb.Envelope) bool {
-		return !world.DrawChance(f.lossByKind[envelope.GetInstance().GetKind()])
+	c.filterMessages(func(from, to int, envelope *epaxospb.Envelope) bool {
+		return slices.Contains(f.absentHosts, from) == slices.Contains(f.absentHosts, to) &&
+			!world.DrawChance(f.lossByKind[envelope.GetInstance().GetKind()])
 	})
 	f.copyDisks()
+	c.observer.isReachable = true
 
 	// These two faults need a healthy configuration, which the others soon destroy.
 	for range 4 {
@@ -141,6 +145,16 @@ func (f *faultInjector) cutAllPower() {
 	if f.world.DrawChance(0.3) {
 		f.crashHosts(1)
 	}
+}
+
+// shutDownFleet cuts the power of all hosts. A random minority of them stays unreachable for longer than the others
+// wait for it. The other faults continue.
+func (f *faultInjector) shutDownFleet() {
+	f.crashHosts(drawElement(f.world, []float64{0.8, 1, 1}))
+	f.absentHosts = f.world.Random.Perm(len(f.hosts))[:len(f.hosts)*2/5]
+	f.world.RunFor(3 * absenceProbeCount * absenceProbeTimeout)
+	f.absentHosts = nil
+	f.world.RunFor(2 * time.Second)
 }
 
 func (f *faultInjector) crashHosts(probability float64) {

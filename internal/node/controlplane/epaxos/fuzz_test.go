@@ -29,7 +29,7 @@ func runFuzzScenario(observe func(world *sim.World, receiver *Group, packet sim.
 	config := Config{Epoch: 1}
 	for index := range 6 {
 		host := world.AddHost(fmt.Sprintf("n%d", index), func(env platform.Env) {
-			groups[env.Self.Name] = NewGroup(env, discardingApplication{})
+			groups[env.Self.Name] = NewGroup(env, discardingApplication{}, newMarkObserver().startIncarnation(env))
 			groups[env.Self.Name].Start()
 		})
 		host.Start()
@@ -121,3 +121,5 @@ func FuzzHandleEnvelope(f *testing.F) {
 		})
 	})
 }
+
+func (discardingApplication) CanResume(uint64) bool { return true }

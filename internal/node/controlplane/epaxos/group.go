@@ -16,6 +16,7 @@ const maxEarlyBytes = 512 << 10
 type Group struct {
 	env         platform.Env
 	application Application
+	marks       DiskMarks
 	listeners   []func()
 	counters    Counters
 	proposals   proposalQueue
@@ -53,8 +54,8 @@ type receivedEnvelope struct {
 
 // NewGroup registers the handler of platform.ServiceConsensus. It does not call application. The caller must call
 // Start before it returns to the event loop.
-func NewGroup(env platform.Env, application Application) *Group {
-	g := &Group{env: env, application: application, probes: map[uint64]*probe{}, storage: openConfigStore(env.Store)}
+func NewGroup(env platform.Env, application Application, marks DiskMarks) *Group {
+	g := &Group{env: env, application: application, marks: marks, probes: map[uint64]*probe{}, storage: openConfigStore(env.Store)}
 	g.config = g.storage.getConfig()
 	g.proposals = proposalQueue{inFlight: map[uint64]proposal{}, counters: &g.counters}
 	platform.HandleMessages(env, platform.ServiceConsensus, g.handleEnvelope)
@@ -134,7 +135,7 @@ func (g *Group) updateQuorums(sender ident.Member, reply *epaxospb.ProbeReply) {
 	if reply != nil && len(reply.GetKnown()) == 0 {
 		g.replica.recordWipedVoter(sender.Name)
 	} else if from, isVoter := g.replica.config.findVoter(sender); isVoter {
-		g.absence.noteMessage(from, reply != nil)
+		g.absence.noteMessage(sender, from.isRestarted, reply != nil)
 		if reply != nil { // A wiped voter may return with its state.
 			g.replica.quorums.wiped &^= voterSet(0).with(from.index)
 		}
@@ -142,6 +143,8 @@ func (g *Group) updateQuorums(sender ident.Member, reply *epaxospb.ProbeReply) {
 }
 
 func (g *Group) handleStall() { g.absence.start() }
+
+func (g *Group) noteVote() { g.marks.NoteWrite() }
 
 func (g *Group) routeToReplica(from ident.Member, envelope *epaxospb.Envelope) {
 	switch epoch := envelope.GetEpoch(); {

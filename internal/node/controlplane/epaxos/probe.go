@@ -21,6 +21,23 @@ func (g *Group) CountResponders(minCount int, timeout time.Duration, done func(r
 	g.beginProbe(g.Config, timeout, isSufficient, func(result *probeResult) { done(len(result.replies), result.hasQuorum()) })
 }
 
+// FindSilentVoters is CheckQuorum that also waits for each voter that isExpected, and reports those without a reply.
+func (g *Group) FindSilentVoters(isExpected func(ident.Member) bool, timeout time.Duration, done func(silent []ident.Member, hasQuorum bool)) {
+	// These outlast a change of the configuration, which restarts the probe's result.
+	hasRepliedByDisk, hasQuorum := map[uint64]bool{}, false
+	listSilent := func() []ident.Member {
+		return slices.DeleteFunc(slices.Clone(g.config.Voters), func(member ident.Member) bool { return hasRepliedByDisk[member.Disk] })
+	}
+	isSufficient := func(result *probeResult) bool {
+		for _, member := range result.listResponders() {
+			hasRepliedByDisk[member.Disk] = true
+		}
+		hasQuorum = hasQuorum || result.hasQuorum()
+		return hasQuorum && !slices.ContainsFunc(listSilent(), isExpected)
+	}
+	g.beginProbe(g.Config, timeout, isSufficient, func(*probeResult) { done(listSilent(), hasQuorum) })
+}
+
 // probeAllVoters waits until all voters of config have answered, or timeout has passed.
 func (g *Group) probeAllVoters(config Config, timeout time.Duration, done func(*probeResult)) {
 	hasAllReplies := func(result *probeResult) bool { return len(result.replies) == len(config.Voters) }
@@ -39,6 +56,16 @@ type probeResult struct {
 	responders tally
 	// replies is keyed by the index of the voter.
 	replies map[int]progress
+}
+
+// listResponders returns the incarnations that have replied, in the order of the configuration.
+func (r *probeResult) listResponders() (members []ident.Member) {
+	for index := range r.config.Voters {
+		if reply, hasReplied := r.replies[index]; hasReplied {
+			members = append(members, reply.member)
+		}
+	}
+	return members
 }
 
 func (r *probeResult) hasQuorum() bool {
@@ -88,6 +115,9 @@ func (g *Group) endProbe(nonce uint64) {
 
 func (g *Group) answerProbe(to string, request *epaxospb.Probe) {
 	log := g.replica.log
+	if g.replica.self.isRestarted && !g.application.CanResume(log.epoch) {
+		return
+	}
 	reply := &epaxospb.ProbeReply{Nonce: request.GetNonce(), Committed: slices.Clone(log.committed), Known: slices.Clone(log.known)}
 	envelope := &epaxospb.Envelope{Epoch: log.epoch, Body: &epaxospb.Envelope_ProbeReply{ProbeReply: reply}}
 	g.env.Store.Sync(func() { g.sendMessage(to, platform.ClassUrgent, envelope) })

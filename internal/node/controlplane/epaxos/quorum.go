@@ -24,8 +24,9 @@ type quorums struct {
 	fast int
 	// fastSlack is the number of voters that a fast quorum omits.
 	fastSlack int
-	// wiped are the voters that count towards an enlarged quorum without answering; see wiped.go.
-	wiped voterSet
+	// wiped and absent are the voters that count towards an enlarged quorum without answering; see wiped.go and
+	// absence.go. Together they are at most enlarged-majority.
+	wiped, absent voterSet
 }
 
 // newQuorums chooses the smallest fast quorum for which recovery can always decide.
@@ -43,7 +44,14 @@ func newQuorums(voterCount int) quorums {
 }
 
 func (q quorums) isQuorum(voters tally) bool {
-	return voters.unrestarted.count() >= q.regular || (voters.all|q.wiped).count() >= q.enlarged
+	return voters.unrestarted.count() >= q.regular || (voters.all|q.wiped|q.absent).count() >= q.enlarged
+}
+
+// completeWithAbsentVoters makes responders, which must be a majority, an enlarged quorum with no voter to spare.
+func (q *quorums) completeWithAbsentVoters(responders voterSet) {
+	for index := 0; (responders | q.wiped | q.absent).count() < q.enlarged; index++ {
+		q.absent = q.absent.with(index) &^ (responders | q.wiped)
+	}
 }
 
 // voterSet is a set of indexes into Config.Voters.

@@ -16,6 +16,8 @@ type replicaOwner interface {
 	submitProposals()
 	// handleStall is called repeatedly while instances stay uncommitted.
 	handleStall()
+	// noteVote is called after a vote is written, and before its fsync.
+	noteVote()
 }
 
 // replica is one voter of one configuration.

@@ -19,7 +19,7 @@ const (
 // The voter's disk may be an old copy, so it does not vote while a quorum of unrestarted voters answers: those
 // can replace it. Otherwise it waits for an enlarged quorum, copies all commits of that quorum, and only then votes.
 // The only command that it proposes is a Reconfigure to the voters that answer, under their current incarnations.
-// A configuration thus resumes unattended after all of its voters have lost power.
+// A configuration thus resumes unattended after all of its voters have lost power; see absence.go if some do not return.
 type restart struct {
 	group   *Group
 	replica *replica
@@ -52,7 +52,11 @@ func (s *restart) probeVoters() {
 func (s *restart) handleProbeResult(result *probeResult) {
 	r := s.replica
 	s.nextVoters = nil
-	if result.responders.unrestarted.count() >= r.quorums.regular || !r.quorums.isQuorum(result.responders) || !s.mergeProgress(result) {
+	if !r.quorums.isQuorum(result.responders) {
+		s.group.absence.start()
+		return
+	}
+	if result.responders.unrestarted.count() >= r.quorums.regular || !s.mergeProgress(result) {
 		return
 	}
 	if !r.isVoting {

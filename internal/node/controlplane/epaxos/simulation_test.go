@@ -83,6 +83,9 @@ func runSimulation(t *testing.T, seed uint64, size simulationSize) (c *cluster, 
 	c = newCluster(t, seed, size.voterCount, size.voterCount+spareNodeCount)
 	injector := startFaults(c, size)
 	c.world.RunFor(faultDuration)
+	if c.world.DrawChance(0.3) {
+		injector.shutDownFleet()
+	}
 	injector.stopFaults()
 
 	isIdle := func() bool {

@@ -40,14 +40,14 @@ func (r *replica) recordWipedVoter(name string) {
 	if index < 0 || q.wiped.contains(index) || q.wiped.count() == q.enlarged-q.majority {
 		return
 	}
-	q.wiped = q.wiped.with(index)
+	q.wiped, q.absent = q.wiped.with(index), 0
 	r.restartAttempts()
 }
 
-// addWipedRecords adds to evidence the empty records of the wiped voters.
+// addWipedRecords adds to evidence the empty records of the wiped voters, and of the absent ones that count as such.
 func (r *replica) addWipedRecords(evidence *recovery, id InstanceID) {
 	for index := range r.config.Voters {
-		if r.quorums.wiped.contains(index) && !evidence.responders.all.contains(index) {
+		if (r.quorums.wiped | r.quorums.absent).contains(index) && !evidence.responders.all.contains(index) {
 			evidence.addRecord(voter{index: index, isRestarted: true}, id, record{})
 		}
 	}

@@ -33,12 +33,16 @@ type nodeHistory struct {
 	// since is when joinCount or isDown last changed.
 	since        time.Duration
 	penaltyUntil time.Duration
+	// predatesStart is set if this join was already in the view that this node loaded from its disk.
+	predatesStart bool
 }
 
 func newMembershipHistory(clock platform.Clock, state *controlstate.State) *membershipHistory {
-	history := &membershipHistory{clock: clock, state: state, nodes: map[string]nodeHistory{}}
+	history := &membershipHistory{clock: clock, state: state, nodes: map[string]nodeHistory{}, changedAt: clock.Now()}
 	for _, node := range state.Nodes() {
-		history.recordChange(node.Member.Name)
+		history.nodes[node.Member.Name] = nodeHistory{
+			joinCount: node.JoinCount, isDown: node.Status == controlstate.NodeDown, since: clock.Now(), predatesStart: true,
+		}
 	}
 	return history
 }
@@ -61,7 +65,7 @@ func (h *membershipHistory) recordChange(name string) {
 	if hasRejoined {
 		entry.penaltyUntil = min(max(now, entry.penaltyUntil)+rejoinPenalty, now+maxRejoinPenalty)
 	}
-	entry.joinCount, entry.isDown, entry.since = node.JoinCount, isDown, now
+	entry.joinCount, entry.isDown, entry.since, entry.predatesStart = node.JoinCount, isDown, now, false
 	h.nodes[name], h.changedAt = entry, now
 }
 
@@ -70,6 +74,16 @@ func (h *membershipHistory) getUptime(name string) time.Duration {
 		return h.clock.Now() - entry.since
 	}
 	return 0
+}
+
+// estimateUptime is getUptime with a credit for a node that has outlasted this one's restart. Voters that are switched off
+// every night could otherwise never see that another node is older. The credit waits until a dead node would be Down.
+func (h *membershipHistory) estimateUptime(name string) time.Duration {
+	uptime := h.getUptime(name)
+	if h.nodes[name].predatesStart && uptime >= seniorityMargin {
+		return uptime + seniorityMargin
+	}
+	return uptime
 }
 
 func (h *membershipHistory) getDowntime(name string) time.Duration {

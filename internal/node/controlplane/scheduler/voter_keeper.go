@@ -75,7 +75,7 @@ func (k *voterKeeper) reviewVoters() {
 }
 
 func (k *voterKeeper) findNewVoters() (voters []ident.Member, isChanged bool) {
-	voters = chooseVoters(k.state, k.getCondition, k.history.getUptime)
+	voters = chooseVoters(k.state, k.getCondition, k.history.estimateUptime)
 	return voters, !slices.Equal(voters, slices.SortedFunc(slices.Values(k.state.Voters()), ident.Member.Compare))
 }
 

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -25,6 +24,12 @@ const (
 	shrinkHysteresis = 2 * nodesPerVoter
 	// minVoterUptime is how long a node is up before it replaces a healthy voter to improve the spread over zones.
 	minVoterUptime = 10 * time.Second
+	// seniorityMargin is how much longer than a voter a node must have been up to replace it for that reason alone. It
+	// far exceeds the differences between the voters' observations, so that they do not undo each other's choices.
+	seniorityMargin = 10 * time.Minute
+
+	// An operator gives this label to the nodes that stay on.
+	voterLabelKey, preferredVoterLabelValue = "voter", "preferred"
 )
 
 // CountVoters returns the number of voters of a cluster that has grown to nodeCount nodes. It is odd, or evenVoterCount.
@@ -40,7 +45,8 @@ func CountVoters(nodeCount int) int {
 type voterTier uint8
 
 const (
-	tierProven voterTier = iota
+	tierPreferred voterTier = iota
+	tierProven
 	tierRecentlyJoined
 	tierUnreliable
 	tierDraining
@@ -53,12 +59,12 @@ type voterCandidate struct {
 	member ident.Member
 	zone   string
 	tier   voterTier
-	// seniority is the uptime, or the maximum for a current voter.
+	// seniority is the uptime, plus seniorityMargin for a current voter.
 	seniority time.Duration
 }
 
-// chooseVoters returns the voters that the cluster should have, sorted. It spreads them over zones, and otherwise
-// keeps the current ones and adds long-lived nodes. Applied to its own result, it returns that result.
+// chooseVoters returns the voters that the cluster should have, sorted. It prefers labeled nodes, then a spread over
+// zones, then long uptimes. Applied to its own result, it returns that result.
 func chooseVoters(state *controlstate.State, getCondition func(string) placement.Condition, getUptime func(string) time.Duration) []ident.Member {
 	candidates := listVoterCandidates(state, getCondition, getUptime)
 	upCount, currentCount := len(placement.ListUpNodes(state)), len(state.Voters())
@@ -97,7 +103,7 @@ func listVoterCandidates(state *controlstate.State, getCondition func(string) pl
 		candidate := voterCandidate{member: node.Member, zone: node.Zone, seniority: getUptime(name)}
 		isVoter := slices.Contains(state.Voters(), node.Member)
 		if isVoter {
-			candidate.seniority = math.MaxInt64
+			candidate.seniority += seniorityMargin
 		}
 		switch {
 		case node.Status == controlstate.NodeDown:
@@ -110,6 +116,8 @@ func listVoterCandidates(state *controlstate.State, getCondition func(string) pl
 			candidate.tier = tierUnreliable
 		case candidate.seniority < minVoterUptime:
 			candidate.tier = tierRecentlyJoined
+		case node.Labels[voterLabelKey] != preferredVoterLabelValue:
+			candidate.tier = tierProven
 		}
 		candidates = append(candidates, candidate)
 	}

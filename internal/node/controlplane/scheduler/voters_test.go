@@ -12,6 +12,8 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/control/controltest"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 )
 
 func TestCountVoters(t *testing.T) {
@@ -92,4 +94,42 @@ func TestFailedNodeDoesNotReplaceAbsentVoter(t *testing.T) {
 	require.Equal(t, members[:3], chooseVoters(state, getCondition, getUptime))
 	conditions["n4"] = placement.Flapping
 	require.Contains(t, chooseVoters(state, getCondition, getUptime), members[3])
+}
+
+func TestLabeledNodesBecomeVoters(t *testing.T) {
+	fleet := startFleet(t, 1, 20, 3, func(index int, node *controlstate.Node) {
+		if index%3 == 1 {
+			node.Labels = map[string]string{"voter": "preferred"}
+		}
+	})
+	fleet.RunFor(minVoterUptime + 2*voterReviewInterval)
+	for index := 1; index < 20; index += 3 {
+		require.Contains(t, fleet.state.Voters(), fleet.getNode(fmt.Sprintf("n%03d", index)).Member)
+	}
+}
+
+// All voters restart, and so none has observed how long the tenth node has been up.
+func TestNodeThatOutlastsAShutdownBecomesAVoter(t *testing.T) {
+	world, state := sim.NewWorld(1), controlstate.NewState()
+	joinNodes := func(nodeCount int, incarnation uint64) (members []ident.Member) {
+		for index := range nodeCount {
+			members = append(members, ident.Member{Name: fmt.Sprint("n", index), Incarnation: incarnation})
+			state.Apply(controlstate.Join{Node: controlstate.Node{Member: members[index]}})
+		}
+		return members
+	}
+	survivor := joinNodes(10, 1)[9]
+	var history *membershipHistory
+	world.AddHost("n0", func(env platform.Env) { history = newMembershipHistory(env.Clock, state) }).Start()
+	world.RunFor(time.Second)
+	state.Reconfigure(joinNodes(9, 2))
+	for _, voter := range state.Voters() {
+		history.recordChange(voter.Name)
+	}
+
+	getCondition := func(string) placement.Condition { return placement.Stable }
+	world.RunFor(seniorityMargin / 2)
+	require.Equal(t, state.Voters(), chooseVoters(state, getCondition, history.estimateUptime))
+	world.RunFor(seniorityMargin)
+	require.Contains(t, chooseVoters(state, getCondition, history.estimateUptime), survivor)
 }

@@ -8,10 +8,11 @@ export function renderSummary({ nodes = [], voterCount = 0, isDetached, pipeline
   const liveNodes = nodes.filter((node) => node.status !== "down");
   const downCount = nodes.length - liveNodes.length;
   const liveVoterCount = liveNodes.filter((node) => node.isVoter).length;
+  const voters = formatQuantity(voterCount, "voter");
   const taskCount = Object.values(taskCounts).reduce((sum, count) => sum + count, 0);
   const unsampled = taskCounts.unknown ? ` · ${formatCount(taskCounts.unknown)} unknown` : "";
   return [
-    renderFigure("Quorum", isDetached ? "Unreachable" : "Reachable", `${liveVoterCount} of ${formatQuantity(voterCount, "voter")} live`,
+    renderFigure("Quorum", isDetached ? "Unreachable" : "Reachable", isDetached ? voters : `${liveVoterCount} of ${voters} live`,
       isDetached ? "error" : "good"),
     renderFigure("Live nodes", formatCount(liveNodes.length), `${formatCount(downCount)} down`),
     renderFigure("Tasks", formatCount(taskCount), `${formatQuantity(pipelineCount, "pipeline")}${unsampled}`),

@@ -1,0 +1,29 @@
+package control
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+)
+
+// Reconfigure proposes to replace the voters of the current configuration. It has no effect on a non-voter, or if
+// another Reconfigure precedes it; the caller watches Change.Voters and decides again.
+//
+// Nor has it any effect unless each added voter answers. After a shutdown, the view shows the nodes that stay off as Up
+// until their verdicts, and making them voters could lose the quorum again.
+func (s *Service) Reconfigure(voters []ident.Member) {
+	voters, epoch := slices.Clone(voters), s.state.ConfigEpoch()
+	added := slices.DeleteFunc(slices.Clone(voters), func(voter ident.Member) bool { return slices.Contains(s.state.Voters(), voter) })
+	s.prober.start(&survey{
+		targets:       listNames(added),
+		send:          s.sendUrgent,
+		requiredCount: len(added),
+		deadline:      s.env.Clock.Now() + quorumTimeout,
+		done: func(replies map[string]surveyReply) {
+			isSilent := func(voter ident.Member) bool { return replies[voter.Name].member != voter }
+			if s.state.ConfigEpoch() == epoch && !slices.ContainsFunc(added, isSilent) {
+				s.batcher.reconfigureVoters(voters)
+			}
+		},
+	})
+}

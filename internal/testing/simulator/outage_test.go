@@ -1,0 +1,89 @@
+package simulator_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+)
+
+func TestRolledBackFounderAndTwoNewNodesHaveNoQuorum(t *testing.T) {
+	for seed := range uint64(4) {
+		c := startChain(t, seed, 5)
+		for _, name := range c.PartitionStaleFounder() {
+			err := c.Execute(c.Node(name), controlstate.CreatePipeline{ID: c.pipeline.ID, Spec: c.pipeline.Spec})
+			require.Equal(t, errcode.NoQuorum, errcode.Of(err), "P6: the result of a submission through %s is %v", name, err)
+		}
+		c.World.Heal()
+		require.NoError(t, c.WaitUntilHealthy())
+		c.requireDelivery()
+	}
+}
+
+func TestIntactMajorityResumesAfterAShutdown(t *testing.T) {
+	for _, size := range []struct{ returnCount, nodeCount int }{{3, 4}, {4, 5}, {3, 5}, {6, 9}, {5, 9}} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprintf("%d of %d/seed=%d", size.returnCount, size.nodeCount, seed), func(t *testing.T) {
+				c := startChain(t, seed, size.nodeCount)
+				absent := c.listExpendable(c.listNodes())[:size.nodeCount-size.returnCount]
+				c.publish(5, 0)
+				c.crashNodes(c.listNodes()...)
+				c.startNodes(excludeNames(c.listNodes(), absent...)...)
+				returnTime := c.World.Now()
+				require.NoError(t, c.WaitUntil(func() error {
+					return c.Execute(c.DrawActiveNode(), controlstate.ReadPipeline{ID: c.pipeline.ID})
+				}))
+				quorumDelay := c.World.Now() - returnTime
+				require.Less(t, quorumDelay, 15*time.Second)
+
+				// A task whose disks too few observers can confirm waits for the removal of the absent nodes.
+				c.publish(1, 0)
+				c.World.RunUntil(2*time.Minute, func() bool { return len(c.consumer.Results) == len(c.published) })
+				c.requireDelivery()
+				t.Logf("quorum after %v, delivery after %v", quorumDelay, c.World.Now()-returnTime)
+
+				c.startNodes(absent...)
+				require.NoError(t, c.WaitUntilHealthy())
+				c.requireDelivery()
+			})
+		}
+	}
+}
+
+// Five of nine voters delete the pipeline. After a shutdown three of them stay off, and the other two are rolled back.
+func TestTwoRolledBackVotersWaitForTheAbsentIntactOne(t *testing.T) {
+	c := startChain(t, 1, 24)
+	voters := listNames(c.DrawActiveNode().Control.State().Voters())
+	restoreDisks := c.copyDisks(voters[:2]...)
+	c.crashNodes(voters[5:]...)
+	require.NoError(t, c.Execute(c.Node(voters[0]), controlstate.DeletePipeline{ID: c.pipeline.ID}))
+	c.crashNodes(c.listNodes()...)
+	restoreDisks()
+	c.startNodes(excludeNames(c.listNodes(), voters[2:5]...)...)
+	eventCounts := c.countEvents()
+	c.World.RunFor(30 * time.Second)
+	require.Zero(t, eventCounts["voting as a restarted voter"], "P6: rolled-back voters have completed a quorum")
+
+	c.startNodes(voters[2])
+	c.waitUntil("the deletion is confirmed", func() bool {
+		return errcode.Of(c.Execute(c.DrawActiveNode(), controlstate.ReadPipeline{ID: c.pipeline.ID})) == errcode.NotFound
+	})
+}
+
+// Without a quorum nobody is marked Down, so to the early voters the nodes that stay off appear to be long-lived.
+func TestNodesThatStayOffDoNotBecomeVoters(t *testing.T) {
+	c := startChain(t, 1, 30)
+	voters := listNames(c.DrawActiveNode().Control.State().Voters())
+	c.crashNodes(c.listNodes()...)
+	c.startNodes(voters[:4]...)
+	c.World.RunFor(11 * time.Minute)
+	c.startNodes(voters[4])
+	state := c.Node(voters[0]).Control.State()
+	c.waitUntil("the quorum resumes", func() bool { return len(state.Voters()) == 5 })
+	require.False(t, c.World.RunUntil(time.Minute, func() bool { return len(excludeNames(listNames(state.Voters()), voters[:5]...)) > 0 }),
+		"voters: %v", state.Voters())
+}
