@@ -198,8 +198,18 @@ func TestMoveWaitsUntilTheTargetHasTheState(t *testing.T) {
 	}
 }
 
+// In most seeds the overload also costs the owner its task. Every run must repair in time, and three under that owner.
 func TestOverloadThatHasEndedDoesNotPostponeARepair(t *testing.T) {
-	f := startChain(t, 1, "handler: number")
+	for seed, keptOwnerCount := uint64(1), 0; keptOwnerCount < 3; seed++ {
+		require.Less(t, seed, uint64(60), "the overloaded owner kept its task in only %d runs", keptOwnerCount)
+		if requireRepairAfterOverload(t, seed) {
+			keptOwnerCount++
+		}
+	}
+}
+
+func requireRepairAfterOverload(t *testing.T, seed uint64) (isOverloadedOwnerKept bool) {
+	f := startChain(t, seed, "handler: number")
 	f.publish(100, 4000)
 	f.requireResults()
 	f.World.RunFor(10 * time.Second)
@@ -208,14 +218,14 @@ func TestOverloadThatHasEndedDoesNotPostponeARepair(t *testing.T) {
 	f.World.RunFor(2500 * time.Millisecond)
 	f.World.Host(follower).Crash()
 	f.World.RunFor(500 * time.Millisecond)
-	require.Greater(t, owner.Env().Network.QueueDelay(), 100*time.Millisecond)
+	isOverloaded := owner.Env().Network.QueueDelay() > 100*time.Millisecond
 
 	owner.MessageTime = time.Microsecond
 	require.True(t, f.World.RunUntil(2*time.Second, func() bool {
 		status := f.GetTaskStatus(f.middle)
 		return !slices.Contains(status.Replicas, follower) && !status.IsUnderReplicated
-	}))
-	require.Equal(t, owner.Name, f.getOwner(f.middle).Name)
+	}), "seed %d", seed)
+	return isOverloaded && owner.Name == f.getOwner(f.middle).Name
 }
 
 func TestStandbyIsReadyOnlyWithAStartedInstance(t *testing.T) {
