@@ -16,7 +16,9 @@ func TestUpdateReplacesCodeWithoutLosingState(t *testing.T) {
 	updatePipeline := func(code string) { c.runCommand(formatPipeline(code), "pipeline", "update", "-") }
 	statefulCode := "command: [python3, count.py], artifact: " + getCountScriptPath(t)
 
+	c.requireFailure("replays_revision is 1", formatPipeline("handler: identity, replays_revision: 1"), "pipeline", "submit", "-")
 	c.runCommand(formatPipeline("handler: mistyped"), "pipeline", "submit", "-")
+	c.requireFailure("replays_revision is 2", formatPipeline("handler: identity, replays_revision: 2"), "pipeline", "update", "-")
 	updatePipeline("handler: identity")
 	c.waitUntilHealthy("tally")
 	// The owner applies the update before the resumption, so the old code processes no message.

@@ -26,6 +26,9 @@ func (s *server) SubmitPipeline(
 	if err != nil {
 		return nil, err
 	}
+	if err := spec.CheckReplayedRevisions(definition, 0); err != nil {
+		return nil, err
+	}
 	if err := s.replicateArtifacts(ctx, definition); err != nil {
 		return respondToMutation[furrowv1.Pipeline](nil, err)
 	}
@@ -69,6 +72,9 @@ func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePip
 	}
 	if request.GetId() != 0 && request.GetId() != uint64(current.ID) {
 		return nil, errcode.New(errcode.Conflict, "pipeline %q has id %d, expected %d", definition.GetName(), current.ID, request.GetId())
+	}
+	if err := spec.CheckReplayedRevisions(definition, current.Revision); err != nil {
+		return nil, err
 	}
 	explainState := func(stageIndex int) (string, error) { return s.explainStageState(ctx, current, stageIndex) }
 	if err := spec.CheckUpdate(current.Spec, definition, explainState); err != nil {
