@@ -1,6 +1,7 @@
 package task
 
 import (
+	"bytes"
 	"encoding"
 	"encoding/gob"
 	"errors"
@@ -29,7 +30,8 @@ func (Func) Restore(io.Reader) error { return nil }
 
 // Stateful returns the factory of a task whose state is a plain value, initially zero. The value is saved with
 // encoding/gob, so its struct fields must be exported, and may point only to structs and arrays; the task refuses to
-// start otherwise. Two pointers to one value are restored as pointers to two copies.
+// start otherwise. After each snapshot the task continues from the saved copy, as it would after a failover. So
+// between any two steps, an empty slice may become nil, and two pointers to one value may become pointers to two copies.
 func Stateful[State any](process func(ctx Context, state *State, message Message) error) Factory {
 	return func(Config) (Task, error) {
 		return &valueTask[State]{process: process}, checkAllFieldsSaved(reflect.TypeFor[State](), map[reflect.Type]bool{})
@@ -82,7 +84,17 @@ func (t *valueTask[State]) Process(ctx Context, message Message) error {
 	return t.process(ctx, &t.state, message)
 }
 
-func (t *valueTask[State]) Snapshot(w io.Writer) error { return gob.NewEncoder(w).Encode(&t.state) }
+func (t *valueTask[State]) Snapshot(w io.Writer) error {
+	var snapshot bytes.Buffer
+	if err := gob.NewEncoder(io.MultiWriter(w, &snapshot)).Encode(&t.state); err != nil {
+		return err
+	}
+	return t.Restore(&snapshot)
+}
+
+func (t *valueTask[State]) ComputeChecksum() uint32 {
+	return computeChecksum(reflect.ValueOf(&t.state))
+}
 
 func (t *valueTask[State]) Restore(r io.Reader) error {
 	t.state = *new(State)

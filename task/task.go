@@ -16,6 +16,10 @@ const (
 	MaxMessageBytes = 16 << 20
 	// MaxKeyBytes is the largest key of a message.
 	MaxKeyBytes = 4 << 10
+	// MaxStepBytes is the largest total size of the keys, payloads, recorded values and timer names of one step.
+	MaxStepBytes = 128 << 20
+	// MaxStepEffects is the largest total number of outputs, recorded values and timer changes of one step.
+	MaxStepEffects = 100_000
 	// MaxSnapshotBytes is the largest snapshot of a task.
 	MaxSnapshotBytes = 1 << 30
 )
@@ -76,6 +80,13 @@ type Task interface {
 type Starter interface {
 	// Start is the first logged step of the task. It is not run again after a failover, except in replay.
 	Start(ctx Context) error
+}
+
+// Checksummer is implemented by tasks whose replay is verified, such as those of Stateful. If a replay emits other
+// payloads than the first run and also reaches a state with another checksum, the task stops.
+type Checksummer interface {
+	// ComputeChecksum returns a value that is equal for equal states in every process, or 0 if that would take too long.
+	ComputeChecksum() uint32
 }
 
 // Config tells a new instance which task it is.

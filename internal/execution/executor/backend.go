@@ -19,6 +19,8 @@ type Backend interface {
 	// its own or that of report.
 	Process(steps []Step, report func(Result) error) error
 	Snapshot() ([]byte, error)
+	// ComputeChecksum returns a checksum of the task's state, or 0. The report of a batch's last step may call it.
+	ComputeChecksum() (uint32, error)
 	// Interrupt makes a running call return early, if the backend can. Any goroutine may call it, at any time.
 	Interrupt()
 	Close()
@@ -71,9 +73,28 @@ func (c resultChecker) checkResult(result Result) error {
 			return fmt.Errorf("timer name %.80q is empty, reserved or longer than %d bytes", timer.Name, task.MaxKeyBytes)
 		}
 	}
+	if count := len(result.Outputs) + len(result.Records) + len(result.Timers); count > task.MaxStepEffects {
+		return errcode.New(errcode.TooLarge, "step with %d outputs, recorded values and timer changes exceeds the limit of %d", count, task.MaxStepEffects)
+	}
+	if size := measureResult(result); size > task.MaxStepBytes {
+		return newSizeError("step", size, task.MaxStepBytes)
+	}
 	return nil
 }
 
-func newSizeError(subject string, size, limit int) error {
+func measureResult(result Result) (size int64) {
+	for _, output := range result.Outputs {
+		size += int64(len(output.Key) + len(output.Payload))
+	}
+	for _, record := range result.Records {
+		size += int64(len(record.Value) + len(record.Error))
+	}
+	for _, timer := range result.Timers {
+		size += int64(len(timer.Name))
+	}
+	return size
+}
+
+func newSizeError[Size int | int64](subject string, size, limit Size) error {
 	return errcode.New(errcode.TooLarge, "%s of %d bytes exceeds the limit of %d", subject, size, limit)
 }

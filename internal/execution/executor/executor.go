@@ -13,6 +13,10 @@ import (
 // ErrEndedWhileIdle is an error of Instance.Process that no step has caused: the instance had ended before the call.
 var ErrEndedWhileIdle = errors.New("instance ended between messages")
 
+// ErrBatchTooLarge is an error of Instance.Process that no step has caused: the results together exceed
+// task.MaxStepBytes. Another instance can run the remaining steps in smaller batches.
+var ErrBatchTooLarge = errors.New("the results of one batch exceed the memory limit")
+
 // Launcher starts task instances.
 type Launcher interface {
 	// Launch starts an instance of the task, in its initial state. ready runs on the event loop when the instance
@@ -26,6 +30,8 @@ type Traits struct {
 	IsStateless bool
 	// HasStart means that the task's first step must be the expiry of task.StartTimer.
 	HasStart bool
+	// Runtime names what can make the same code behave differently on another node, such as the word size. It may be empty.
+	Runtime string
 }
 
 // Instance is a started task. Its methods are called on the event loop and run in call order; their callbacks run on
@@ -51,13 +57,16 @@ type Step struct {
 	IsReplay bool
 	// Records holds, in replay, the Records of the step's logged Result.
 	Records []Record
+	// Logged holds, in replay, the Evidence of the step's logged Result.
+	Logged Evidence
 }
 
-// Result is the effect of one step.
+// Result is the effect of one step. That of a replayed step has only Evidence and the keys of Outputs.
 type Result struct {
-	Outputs []Output
-	Timers  []TimerChange
-	Records []Record
+	Outputs  []Output
+	Timers   []TimerChange
+	Records  []Record
+	Evidence Evidence
 }
 
 // Output is an emitted message. The executor has checked its size and its stage.

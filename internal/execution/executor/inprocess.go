@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"runtime"
 
 	"furrow.example/furrow/internal/model/ident"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -50,6 +51,9 @@ func (b *inProcessBackend) Start() (traits Traits, err error) {
 	b.task = created
 	_, traits.IsStateless = created.(task.Func)
 	_, traits.HasStart = created.(task.Starter)
+	if _, isVerified := created.(task.Checksummer); isVerified {
+		traits.Runtime = "Go on " + runtime.GOARCH
+	}
 	return traits, nil
 }
 
@@ -92,6 +96,14 @@ func (b *inProcessBackend) Snapshot() (snapshot []byte, err error) {
 		return nil, err
 	}
 	return writer.snapshot, writer.err
+}
+
+func (b *inProcessBackend) ComputeChecksum() (checksum uint32, err error) {
+	defer recoverPanic(&err)
+	if checksummer, ok := b.task.(task.Checksummer); ok {
+		checksum = checksummer.ComputeChecksum()
+	}
+	return checksum, nil
 }
 
 // Interrupt does nothing: Go cannot stop a goroutine.

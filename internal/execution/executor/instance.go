@@ -4,6 +4,9 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"furrow.example/furrow/task"
 )
 
 var errAbandoned = errors.New("instance was closed or timed out")
@@ -16,6 +19,8 @@ type dispatcher interface {
 	runOnLoop(callback func())
 	// startWatchdog calls expire when the handler timeout passes without a restart or stop.
 	startWatchdog(expire func(error)) (restart, stop func())
+	// getTime measures the duration of calls.
+	getTime() time.Time
 }
 
 // instance adapts a blocking Backend to the event loop.
@@ -27,6 +32,7 @@ type instance struct {
 }
 
 func startInstance(dispatcher dispatcher, backend Backend, checker resultChecker, ready func(Traits, error)) *instance {
+	backend = &evidenceBackend{Backend: backend, now: dispatcher.getTime}
 	started := &instance{dispatcher: dispatcher, backend: backend, checker: checker}
 	started.enqueueCall(func() {
 		traits, err := backend.Start()
@@ -90,10 +96,15 @@ func (i *instance) Process(steps []Step, done func([]Result, error)) {
 			}
 		})
 		defer stopWatchdog()
+		var batchBytes int64
 		finish(i.backend.Process(steps, func(result Result) error {
 			restartWatchdog()
-			if err := i.checker.checkResult(result); err != nil {
+			if steps[0].IsReplay {
+				result = summarizeResult(result)
+			} else if err := i.checker.checkResult(result); err != nil {
 				return err
+			} else if batchBytes += measureResult(result); batchBytes > task.MaxStepBytes {
+				return ErrBatchTooLarge
 			}
 			if i.isClosed.Load() || !collector.addResult(result) {
 				return errAbandoned
@@ -101,6 +112,14 @@ func (i *instance) Process(steps []Step, done func([]Result, error)) {
 			return nil
 		}))
 	})
+}
+
+// summarizeResult frees the payloads of a replayed step. No limit applies to it, because it has already committed.
+func summarizeResult(result Result) Result {
+	for index := range result.Outputs {
+		result.Outputs[index].Payload = nil
+	}
+	return Result{Outputs: result.Outputs, Evidence: result.Evidence}
 }
 
 func (i *instance) Close() {

@@ -31,6 +31,8 @@ func (l *simulatedLauncher) runOnLoop(callback func()) {
 	l.clock.AfterFunc(simulatedCallTime, callback)
 }
 
+func (l *simulatedLauncher) getTime() time.Time { return time.Unix(0, int64(l.clock.Now())) }
+
 func (*simulatedLauncher) startWatchdog(func(error)) (restart, stop func()) {
 	return func() {}, func() {}
 }

@@ -36,6 +36,8 @@ type worker struct {
 
 func (w *worker) runOnLoop(callback func()) { w.post(callback) }
 
+func (*worker) getTime() time.Time { return time.Now() }
+
 func (w *worker) runInOrder(call func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

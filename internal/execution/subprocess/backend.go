@@ -56,6 +56,7 @@ type backend struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	process *process
+	traits  executor.Traits
 }
 
 func (b *backend) Start() (executor.Traits, error) {
@@ -66,7 +67,8 @@ func (b *backend) Start() (executor.Traits, error) {
 	if err != nil {
 		return executor.Traits{}, err
 	}
-	return decodeTraits(reply)
+	b.traits, err = decodeTraits(reply)
+	return b.traits, err
 }
 
 func (b *backend) launchProcess() error {
@@ -109,6 +111,19 @@ func (b *backend) Restore(snapshot []byte) error {
 
 func (b *backend) Snapshot() ([]byte, error) { return b.sendRequest(frameSnapshot, nil, frameState) }
 
+// ComputeChecksum asks only a task that has named its runtime. The caller is Process, which samples the memory.
+func (b *backend) ComputeChecksum() (uint32, error) {
+	if b.traits.Runtime == "" {
+		return 0, nil
+	}
+	reply, err := b.exchangeFrames(frameChecksum, nil, frameChecksumValue)
+	if err != nil {
+		return 0, err
+	}
+	d := &decoder{data: reply}
+	return uint32(d.readUint32()), d.checkEnd()
+}
+
 // Process relies on the task to write each result before it starts the next step. The first step without a result is
 // thus the one that ended the process.
 func (b *backend) Process(steps []executor.Step, report func(executor.Result) error) error {
@@ -134,6 +149,10 @@ func (b *backend) Process(steps []executor.Step, report func(executor.Result) er
 
 func (b *backend) sendRequest(requestType byte, body []byte, replyType byte) ([]byte, error) {
 	defer b.process.memory.startSampling()()
+	return b.exchangeFrames(requestType, body, replyType)
+}
+
+func (b *backend) exchangeFrames(requestType byte, body []byte, replyType byte) ([]byte, error) {
 	if err := writeFrame(b.process.socket, requestType, body); err != nil {
 		return nil, b.process.explainDisconnection()
 	}

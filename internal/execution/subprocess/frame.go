@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	// The Start request has startVersion. The task's reply selects a version up to protocolVersion.
+	startVersion    = 1
+	protocolVersion = 2
 	// socketVariable names the environment variable that holds the descriptor of the task's socket.
 	socketVariable = "FURROW_TASK_FD"
 
@@ -20,15 +22,17 @@ const (
 
 // Frame types. The node sends the upper-case ones, and the task answers each with the lower-case one or frameError.
 const (
-	frameStart    = 'S'
-	frameStarted  = 's'
-	frameProcess  = 'P'
-	frameResult   = 'p'
-	frameSnapshot = 'C'
-	frameState    = 'c'
-	frameRestore  = 'R'
-	frameRestored = 'r'
-	frameError    = 'e'
+	frameStart         = 'S'
+	frameStarted       = 's'
+	frameProcess       = 'P'
+	frameResult        = 'p'
+	frameSnapshot      = 'C'
+	frameState         = 'c'
+	frameRestore       = 'R'
+	frameRestored      = 'r'
+	frameChecksum      = 'H'
+	frameChecksumValue = 'h'
+	frameError         = 'e'
 )
 
 var errProtocol = errors.New("subprocess protocol violation")

@@ -11,7 +11,7 @@ import (
 )
 
 func encodeStart(config task.Config) (body encoder) {
-	body.writeUint32(protocolVersion)
+	body.writeUint32(startVersion)
 	body.writeString(config.Pipeline)
 	body.writeString(config.Stage)
 	body.writeUint32(config.Partition)
@@ -43,21 +43,26 @@ func encodeTraits(traits executor.Traits) (body encoder) {
 	body.writeUint32(protocolVersion)
 	body.writeBool(traits.IsStateless)
 	body.writeBool(traits.HasStart)
+	body.writeString(traits.Runtime)
 	return body
 }
 
 func decodeTraits(body []byte) (executor.Traits, error) {
 	d := &decoder{data: body}
-	if err := checkVersion(d.readUint32()); err != nil {
+	version := d.readUint32()
+	if err := checkVersion(version); err != nil {
 		return executor.Traits{}, err
 	}
 	traits := executor.Traits{IsStateless: d.readBool(), HasStart: d.readBool()}
+	if version > startVersion {
+		traits.Runtime = d.readString()
+	}
 	return traits, d.checkEnd()
 }
 
 func checkVersion(version uint64) error {
-	if version != protocolVersion {
-		return fmt.Errorf("the peer uses subprocess protocol version %d; expected %d", version, protocolVersion)
+	if version < startVersion || version > protocolVersion {
+		return fmt.Errorf("the peer uses subprocess protocol version %d; expected %d to %d", version, startVersion, protocolVersion)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package subprocess
 
 import (
 	"bufio"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -66,6 +67,9 @@ func (s *server) handleRequest(frameType byte, body []byte) error {
 	case frameSnapshot:
 		snapshot, err := s.backend.Snapshot()
 		return s.replyUnlessFailed(frameState, snapshot, err)
+	case frameChecksum:
+		checksum, err := s.backend.ComputeChecksum()
+		return s.replyUnlessFailed(frameChecksumValue, binary.LittleEndian.AppendUint32(nil, checksum), err)
 	case frameRestore:
 		return s.replyUnlessFailed(frameRestored, nil, s.backend.Restore(body))
 	}

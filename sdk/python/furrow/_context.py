@@ -2,7 +2,7 @@
 
 import pickle
 import random
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from typing import NamedTuple, TypeVar, cast
@@ -67,6 +67,7 @@ class Effects:
         self.outputs: list[Output] = []
         self.timer_delays_ns: dict[str, int | None] = {}
         self.records: list[Record] = []
+        self.is_final = False
 
 
 class RecordError(Exception):
@@ -84,27 +85,40 @@ class Context:
     already logged, so its outputs are discarded.
     """
 
-    def __init__(self, config: Config, step: Step, effects: Effects) -> None:
+    def __init__(self, config: Config, step: Step, effects: Effects, is_stateless: bool) -> None:
         self.config = config
         self.epoch = step.epoch
         self.is_replay = step.is_replay
         self._step = step
         self._effects = effects
+        self._is_stateless = is_stateless
+        self._seed: int | None = step.seed
         self._random: random.Random | None = None
+        self._seed_random_module()
+
+    def _seed_random_module(self) -> None:
+        """Make the functions of module random repeat in replay, with other numbers than those of rand."""
+        if not self._is_stateless:
+            random.seed((len(self._effects.records) + 1) << 64 | self._step.seed)
+
+    def _get_effects(self) -> Effects:
+        if self._effects.is_final:
+            raise RuntimeError(f"the context of message {self._step.message.id} is used after its handler returned")
+        return self._effects
 
     def emit(self, key: str, payload: bytes | bytearray | memoryview | str, *, stage: str = "") -> None:
         """Send payload to stage, or to every stage that reads this one. A str is encoded as UTF-8."""
         if not isinstance(key, str):
             raise TypeError(f"key {key!r} must be a str")
-        self._effects.outputs.append(Output(key, encode_payload(payload), stage))
+        self._get_effects().outputs.append(Output(key, encode_payload(payload), stage))
 
     def set_timer(self, name: str, delay_seconds: float) -> None:
         """Set or replace a durable timer. When it expires, the handler receives a message whose timer is name."""
-        self._effects.timer_delays_ns[name] = max(0, round(delay_seconds * 1e9))
+        self._get_effects().timer_delays_ns[name] = max(0, round(delay_seconds * 1e9))
 
     def cancel_timer(self, name: str) -> None:
         """Remove a timer, if it is set."""
-        self._effects.timer_delays_ns[name] = None
+        self._get_effects().timer_delays_ns[name] = None
 
     def now(self) -> datetime:
         """Return the time, in UTC, at which this step was first run."""
@@ -113,25 +127,37 @@ class Context:
     def rand(self) -> random.Random:
         """Return a generator whose seed is logged."""
         if self._random is None:
-            self._random = random.Random(self._step.seed)
+            self._random = random.Random(self._seed)
         return self._random
 
     def record(self, compute: Callable[[], Value]) -> Value:
         """Return a copy of the picklable result of compute, and log it. A replay returns the logged result."""
-        index = len(self._effects.records)
+        index = len(self._get_effects().records)
         if not self.is_replay:
-            try:
-                record = Record(pickle.dumps(compute()), "")
-            except Exception as error:
-                record = Record(b"", f"{type(error).__name__}: {error}")
+            # A replay skips compute, so its calls of rand and record must not affect later ones.
+            outer_random, self._random, self._seed = self._random, None, None
+            record = _compute_record(compute)
+            self._random, self._seed = outer_random, self._step.seed
+            del self._effects.records[index:]
         elif index < len(self._step.records):
             record = self._step.records[index]
         else:
             raise ReplayError(f"replay calls record more than the {index} times that are logged")
         self._effects.records.append(record)
+        self._seed_random_module()
         if record.error:
             raise RecordError(record.error)
         return cast(Value, pickle.loads(record.value))
+
+
+def _compute_record(compute: Callable[[], object]) -> Record:
+    try:
+        value = compute()
+        if not isinstance(value, Awaitable | Generator | AsyncGenerator):
+            return Record(pickle.dumps(value), "")
+    except Exception as error:
+        return Record(b"", f"{type(error).__name__}: {error}")
+    raise TypeError(f"the function passed to record returned a {type(value).__name__}; expected a computed value")
 
 
 def encode_payload(payload: bytes | bytearray | memoryview | str) -> bytes:

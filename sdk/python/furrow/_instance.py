@@ -2,9 +2,12 @@
 
 import dataclasses
 import pickle
+import types
 from collections.abc import Callable
 from typing import Any
 
+from furrow._callbacks import reject_generator_function, run_callback
+from furrow._checksum import compute_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
 
 # Fixed, so that nodes with different Python versions read each other's snapshots.
@@ -13,10 +16,11 @@ _IMMUTABLE_TYPES = (int, float, complex, str, bytes, tuple, frozenset, type(None
 
 
 class Definition:
-    def __init__(self, handler: Callable[..., None], create_state: Callable[[], Any] | None) -> None:
+    def __init__(self, handler: Callable[..., Any], create_state: Callable[[], Any] | None) -> None:
+        reject_generator_function(handler)
         self.handler = handler
         self.create_state = create_state
-        self.start_handler: Callable[..., None] | None = None
+        self.start_handler: Callable[..., Any] | None = None
 
 
 class Instance:
@@ -30,31 +34,40 @@ class Instance:
     def _create_state(self) -> Any:
         if self._definition.create_state is None:
             return None
-        state = self._definition.create_state()
+        state = run_callback(self._definition.create_state)
         if isinstance(state, _IMMUTABLE_TYPES):
             raise TypeError(f"a handler cannot modify a state of type {type(state).__name__}: use a dict or dataclass")
         return state
 
     def run_step(self, step: Step) -> Effects:
         effects = Effects()
-        context = Context(self._config, step, effects)
+        context = Context(self._config, step, effects, self.is_stateless)
         arguments = (context,) if self.is_stateless else (context, self.state)
         if step.message.timer != START_TIMER:
-            self._definition.handler(*arguments, step.message)
+            run_callback(self._definition.handler, *arguments, step.message)
         elif self._definition.start_handler is not None:
-            self._definition.start_handler(*arguments)
+            run_callback(self._definition.start_handler, *arguments)
+        effects.is_final = True
         return effects
 
     def take_snapshot(self) -> bytes:
-        """Save a dict or dataclass without its type, which a later version of the code may rename or extend."""
+        """Save the state and continue from the saved copy, as a successor would: unpickling reorders sets."""
+        snapshot = pickle.dumps(self._get_saved_value(), _PICKLE_PROTOCOL)
+        self.restore_snapshot(snapshot)
+        return snapshot
+
+    def compute_checksum(self) -> int:
+        return compute_checksum(self._get_saved_value(), _PICKLE_PROTOCOL)
+
+    def _get_saved_value(self) -> Any:
+        """Return a dict or dataclass without its type, which a later version of the code may rename or extend."""
         if dataclasses.is_dataclass(self.state):
             names = getattr(self.state, "__dict__", None) or [field.name for field in dataclasses.fields(self.state)]
-            saved: Any = {name: getattr(self.state, name) for name in names}
-        else:
-            saved = dict(self.state) if _is_plain_dict(self.state) else self.state
-        return pickle.dumps(saved, _PICKLE_PROTOCOL)
+            return {name: getattr(self.state, name) for name in names}
+        return dict(self.state) if _is_plain_dict(self.state) else self.state
 
     def restore_snapshot(self, snapshot: bytes) -> None:
+        self.state = None  # Frees the old state before the new one is allocated.
         saved, state = pickle.loads(snapshot), self._create_state()
         if isinstance(saved, dict) and dataclasses.is_dataclass(state):
             for name, value in saved.items():
@@ -70,4 +83,6 @@ class Instance:
 
 
 def _is_plain_dict(state: object) -> bool:
+    if isinstance(getattr(state, "default_factory", None), types.MethodWrapperType):
+        return False  # The factory has state of its own, as in defaultdict(itertools.count().__next__).
     return isinstance(state, dict) and not getattr(state, "__dict__", None)

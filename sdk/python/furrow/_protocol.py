@@ -6,10 +6,12 @@ import struct
 import sys
 import traceback
 
+from furrow._checksum import describe_runtime
 from furrow._context import Config, Effects, Message, Record, Step
 from furrow._instance import Definition, Instance
 
-_VERSION = 1
+_START_VERSION = 1
+_VERSION = 2
 _SOCKET_VARIABLE = "FURROW_TASK_FD"
 _HEADER = struct.Struct("<cI")
 _UINT32 = struct.Struct("<I")
@@ -37,8 +39,8 @@ class _Decoder:
         return self.read_bytes().decode("utf-8", "surrogateescape")
 
     def read_config(self) -> Config:
-        if (version := self.read_uint32()) != _VERSION:
-            raise ValueError(f"the node uses subprocess protocol version {version}; expected {_VERSION}")
+        if (version := self.read_uint32()) != _START_VERSION:
+            raise ValueError(f"the node uses subprocess protocol version {version}; expected {_START_VERSION}")
         identity = self.read_string(), self.read_string(), self.read_uint32(), self.read_uint32()
         return Config(*identity, {self.read_string(): self.read_string() for _ in range(self.read_uint32())})
 
@@ -86,7 +88,8 @@ class _Server:
 
     def answer_requests(self, definition: Definition) -> None:
         instance = Instance(definition, _Decoder(self._read_frame()[1]).read_config())
-        self.write_frame(b"s", _TRAITS.pack(_VERSION, instance.is_stateless, instance.has_start))
+        traits = _TRAITS.pack(_VERSION, instance.is_stateless, instance.has_start)
+        self.write_frame(b"s", traits + _encode_string(describe_runtime()))
         while True:
             frame_type, body = self._read_frame()
             if frame_type == b"P":
@@ -98,6 +101,8 @@ class _Server:
             elif frame_type == b"R":
                 instance.restore_snapshot(body)
                 self.write_frame(b"r", b"")
+            elif frame_type == b"H":
+                self.write_frame(b"h", _UINT32.pack(instance.compute_checksum()))
             else:
                 raise ValueError(f"unknown frame type {frame_type!r}")
 

@@ -1,15 +1,17 @@
 """Task definitions."""
 
 import sys
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any, Generic, TypeVar
 
+from furrow._callbacks import reject_generator_function
 from furrow._context import Context, Message
 from furrow._instance import Definition
 from furrow._protocol import serve_node
 
 State = TypeVar("State")
-StartHandler = TypeVar("StartHandler", bound=Callable[..., None])
+HandlerResult = Awaitable[None] | None
+StartHandler = TypeVar("StartHandler", bound=Callable[..., HandlerResult])
 
 
 class Task(Definition, Generic[StartHandler]):
@@ -17,6 +19,7 @@ class Task(Definition, Generic[StartHandler]):
 
     def on_start(self, handler: StartHandler) -> StartHandler:
         """Decorate the task's first logged step. It has the parameters of the main handler, except the message."""
+        reject_generator_function(handler)
         self.start_handler = handler
         return handler
 
@@ -25,17 +28,17 @@ class Task(Definition, Generic[StartHandler]):
         sys.exit(serve_node(self))
 
 
-def stateless(handler: Callable[[Context, Message], None]) -> Task[Callable[[Context], None]]:
+def stateless(handler: Callable[[Context, Message], HandlerResult]) -> Task[Callable[[Context], HandlerResult]]:
     """Decorate a handler that keeps nothing between messages. It recovers without replay."""
     return Task(handler, None)
 
 
 def stateful(
     create_state: Callable[[], State],
-) -> Callable[[Callable[[Context, State, Message], None]], Task[Callable[[Context, State], None]]]:
+) -> Callable[[Callable[[Context, State, Message], HandlerResult]], Task[Callable[[Context, State], HandlerResult]]]:
     """Decorate a handler that modifies a state in place. create_state is a type, such as dict or a dataclass."""
 
-    def create_task(handler: Callable[[Context, State, Message], None]) -> Task[Any]:
+    def create_task(handler: Callable[[Context, State, Message], HandlerResult]) -> Task[Any]:
         return Task(handler, create_state)
 
     return create_task

@@ -1,8 +1,9 @@
 """Run a task without a cluster, for unit tests."""
 
+import random
 from typing import Any
 
-from furrow._context import START_TIMER, Config, Message, Output, Step, encode_payload
+from furrow._context import START_TIMER, Config, Effects, Message, Output, Step, encode_payload
 from furrow._instance import Instance
 from furrow._task import Task
 
@@ -15,7 +16,7 @@ class Driver:
         self._config = config or Config()
         self._instance = Instance(task, self._config)
         self._snapshot = self._instance.take_snapshot()
-        self._logged_steps: list[Step] = []
+        self._logged_steps: list[tuple[Step, Effects]] = []
         self._deadlines_ns = {START_TIMER: 0} if self._instance.has_start else {}
         self._time_ns = 0
         self._step_count = 0
@@ -41,33 +42,54 @@ class Driver:
         self._time_ns = end_ns
         return outputs
 
+    def take_checkpoint(self) -> None:
+        """Take a snapshot and keep the instance. A later fail_over replays only the steps after it."""
+        self._snapshot, self._logged_steps = self._instance.take_snapshot(), []
+
     def fail_over(self) -> None:
-        """Recover in a new instance by replay, and then once more from a snapshot of the result."""
-        self._replay_log()
+        """Recover in a new instance by replay, and then once more from a snapshot of the result.
+
+        Raise AssertionError if the replay has other effects and reaches another state, which stops a task on a node.
+        """
+        checksum = self._instance.compute_checksum()
+        if not self._replay_log() and self._instance.compute_checksum() != checksum:
+            raise AssertionError("the replay reached another state: state must depend only on messages and the context")
         self.update_code(self._task)
         self._epoch += 1
 
     def update_code(self, task: Task[Any]) -> None:
         """Pass the state to another version of the task, as `furrow pipeline update` does."""
-        self._task, self._snapshot, self._logged_steps = task, self._instance.take_snapshot(), []
+        self.take_checkpoint()
+        self._task = task
         self._replay_log()
 
-    def _replay_log(self) -> None:
+    def _replay_log(self) -> bool:
+        """Return whether the effects show that the replay is equivalent to the first run."""
         self._instance = Instance(self._task, self._config)
         self._instance.restore_snapshot(self._snapshot)
-        for step in self._logged_steps:
-            self._instance.run_step(step)
+        is_equivalent = True
+        for step, logged in self._logged_steps:
+            is_equivalent &= vars(self._call_instance(step)) == vars(logged) and not logged.records
+        return is_equivalent
+
+    def _call_instance(self, step: Step) -> Effects:
+        random_state = random.getstate()  # A step seeds the module, which the calling test may use too.
+        try:
+            return self._instance.run_step(step)
+        finally:
+            if not self._instance.is_stateless:
+                random.setstate(random_state)
 
     def _run_step(self, message: Message) -> list[Output]:
         self._step_count += 1
         step = Step(message._replace(id=str(self._step_count)), self._time_ns, self._step_count, self._epoch)
         try:
-            effects = self._instance.run_step(step)
+            effects = self._call_instance(step)
         except Exception:
             self._replay_log()
             raise
         if not self._instance.is_stateless:
-            self._logged_steps.append(step._replace(is_replay=True, records=effects.records))
+            self._logged_steps.append((step._replace(is_replay=True, records=effects.records), effects))
         for name, delay_ns in effects.timer_delays_ns.items():
             if delay_ns is None:
                 self._deadlines_ns.pop(name, None)

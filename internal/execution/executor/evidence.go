@@ -1,0 +1,115 @@
+package executor
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+)
+
+// An instance spends 1/checksumTimeDivisor of its time on state checksums at most, averaged over checksumWindow.
+const (
+	checksumTimeDivisor = 50
+	checksumWindow      = 5 * time.Second
+)
+
+// Evidence is logged with each step of a stateful task, so that a replay can repeat the step and be compared with it.
+// A checksum of 0 is unknown.
+type Evidence struct {
+	// SnapshotCount is the number of snapshots that directly preceded the step. A task may continue from its own
+	// snapshot, which can reorder its state, so a replay takes them too.
+	SnapshotCount uint32
+	// EffectsChecksum covers the step's outputs and timer changes.
+	EffectsChecksum uint32
+	// StateChecksum covers the state after the step. At most one result of each batch has it.
+	StateChecksum uint32
+}
+
+// evidenceBackend adds Evidence to the results of a stateful task.
+type evidenceBackend struct {
+	Backend
+	now              func() time.Time
+	traits           Traits
+	nextChecksumTime time.Time
+	snapshotCount    uint32
+}
+
+func (b *evidenceBackend) Start() (_ Traits, err error) {
+	b.traits, err = b.Backend.Start()
+	return b.traits, err
+}
+
+func (b *evidenceBackend) Snapshot() ([]byte, error) {
+	b.snapshotCount++
+	return b.Backend.Snapshot()
+}
+
+// Process divides steps wherever a snapshot or the state checksum lies between two of them.
+func (b *evidenceBackend) Process(steps []Step, report func(Result) error) error {
+	if b.traits.IsStateless {
+		return b.Backend.Process(steps, report)
+	}
+	checksumIndex := b.selectChecksumIndex(steps)
+	start := 0
+	for index := range steps {
+		if index == checksumIndex || index == len(steps)-1 || steps[index+1].Logged.SnapshotCount > 0 {
+			if err := b.processRange(steps[start:index+1], index == checksumIndex, report); err != nil {
+				return err
+			}
+			start = index + 1
+		}
+	}
+	return nil
+}
+
+// selectChecksumIndex returns the step after which the state checksum is computed, or -1.
+func (b *evidenceBackend) selectChecksumIndex(steps []Step) int {
+	index := len(steps) - 1
+	if index >= 0 && !steps[index].IsReplay && !b.now().Before(b.nextChecksumTime) {
+		return index
+	}
+	for index >= 0 && steps[index].Logged.StateChecksum == 0 {
+		index--
+	}
+	return index
+}
+
+func (b *evidenceBackend) processRange(steps []Step, needsChecksum bool, report func(Result) error) error {
+	for range steps[0].Logged.SnapshotCount {
+		if _, err := b.Backend.Snapshot(); err != nil {
+			return err
+		}
+	}
+	remainingCount := len(steps)
+	return b.Backend.Process(steps, func(result Result) (err error) {
+		result.Evidence = Evidence{SnapshotCount: b.snapshotCount, EffectsChecksum: computeEffectsChecksum(result)}
+		b.snapshotCount = 0
+		if remainingCount--; remainingCount == 0 && needsChecksum {
+			defer b.chargeChecksumTime(b.now())
+			if result.Evidence.StateChecksum, err = b.ComputeChecksum(); err != nil {
+				return err
+			}
+		}
+		return report(result)
+	})
+}
+
+func (b *evidenceBackend) chargeChecksumTime(startTime time.Time) {
+	if windowStart := startTime.Add(-checksumWindow); b.nextChecksumTime.Before(windowStart) {
+		b.nextChecksumTime = windowStart
+	}
+	b.nextChecksumTime = b.nextChecksumTime.Add(checksumTimeDivisor * b.now().Sub(startTime))
+}
+
+func computeEffectsChecksum(result Result) uint32 {
+	var summary []byte
+	for _, output := range result.Outputs {
+		summary = binary.LittleEndian.AppendUint32(append(summary, output.Stage...), crc32.ChecksumIEEE(output.Payload))
+	}
+	for _, timer := range result.Timers {
+		if timer.IsCanceled {
+			timer.Delay = -1
+		}
+		summary = binary.AppendVarint(append(summary, timer.Name...), int64(timer.Delay))
+	}
+	return max(1, crc32.ChecksumIEEE(summary))
+}
