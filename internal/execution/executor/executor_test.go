@@ -34,13 +34,33 @@ func processSteps(t *testing.T, handler task.Func, steps ...executor.Step) (resu
 	return results, err
 }
 
+func emitRepeatedly(ctx task.Context, outputCount, payloadBytes int) error {
+	payload := make([]byte, payloadBytes)
+	for range outputCount {
+		ctx.Emit("", payload)
+	}
+	return nil
+}
+
+func TestBatchResultsAreBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		results, err := processSteps(t, func(ctx task.Context, _ task.Message) error {
+			return emitRepeatedly(ctx, 1, task.MaxMessageBytes)
+		}, make([]executor.Step, 1024)...)
+		require.ErrorIs(t, err, executor.ErrBatchTooLarge)
+		require.Len(t, results, task.MaxStepBytes/task.MaxMessageBytes)
+	})
+}
+
 func TestFailedStepKeepsEarlierResults(t *testing.T) {
 	for expected, fail := range map[string]func(task.Context) error{
-		"refused":            func(task.Context) error { return errors.New("refused") },
-		"panic: broken":      func(task.Context) error { panic("broken") },
-		"timeout of 1s":      func(task.Context) error { time.Sleep(2 * time.Second); return nil },
-		"does not read":      func(ctx task.Context) error { ctx.EmitTo("c", "", nil); return nil },
-		"TOO_LARGE: emitted": func(ctx task.Context) error { ctx.Emit("", make([]byte, task.MaxMessageBytes+1)); return nil },
+		"refused":                         func(task.Context) error { return errors.New("refused") },
+		"panic: broken":                   func(task.Context) error { panic("broken") },
+		"timeout of 1s":                   func(task.Context) error { time.Sleep(2 * time.Second); return nil },
+		"does not read":                   func(ctx task.Context) error { ctx.EmitTo("c", "", nil); return nil },
+		"step of 300000003 bytes exceeds": func(ctx task.Context) error { return emitRepeatedly(ctx, 1000, 300_000) },
+		"step with 100001 outputs":        func(ctx task.Context) error { return emitRepeatedly(ctx, task.MaxStepEffects, 0) },
+		"TOO_LARGE: emitted":              func(ctx task.Context) error { ctx.Emit("", make([]byte, task.MaxMessageBytes+1)); return nil },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			results, err := processSteps(t, func(ctx task.Context, message task.Message) error {

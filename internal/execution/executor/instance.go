@@ -99,7 +99,7 @@ func (i *instance) Process(steps []Step, done func([]Result, error)) {
 		var batchBytes int64
 		finish(i.backend.Process(steps, func(result Result) error {
 			restartWatchdog()
-			if steps[0].IsReplay {
+			if steps[0].IsReplay && result.Evidence.EffectsChecksum != 0 {
 				result = summarizeResult(result)
 			} else if err := i.checker.checkResult(result); err != nil {
 				return err

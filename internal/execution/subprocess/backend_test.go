@@ -83,7 +83,8 @@ func runInEachLanguage(t *testing.T, test func(t *testing.T, startBackend func()
 				b := createBackend(t, command...)
 				traits, err := b.Start()
 				require.NoError(t, err)
-				require.Zero(t, traits)
+				require.Equal(t, executor.Traits{Runtime: traits.Runtime}, traits)
+				require.NotEmpty(t, traits.Runtime)
 				return b
 			})
 		})
@@ -153,6 +154,16 @@ func TestExitWhileIdleIsNotAttributedToAStep(t *testing.T) {
 		_, err := processSteps(b, newStep("a"))
 		require.ErrorIs(t, err, executor.ErrEndedWhileIdle)
 	})
+}
+
+func TestTaskOfVersion1ReceivesNoChecksumRequest(t *testing.T) {
+	b := createBackend(t, "sh", "-c", `head -c 1 <&3; printf 's\6\0\0\0\1\0\0\0\0\0' >&3`)
+	traits, err := b.Start()
+	require.NoError(t, err)
+	require.Zero(t, traits)
+	checksum, err := b.ComputeChecksum()
+	require.NoError(t, err)
+	require.Zero(t, checksum)
 }
 
 func TestStartErrorNamesItsCause(t *testing.T) {

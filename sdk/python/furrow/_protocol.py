@@ -58,7 +58,7 @@ def _encode_string(value: str) -> bytes:
     return _UINT32.pack(len(encoded)) + encoded
 
 
-def _encode_effects(effects: Effects) -> bytes:
+def _encode_effects(effects: Effects) -> list[bytes]:
     parts = [_UINT32.pack(len(effects.outputs))]
     for key, payload, stage in effects.outputs:
         parts += _encode_string(stage), _encode_string(key), _UINT32.pack(len(payload)), payload
@@ -68,13 +68,14 @@ def _encode_effects(effects: Effects) -> bytes:
     parts.append(_UINT32.pack(len(effects.records)))
     for value, error in effects.records:
         parts += _UINT32.pack(len(value)), value, _encode_string(error)
-    return b"".join(parts)
+    return parts
 
 
 class _Server:
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
         self._reader = connection.makefile("rb")
+        self._writer = open(connection.fileno(), "wb", closefd=False)  # noqa: SIM115
 
     def _read_frame(self) -> tuple[bytes, bytes]:
         header = self._reader.read(_HEADER.size)
@@ -83,8 +84,10 @@ class _Server:
         frame_type, size = _HEADER.unpack(header)
         return frame_type, self._reader.read(size)
 
-    def write_frame(self, frame_type: bytes, body: bytes) -> None:
-        self._connection.sendall(_HEADER.pack(frame_type, len(body)) + body)
+    def write_frame(self, frame_type: bytes, *body_parts: bytes) -> None:
+        self._writer.write(_HEADER.pack(frame_type, sum(map(len, body_parts))))
+        self._writer.writelines(body_parts)  # Joining them would double the memory of a large step.
+        self._writer.flush()
 
     def answer_requests(self, definition: Definition) -> None:
         instance = Instance(definition, _Decoder(self._read_frame()[1]).read_config())
@@ -95,7 +98,7 @@ class _Server:
             if frame_type == b"P":
                 decoder = _Decoder(body)
                 for _ in range(decoder.read_uint32()):
-                    self.write_frame(b"p", _encode_effects(instance.run_step(decoder.read_step())))
+                    self.write_frame(b"p", *_encode_effects(instance.run_step(decoder.read_step())))
             elif frame_type == b"C":
                 self.write_frame(b"c", instance.take_snapshot())
             elif frame_type == b"R":

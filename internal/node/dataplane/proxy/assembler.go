@@ -14,6 +14,8 @@ type assembler struct {
 	position steplog.Position
 	// partial holds the received ranges of the next message.
 	partial steplog.Message
+	// referenced holds the unused messages of the record that was read last, which later deliveries may name.
+	referenced []steplog.Message
 }
 
 func (a *assembler) discardPartial() { a.partial = steplog.Message{} }
@@ -21,23 +23,23 @@ func (a *assembler) discardPartial() { a.partial = steplog.Message{} }
 // addParts returns the messages that parts completes, and the credit that it uses. isIntact is false if it stopped
 // at a part that is out of order, or that refers to a record which this node lacks.
 func (a *assembler) addParts(parts []*proxypb.Part) (messages []steplog.Message, creditBytes int, isIntact bool) {
-	var referenced []steplog.Message // The unused messages of the record that was read last.
 	for _, part := range parts {
 		if part.Sequence != a.position.Sequence+1 || part.PayloadOffset != uint64(len(a.partial.Payload)) {
 			return messages, creditBytes, false
 		}
 		switch {
 		case part.IsReference:
-			if len(referenced) == 0 || referenced[0].Sequence != part.Sequence {
-				referenced = a.readMessages(part)
+			if !a.isNextReferenced(part) {
+				a.referenced = a.readMessages(part)
 			}
-			if len(referenced) == 0 || referenced[0].Sequence != part.Sequence {
+			if !a.isNextReferenced(part) {
 				return messages, creditBytes, false
 			}
-			a.partial, referenced = referenced[0], referenced[1:]
+			a.partial, a.referenced[0] = a.referenced[0], steplog.Message{}
+			a.referenced = a.referenced[1:]
 			creditBytes += a.partial.Size()
 		case part.PayloadOffset == 0:
-			a.partial = decodePart(part)
+			a.partial, a.referenced = decodePart(part), nil
 			creditBytes += a.partial.Size()
 		default:
 			a.partial.Payload = append(a.partial.Payload, part.Payload...)
@@ -50,6 +52,10 @@ func (a *assembler) addParts(parts []*proxypb.Part) (messages []steplog.Message,
 		}
 	}
 	return messages, creditBytes, true
+}
+
+func (a *assembler) isNextReferenced(reference *proxypb.Part) bool {
+	return len(a.referenced) > 0 && a.referenced[0].Position == decodePart(reference).Position
 }
 
 // readMessages returns the message that reference names, and the edge's later messages in the same record.

@@ -31,8 +31,10 @@ type feed struct {
 
 	nextIndex uint64
 	decoder   steplog.Decoder
-	isReading bool
-	sampler   positionSampler
+	// unconfirmed holds the decoded messages of a record that a failover may have cut short.
+	unconfirmed []steplog.Message
+	isReading   bool
+	sampler     positionSampler
 }
 
 func newFeed(outbox *Outbox, edge *outgoingEdge, after steplog.Position, onRead func()) *feed {
@@ -46,7 +48,7 @@ func (f *feed) offerMessage(message steplog.Message, credit uint64) {
 	if !f.isVerified || f.isReading || message.Sequence != f.sequence+1 {
 		return
 	}
-	f.nextIndex, f.decoder = message.Index, steplog.Decoder{}
+	f.nextIndex, f.decoder, f.unconfirmed = message.Index, steplog.Decoder{}, nil
 	if f.queuedBytes < credit {
 		f.push(message)
 	}
@@ -145,17 +147,38 @@ func (f *feed) addEntries(entries []replog.Entry) error {
 			break
 		}
 		f.nextIndex = entry.Index + 1
-		record, _, err := f.decoder.Decode(entry) // An incomplete record has no messages.
+		record, isComplete, err := f.decoder.Decode(entry)
 		if err != nil {
 			return err
 		}
-		for edge, message := range record.Messages {
-			if edge == f.edge.id && message.Sequence > f.sequence {
-				f.push(message)
-			}
+		if !isComplete {
+			record = f.decoder.TakeOutputs()
 		}
+		// Only the last record of an epoch can be cut short, so a large record is usually delivered while it is read.
+		end := f.edge.end
+		f.addMessages(record, isComplete || f.outbox.isCommitted && record.Epoch == end.Epoch && record.Index <= end.Index)
 	}
 	return nil
+}
+
+// addMessages takes the messages of a record, or of a part of one. They are queued once the whole record is known to
+// be committed.
+func (f *feed) addMessages(record steplog.Record, isCommitted bool) {
+	if len(f.unconfirmed) > 0 && f.unconfirmed[0].Index != record.Index {
+		f.unconfirmed = nil
+	}
+	for edge, message := range record.Messages {
+		if edge == f.edge.id && message.Sequence > f.sequence {
+			f.unconfirmed = append(f.unconfirmed, message)
+		}
+	}
+	if isCommitted {
+		for _, message := range f.unconfirmed {
+			f.push(message)
+		}
+		clear(f.unconfirmed)
+		f.unconfirmed = f.unconfirmed[:0]
+	}
 }
 
 func (f *feed) newDataLossError() error {

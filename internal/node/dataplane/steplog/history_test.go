@@ -61,6 +61,7 @@ type logModel struct {
 
 func (m *logModel) append(content *steplogpb.Record) {
 	record := m.writer.Append(content)
+	m.writer.Commit(m.log.LastIndex())
 	next := m.expectations[len(m.expectations)-1]
 	next.lastIndex, next.state = record.LastIndex, platform.Encode(m.writer.State().encode())
 	switch {

@@ -33,9 +33,9 @@ func (r Record) Messages(yield func(Edge, Message) bool) {
 // Decoder turns consecutive entries into records. It skips the fragments of a record whose start was trimmed, or
 // whose end was lost in a failover. The zero Decoder is ready for use.
 type Decoder struct {
-	firstIndex, epoch uint64
-	fragmentCount     uint32
-	data              []byte
+	// partial holds the decoded fields of a fragmented record, and remainder the start of its next field.
+	partial   Record
+	remainder []byte
 }
 
 // Decode adds the next entry, and returns the record that it completes, if any.
@@ -50,24 +50,38 @@ func (d *Decoder) Decode(entry replog.Entry) (record Record, isComplete bool, er
 		*d = Decoder{}
 		return Record{decoded.GetRecord(), entry.Index, entry.Index, entry.Epoch, len(entry.Data)}, true, nil
 	case fragment.Ordinal == 0:
-		*d = Decoder{firstIndex: entry.Index, epoch: entry.Epoch}
-	case fragment.Ordinal != d.fragmentCount || entry.Epoch != d.epoch:
+		*d = Decoder{partial: Record{Record: &steplogpb.Record{}, Index: entry.Index, Epoch: entry.Epoch}}
+	case d.partial.Record == nil || entry.Index != d.partial.LastIndex+1 || entry.Epoch != d.partial.Epoch:
 		*d = Decoder{}
 		return Record{}, false, nil
 	}
-	d.fragmentCount++
-	d.data = append(d.data, fragment.Data...)
-	if !fragment.IsLast {
+	d.partial.LastIndex = entry.Index
+	d.partial.EncodedBytes += len(fragment.Data)
+	d.remainder, err = mergeCompleteFields(d.partial.Record, append(d.remainder, fragment.Data...))
+	if err == nil && !fragment.IsLast {
 		return Record{}, false, nil
 	}
 
-	record = Record{&steplogpb.Record{}, d.firstIndex, entry.Index, d.epoch, len(d.data)}
-	err = record.UnmarshalVT(d.data)
+	record = d.partial
+	if err == nil {
+		err = record.UnmarshalVT(d.remainder)
+	}
 	*d = Decoder{}
 	if err != nil {
 		return Record{}, false, newFormatError(record.Index, err.Error())
 	}
 	return record, true, nil
+}
+
+// TakeOutputs removes the outputs that have been decoded from an incomplete record, and returns them as a record with
+// its Index and Epoch. They exist only if the log has the record's last fragment.
+func (d *Decoder) TakeOutputs() Record {
+	taken := d.partial
+	if step := taken.GetStep(); step != nil {
+		taken.Record = &steplogpb.Record{Step: &steplogpb.Step{Outputs: step.Outputs}}
+		step.Outputs = nil
+	}
+	return taken
 }
 
 func decodeEntry(entry replog.Entry) (*steplogpb.Entry, error) {

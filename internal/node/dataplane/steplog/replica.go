@@ -3,7 +3,11 @@ package steplog
 import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog"
+	"furrow.example/furrow/task"
 )
+
+// maxReadFragments bounds the time of ReadRecord. It suffices for a step that has one message of the largest size.
+const maxReadFragments = task.MaxMessageBytes/fragmentBytes + 2
 
 // Replicas is the part of replog.Service that reads this node's copies of logs.
 type Replicas interface {
@@ -41,7 +45,8 @@ func (r LocalReplica) Read(from uint64, maxBytes int, done func([]replog.Entry))
 	done(entries)
 }
 
-// ReadRecord returns the record whose first entry has the given index and creating epoch.
+// ReadRecord returns the record whose first entry has the given index and creating epoch, unless it has more than
+// maxReadFragments entries.
 func (r LocalReplica) ReadRecord(index, epoch uint64) (Record, bool) {
 	var decoder Decoder
 	for next := index; ; next++ {
@@ -53,7 +58,17 @@ func (r LocalReplica) ReadRecord(index, epoch uint64) (Record, bool) {
 		if isComplete || err != nil {
 			return record, isComplete && record.Index == index
 		}
+		if next == index && r.hasFragment(index, epoch, maxReadFragments) {
+			return Record{}, false
+		}
 	}
+}
+
+// hasFragment reports whether the record that starts at index has a fragment with the given ordinal.
+func (r LocalReplica) hasFragment(index, epoch uint64, ordinal uint32) bool {
+	data, _ := r.Replicas.ReadLocal(r.Task, index+uint64(ordinal), epoch)
+	entry, err := decodeEntry(replog.Entry{Data: data})
+	return err == nil && entry.GetFragment().GetOrdinal() == ordinal
 }
 
 // CheckpointSummary describes a checkpoint without its snapshot.

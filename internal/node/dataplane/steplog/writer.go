@@ -1,13 +1,13 @@
 package steplog
 
 import (
-	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
 )
 
-// fragmentBytes is the size above which a record is fragmented. It leaves room for the fields of Entry and Fragment.
-const fragmentBytes = replog.MaxEntryBytes - 64
+// maxUncommittedBytes is the size of the uncommitted entries at which further ones wait in a Writer's queue. It bounds
+// what one callback encodes, stores and sends.
+const maxUncommittedBytes = 4 << 20
 
 // Appender is the part of replog.Log that a Writer uses.
 type Appender interface {
@@ -29,8 +29,24 @@ type Writer struct {
 	missingSnapshotBytes uint64
 	bytesSinceCheckpoint int64
 
+	// lastIndex is the last entry of the last record, which may still be in queue.
+	lastIndex uint64
+	queue     []queuedRecord
+	// uncommittedSizes has the sizes of the log's last entries. uncommittedBytes is their sum.
+	uncommittedSizes []int
+	uncommittedBytes int
+
 	// waiters is sorted by index. It is empty exactly when every entry is known to be committed.
 	waiters []waiter
+}
+
+// queuedRecord is a record with entries that are not in the log yet.
+type queuedRecord struct {
+	Record
+	// fragments is nil for a record of one entry.
+	fragments *fragmenter
+	// Only the record's last entry may name a checkpoint that the record completes.
+	checkpointIndexBefore, checkpointIndexAfter uint64
 }
 
 // waiter is a record or a callback that waits for the commit of index.
@@ -47,6 +63,7 @@ func NewWriter(log Appender, epoch uint64, history *History, onCommit func(Recor
 		epoch:                epoch,
 		state:                history.State,
 		onCommit:             onCommit,
+		lastIndex:            log.LastIndex(),
 		checkpointIndex:      history.CheckpointIndex,
 		bytesSinceCheckpoint: history.bytesSinceCheckpoint,
 		waiters:              []waiter{{index: log.LastIndex(), callback: func() {}}}, // The adopted entries.
@@ -59,34 +76,42 @@ func (w *Writer) State() *State { return w.state }
 // BytesSinceCheckpoint returns the size of the records after the start of the last checkpoint, without its snapshot.
 func (w *Writer) BytesSinceCheckpoint() int64 { return w.bytesSinceCheckpoint }
 
+// HasQueuedEntries reports whether the log lacks entries of appended records. They follow as earlier entries commit.
+func (w *Writer) HasQueuedEntries() bool { return len(w.queue) > 0 }
+
 // Append adds a record to the log and applies it to the State. It fills in the sequence numbers of a step's routes,
-// and the state of a checkpoint.
+// and the state of a checkpoint. content must not be modified afterwards.
 func (w *Writer) Append(content *steplogpb.Record) Record {
 	if content.Checkpoint != nil {
 		content.Checkpoint.State = w.state.encode()
 	}
 	w.assignSequences(content.Step)
-	record := Record{Record: content, Index: w.log.LastIndex() + 1, Epoch: w.epoch, EncodedBytes: content.SizeVT()}
-
-	last := &steplogpb.Entry{Content: &steplogpb.Entry_Record{Record: content}}
+	record := Record{Record: content, Index: w.lastIndex + 1, LastIndex: w.lastIndex + 1, Epoch: w.epoch, EncodedBytes: content.SizeVT()}
+	queued := queuedRecord{checkpointIndexBefore: w.checkpointIndex}
 	if record.EncodedBytes > fragmentBytes {
-		last = w.appendLeadingFragments(platform.Encode(content))
+		queued.fragments = newFragmenter(content)
+		record.EncodedBytes = queued.fragments.remainingBytes
+		record.LastIndex += uint64((record.EncodedBytes - 1) / fragmentBytes)
 	}
-	w.trackCheckpoint(record) // Only the record's last entry may name a checkpoint that the record completes.
-	record.LastIndex = w.appendEntry(last)
+	w.trackCheckpoint(record)
+	queued.Record, queued.checkpointIndexAfter = record, w.checkpointIndex
+	w.lastIndex = record.LastIndex
+	if w.HasQueuedEntries() || !w.appendEntries(queued) {
+		w.queue = append(w.queue, queued)
+	}
 
 	w.state.apply(record)
 	w.waiters = append(w.waiters, waiter{index: record.LastIndex, record: record})
 	return record
 }
 
-// AfterCommit runs callback when all records that are in the log now have committed, which may be at once.
+// AfterCommit runs callback when all records appended so far have committed, which may be at once.
 func (w *Writer) AfterCommit(callback func()) {
 	if len(w.waiters) == 0 {
 		callback()
 		return
 	}
-	w.waiters = append(w.waiters, waiter{index: w.log.LastIndex(), callback: callback})
+	w.waiters = append(w.waiters, waiter{index: w.lastIndex, callback: callback})
 }
 
 // ConfirmOwnership runs callback after a commit that began after this call. An owner that has been replaced without
@@ -98,6 +123,14 @@ func (w *Writer) ConfirmOwnership(callback func()) {
 
 // Commit reports that the log has completed its failover, and has committed all entries up to commitIndex.
 func (w *Writer) Commit(commitIndex uint64) {
+	for uint64(len(w.uncommittedSizes)) > w.log.LastIndex()-commitIndex {
+		w.uncommittedBytes -= w.uncommittedSizes[0]
+		w.uncommittedSizes = w.uncommittedSizes[1:]
+	}
+	for w.HasQueuedEntries() && w.appendEntries(w.queue[0]) {
+		w.queue[0] = queuedRecord{}
+		w.queue = w.queue[1:]
+	}
 	for len(w.waiters) > 0 && w.waiters[0].index <= commitIndex {
 		next := w.waiters[0]
 		w.waiters[0] = waiter{}
@@ -136,24 +169,27 @@ func (w *Writer) trackCheckpoint(record Record) {
 	}
 }
 
-// appendLeadingFragments appends all fragments of data but the last, which it returns.
-func (w *Writer) appendLeadingFragments(data []byte) *steplogpb.Entry {
-	for ordinal := uint32(0); ; ordinal++ {
-		size := min(len(data), fragmentBytes)
-		fragment := &steplogpb.Fragment{Ordinal: ordinal, IsLast: size == len(data), Data: data[:size]}
-		entry := &steplogpb.Entry{Content: &steplogpb.Entry_Fragment{Fragment: fragment}}
-		if fragment.IsLast {
-			return entry
+// appendEntries continues to append the entries of a record, and reports whether it has reached the last.
+func (w *Writer) appendEntries(queued queuedRecord) bool {
+	for index := w.log.LastIndex() + 1; index <= queued.LastIndex; index++ {
+		if w.uncommittedBytes >= maxUncommittedBytes {
+			return false
 		}
-		w.appendEntry(entry)
-		data = data[size:]
+		entry := &steplogpb.Entry{Content: &steplogpb.Entry_Record{Record: queued.Record.Record}}
+		if queued.fragments != nil {
+			entry.Content = &steplogpb.Entry_Fragment{Fragment: queued.fragments.takeFragment()}
+		}
+		checkpointIndex := queued.checkpointIndexBefore
+		if index == queued.LastIndex {
+			checkpointIndex = queued.checkpointIndexAfter
+		}
+		if checkpointIndex != 0 {
+			entry.CheckpointSpan = index - checkpointIndex + 1
+		}
+		data := platform.Encode(entry)
+		w.log.Append(data)
+		w.uncommittedSizes = append(w.uncommittedSizes, len(data))
+		w.uncommittedBytes += len(data)
 	}
-}
-
-func (w *Writer) appendEntry(entry *steplogpb.Entry) uint64 {
-	if w.checkpointIndex != 0 {
-		index := w.log.LastIndex() + 1
-		entry.CheckpointSpan = index - w.checkpointIndex + 1
-	}
-	return w.log.Append(platform.Encode(entry))
+	return true
 }
