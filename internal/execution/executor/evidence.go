@@ -27,10 +27,11 @@ type Evidence struct {
 // evidenceBackend adds Evidence to the results of a stateful task.
 type evidenceBackend struct {
 	Backend
-	now              func() time.Time
-	traits           Traits
-	nextChecksumTime time.Time
-	snapshotCount    uint32
+	now                  func() time.Time
+	traits               Traits
+	nextChecksumTime     time.Time
+	lastChecksumDuration time.Duration
+	snapshotCount        uint32
 }
 
 func (b *evidenceBackend) Start() (_ Traits, err error) {
@@ -93,11 +94,14 @@ func (b *evidenceBackend) processRange(steps []Step, needsChecksum bool, report 
 	})
 }
 
+// chargeChecksumTime charges the shorter of the last two durations, so that one pause of the process suspends nothing.
 func (b *evidenceBackend) chargeChecksumTime(startTime time.Time) {
 	if windowStart := startTime.Add(-checksumWindow); b.nextChecksumTime.Before(windowStart) {
 		b.nextChecksumTime = windowStart
 	}
-	b.nextChecksumTime = b.nextChecksumTime.Add(checksumTimeDivisor * b.now().Sub(startTime))
+	duration := b.now().Sub(startTime)
+	b.nextChecksumTime = b.nextChecksumTime.Add(checksumTimeDivisor * min(duration, b.lastChecksumDuration))
+	b.lastChecksumDuration = duration
 }
 
 func computeEffectsChecksum(result Result) uint32 {

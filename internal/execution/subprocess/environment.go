@@ -17,8 +17,7 @@ var privatePrefixes = []string{"FURROW_", "CREDENTIALS_DIRECTORY=", "NOTIFY_SOCK
 
 // buildEnvironment returns the variables of a task. Among those of one name, the last takes effect.
 func buildEnvironment(inherited []string, pythonPath string) []string {
-	// A fixed hash seed makes the iteration order of sets of strings repeat in replay.
-	environment := []string{"PYTHONUNBUFFERED=1", "PYTHONHASHSEED=0"}
+	environment := []string{"PYTHONUNBUFFERED=1"}
 	for _, variable := range inherited {
 		if path, found := strings.CutPrefix(variable, "PYTHONPATH="); found && path != "" {
 			pythonPath += string(os.PathListSeparator) + path
@@ -26,7 +25,8 @@ func buildEnvironment(inherited []string, pythonPath string) []string {
 			environment = append(environment, variable)
 		}
 	}
-	return append(environment, "PYTHONPATH="+pythonPath, socketVariable+"=3")
+	// The same hash seed on every node makes the iteration order of sets of strings repeat in replay.
+	return append(environment, "PYTHONHASHSEED=0", "PYTHONPATH="+pythonPath, socketVariable+"=3")
 }
 
 // markInheritedDescriptors sets close-on-exec on what the node's parent passed to it. Go sets that flag only on the

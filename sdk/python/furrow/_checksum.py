@@ -4,7 +4,11 @@ import contextlib
 import pickle
 import sys
 import zlib
+from typing import Any
 
+# Fixed, so that nodes with different Python versions read each other's snapshots.
+PICKLE_PROTOCOL = 5
+_SET_TYPES = (set, frozenset)
 # Bounds the delay that a checksum adds to a step.
 _MAX_STATE_BYTES = 1 << 20
 
@@ -26,19 +30,37 @@ class _ChecksumWriter:
         self.checksum = zlib.crc32(view, self.checksum)
 
 
-def compute_checksum(value: object, pickle_protocol: int) -> int:
-    """Return a checksum of value that includes the order of its sets, or 0 if value is too large or not picklable."""
-    # Without the memo, it is irrelevant whether equal strings are one object. Only a cyclic value needs the memo.
-    for uses_memo in False, True:
-        writer = _ChecksumWriter()
-        pickler = pickle.Pickler(writer, pickle_protocol)
-        pickler.fast = not uses_memo
+class _CanonicalPickler(pickle.Pickler):
+    """Its output depends neither on the order of sets, nor on whether equal values are one object."""
+
+    def __init__(self, writer: _ChecksumWriter) -> None:
+        super().__init__(writer, PICKLE_PROTOCOL)
+        self.fast = True  # Disables the memo.
+        self._writer = writer
+
+    def persistent_id(self, value: Any) -> object:
+        if not isinstance(value, _SET_TYPES):
+            return None
+        if set(map(type, value)) in ({str}, {bytes}, {int}):
+            return sorted(value)
+        writer, pickler = self._writer, _CanonicalPickler(self._writer)
+        outer_checksum, checksum_sum = writer.checksum, 0
+        for element in value:
+            writer.checksum = 0
+            pickler.dump(element)
+            checksum_sum += writer.checksum**2  # CRC-32 is linear, so plain sums of similar elements would collide.
+        writer.checksum = outer_checksum
+        return checksum_sum
+
+
+def compute_checksum(value: object) -> int:
+    """Return a checksum of value, or 0 if value is too large or not picklable."""
+    with contextlib.suppress(Exception):  # The next snapshot reports a value that is not picklable.
         try:
-            with contextlib.suppress(ValueError, RecursionError):
-                pickler.dump(value)
-                return writer.checksum or 1
-        except Exception:  # The next snapshot reports a value that is not picklable.
-            break
+            _CanonicalPickler(writer := _ChecksumWriter()).dump(value)
+        except (ValueError, RecursionError):  # A cyclic value needs the memo.
+            pickle.dump(value, writer := _ChecksumWriter(), PICKLE_PROTOCOL)
+        return writer.checksum or 1
     return 0
 
 

@@ -7,11 +7,9 @@ from collections.abc import Callable
 from typing import Any
 
 from furrow._callbacks import reject_generator_function, run_callback
-from furrow._checksum import compute_checksum
+from furrow._checksum import PICKLE_PROTOCOL, compute_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
 
-# Fixed, so that nodes with different Python versions read each other's snapshots.
-_PICKLE_PROTOCOL = 5
 _IMMUTABLE_TYPES = (int, float, complex, str, bytes, tuple, frozenset, type(None))
 
 
@@ -52,12 +50,12 @@ class Instance:
 
     def take_snapshot(self) -> bytes:
         """Save the state and continue from the saved copy, as a successor would: unpickling reorders sets."""
-        snapshot = pickle.dumps(self._get_saved_value(), _PICKLE_PROTOCOL)
+        snapshot = pickle.dumps(self._get_saved_value(), PICKLE_PROTOCOL)
         self.restore_snapshot(snapshot)
         return snapshot
 
     def compute_checksum(self) -> int:
-        return compute_checksum(self._get_saved_value(), _PICKLE_PROTOCOL)
+        return compute_checksum(self._get_saved_value())
 
     def _get_saved_value(self) -> Any:
         """Return a dict or dataclass without its type, which a later version of the code may rename or extend."""

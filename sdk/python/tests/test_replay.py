@@ -5,6 +5,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 import furrow
+from furrow._checksum import compute_checksum
 from furrow.testing import Driver
 
 
@@ -16,6 +17,14 @@ class Plot:
 @dataclass
 class Survey:
     plots: set = field(default_factory=set)
+
+
+class Track:
+    """Hashed by its address."""
+
+    def __init__(self, number):
+        self.number = number
+        self.neighbors = set()
 
 
 ELEMENT_FACTORIES = {
@@ -31,6 +40,22 @@ STATE_SHAPES = {
     "dataclass": (Survey, lambda state: state.plots),
     "defaultdict": (lambda: defaultdict(set), lambda state: state["north"]),
 }
+
+
+class ChecksumTest(unittest.TestCase):
+    def test_only_the_content_of_a_set_counts(self):
+        for create_element in *ELEMENT_FACTORIES.values(), Track:
+            forward, backward = (set(map(create_element, order)) for order in (range(99), range(98, -1, -1)))
+            self.assertEqual(compute_checksum([forward]), compute_checksum([backward]))
+            self.assertEqual(99, len({compute_checksum([forward - {element}]) for element in forward}))
+
+    def test_cycle_through_a_set_has_a_checksum(self):
+        track = Track(1)
+        track.neighbors.add(track)
+        self.assertNotEqual(0, compute_checksum(track))
+
+    def test_large_value_has_no_checksum(self):
+        self.assertEqual(0, compute_checksum([bytes(2 << 20)]))
 
 
 class ReplayTest(unittest.TestCase):

@@ -1,0 +1,63 @@
+package runner
+
+import (
+	"fmt"
+	"hash/crc32"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+// divergenceDetector decides whether a replay has reached a state that contradicts the committed steps.
+//
+// A replay that repeats all effects is as valid as the first run, whatever its state. One that emits other payloads is
+// valid too, if a later state checksum matches. Where the log has no such checksum, the payloads are taken to be
+// nondeterministic, unless another runtime ran the step.
+type divergenceDetector struct {
+	// isUnconfirmed means that the effects of a step since the last matching state checksum do not confirm its replay.
+	isUnconfirmed bool
+	// foreign is the first such step that had other effects on another runtime.
+	foreign *steplog.Record
+}
+
+// compareStep returns the step at which the replay diverged and the difference, or "" if it has not diverged.
+func (d *divergenceDetector) compareStep(record steplog.Record, result executor.Result, runtime string) (steplog.Record, string) {
+	if difference := compareOutputs(record.Step.Outputs, result.Outputs); difference != "" {
+		return record, difference
+	}
+	logged, replayed := decodeEvidence(record.Step), result.Evidence
+	hasOtherEffects := logged.EffectsChecksum != 0 && logged.EffectsChecksum != replayed.EffectsChecksum
+	// A replay gets the recorded values even if it would have computed them from other arguments.
+	d.isUnconfirmed = d.isUnconfirmed || hasOtherEffects || len(record.Step.RecordedValues) > 0
+	if d.foreign == nil && hasOtherEffects && record.Step.RuntimeChecksum != computeRuntimeChecksum(runtime) {
+		d.foreign = new(record)
+	}
+	switch {
+	case logged.StateChecksum == 0 || replayed.StateChecksum == 0:
+	case logged.StateChecksum == replayed.StateChecksum:
+		*d = divergenceDetector{}
+	case d.isUnconfirmed:
+		return record, "reached another state than the first run"
+	}
+	return steplog.Record{}, ""
+}
+
+// finishReplay is like compareStep, for the end of the log.
+func (d *divergenceDetector) finishReplay(runtime string) (steplog.Record, string) {
+	if d.foreign == nil {
+		return steplog.Record{}, ""
+	}
+	return *d.foreign, fmt.Sprintf("had other effects than the first run, which used another runtime than %.80q", runtime)
+}
+
+func computeRuntimeChecksum(runtime string) uint32 { return crc32.ChecksumIEEE([]byte(runtime)) }
+
+func encodeEvidence(step *steplogpb.Step, evidence executor.Evidence, runtime string) {
+	step.SnapshotCount, step.EffectsChecksum, step.StateChecksum = evidence.SnapshotCount, evidence.EffectsChecksum, evidence.StateChecksum
+	step.RuntimeChecksum = computeRuntimeChecksum(runtime)
+}
+
+func decodeEvidence(step *steplogpb.Step) executor.Evidence {
+	return executor.Evidence{SnapshotCount: step.SnapshotCount, EffectsChecksum: step.EffectsChecksum, StateChecksum: step.StateChecksum}
+}

@@ -1,0 +1,161 @@
+package runner_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/testing/simulator"
+	"furrow.example/furrow/task"
+)
+
+func startChainWithHandler(t *testing.T, seed uint64, factory task.Factory) *fixture {
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 9, Handlers: task.Registry{"tested": factory}})
+	require.NoError(t, err)
+	f := &fixture{Cluster: cluster, t: t}
+	f.submitChain("handler: tested")
+	f.startConsumer()
+	return f
+}
+
+func (f *fixture) waitForResultCount(count int) {
+	f.t.Helper()
+	f.waitUntil(fmt.Sprint(count, " results arrive"), func() bool { return len(f.consumer.Results) >= count })
+}
+
+// reorderingTask emits each number once. Every restore changes their order, as unpickling does to a set.
+type reorderingTask struct {
+	numbers    []uint32
+	onSnapshot func()
+}
+
+const reorderingPaddingBytes = 1 << 20
+
+func (r *reorderingTask) Process(ctx task.Context, _ task.Message) error {
+	ctx.Emit("", fmt.Append(nil, r.numbers[0]))
+	r.numbers = r.numbers[1:]
+	return nil
+}
+
+func (r *reorderingTask) Snapshot(w io.Writer) error {
+	r.onSnapshot()
+	snapshot, _ := binary.Append(make([]byte, reorderingPaddingBytes), binary.BigEndian, r.numbers)
+	if _, err := w.Write(snapshot); err != nil {
+		return err
+	}
+	return r.Restore(bytes.NewReader(snapshot))
+}
+
+func (r *reorderingTask) Restore(reader io.Reader) error {
+	snapshot, _ := io.ReadAll(reader)
+	numbers := make([]uint32, (len(snapshot)-reorderingPaddingBytes)/4)
+	_, err := binary.Decode(snapshot[reorderingPaddingBytes:], binary.BigEndian, numbers)
+	r.numbers = append(append([]uint32{}, numbers[len(numbers)/2:]...), numbers[:len(numbers)/2]...)
+	return err
+}
+
+func TestReplayRepeatsTheSnapshotOfAnIncompleteCheckpoint(t *testing.T) {
+	for _, isComplete := range []bool{false, true} {
+		snapshotCount := 0
+		f := startChainWithHandler(t, 1, func(task.Config) (task.Task, error) {
+			created := &reorderingTask{onSnapshot: func() { snapshotCount++ }}
+			for number := range uint32(40) {
+				created.numbers = append(created.numbers, number)
+			}
+			return created, nil
+		})
+		f.publish(1, 200_000)
+		for snapshotCount == 0 {
+			f.World.RunFor(time.Millisecond)
+		}
+		f.publish(19, 0)
+		if isComplete {
+			f.World.RunFor(10 * time.Second)
+		}
+		f.failOver(f.middle)
+		f.publish(20, 0)
+		f.waitForResultCount(40)
+		var expected []string
+		for number := range 40 {
+			expected = append(expected, strconv.Itoa(number))
+		}
+		require.ElementsMatch(t, expected, f.consumer.ListPayloads())
+	}
+}
+
+func TestStateThatDependsOnMapOrderStopsTheTask(t *testing.T) {
+	f := startChainWithHandler(t, 2, task.Stateful(func(ctx task.Context, plots *map[int]bool, _ task.Message) error {
+		if *plots == nil {
+			*plots = map[int]bool{}
+			for plot := range 1000 {
+				(*plots)[plot] = true
+			}
+		}
+		for plot := range *plots {
+			delete(*plots, plot)
+			ctx.Emit("", fmt.Append(nil, plot))
+			break
+		}
+		return nil
+	}))
+	f.publish(20, 0)
+	f.waitForResultCount(20)
+	f.failOver(f.middle)
+	require.Contains(t, f.waitForState(f.middle, runner.StateReplayDiverged).Reason, "reached another state")
+}
+
+func TestNondeterministicPayloadsDoNotStopTheTask(t *testing.T) {
+	callCount := 0
+	f := startChainWithHandler(t, 3, task.Stateful(func(ctx task.Context, isSeen *map[string]bool, message task.Message) error {
+		if *isSeen == nil {
+			*isSeen = map[string]bool{}
+		}
+		(*isSeen)[message.ID] = true
+		callCount++
+		ctx.Emit("", fmt.Append(nil, len(*isSeen), callCount))
+		return nil
+	}))
+	f.publish(20, 0)
+	f.waitForResultCount(20)
+	f.failOver(f.middle)
+	f.publish(1, 0)
+	f.waitForResultCount(21)
+	require.Equal(t, "21 41", f.consumer.ListPayloads()[20])
+}
+
+// Gob restores an empty slice as nil, and two pointers to one value as two values.
+func TestRestoredGoStateBehavesLikeTheLiveOne(t *testing.T) {
+	type counter struct{ Count int }
+	type state struct {
+		First, Second *counter
+		Empty         []int
+	}
+	listResults := func(hasFailover bool) []string {
+		f := startChainWithHandler(t, 4, task.Stateful(func(ctx task.Context, s *state, _ task.Message) error {
+			if s.First == nil {
+				shared := &counter{}
+				*s = state{First: shared, Second: shared, Empty: []int{}}
+			}
+			s.First.Count++
+			ctx.Emit("", fmt.Append(nil, s.Second.Count, s.Empty == nil))
+			return nil
+		}))
+		f.publish(1, 200_000)
+		f.World.RunFor(5 * time.Second)
+		f.publish(1, 0)
+		if f.waitForResultCount(2); hasFailover {
+			f.failOver(f.middle)
+		}
+		f.publish(1, 0)
+		f.waitForResultCount(3)
+		return f.consumer.ListPayloads()
+	}
+	require.Equal(t, listResults(false), listResults(true))
+}
