@@ -21,10 +21,10 @@ type divergenceDetector struct {
 	foreign *steplog.Record
 }
 
-// compareStep returns the step at which the replay diverged and the difference, or "" if it has not diverged.
-func (d *divergenceDetector) compareStep(record steplog.Record, result executor.Result, runtime string) (steplog.Record, string) {
+// compareStep describes how the replay of the next step shows a divergence, or returns "".
+func (d *divergenceDetector) compareStep(record steplog.Record, result executor.Result, runtime string) string {
 	if difference := compareOutputs(record.Step.Outputs, result.Outputs); difference != "" {
-		return record, difference
+		return difference
 	}
 	logged, replayed := decodeEvidence(record.Step), result.Evidence
 	hasOtherEffects := logged.EffectsChecksum != 0 && logged.EffectsChecksum != replayed.EffectsChecksum
@@ -38,12 +38,12 @@ func (d *divergenceDetector) compareStep(record steplog.Record, result executor.
 	case logged.StateChecksum == replayed.StateChecksum:
 		*d = divergenceDetector{}
 	case d.isUnconfirmed:
-		return record, "reached another state than the first run"
+		return "reached another state than the first run"
 	}
-	return steplog.Record{}, ""
+	return ""
 }
 
-// finishReplay is like compareStep, for the end of the log.
+// finishReplay is like compareStep, for the end of the log. It also returns the step that differed.
 func (d *divergenceDetector) finishReplay(runtime string) (steplog.Record, string) {
 	if d.foreign == nil {
 		return steplog.Record{}, ""

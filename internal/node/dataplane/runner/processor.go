@@ -73,7 +73,7 @@ func (p *processor) advanceProcessing() {
 	case requiresCheckpoint:
 	case isOutdated:
 		task.supervisor.stop()
-	case !task.pipeline.IsPaused && limit.byteCount > 0:
+	case !task.pipeline.IsPaused && limit.byteCount > 0 && !task.writer.HasQueuedEntries():
 		p.startBatch(limit)
 	}
 }
@@ -120,7 +120,9 @@ func (p *processor) startBatch(limit batchLimit) {
 			return
 		}
 		p.appendBatch(batch[:len(results)], task.env.Clock.Now()-startTime)
-		if err != nil {
+		if errors.Is(err, executor.ErrBatchTooLarge) {
+			task.supervisor.stop()
+		} else if err != nil {
 			p.appendFailure(batch[len(results)], err)
 		}
 	})

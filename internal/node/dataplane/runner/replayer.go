@@ -22,7 +22,8 @@ type replayer struct {
 
 	hasStarted, isBusy bool
 	// backlog describes the steps that were replayed.
-	backlog backlog
+	backlog  backlog
+	detector divergenceDetector
 	// awaitedUpstream is the task whose message the next step waits for, or 0.
 	awaitedUpstream ident.TaskID
 }
@@ -62,6 +63,10 @@ func (r *replayer) advanceReplay() (isComplete bool) {
 		return false
 	}
 	if r.isFinal {
+		if record, difference := r.detector.finishReplay(r.instance.traits.Runtime); difference != "" {
+			r.reportDivergence(record, difference)
+			return false
+		}
 		r.task.logEvent("task replayed", "steps", r.backlog.stepCount)
 		r.task.inbox.Seek(r.task.writer.State().CopyInputs())
 	}
@@ -144,7 +149,7 @@ func (r *replayer) checkResults(records []steplog.Record, results []executor.Res
 		logged := records[index].Step
 		if r.mayDiverge(logged) {
 			r.backlog.hasUnverifiedSteps = true
-		} else if difference := compareOutputs(logged.Outputs, result.Outputs); difference != "" {
+		} else if difference := r.detector.compareStep(records[index], result, r.instance.traits.Runtime); difference != "" {
 			r.reportDivergence(records[index], difference)
 			return
 		}

@@ -48,6 +48,7 @@ func decodeStep(record steplog.Record, message task.Message) executor.Step {
 		Seed:     record.Step.Seed,
 		Epoch:    record.Epoch,
 		IsReplay: true,
+		Logged:   decodeEvidence(record.Step),
 	}
 	for _, recorded := range record.Step.RecordedValues {
 		step.Records = append(step.Records, executor.Record{Value: recorded.Value, Error: string(recorded.Error)})
@@ -88,6 +89,7 @@ func (e stepEncoder) encodeResult(step *steplogpb.Step, call executor.Step, resu
 	}
 
 	step.NeedsReplay, step.Revision, step.Seed = true, e.instance.revision, call.Seed
+	encodeEvidence(step, result.Evidence, e.instance.traits.Runtime)
 	for _, record := range result.Records {
 		step.RecordedValues = append(step.RecordedValues, &steplogpb.RecordedValue{Value: record.Value, Error: []byte(record.Error)})
 	}

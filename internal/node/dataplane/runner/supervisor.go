@@ -123,7 +123,7 @@ func (s *supervisor) advanceInstance() {
 	case s.isHalted || s.restartAlarm.IsPending():
 	case s.instance == nil:
 		// A checkpoint in progress is completed first, so that the next instance starts from it.
-		if task.writer != nil && !task.checkpointer.hasUnsentChunks() {
+		if task.writer != nil && !task.checkpointer.hasUnsentChunks() && !task.writer.HasQueuedEntries() {
 			s.restartInstance()
 		}
 	case s.replayer != nil && !s.prepareReplayCode():

@@ -35,6 +35,8 @@ type History struct {
 	snapshotBytes        uint64
 	bytesSinceCheckpoint int64
 	decoder              Decoder
+	// laterCheckpointCount is the number of incomplete checkpoints that have started after CheckpointIndex.
+	laterCheckpointCount uint32
 }
 
 func newHistory(checkpointIndex uint64) *History {
@@ -81,7 +83,12 @@ func (h *History) addEntry(entry replog.Entry) error {
 		h.CheckpointBytes += int64(record.EncodedBytes)
 	default:
 		h.bytesSinceCheckpoint += int64(record.EncodedBytes)
+		if record.Checkpoint != nil {
+			h.laterCheckpointCount++
+		}
 		if record.Step.GetNeedsReplay() {
+			// A replay restores the snapshot at CheckpointIndex, and takes only the later ones again.
+			record.Step.SnapshotCount = min(record.Step.SnapshotCount, h.laterCheckpointCount)
 			return h.addStep(record)
 		}
 	}

@@ -353,8 +353,13 @@ type Step struct {
 	NeedsReplay bool `protobuf:"varint,10,opt,name=needs_replay,json=needsReplay,proto3" json:"needs_replay,omitempty"`
 	// The id of the input, if earlier attempts failed. The step deletes their Failure.
 	RetriedMessageId string `protobuf:"bytes,11,opt,name=retried_message_id,json=retriedMessageId,proto3" json:"retried_message_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The executor.Evidence of a step that needs replay, and the CRC-32 of its executor.Traits.Runtime.
+	SnapshotCount   uint32 `protobuf:"varint,20,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
+	EffectsChecksum uint32 `protobuf:"fixed32,21,opt,name=effects_checksum,json=effectsChecksum,proto3" json:"effects_checksum,omitempty"`
+	StateChecksum   uint32 `protobuf:"fixed32,22,opt,name=state_checksum,json=stateChecksum,proto3" json:"state_checksum,omitempty"`
+	RuntimeChecksum uint32 `protobuf:"fixed32,23,opt,name=runtime_checksum,json=runtimeChecksum,proto3" json:"runtime_checksum,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -475,6 +480,34 @@ func (x *Step) GetRetriedMessageId() string {
 		return x.RetriedMessageId
 	}
 	return ""
+}
+
+func (x *Step) GetSnapshotCount() uint32 {
+	if x != nil {
+		return x.SnapshotCount
+	}
+	return 0
+}
+
+func (x *Step) GetEffectsChecksum() uint32 {
+	if x != nil {
+		return x.EffectsChecksum
+	}
+	return 0
+}
+
+func (x *Step) GetStateChecksum() uint32 {
+	if x != nil {
+		return x.StateChecksum
+	}
+	return 0
+}
+
+func (x *Step) GetRuntimeChecksum() uint32 {
+	if x != nil {
+		return x.RuntimeChecksum
+	}
+	return 0
 }
 
 type isStep_Input interface {
@@ -1546,7 +1579,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa8\x04\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xcc\x05\n" +
 	"\x04Step\x126\n" +
 	"\bupstream\x18\x01 \x01(\v2\x18.furrow.steplog.v1.InputH\x00R\bupstream\x12<\n" +
 	"\tpublished\x18\x02 \x01(\v2\x1c.furrow.steplog.v1.PublishedH\x00R\tpublished\x120\n" +
@@ -1559,7 +1592,11 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\brevision\x18\t \x01(\x04R\brevision\x12!\n" +
 	"\fneeds_replay\x18\n" +
 	" \x01(\bR\vneedsReplay\x12,\n" +
-	"\x12retried_message_id\x18\v \x01(\tR\x10retriedMessageIdB\a\n" +
+	"\x12retried_message_id\x18\v \x01(\tR\x10retriedMessageId\x12%\n" +
+	"\x0esnapshot_count\x18\x14 \x01(\rR\rsnapshotCount\x12)\n" +
+	"\x10effects_checksum\x18\x15 \x01(\aR\x0feffectsChecksum\x12%\n" +
+	"\x0estate_checksum\x18\x16 \x01(\aR\rstateChecksum\x12)\n" +
+	"\x10runtime_checksum\x18\x17 \x01(\aR\x0fruntimeChecksumB\a\n" +
 	"\x05input\"T\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +

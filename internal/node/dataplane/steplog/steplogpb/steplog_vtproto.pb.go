@@ -341,6 +341,37 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.RuntimeChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RuntimeChecksum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xbd
+	}
+	if m.StateChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.StateChecksum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb5
+	}
+	if m.EffectsChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.EffectsChecksum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xad
+	}
+	if m.SnapshotCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.RetriedMessageId) > 0 {
 		i -= len(m.RetriedMessageId)
 		copy(dAtA[i:], m.RetriedMessageId)
@@ -1566,6 +1597,18 @@ func (m *Step) SizeVT() (n int) {
 	l = len(m.RetriedMessageId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SnapshotCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotCount))
+	}
+	if m.EffectsChecksum != 0 {
+		n += 6
+	}
+	if m.StateChecksum != 0 {
+		n += 6
+	}
+	if m.RuntimeChecksum != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2991,6 +3034,55 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RetriedMessageId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCount", wireType)
+			}
+			m.SnapshotCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EffectsChecksum", wireType)
+			}
+			m.EffectsChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EffectsChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 22:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateChecksum", wireType)
+			}
+			m.StateChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 23:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RuntimeChecksum", wireType)
+			}
+			m.RuntimeChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RuntimeChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
