@@ -2,7 +2,6 @@ package steplog
 
 import (
 	"bytes"
-	"net"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -31,7 +30,7 @@ const (
 
 // fragmenter yields the fragments of one record. Its buffers refer to the record's payloads without a copy.
 type fragmenter struct {
-	buffers        net.Buffers
+	buffers        [][]byte
 	remainingBytes int
 	nextOrdinal    uint32
 }
@@ -87,7 +86,12 @@ func (f *fragmenter) addBuffer(buffer []byte) {
 
 func (f *fragmenter) takeFragment() *steplogpb.Fragment {
 	data := make([]byte, min(f.remainingBytes, fragmentBytes))
-	_, _ = f.buffers.Read(data) // The only error is io.EOF, with the last byte.
+	for free := data; len(free) > 0; {
+		size := copy(free, f.buffers[0])
+		if free, f.buffers[0] = free[size:], f.buffers[0][size:]; len(f.buffers[0]) == 0 {
+			f.buffers = f.buffers[1:]
+		}
+	}
 	f.remainingBytes -= len(data)
 	f.nextOrdinal++
 	return &steplogpb.Fragment{Ordinal: f.nextOrdinal - 1, IsLast: f.remainingBytes == 0, Data: data}
