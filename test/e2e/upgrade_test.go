@@ -116,6 +116,8 @@ func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
 	requireLedgerOf(t, 2400, backlogOutput+upgraded.runCommand("", "consume", "backlog", "--consumer", "test"))
 
 	for _, node := range old.nodes {
-		require.NotContains(t, old.readFile(node.Name+".log"), "level=ERROR", "the other replicas must not hide an unreadable disk")
+		for line := range strings.Lines(old.readFile(node.Name + ".log")) {
+			require.NotContains(t, line, "level=ERROR", "%s; replication must not hide an unreadable disk or command", node.Name)
+		}
 	}
 }
