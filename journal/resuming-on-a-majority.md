@@ -1,0 +1,41 @@
+# Resuming on a bare majority after a shutdown
+
+## Problem
+
+Restarted voters needed a majority plus two. With four of five nodes back, or six of nine, there was no quorum until the
+others returned, and the status said "5 live of 5", because only a quorum marks a node Down. Fleets are switched off every night.
+
+## Options
+
+No rule is both exact and live. Three of five voters cannot tell a clean shutdown from this: two were cut off, the other
+three decided, and the one of those that has returned was rolled back.
+
+| Option | Result |
+| --- | --- |
+| A voter that marks confirm counts as unrestarted, as a witness does | Not built. Confirmation needs three of four observers, so three of five never resume. Six of nine fail in about 29% of shutdowns (calculated). Four of five would decide on three, and lose to one rollback within a mark's second. |
+| Absent voters count as wiped ones after 7 s, and marks can only object | Chosen. Only as many are counted as are missing, so every decision needs every responder. The proofs for wiped voters apply, and no message changes. |
+| The same while some responder has not restarted | Rejected. One rollback would turn the minority side of a partition into a quorum (fault case 2). There, marks must confirm each restarted disk. |
+| Two of three voters | Rejected. Two old disks from the time of three voters would fork a cluster of any size. |
+
+## Results
+
+Virtual time from the return of power, three seeds each. The quorum resumes after 9.1 s in every case.
+
+| Returning nodes | Delivery resumes after |
+| --- | --- |
+| 3 of 4, 4 of 5, 6 of 9 | 20 to 21 s |
+| 3 of 5, 5 of 9 | 133 to 135 s: too few observers answer for the logs, which wait for the removal of the absent nodes |
+
+## Choosing voters
+
+A node replaces a voter if it has the label `voter=preferred`, or has been up 10 minutes longer. The control state has no
+times, and a voter that restarts every night sees all nodes as equally new. A join that was already in its stored view therefore
+gets a credit.
+
+That made a new failure. Four voters waited 11 minutes for a fifth, and then promoted nodes that were still off, but Up
+in the view (`TestNodesThatStayOffDoNotBecomeVoters`). A node must now answer a probe before it becomes a voter.
+
+## Not solved
+
+Nodes that stop one by one, seconds apart, shrink the voters to the last three, and those three must return. With one
+unrestarted and two restarted voters of five, and no other node, too few observers answer; they wait for a fourth voter.
