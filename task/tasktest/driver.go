@@ -3,6 +3,7 @@ package tasktest
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,10 @@ type Driver struct {
 	now       time.Time
 	stepCount uint64
 	deadlines map[string]time.Time
+
+	hasSnapshot bool
+	snapshot    []byte
+	loggedSteps []executor.Step
 }
 
 // Start creates the task. If it is a task.Starter, Start runs with the first call of Process or AdvanceTime.
@@ -39,7 +44,8 @@ func (d *Driver) startInstance() (executor.Traits, error) {
 	return d.backend.Start()
 }
 
-// Process gives the task the timers that are due and then message, and returns what it emitted.
+// Process gives the task the timers that are due and then message, and returns what it emitted. If the task returns an
+// error, its state is rolled back.
 func (d *Driver) Process(message task.Message) ([]Output, error) {
 	outputs, err := d.AdvanceTime(0)
 	if err != nil {
@@ -66,17 +72,33 @@ func (d *Driver) AdvanceTime(duration time.Duration) (outputs []Output, err erro
 	return outputs, err
 }
 
-// FailOver replaces the instance with a new one that is restored from its snapshot.
+// FailOver recovers in a new instance by replay, and then once more from a snapshot of the result. It returns an error
+// if the task is a task.Checksummer, as those of task.Stateful are, and the replay reaches another state.
 func (d *Driver) FailOver() error {
-	snapshot, err := d.backend.Snapshot()
-	if err != nil {
+	expected, err := d.backend.ComputeChecksum()
+	if err := errors.Join(err, d.replayLog()); err != nil {
 		return err
 	}
+	if actual, err := d.backend.ComputeChecksum(); err != nil || actual != expected {
+		return cmp.Or(err, errors.New("the replay reached another state: state must depend only on messages and the context"))
+	}
+	if d.snapshot, err = d.backend.Snapshot(); err != nil {
+		return err
+	}
+	d.hasSnapshot, d.loggedSteps = true, nil
+	return d.replayLog()
+}
+
+func (d *Driver) replayLog() error {
 	d.backend.Close()
-	if _, err := d.startInstance(); err != nil {
+	traits, err := d.startInstance()
+	if err == nil && d.hasSnapshot {
+		err = d.backend.Restore(d.snapshot)
+	}
+	if err != nil || traits.IsStateless {
 		return err
 	}
-	return d.backend.Restore(snapshot)
+	return d.backend.Process(d.loggedSteps, func(executor.Result) error { return nil })
 }
 
 // runStep appends the outputs of one step to outputs.
@@ -84,6 +106,8 @@ func (d *Driver) runStep(message task.Message, outputs []Output) ([]Output, erro
 	d.stepCount++
 	step := executor.Step{Message: message, Time: d.now, Seed: d.stepCount, Epoch: 1}
 	err := d.backend.Process([]executor.Step{step}, func(result executor.Result) error {
+		step.IsReplay, step.Records = true, result.Records
+		d.loggedSteps = append(d.loggedSteps, step)
 		outputs = append(outputs, result.Outputs...)
 		for _, timer := range result.Timers {
 			if d.deadlines[timer.Name] = d.now.Add(timer.Delay); timer.IsCanceled {
@@ -92,5 +116,8 @@ func (d *Driver) runStep(message task.Message, outputs []Output) ([]Output, erro
 		}
 		return nil
 	})
-	return outputs, err
+	if err != nil {
+		return outputs, cmp.Or(d.replayLog(), err)
+	}
+	return outputs, nil
 }

@@ -1,6 +1,7 @@
 package tasktest_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -32,6 +33,24 @@ func TestWindowSurvivesFailover(t *testing.T) {
 	outputs, err := driver.AdvanceTime(time.Minute)
 	require.NoError(t, err)
 	require.Equal(t, []tasktest.Output{{Key: "00:00:05", Payload: []byte("ab")}}, outputs)
+}
+
+func TestFailOverReportsStateThatAReplayDoesNotRepeat(t *testing.T) {
+	callCount := 0
+	driver, err := tasktest.Start(task.Stateful(func(_ task.Context, sum *int, message task.Message) error {
+		callCount++
+		if *sum += callCount; message.Key == "fail" {
+			return errors.New("bad tile")
+		}
+		return nil
+	}), task.Config{})
+	require.NoError(t, err)
+	_, err = driver.Process(task.Message{Key: "fail"})
+	require.EqualError(t, err, "bad tile")
+	require.NoError(t, driver.FailOver(), "a failed step is rolled back")
+	_, err = driver.Process(task.Message{})
+	require.NoError(t, err)
+	require.ErrorContains(t, driver.FailOver(), "reached another state")
 }
 
 func startWithState[State any]() error {

@@ -3,6 +3,7 @@ package subprocess
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -131,7 +133,13 @@ func (b *backend) Process(steps []executor.Step, report func(executor.Result) er
 	if err := writeFrame(b.process.socket, frameProcess, encodeSteps(steps)); err != nil {
 		return fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, b.process.explainDisconnection())
 	}
-	for range steps {
+	for index := range steps {
+		// An oversized result is refused before it is allocated. readReply reports a failed read.
+		if header, err := b.process.reader.Peek(frameHeaderBytes); err == nil && header[0] == frameResult && !steps[index].IsReplay {
+			if size := binary.LittleEndian.Uint32(header[1:]); size > maxResultBytes {
+				return errcode.New(errcode.TooLarge, "encoded step of %d bytes exceeds the limit of %d", size, task.MaxStepBytes)
+			}
+		}
 		reply, err := b.readReply(frameResult)
 		if err != nil {
 			return err

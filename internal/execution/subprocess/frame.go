@@ -18,6 +18,8 @@ const (
 
 	frameHeaderBytes = 5
 	maxFrameBytes    = task.MaxSnapshotBytes
+	// maxResultBytes exceeds the encoding of any valid step. An effect adds lengths and at most a stage name.
+	maxResultBytes = task.MaxStepBytes + 128*task.MaxStepEffects
 )
 
 // Frame types. The node sends the upper-case ones, and the task answers each with the lower-case one or frameError.

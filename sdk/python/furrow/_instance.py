@@ -1,9 +1,12 @@
 """One running copy of a task, and the snapshots of its state."""
 
+import copyreg
 import dataclasses
+import io
 import pickle
 import types
 from collections.abc import Callable
+from contextvars import ContextVar
 from typing import Any
 
 from furrow._callbacks import reject_generator_function, run_callback
@@ -11,6 +14,7 @@ from furrow._checksum import PICKLE_PROTOCOL, compute_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
 
 _IMMUTABLE_TYPES = (int, float, complex, str, bytes, tuple, frozenset, type(None))
+_restored_state: ContextVar[Any] = ContextVar("restored_state")
 
 
 class Definition:
@@ -50,9 +54,18 @@ class Instance:
 
     def take_snapshot(self) -> bytes:
         """Save the state and continue from the saved copy, as a successor would: unpickling reorders sets."""
-        snapshot = pickle.dumps(self._get_saved_value(), PICKLE_PROTOCOL)
+        pickler = pickle.Pickler(buffer := io.BytesIO(), PICKLE_PROTOCOL)
+        if dataclasses.is_dataclass(self.state):
+            pickler.dispatch_table = {**copyreg.dispatch_table, type(self.state): self._reduce_dataclass}
+        pickler.dump(self._get_saved_value())
+        del pickler  # Its memo retains the old state.
+        snapshot = buffer.getvalue()
         self.restore_snapshot(snapshot)
         return snapshot
+
+    def _reduce_dataclass(self, value: Any) -> Any:
+        """A reference from a field back to the state must not become a second state."""
+        return (get_restored_state, ()) if value is self.state else value.__reduce_ex__(PICKLE_PROTOCOL)
 
     def compute_checksum(self) -> int:
         return compute_checksum(self._get_saved_value())
@@ -66,7 +79,9 @@ class Instance:
 
     def restore_snapshot(self, snapshot: bytes) -> None:
         self.state = None  # Frees the old state before the new one is allocated.
-        saved, state = pickle.loads(snapshot), self._create_state()
+        token = _restored_state.set(state := self._create_state())
+        saved = pickle.loads(snapshot)
+        _restored_state.reset(token)
         if isinstance(saved, dict) and dataclasses.is_dataclass(state):
             for name, value in saved.items():
                 object.__setattr__(state, name, value)
@@ -78,6 +93,11 @@ class Instance:
         else:
             raise TypeError(f"the snapshot holds a {type(saved).__name__}; expected {type(state).__name__}")
         self.state = state
+
+
+def get_restored_state() -> Any:
+    """Snapshots refer to this function by its module and name."""
+    return _restored_state.get()
 
 
 def _is_plain_dict(state: object) -> bool:

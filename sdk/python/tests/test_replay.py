@@ -119,6 +119,19 @@ class ReplayTest(unittest.TestCase):
         driver.fail_over()
         self.assertEqual(b"1", driver.process("", key="south")[0].payload)
 
+    def test_reference_to_the_state_survives_a_snapshot(self):
+        @furrow.stateful(Survey)
+        def add_track(context, survey, message):
+            survey.plots.add(track := Track(1))
+            track.survey, track.other_survey = survey, Survey()
+
+        driver = Driver(add_track)
+        driver.process("")
+        driver.fail_over()
+        [track] = driver.state.plots
+        self.assertIs(driver.state, track.survey)
+        self.assertEqual(Survey(), track.other_survey)
+
     def test_payloads_may_differ_unless_the_state_does(self):
         readings = itertools.count()
 

@@ -1,0 +1,41 @@
+package runner
+
+import (
+	"cmp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+// Each case replays two steps of a 64-bit runtime. The first has the effects checksum 1, and the second the state checksum 1.
+func TestDivergenceRules(t *testing.T) {
+	for name, test := range map[string]struct {
+		runtime                        string
+		effectsChecksum, stateChecksum uint32
+		recordedValueCount             int
+		expectedPattern                string
+	}{
+		"same effects on another runtime":         {"32-bit", 1, 2, 0, "^$"},
+		"other payloads and the same state":       {"32-bit", 2, 1, 0, "^$"},
+		"other payloads without a state checksum": {"64-bit", 2, 0, 0, "^$"},
+		"other payloads on another runtime":       {"32-bit", 2, 0, 0, `another runtime than "32-bit"`},
+		"other payloads and another state":        {"64-bit", 2, 2, 0, "another state"},
+		"recorded value and another state":        {"64-bit", 1, 2, 1, "another state"},
+	} {
+		first, second := &steplogpb.Step{RecordedValues: make([]*steplogpb.RecordedValue, test.recordedValueCount)}, &steplogpb.Step{}
+		encodeEvidence(first, executor.Evidence{EffectsChecksum: 1}, "64-bit")
+		encodeEvidence(second, executor.Evidence{EffectsChecksum: 1, StateChecksum: 1}, "64-bit")
+		var detector divergenceDetector
+		compareStep := func(step *steplogpb.Step, replayed executor.Evidence) string {
+			return detector.compareStep(steplog.Record{Record: &steplogpb.Record{Step: step}}, executor.Result{Evidence: replayed}, test.runtime)
+		}
+		require.Empty(t, compareStep(first, executor.Evidence{EffectsChecksum: test.effectsChecksum}), name)
+		difference := compareStep(second, executor.Evidence{EffectsChecksum: 1, StateChecksum: test.stateChecksum})
+		_, finalDifference := detector.finishReplay(test.runtime)
+		require.Regexp(t, test.expectedPattern, cmp.Or(difference, finalDifference), name)
+	}
+}
