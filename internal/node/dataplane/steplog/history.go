@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog"
+	"furrow.example/furrow/task"
 )
 
 // History is what recovery needs from a log: its last complete checkpoint and the steps that followed.
@@ -79,6 +80,9 @@ func (h *History) addEntry(entry replog.Entry) error {
 		h.snapshotBytes = record.Checkpoint.SnapshotBytes
 		h.CheckpointBytes = int64(record.EncodedBytes)
 	case h.hasCheckpoint && record.SnapshotChunk.GetCheckpointIndex() == h.CheckpointIndex:
+		if size := min(h.snapshotBytes, task.MaxSnapshotBytes); uint64(cap(h.Snapshot)) < size {
+			h.Snapshot = append(make([]byte, 0, size), h.Snapshot...) // Growing it later would copy all of it in one callback.
+		}
 		h.Snapshot = append(h.Snapshot, record.SnapshotChunk.Data...)
 		h.CheckpointBytes += int64(record.EncodedBytes)
 	default:
