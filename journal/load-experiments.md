@@ -26,7 +26,6 @@ Wrong guesses:
 ## Against the testbed
 
 Single runs of the flow control of `53e6b59`, on a busy 32-core host. Random selectors choose other nodes in the two.
-The simulated `overload` ran before the fix of the labels, so its seed does not reproduce it exactly.
 
 | Figure | Testbed | Simulator |
 | --- | --- | --- |
@@ -34,9 +33,9 @@ The simulated `overload` ran before the fix of the labels, so its seed does not 
 | p99 with an fsync of 20 s; a full disk; an fsync of 1.5 s (s) | 38.1; 10.0; 6.2 | 38.0; 9.3; 3.2 |
 | p99 with 500 kbit/s; with 40% loss (s) | **0.9**; 2.0 | **18.0**; 1.9 |
 | Bytes sent (GB); false failovers | 6.79; 0 | 6.77; 1 |
-| `overload`, 3 masts at 0.25 of their CPU: `goodput_ratio`; p99 (s) | 1.00; **1.6** | 0.79; **23.7** |
-| All nodes at 0.6 | 0.00; 37.3 | 0.01; 43.7 |
-| Four times the load | 1.62; 30.9 | 1.89; 35.3 |
+| `overload`, 3 masts at 0.25 of their CPU: `goodput_ratio`; p99 (s) | 1.00; **1.6** | 0.78; **23.4** |
+| All nodes at 0.6 | 0.00; 37.3 | 0.00; 39.7 |
+| Four times the load | 1.62; 30.9 | 1.90; 29.2 |
 | `double_loss`: failover p99 (s) | 2.0, from an earlier run | 2.3 |
 
 Disk faults, fleet-wide overload and traffic agree. The simulator is much worse for a few nodes with a very slow link or
