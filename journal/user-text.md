@@ -12,7 +12,7 @@ A byte order mark joined the first key, and CR every payload. `consume --json` p
 | A line without the key separator | An error, unless `--key` is given. | The empty key, as before: a file with semicolons went to one partition without a sign. |
 | CSV quoting, titles and totals | Not interpreted. A payload is the rest of its line. | A CSV parser, which would reject or alter JSON payloads. |
 | Control characters | One writer around standard output and error. Its `\uXXXX` is valid in JSON strings too, where `encoding/json` leaves C1 controls raw. | Escaping at each print, which the next command would forget. Escaping only on a terminal: `status \| grep` ends on one too. |
-| A task's error in a reason | It follows a fixed separator, and the API cuts there for roles that may not read logs. Publishers never get it. | A second field: nodes of `53e6b59` would drop it during an upgrade, and scripts that read `reason` would lose the cause. |
+| A task's error in a reason | It follows a fixed separator, with the message id, which has the name of a timer or producer, and the API cuts there for roles that may not read logs. Publishers never get it. | A second field: nodes of `53e6b59` would drop it during an upgrade, and scripts that read `reason` would lose the cause. |
 
 An owner that still runs `53e6b59` writes no separator, so its reasons stay readable until it is upgraded.
 

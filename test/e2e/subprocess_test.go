@@ -75,7 +75,7 @@ func TestFailingMessageStopsOnlyItsTask(t *testing.T) {
 		c.runCommand("first\nsecond\n"+fault+"\nlast\n", "publish", fault)
 	}
 	for fault, cause := range causes {
-		require.Regexp(t, `message \S+\D3 failed 2 attempts; .*task error: .*`+cause, c.waitForCountState(fault, "failed").Reason)
+		require.Regexp(t, `failed 2 attempts; .*task error: message \S+\D3: .*`+cause, c.waitForCountState(fault, "failed").Reason)
 	}
 	require.Contains(t, c.runCommand("", "task", "logs", "raise", "count"), "Traceback")
 

@@ -57,10 +57,10 @@ func testBinaryKeys(t *testing.T, c *cluster) {
 }
 
 // failWithPayload submits a pipeline, and makes it fail with an exception that quotes payload.
-// The publisher has the role publish, and its output goes to PIPELINE.log.
+// The publisher has payload as its name too. It has the role publish, and its output goes to PIPELINE.log.
 func (c *cluster) failWithPayload(pipeline, payload string) {
 	c.submitHandler(pipeline, "raise ValueError(message.payload.decode())")
-	c.startProcess(pipeline, "publish", pipeline, "--file", c.writeFile(pipeline+".txt", payload),
+	c.startProcess(pipeline, "publish", pipeline, "--producer", payload, "--file", c.writeFile(pipeline+".txt", payload),
 		"--config", c.writeConfig(c.createToken("publish")), "--timeout", waitTimeout.String())
 	c.waitUntil("the task has failed", func() bool { return c.listTasks(pipeline)[0].State == "failed" })
 }

@@ -166,8 +166,8 @@ func (s *supervisor) handleNewRevision() {
 // handleMessageFailure follows the record of a failed attempt.
 func (s *supervisor) handleMessageFailure(failure *steplogpb.Failure) {
 	s.errorCount = 0
-	reason := fmt.Sprintf("attempt %d of %d at message %s failed", failure.AttemptCount, s.task.getStage().MaxAttempts, failure.MessageId)
-	s.stopAndBackOff(failure.AttemptCount, StateRecovering, appendTaskError(reason, failure.Error))
+	reason := fmt.Sprintf("attempt %d of %d at a message failed", failure.AttemptCount, s.task.getStage().MaxAttempts)
+	s.stopAndBackOff(failure.AttemptCount, StateRecovering, appendMessageFailure(reason, failure))
 	s.haltIfAttemptsExhausted()
 }
 
@@ -189,9 +189,9 @@ func (s *supervisor) haltIfAttemptsExhausted() {
 	stage := s.task.getStage()
 	for _, failure := range s.task.writer.State().ListFailures(s.task.pipeline.Revision) {
 		if failure.AttemptCount >= stage.MaxAttempts && !stage.DeadLetter {
-			reason := fmt.Sprintf("message %s failed %d attempts; update the pipeline with corrected code or with on_failure: dead_letter",
-				failure.MessageId, failure.AttemptCount)
-			s.haltTask(StateFailed, appendTaskError(reason, failure.Error))
+			reason := fmt.Sprintf("a message failed %d attempts; update the pipeline with corrected code or with on_failure: dead_letter",
+				failure.AttemptCount)
+			s.haltTask(StateFailed, appendMessageFailure(reason, failure))
 		}
 	}
 }

@@ -1,12 +1,21 @@
 package runner
 
-import "strings"
+import (
+	"strings"
+
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
 
 // taskErrorSeparator ends the part of a reason that every role may read. What follows comes from the task's code. It
 // may quote messages, state or settings, so it is as confidential as the task's logs.
 const taskErrorSeparator = "; task error: "
 
 func appendTaskError(reason, taskError string) string { return reason + taskErrorSeparator + taskError }
+
+// appendMessageFailure treats the message's id as confidential too, because it has the name of a timer or a producer.
+func appendMessageFailure(reason string, failure *steplogpb.Failure) string {
+	return appendTaskError(reason, "message "+failure.MessageId+": "+failure.Error)
+}
 
 // RedactTaskError returns the reason of a task's state for a client that may not read the task's logs.
 func RedactTaskError(reason string) string {
