@@ -63,6 +63,10 @@ const (
 // CongestionPollInterval is how often a waiting sender calls IsCongested. A congested path stays busy for longer.
 const CongestionPollInterval = 20 * time.Millisecond
 
+// HandshakeSpacing is the mean time between the handshakes at a node for which the whole cluster calls ScheduleHandshake.
+// A handshake takes a 32-bit processor about half of it.
+const HandshakeSpacing = 12 * time.Millisecond
+
 // Message is a generated protobuf message.
 type Message interface {
 	SizeVT() int

@@ -13,6 +13,7 @@ import (
 	"github.com/apernet/quic-go"
 
 	"furrow.example/furrow/internal/network/radioquic"
+	"furrow.example/furrow/internal/platform"
 )
 
 const (
@@ -22,9 +23,6 @@ const (
 
 	// dialSlotCount exceeds the number of peers that a node loses with one zone.
 	dialSlotCount = 32
-	// handshakeSpacing is the mean time between the handshakes at a node to which the whole cluster authenticates,
-	// as it does to a new voter.
-	handshakeSpacing = 5 * time.Millisecond
 	// authenticateTimeout is how long ScheduleHandshake keeps dialing.
 	authenticateTimeout = 15 * time.Second
 )
@@ -91,7 +89,7 @@ func (p *peer) scheduleHandshake() {
 		return
 	}
 	p.dialer.isScheduled = true
-	time.AfterFunc(rand.N(time.Duration(len(p.transport.peers))*handshakeSpacing), func() {
+	time.AfterFunc(rand.N(time.Duration(len(p.transport.peers))*platform.HandshakeSpacing), func() {
 		p.transport.mutex.Lock()
 		defer p.transport.mutex.Unlock()
 		p.dialer.isScheduled = false
@@ -177,8 +175,8 @@ func isRefusal(err error) bool {
 func (t *Transport) logDialFailure(address string, err error) {
 	const noApplicationProtocol = 0x100 + 120 // the TLS alert, as a QUIC error code
 	if transportErr, ok := errors.AsType[*quic.TransportError](err); ok && transportErr.ErrorCode == noApplicationProtocol {
-		err = fmt.Errorf("the peer does not support protocol %q: it runs an incompatible release, or this is its API address: %w",
-			protocolName, err)
+		err = fmt.Errorf("the peer supports none of the protocols %q: it runs an incompatible release, or this is its API address: %w",
+			protocolVersions, err)
 	}
 	level := slog.LevelDebug
 	if isRefusal(err) {
@@ -189,6 +187,6 @@ func (t *Transport) logDialFailure(address string, err error) {
 
 func (t *Transport) buildTLSConfig(expectedName string) *tls.Config {
 	config := t.credentials.PeerTLS(expectedName)
-	config.NextProtos = []string{protocolName}
+	config.NextProtos = protocolVersions
 	return config
 }

@@ -21,12 +21,17 @@ import (
 //
 // The functions in this file take the mutex.
 
+// The TLS handshake negotiates one of these versions of the hellos and the sealed packets, and fails if the two nodes
+// have none in common. Version 1 lacks chaChaSuite.
 const (
-	// protocolName is negotiated in the TLS handshake, which fails if the two nodes have none in common. Its version
-	// covers the hellos and the sealed packets.
-	protocolName = "furrow/1"
-	helloTimeout = 5 * time.Second
+	protocolVersion1 = "furrow/1"
+	protocolVersion2 = "furrow/2"
 )
+
+// protocolVersions is in order of preference.
+var protocolVersions = []string{protocolVersion2, protocolVersion1}
+
+const helloTimeout = 5 * time.Second
 
 // The QUIC application error codes with which a connection ends. The values are part of the wire format.
 const (
@@ -83,12 +88,13 @@ func (t *Transport) establishSession(conn *radioquic.Conn, isDialer bool) (name 
 	if name = pki.GetPeerName(state); name == t.self.Name {
 		return "", errDialedSelf
 	}
-	secret, err := state.ExportKeyingMaterial(sessionExporterLabel, nil, sessionSecretBytes)
+	suite := selectCipherSuite(state)
+	secret, err := state.ExportKeyingMaterial(sessionExporterLabel, nil, suite.computeSecretBytes())
 	if err != nil {
 		return "", fmt.Errorf("export the session keys for node %q: %w", name, err)
 	}
 	var s *session
-	t.updatePeer(name, func(p *peer) { s = newSession(p, udpbatch.ConvertAddress(conn.RemoteAddr()), secret, isDialer) })
+	t.updatePeer(name, func(p *peer) { s = newSession(p, udpbatch.ConvertAddress(conn.RemoteAddr()), suite, secret, isDialer) })
 	if isDialer {
 		err = t.greetAcceptor(conn, s)
 	} else {

@@ -54,11 +54,11 @@ func TestUnknownProtocolVersionIsReported(t *testing.T) {
 		endpoint := radioquic.NewEndpoint(socket, radioquic.Options{})
 		defer endpoint.Close()
 		tlsConfig := b.credentials.PeerTLS("")
-		tlsConfig.NextProtos = []string{"furrow/2"}
+		tlsConfig.NextProtos = []string{"furrow/999"}
 		require.NoError(t, endpoint.Listen(tlsConfig))
 
 		sendAllClasses(a, "b")
-		require.Contains(t, a.readLog(), `does not support protocol \"furrow/1\"`)
+		require.Contains(t, a.readLog(), `supports none of the protocols [\"furrow/2\" \"furrow/1\"]`)
 	})
 }
 

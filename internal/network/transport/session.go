@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
 	"net/netip"
@@ -15,7 +14,7 @@ import (
 //	sealed:           0x01 | session id (8) | packet number (uvarint) | encrypted content | tag (16)
 //	unknown session:  0x02 | session id (8)
 //
-// A sealed packet uses AES-128-GCM with one key for each direction. Its packet number is the nonce, and its header is
+// A sealed packet uses a cipherSuite with one key for each direction. Its packet number is the nonce, and its header is
 // the additional data. Keys exist only in memory, so a restart cannot repeat a nonce.
 const (
 	packetSealed         = 0x01
@@ -24,10 +23,8 @@ const (
 	sessionIDEnd   = 1 + 8
 	maxPacketBytes = pathmtu.Max - pathmtu.IPv4HeaderBytes
 	tagBytes       = 16
-	keyBytes       = 16
 
 	sessionExporterLabel = "EXPORTER-furrow-datagram-v1"
-	sessionSecretBytes   = 8 + 2*keyBytes
 	// rekeyPacketCount is the confidentiality limit of AES-GCM in RFC 9001. A sender that reaches it dials again.
 	rekeyPacketCount = 1 << 23
 )
@@ -53,26 +50,14 @@ type session struct {
 }
 
 // newSession splits secret, which both ends have exported from their TLS connection.
-func newSession(p *peer, address netip.AddrPort, secret []byte, isDialer bool) *session {
+func newSession(p *peer, address netip.AddrPort, suite cipherSuite, secret []byte, isDialer bool) *session {
 	s := &session{peer: p, address: address}
 	keys := secret[copy(s.id[:], secret):]
-	s.sealer, s.opener = newCipher(keys[:keyBytes]), newCipher(keys[keyBytes:])
+	s.sealer, s.opener = suite.newCipher(keys[:suite.keyBytes]), suite.newCipher(keys[suite.keyBytes:])
 	if !isDialer {
 		s.sealer, s.opener = s.opener, s.sealer
 	}
 	return s
-}
-
-func newCipher(key []byte) cipher.AEAD {
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		panic(err) // keyBytes is a valid key size.
-	}
-	aead, err := cipher.NewGCM(block)
-	if err != nil {
-		panic(err) // AES has the block size that GCM needs.
-	}
-	return aead
 }
 
 func (s *session) isConfirmed() bool { return !s.member.IsZero() }

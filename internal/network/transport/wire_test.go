@@ -52,7 +52,7 @@ func TestReceivedPacketsAreReplaysAndNoOthersAreAcknowledged(t *testing.T) {
 }
 
 func TestEveryBitOfASealedPacketIsAuthenticated(t *testing.T) {
-	dialer, acceptor := newSession(nil, netip.AddrPort{}, testSecret, true), newSession(nil, netip.AddrPort{}, testSecret, false)
+	dialer, acceptor := newSession(nil, netip.AddrPort{}, aesSuite, testSecret, true), newSession(nil, netip.AddrPort{}, aesSuite, testSecret, false)
 	header := dialer.appendHeader(make([]byte, 0, maxPacketBytes), maxCounter)
 	packet := dialer.sealPacket(header, maxCounter, 1400)
 	for bitIndex := range 8 * len(packet) {

@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"furrow.example/furrow/internal/platform"
+)
 
 const (
 	// A handshake takes one round trip for TLS and one for the hello. It costs each end as much CPU time as
@@ -8,8 +12,6 @@ const (
 	handshakeRoundTripCount = 2
 	handshakeMessageCount   = 30
 	handshakePacketCount    = 3
-	// handshakeSpacing, times the number of hosts, is the longest delay of ScheduleHandshake.
-	handshakeSpacing = 5 * time.Millisecond
 	// dialTimeout is how long a process dials for a session that no message waits for.
 	dialTimeout = 15 * time.Second
 )
@@ -102,6 +104,6 @@ func (n *network) EnsureSession(name string) {
 
 func (n *network) ScheduleHandshake(name string) {
 	if n.world.Link.HasTransport {
-		n.world.After(n.world.DrawDuration(time.Duration(len(n.world.hostOrder))*handshakeSpacing), func() { n.EnsureSession(name) })
+		n.world.After(n.world.DrawDuration(time.Duration(len(n.world.hostOrder))*platform.HandshakeSpacing), func() { n.EnsureSession(name) })
 	}
 }
