@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/client"
+	"furrow.example/furrow/internal/testing/nettest"
 )
 
 const (
@@ -45,7 +46,7 @@ type devCluster struct {
 	admin     *client.Client
 	Nodes     []*node
 	// network is nil unless recreateBehindRelays was called.
-	network *relayNetwork
+	network *nettest.RelayNetwork
 }
 
 func buildFurrow(t *testing.T) string {

@@ -17,9 +17,9 @@ import (
 // blockLinks drops the packets of links until whileBlocked returns. Clients still reach every node.
 func (i *injector) blockLinks(links []link, whileBlocked func()) {
 	start := time.Now()
-	i.network.setBlockedLinks(links)
+	i.network.SetBlockedLinks(links)
 	whileBlocked()
-	dropCount := i.network.setBlockedLinks(nil)
+	dropCount := i.network.SetBlockedLinks(nil)
 	i.t.Logf("%d links dropped %d packets in %d ms", len(links), dropCount, time.Since(start).Milliseconds())
 	require.Positive(i.t, dropCount, "number of dropped packets")
 }

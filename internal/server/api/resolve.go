@@ -53,7 +53,7 @@ func (s *server) findPipelineByID(ctx context.Context, id ident.PipelineID) (*co
 	return nil, s.awaitCompletion(ctx, func(done func(error)) func() {
 		s.node.Control.ConfirmDeleted(id, func(isDeleted bool) {
 			if isDeleted {
-				done(errcode.New(errcode.NotFound, "pipeline with id %d was deleted", id))
+				done(errcode.New(errcode.NotFound, "pipeline with id %d was deleted, which discarded its unconsumed messages", id))
 			} else {
 				done(errcode.New(errcode.Unavailable, "node %q does not know the pipeline with id %d", s.node.Env.Self.Name, id))
 			}
