@@ -41,7 +41,7 @@ func (f lineFormat) readMessages(input io.Reader, handleMessage func(client.Mess
 	scanner.Split(split)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
-		if f.requiresSeparator() && len(bytes.TrimSpace(scanner.Bytes())) == 0 {
+		if f.requiresSeparator() && f.isBlank(scanner.Bytes()) {
 			continue
 		}
 		message, err := f.parseLine(bytes.Clone(scanner.Bytes()))
@@ -60,6 +60,11 @@ func (f lineFormat) readMessages(input io.Reader, handleMessage func(client.Mess
 }
 
 func (f lineFormat) requiresSeparator() bool { return f.keySeparator != "" && f.key == "" }
+
+// isBlank is false for a line with a separator of white space, such as a tab: that is a message with an empty key.
+func (f lineFormat) isBlank(line []byte) bool {
+	return len(bytes.TrimSpace(line)) == 0 && !bytes.Contains(line, []byte(f.keySeparator))
+}
 
 func (f lineFormat) parseLine(line []byte) (client.Message, error) {
 	if key, payload, found := bytes.Cut(line, []byte(f.keySeparator)); found && f.keySeparator != "" {

@@ -10,8 +10,12 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 )
 
-// confirmTimeout is how long a request waits for a quorum before it proceeds with this node's view.
-const confirmTimeout = 1500 * time.Millisecond
+const (
+	// confirmTimeout is how long a request waits for a quorum before it proceeds with this node's view.
+	confirmTimeout = 1500 * time.Millisecond
+	// detachedConfirmTimeout applies while the node seems to have no quorum, as it also does just after its start.
+	detachedConfirmTimeout = 500 * time.Millisecond
+)
 
 // resolvePipeline is findCurrentPipeline if confirm is set, and otherwise findBoundPipeline. In that case isUnconfirmed
 // is only the node's hint that it has no contact with a quorum.
@@ -52,10 +56,6 @@ func (s *server) findCurrentPipeline(ctx context.Context, name string, id uint64
 type pipelineReads map[ident.PipelineID][]func(error)
 
 func (r pipelineReads) addWaiter(service *control.Service, id ident.PipelineID, done func(error)) {
-	if !service.IsConnected() {
-		done(errcode.New(errcode.NoQuorum, "the node has no contact with a majority of the voters"))
-		return
-	}
 	waiters, isReading := r[id]
 	r[id] = append(waiters, done)
 	if !isReading {
@@ -70,7 +70,11 @@ func (r pipelineReads) startRead(service *control.Service, id ident.PipelineID) 
 		return
 	}
 	r[id] = nil
-	service.Propose(0, []controlstate.Operation{controlstate.ReadPipeline{ID: id}}, confirmTimeout, func(results []error, err error) {
+	timeout := confirmTimeout
+	if !service.IsConnected() {
+		timeout = detachedConfirmTimeout
+	}
+	service.Propose(0, []controlstate.Operation{controlstate.ReadPipeline{ID: id}}, timeout, func(results []error, err error) {
 		if err == nil {
 			err = results[0]
 		}
