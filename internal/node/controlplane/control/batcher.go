@@ -138,15 +138,15 @@ func (b *batcher) finishCommand(command epaxos.Command) {
 	b.flushAlarm.FireWithin(0)
 }
 
-// limitEpoch proposes a barrier with the same voters when the configuration is full. The limits rise with the voter's
-// index, so that normally only one voter proposes.
+// limitEpoch proposes a barrier with the same voters when the configuration is full, or the last node has been upgraded.
+// The limits rise with the voter's index, so that normally only one voter proposes.
 func (b *batcher) limitEpoch() {
 	usage := max(
 		float64(b.group.InstanceCount())/maxEpochInstances,
 		float64(b.state.CountEpochRequests())/maxEpochRequests,
 		float64(b.group.LogBytes())/maxEpochBytes,
 	)
-	if usage >= 1+float64(b.findVoterIndex())/8 {
+	if usage >= 1+float64(b.findVoterIndex())/8 || b.state.CanRaiseProtocolVersion() {
 		b.reconfigureVoters(b.state.Voters())
 	}
 }

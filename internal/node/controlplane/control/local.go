@@ -21,7 +21,7 @@ type local struct {
 }
 
 func (l local) sendMessage(to string, class platform.Class, envelope *controlpb.Envelope) {
-	envelope.ClusterId = l.state.ClusterID()
+	envelope.ClusterId, envelope.ProtocolVersion = l.state.ClusterID(), controlstate.CurrentProtocolVersion
 	if class == platform.ClassHeartbeat && envelope.SizeVT() > platform.MaxHeartbeatBytes {
 		class = platform.ClassUrgent
 	}
@@ -33,7 +33,7 @@ func (l local) sendUrgent(to string, envelope *controlpb.Envelope) {
 }
 
 func (l local) sendToAddress(address string, envelope *controlpb.Envelope) {
-	envelope.ClusterId = l.state.ClusterID()
+	envelope.ClusterId, envelope.ProtocolVersion = l.state.ClusterID(), controlstate.CurrentProtocolVersion
 	l.env.Network.SendToAddress(address, platform.ServiceControl, envelope)
 }
 

@@ -46,6 +46,8 @@ type publisher struct {
 // subscription is what a publisher knows of one child.
 type subscription struct {
 	deadline time.Duration
+	// protocolVersion is that of the cluster when the child subscribed. The child may not implement a later one.
+	protocolVersion uint32
 	// The child has been sent all entries after startPosition.
 	startPosition view.Position
 	// The child has been at fetchPosition since fetchTime.
@@ -76,15 +78,18 @@ func (p *publisher) restartStream(name string, position view.Position) {
 
 func (p *publisher) renewChild(name string) {
 	if p.children[name] == nil {
-		p.children[name] = &subscription{startPosition: p.view.Position()}
+		p.children[name] = &subscription{protocolVersion: p.state.ProtocolVersion(), startPosition: p.view.Position()}
 	}
 	p.children[name].deadline = p.env.Clock.Now() + 2*silenceTicks*p.getReplyTimeout()
 }
 
-// listChildren drops the expired subscriptions, and returns the others, sorted.
+// listChildren drops the subscriptions that have expired, or whose node may misread new entries. It returns the
+// others, sorted.
 func (p *publisher) listChildren() []string {
 	now := p.env.Clock.Now()
-	maps.DeleteFunc(p.children, func(_ string, child *subscription) bool { return now >= child.deadline })
+	maps.DeleteFunc(p.children, func(name string, child *subscription) bool {
+		return now >= child.deadline || child.protocolVersion < p.state.ProtocolVersion() && p.isDown(name)
+	})
 	return slices.Sorted(maps.Keys(p.children))
 }
 

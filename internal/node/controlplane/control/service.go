@@ -53,13 +53,15 @@ type Service struct {
 	isStarted bool
 	// foreignClusterID is the other cluster that was last reported in the log.
 	foreignClusterID uint64
+	// outdatedNodes holds the nodes that were reported in the log for their protocol version.
+	outdatedNodes map[string]bool
 }
 
 // New loads the stored view and starts to follow, or to look for, the cluster. Watchers that are added before the
 // next event see the stored records as their first change.
 func New(env platform.Env, config Config) *Service {
 	loaded := view.Load(env)
-	s := &Service{local: local{env: env, view: loaded, state: loaded.State()}}
+	s := &Service{local: local{env: env, view: loaded, state: loaded.State()}, outdatedNodes: map[string]bool{}}
 	// A quorum of three voters needs each of them, so one failed link must not separate two.
 	s.relayedNetwork = relay.NewNetwork(env, s.state)
 	consensusEnv := env
@@ -142,6 +144,14 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *controlpb.Envelope
 		if id != s.foreignClusterID {
 			s.foreignClusterID = id
 			s.env.Logger.Warn("ignoring a node of another cluster", "node", from.Name, "cluster_id", id)
+		}
+		return
+	}
+	if version := max(envelope.GetProtocolVersion(), controlstate.FirstProtocolVersion); version < s.state.ProtocolVersion() {
+		if !s.outdatedNodes[from.Name] {
+			s.outdatedNodes[from.Name] = true
+			s.env.Logger.Warn("ignoring a node until it is upgraded", "node", from.Name,
+				"node_protocol_version", version, "cluster_protocol_version", s.state.ProtocolVersion())
 		}
 		return
 	}

@@ -55,6 +55,7 @@ func (s *State) Reconfigure(voters []ident.Member) {
 	s.proposals.closeEpoch()
 	s.submissions.closeEpoch()
 	s.pruneFencedAddresses()
+	s.protocolVersion = max(s.protocolVersion, s.findLowestProtocolVersion())
 	s.change.Voters = true
 }
 

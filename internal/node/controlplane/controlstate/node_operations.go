@@ -24,6 +24,8 @@ func (o Join) apply(state *State) verdict {
 		return invalidArgument
 	case state.IsRevoked(node.Member.Name):
 		return nodeRevoked
+	case node.ProtocolVersion() < state.ProtocolVersion():
+		return nodeOutdated
 	case node.JoinCount != 0 && node.JoinCount != previous.JoinCount+1:
 		return nodeRejoined
 	}

@@ -41,6 +41,7 @@ const (
 	taskNotFound
 	epochChanged
 	witnessesChanged
+	nodeOutdated
 )
 
 var failures = [...]errcode.Error{
@@ -57,6 +58,7 @@ var failures = [...]errcode.Error{
 	taskNotFound:     {Code: errcode.NotFound, Message: "the task does not exist"},
 	epochChanged:     {Code: errcode.Conflict, Message: "the task has another epoch"},
 	witnessesChanged: {Code: errcode.Conflict, Message: "the task has reached that witness generation with another set"},
+	nodeOutdated:     {Code: errcode.Conflict, Message: "the cluster uses a later protocol version; upgrade the node"},
 }
 
 func explainVerdict(operation Operation, result verdict) error {

@@ -12,13 +12,13 @@ import (
 func (n *Node) encode() *controlstatepb.Node {
 	return &controlstatepb.Node{
 		Member: n.Member.Encode(), Address: n.Address, ApiAddress: n.APIAddress, Zone: n.Zone, Labels: n.Labels,
-		Cpu: n.CPU, MemoryBytes: n.MemoryBytes, DiskLimit: n.DiskLimit, Handlers: n.Handlers,
+		Cpu: n.CPU, MemoryBytes: n.MemoryBytes, DiskLimit: n.DiskLimit, Handlers: n.encodeHandlers(),
 		Status: uint32(n.Status), JoinCount: n.JoinCount, Version: n.Version,
 	}
 }
 
 func decodeNode(encoded *controlstatepb.Node) *Node {
-	return &Node{
+	node := &Node{
 		Member:      ident.DecodeMember(encoded.GetMember()),
 		Address:     encoded.GetAddress(),
 		APIAddress:  encoded.GetApiAddress(),
@@ -27,11 +27,12 @@ func decodeNode(encoded *controlstatepb.Node) *Node {
 		CPU:         encoded.GetCpu(),
 		MemoryBytes: encoded.GetMemoryBytes(),
 		DiskLimit:   encoded.GetDiskLimit(),
-		Handlers:    encoded.GetHandlers(),
 		Status:      NodeStatus(min(encoded.GetStatus(), uint32(NodeDown))),
 		JoinCount:   encoded.GetJoinCount(),
 		Version:     encoded.GetVersion(),
 	}
+	node.decodeHandlers(encoded.GetHandlers())
+	return node
 }
 
 func (p *Pipeline) encode() *controlstatepb.Pipeline {

@@ -42,7 +42,11 @@ type Node struct {
 	MemoryBytes int64
 	DiskLimit   int64
 	Handlers    []string
-	Status      NodeStatus
+	// Release is the version of the node's binary, or "" at FirstProtocolVersion.
+	Release string
+	// OtherProtocolVersion is 0 for CurrentProtocolVersion. See ProtocolVersion.
+	OtherProtocolVersion uint32
+	Status               NodeStatus
 	// JoinCount counts the joins under this name since the record was created. It keeps a delayed MarkDown from
 	// affecting a later join of the same incarnation.
 	JoinCount uint64

@@ -27,6 +27,7 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 	for _, node := range s.nodes.values {
 		snapshot.Nodes = append(snapshot.Nodes, node.encode())
 	}
+	s.encodeProtocolVersion(snapshot)
 	for _, pipeline := range s.pipelines.values {
 		snapshot.Pipelines = append(snapshot.Pipelines, pipeline.encode())
 	}
@@ -77,7 +78,11 @@ func (s *State) decodePipelines(snapshot *controlstatepb.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	for _, encoded := range snapshot.GetPipelines() {
+	pipelines, err := s.decodeProtocolVersion(snapshot)
+	if err != nil {
+		return err
+	}
+	for _, encoded := range pipelines {
 		pipeline := decodePipeline(encoded)
 		if s.checkNewPipeline(pipeline) != succeeded {
 			return fmt.Errorf("pipeline %x is invalid or repeated", pipeline.ID)

@@ -15,6 +15,8 @@ type State struct {
 	fencedAddresses []string
 	// taskEpochFloor is below the epoch of every later Assign. See epoch_floor.go.
 	taskEpochFloor uint64
+	// protocolVersion rises only at a barrier. See protocol_version.go.
+	protocolVersion uint32
 
 	nodes           table[string, *Node]
 	revokedNames    table[string, struct{}]

@@ -28,6 +28,8 @@ type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the sender knows no cluster.
 	ClusterId uint64 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The highest version that the sender implements; 0 for version 1.
+	ProtocolVersion uint32 `protobuf:"varint,20,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Poll
@@ -79,6 +81,13 @@ func (*Envelope) Descriptor() ([]byte, []int) {
 func (x *Envelope) GetClusterId() uint64 {
 	if x != nil {
 		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *Envelope) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -1229,10 +1238,11 @@ var File_furrow_control_v1_control_proto protoreflect.FileDescriptor
 
 const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffurrow/control/v1/control.proto\x12\x11furrow.control.v1\x1a)furrow/controlstate/v1/controlstate.proto\x1a\x1bfurrow/ident/v1/ident.proto\"\x9d\x05\n" +
+	"\x1ffurrow/control/v1/control.proto\x12\x11furrow.control.v1\x1a)furrow/controlstate/v1/controlstate.proto\x1a\x1bfurrow/ident/v1/ident.proto\"\xc8\x05\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12-\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12)\n" +
+	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\x12-\n" +
 	"\x04poll\x18\x02 \x01(\v2\x17.furrow.control.v1.PollH\x00R\x04poll\x12=\n" +
 	"\n" +
 	"poll_reply\x18\x03 \x01(\v2\x1c.furrow.control.v1.PollReplyH\x00R\tpollReply\x120\n" +

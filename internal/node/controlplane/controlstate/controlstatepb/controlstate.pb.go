@@ -744,19 +744,20 @@ func (x *SetWitnesses) GetMembers() []*identpb.Member {
 
 // Node is the encoding of controlstate.Node.
 type Node struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        *identpb.Member        `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	ApiAddress    string                 `protobuf:"bytes,3,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
-	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Cpu           float64                `protobuf:"fixed64,6,opt,name=cpu,proto3" json:"cpu,omitempty"`
-	MemoryBytes   int64                  `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	DiskLimit     int64                  `protobuf:"varint,8,opt,name=disk_limit,json=diskLimit,proto3" json:"disk_limit,omitempty"`
-	Handlers      []string               `protobuf:"bytes,9,rep,name=handlers,proto3" json:"handlers,omitempty"`
-	Status        uint32                 `protobuf:"varint,10,opt,name=status,proto3" json:"status,omitempty"`
-	JoinCount     uint64                 `protobuf:"varint,11,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
-	Version       uint64                 `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Member      *identpb.Member        `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Address     string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	ApiAddress  string                 `protobuf:"bytes,3,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
+	Zone        string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	Labels      map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Cpu         float64                `protobuf:"fixed64,6,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	MemoryBytes int64                  `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	DiskLimit   int64                  `protobuf:"varint,8,opt,name=disk_limit,json=diskLimit,proto3" json:"disk_limit,omitempty"`
+	// From protocol version 2, the last element names the versions of the node instead of a handler.
+	Handlers      []string `protobuf:"bytes,9,rep,name=handlers,proto3" json:"handlers,omitempty"`
+	Status        uint32   `protobuf:"varint,10,opt,name=status,proto3" json:"status,omitempty"`
+	JoinCount     uint64   `protobuf:"varint,11,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
+	Version       uint64   `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,8 +1169,10 @@ type Snapshot struct {
 	RevokedTokens   []string               `protobuf:"bytes,11,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
 	// Every later Assign issues a higher task epoch.
 	TaskEpochFloor uint64 `protobuf:"varint,12,opt,name=task_epoch_floor,json=taskEpochFloor,proto3" json:"task_epoch_floor,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// 0 for version 1. Otherwise, the first element of pipelines is empty.
+	ProtocolVersion uint32 `protobuf:"varint,13,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1282,6 +1285,13 @@ func (x *Snapshot) GetRevokedTokens() []string {
 func (x *Snapshot) GetTaskEpochFloor() uint64 {
 	if x != nil {
 		return x.TaskEpochFloor
+	}
+	return 0
+}
+
+func (x *Snapshot) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -1624,7 +1634,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\fmin_revision\x18\x0f \x01(\x04R\vminRevision\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
-	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xde\x04\n" +
+	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\x89\x05\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -1639,7 +1649,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x10fenced_addresses\x18\n" +
 	" \x03(\tR\x0ffencedAddresses\x12%\n" +
 	"\x0erevoked_tokens\x18\v \x03(\tR\rrevokedTokens\x12(\n" +
-	"\x10task_epoch_floor\x18\f \x01(\x04R\x0etaskEpochFloorBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
+	"\x10task_epoch_floor\x18\f \x01(\x04R\x0etaskEpochFloor\x12)\n" +
+	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersionBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once

@@ -1437,6 +1437,11 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.TaskEpochFloor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TaskEpochFloor))
 		i--
@@ -2266,6 +2271,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.TaskEpochFloor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TaskEpochFloor))
+	}
+	if m.ProtocolVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5788,6 +5796,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TaskEpochFloor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
+			}
+			m.ProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtocolVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,86 @@
+package controlstate
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
+)
+
+// The versions of the protocol between nodes: their messages, the control operations and the records of task logs.
+const (
+	FirstProtocolVersion   = 1
+	CurrentProtocolVersion = 2
+)
+
+// ProtocolVersion returns the highest version that the node's release implements.
+func (n *Node) ProtocolVersion() uint32 {
+	return cmp.Or(n.OtherProtocolVersion, CurrentProtocolVersion)
+}
+
+// ProtocolVersion returns a version that all present and future members implement. A node must not send or store
+// anything that this version would misread.
+func (s *State) ProtocolVersion() uint32 { return max(s.protocolVersion, FirstProtocolVersion) }
+
+// CanRaiseProtocolVersion reports whether the next barrier raises ProtocolVersion.
+func (s *State) CanRaiseProtocolVersion() bool {
+	return s.ProtocolVersion() < CurrentProtocolVersion && s.findLowestProtocolVersion() > s.ProtocolVersion()
+}
+
+// findLowestProtocolVersion includes the nodes that are Down, because they may return before their removal.
+func (s *State) findLowestProtocolVersion() uint32 {
+	version := uint32(CurrentProtocolVersion)
+	for _, node := range s.Nodes() {
+		version = min(version, node.ProtocolVersion())
+	}
+	return version
+}
+
+// versionHandlerFormat encodes the versions of a node as its last handler name. A node of version 1 would drop a new
+// field from its snapshots, and so would not know after its own upgrade which nodes were upgraded before it.
+const versionHandlerFormat = "furrow protocol %d release %q"
+
+func (n *Node) encodeHandlers() []string {
+	if n.ProtocolVersion() == FirstProtocolVersion {
+		return n.Handlers
+	}
+	return append(slices.Clip(n.Handlers), fmt.Sprintf(versionHandlerFormat, n.ProtocolVersion(), n.Release))
+}
+
+func (n *Node) decodeHandlers(encoded []string) {
+	version := uint32(FirstProtocolVersion)
+	if last := len(encoded) - 1; last >= 0 {
+		if _, err := fmt.Sscanf(encoded[last], versionHandlerFormat, &version, &n.Release); err == nil {
+			encoded = encoded[:last]
+		}
+	}
+	if len(encoded) > 0 {
+		n.Handlers = encoded
+	}
+	if version != CurrentProtocolVersion {
+		n.OtherProtocolVersion = version
+	}
+}
+
+// encodeProtocolVersion adds the version to a snapshot that has no pipelines yet. Above version 1 it also adds an empty
+// pipeline record, for which a node of version 1 refuses the snapshot instead of storing it without its newer fields.
+func (s *State) encodeProtocolVersion(snapshot *controlstatepb.Snapshot) {
+	if s.ProtocolVersion() > FirstProtocolVersion {
+		snapshot.ProtocolVersion, snapshot.Pipelines = s.protocolVersion, []*controlstatepb.Pipeline{{}}
+	}
+}
+
+// decodeProtocolVersion is the inverse of encodeProtocolVersion. It returns the records of the actual pipelines.
+func (s *State) decodeProtocolVersion(snapshot *controlstatepb.Snapshot) ([]*controlstatepb.Pipeline, error) {
+	s.protocolVersion = snapshot.GetProtocolVersion()
+	pipelines := snapshot.GetPipelines()
+	switch {
+	case s.ProtocolVersion() > CurrentProtocolVersion:
+		return nil, fmt.Errorf("protocol version %d is unknown to this release, which implements version %d; upgrade Furrow",
+			s.protocolVersion, CurrentProtocolVersion)
+	case s.ProtocolVersion() > FirstProtocolVersion && len(pipelines) > 0:
+		return pipelines[1:], nil
+	}
+	return pipelines, nil
+}
