@@ -46,6 +46,8 @@ type Options struct {
 	Link sim.Link
 	// Labels replaces the labels of the first nodes. A map with several entries has no deterministic encoding.
 	Labels []map[string]string
+	// ProtocolVersion is the version that all nodes announce, if it is not the current one.
+	ProtocolVersion uint32
 }
 
 // Cluster is a set of simulated nodes named n1, n2 and so on.
@@ -61,6 +63,8 @@ type Cluster struct {
 	incarnations []*node.Node
 	// bootstrapImage is the founder's disk directly after the bootstrap.
 	bootstrapImage sim.DiskImage
+
+	protocolVersion uint32
 }
 
 // StartCluster bootstraps a cluster and waits until it is healthy. If the environment variable
@@ -73,6 +77,7 @@ func StartCluster(options Options) (*Cluster, error) {
 		handlers:  handlers.Stock(),
 		nodes:     map[string]*node.Node{},
 	}
+	c.protocolVersion = options.ProtocolVersion
 	maps.Copy(c.handlers, options.Handlers)
 	c.World.Link = cmp.Or(options.Link, RadioLink)
 	c.installEventHooks(os.Getenv("FURROW_SIM_LOG") != "")
@@ -107,6 +112,8 @@ func (c *Cluster) AddNode() *sim.Host {
 				MemoryBytes: 4 << 30,
 				DiskLimit:   2 << 30,
 				Handlers:    slices.Sorted(maps.Keys(c.handlers)),
+
+				OtherProtocolVersion: c.protocolVersion,
 			}},
 			Launcher: executor.NewSimulatedLauncher(env.Clock, c.handlers),
 		})

@@ -69,7 +69,9 @@ func (o UpdatePipeline) apply(state *State) verdict {
 	}
 	updated := *pipeline
 	updated.Spec, updated.Revision = state.interner.internSpec(o.Spec), o.Revision+1
-	state.retireCode(pipeline, &updated)
+	if state.ProtocolVersion() >= RetiredCodeProtocolVersion {
+		state.retireCode(pipeline, &updated)
+	}
 	state.storePipeline(updated)
 	return succeeded
 }

@@ -59,8 +59,12 @@ func startChain(t *testing.T, seed uint64, middleSettings string) *fixture {
 }
 
 func startChainWithoutConsumer(t *testing.T, seed uint64, middleSettings string) *fixture {
+	return startFixture(t, simulator.Options{Seed: seed, NodeCount: 9}, middleSettings)
+}
+
+func startFixture(t *testing.T, options simulator.Options, middleSettings string) *fixture {
 	f := &fixture{t: t}
-	handlers := task.Registry{
+	options.Handlers = task.Registry{
 		"number": func(config task.Config) (task.Task, error) {
 			return &numberingTask{fixture: f, config: config}, f.launchError
 		},
@@ -70,7 +74,7 @@ func startChainWithoutConsumer(t *testing.T, seed uint64, middleSettings string)
 		},
 	}
 	var err error
-	f.Cluster, err = simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 9, Handlers: handlers})
+	f.Cluster, err = simulator.StartCluster(options)
 	require.NoError(t, err)
 	f.submitChain(middleSettings)
 	return f
