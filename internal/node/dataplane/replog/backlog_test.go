@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 )
 
 // runBacklogs keeps the windows of one log for each load full, and returns their limits without the commit rates.
@@ -31,43 +32,23 @@ func runBacklogs(t *testing.T, loads []uint32, ownerNames []string, standby stri
 	for index, owner := range owners {
 		log := owner.log
 		require.EqualValues(t, loads[index], log.getLoad(), "the rate of the catch-up must not be recorded")
-		baseBytes = append(baseBytes, log.CountFreeWindowBytes()+log.UncommittedBytes()-log.capacity.window.getCommitRateBytes())
+		baseBytes = append(baseBytes, log.measureLinkUsage().ComputeShareBytes())
 	}
 	return baseBytes
 }
 
 func TestBacklogsShareTheUplinkOfTheirOwner(t *testing.T) {
 	windows := runBacklogs(t, []uint32{100, 50, 50, 50, 50}, []string{"n0"}, "")
-	const eighth = nodeWindowBytes / 8
+	const eighth = flowcontrol.NodeWindowBytes / 8
 	require.Equal(t, []int64{4 * eighth, eighth, eighth, eighth, eighth}, windows)
 }
 
 func TestBacklogsOfDifferentOwnersShareTheDownlinkOfTheirFollower(t *testing.T) {
 	windows := runBacklogs(t, []uint32{100, 50}, []string{"n0", "n1"}, "n2")
-	require.Equal(t, []int64{4 * nodeWindowBytes / 5, nodeWindowBytes / 5}, windows)
+	require.Equal(t, []int64{4 * flowcontrol.NodeWindowBytes / 5, flowcontrol.NodeWindowBytes / 5}, windows)
 }
 
 func TestLogsThatCouldEachFillTheLinkShareItEqually(t *testing.T) {
 	windows := runBacklogs(t, []uint32{2000, 300}, []string{"n0"}, "")
-	require.Equal(t, []int64{nodeWindowBytes / 2, nodeWindowBytes / 2}, windows)
-}
-
-func TestClaimOfASilentLogExpires(t *testing.T) {
-	shares := newBacklogShares()
-	shares.setWeight(1, 10, 0)
-	shares.setWeight(2, 5, maxBacklogGap)
-	require.EqualValues(t, 15, shares.getTotalWeight(maxBacklogGap))
-	require.EqualValues(t, 5, shares.getTotalWeight(2*maxBacklogGap))
-}
-
-func TestCommitOfAWholeWindowDoesNotSustainThatWindow(t *testing.T) {
-	var bursty, steady sendWindow
-	for now := time.Duration(0); now < 10*time.Second; now += 10 * time.Millisecond {
-		steady.recordCommit(1000, now)
-		if now%time.Second == 0 {
-			bursty.recordCommit(100_000, now)
-		}
-	}
-	require.InEpsilon(t, 10_000, steady.getCommitRateBytes(), 0.01)
-	require.InEpsilon(t, 10_000, bursty.getCommitRateBytes(), 0.01)
+	require.Equal(t, []int64{flowcontrol.NodeWindowBytes / 2, flowcontrol.NodeWindowBytes / 2}, windows)
 }

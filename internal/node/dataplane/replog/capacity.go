@@ -3,22 +3,14 @@ package replog
 import (
 	"time"
 
-	"furrow.example/furrow/internal/base/decay"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/platform"
 )
 
 const (
-	minWindowBytes = 256 << 10
-	maxWindowBytes = 4 << 20
-	// The logs of a node share its link. When together they have nodeWindowBytes uncommitted, guaranteedWindowBytes takes
-	// the place of minWindowBytes, so that a backlog of many logs queues for less than the follower timeout.
-	nodeWindowBytes       = 512 << 10
-	guaranteedWindowBytes = 32 << 10
-	// A weighted window holds weightedWindowTime of the log's usual rate, and at most maxDiskWindowCount disk windows.
-	weightedWindowTime = 750 * time.Millisecond
 	maxDiskWindowCount = 4
 	// minWorkingSetBytes lets a log continue while it retains one entry of the largest size.
-	minWorkingSetBytes = MaxEntryBytes + guaranteedWindowBytes
+	minWorkingSetBytes = MaxEntryBytes + flowcontrol.GuaranteedWindowBytes
 	// quotaRateSeconds is how much of its usual rate a log may retain beyond its working set, while releases are in flight.
 	quotaRateSeconds = 8
 	// windowInterval is the queueing delay that a log may cause beyond that of minWindowBytes.
@@ -27,31 +19,10 @@ const (
 	diskPollInterval = 500 * time.Millisecond
 )
 
-// capacityState is the send window of a log and what its user last saw of its limits.
+// capacityState is what the user of a log last saw of its limits.
 type capacityState struct {
-	window                                      sendWindow
 	isBlocked, isCheckpointBlocked, isPressured bool
 	workingSetBytes                             int64
-	backlog                                     backlogDetector
-}
-
-// sendWindow bounds the uncommitted bytes of a log by what it commits in one windowInterval. A fast link then stays
-// busy, and on a slow one neither the queue nor the tail that a failover must copy grows long.
-type sendWindow struct {
-	// committedBytes spans several intervals. On a full link, a whole window commits at once, which must not count as the
-	// rate of one windowInterval.
-	committedBytes decay.Sum
-}
-
-func (w *sendWindow) recordCommit(byteCount int64, now time.Duration) {
-	w.committedBytes.Add(byteCount, now)
-}
-
-func (w *sendWindow) limitBytes() int64 { return minWindowBytes + w.getCommitRateBytes() }
-
-// getCommitRateBytes returns what the commit rate adds to the base of the window, which is at most minWindowBytes.
-func (w *sendWindow) getCommitRateBytes() int64 {
-	return min(w.committedBytes.Value()/int64(decay.TimeConstant/windowInterval), maxWindowBytes-minWindowBytes)
 }
 
 // HasCapacity reports whether the uncommitted bytes are within the send window, and the log is within its quota on all
@@ -72,26 +43,13 @@ func (l *Log) HasCheckpointCapacity() bool {
 
 // CountFreeWindowBytes returns the unused part of the send window, or of the smallest disk window if that is less.
 func (l *Log) CountFreeWindowBytes() int64 {
-	weightedBytes, otherBytes := l.computeWeightedWindow(), l.service.uncommittedBytes-l.uncommittedBytes
-	baseBytes := weightedBytes
-	if weight := l.getBacklogWeight(); weight > 0 {
-		weightedBytes = l.computeBacklogWindow(weight)
-		baseBytes = weightedBytes
-	} else if !l.IsDiskPressured() {
-		baseBytes = min(max(nodeWindowBytes-otherBytes, guaranteedWindowBytes, weightedBytes), minWindowBytes)
-	}
-	limitBytes := baseBytes + l.capacity.window.getCommitRateBytes()
+	link := l.measureLinkUsage()
+	limitBytes, weightedBytes := l.window.ComputeLimitBytes(link), link.ComputeWeightedBytes()
 	for _, usage := range l.iterateDisks {
 		diskBytes := computeDiskWindow(usage)
 		limitBytes = min(limitBytes, max(1, diskBytes, min(weightedBytes, maxDiskWindowCount*diskBytes)))
 	}
 	return limitBytes - l.uncommittedBytes
-}
-
-// computeWeightedWindow returns a window in proportion to the log's usual rate.
-func (l *Log) computeWeightedWindow() int64 {
-	bytesPerSecond := l.getLoad() << 10
-	return min(max(bytesPerSecond*weightedWindowTime.Milliseconds()/1000, guaranteedWindowBytes/2), minWindowBytes)
 }
 
 // IsWithinQuota is the part of HasCapacity that concerns disk space.
@@ -139,17 +97,6 @@ func (l *Log) noteBlocked(isBlocked *bool, hasCapacity bool) {
 		*isBlocked = true
 		l.scheduleAdvance()
 	}
-}
-
-func (l *Log) isWithinWindow() bool {
-	if !l.isAdopted() {
-		return false
-	}
-	isFull := l.CountFreeWindowBytes() <= 0
-	if isFull {
-		l.capacity.backlog.recordFullWindow(l.env.Clock.Now())
-	}
-	return !isFull
 }
 
 func (l *Log) exceedsQuota(usage platform.DiskUsage) bool {

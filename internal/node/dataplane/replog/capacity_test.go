@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -119,10 +120,10 @@ func TestLogsOfOneNodeShareASendWindow(t *testing.T) {
 		for owner.log.HasCapacity() {
 			owner.log.Append(make([]byte, entryBytes))
 		}
-		require.GreaterOrEqual(t, owner.log.UncommittedBytes(), int64(guaranteedWindowBytes))
+		require.GreaterOrEqual(t, owner.log.UncommittedBytes(), int64(flowcontrol.GuaranteedWindowBytes))
 		totalBytes += owner.log.UncommittedBytes()
 	}
-	require.Less(t, totalBytes, int64(nodeWindowBytes+logCount*(guaranteedWindowBytes+entryBytes)))
+	require.Less(t, totalBytes, int64(flowcontrol.NodeWindowBytes+logCount*(flowcontrol.GuaranteedWindowBytes+entryBytes)))
 }
 
 func TestRepairLeavesAFullFollowerForAnyDiskOnWhichItFits(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/platform"
 )
@@ -258,7 +259,7 @@ func (l *Log) watchProgress(f *follower) {
 	if l.hasAnsweredRecently(f.member.Name) {
 		// The follower is congested, not gone. Replacing it would add a repair to the congestion.
 		allowance = maxTransferAllowance
-		if l.service.uncommittedBytes >= nodeWindowBytes && l.env.Network.QueuedBytes(f.member.Name) > 0 {
+		if l.service.uncommittedBytes >= flowcontrol.NodeWindowBytes && l.env.Network.QueuedBytes(f.member.Name) > 0 {
 			allowance *= 4 // This node's own link is the likely cause, and it would delay any other follower as much.
 		}
 		l.alarm.FireWithin(l.peers.get(f.member.Name).answerTime + l.detector.FollowerTimeout() - l.env.Clock.Now())

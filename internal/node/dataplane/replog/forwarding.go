@@ -2,6 +2,7 @@ package replog
 
 import (
 	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
@@ -13,7 +14,7 @@ const minForwardingExcessBytes = 96 << 10
 
 // maxForwarderBytes is the most that a forwarder's node may have uncommitted. A node with more is saturated itself, and
 // the bytes of two saturated nodes on a fast link differ at random by far more than minForwardingExcessBytes.
-const maxForwarderBytes = 2 * nodeWindowBytes
+const maxForwarderBytes = 2 * flowcontrol.NodeWindowBytes
 
 // chooseForwarder returns the follower that should pass new entries on to the other one, and that other one. It returns
 // nil if the owner should send to both, which is one hop shorter and takes twice as much of its uplink.

@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replica"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
@@ -59,6 +60,7 @@ type Log struct {
 
 	witnesses *witnessClient
 	fetcher   *fetcher
+	window    flowcontrol.SendWindow
 	capacity  capacityState
 	load      loadMeter
 }

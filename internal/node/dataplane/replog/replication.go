@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
@@ -50,7 +51,7 @@ func (l *Log) findCommittableIndex() uint64 {
 func (l *Log) commitEntries(commitIndex uint64) {
 	byteCount := l.markCommitted(commitIndex)
 	l.service.uncommittedBytes -= byteCount
-	l.capacity.window.recordCommit(byteCount, l.env.Clock.Now())
+	l.window.RecordCommit(byteCount, l.env.Clock.Now())
 	l.local.NoteCommit(l.epoch, commitIndex)
 	l.observer.OnCommit(commitIndex)
 }
@@ -99,7 +100,7 @@ func (l *Log) replicateTail() {
 func (l *Log) sendTail(f, target *follower) {
 	windowBytes := maxWriteBytes
 	if f.hasAnswered {
-		windowBytes = 2 * int(l.capacity.window.limitBytes())
+		windowBytes = 2 * int(l.window.ComputeLimitBytes(flowcontrol.LinkUsage{}))
 	}
 	f.isWaitingForDisk = l.sendEntries(f, target, platform.ClassData, l.commitIndex+1, l.lastIndex, windowBytes-f.tail.byteCount)
 }
@@ -180,7 +181,7 @@ func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write
 	write.Counter, write.Incarnation = l.counter, f.member.Incarnation
 	write.CommitIndex, write.FirstIndex = l.commitIndex, l.firstIndex
 	write.BacklogWeight = uint32(l.getBacklogWeight())
-	l.service.ownedBacklogs.setWeight(l.task, int64(write.BacklogWeight), l.env.Clock.Now())
+	l.service.ownedBacklogs.SetWeight(l.task, int64(write.BacklogWeight), l.env.Clock.Now())
 	if class != platform.ClassBulk {
 		current := l.buildNotice()
 		if f.sentNotice.manifestCounter < current.manifestCounter {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replica"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
@@ -16,7 +17,7 @@ import (
 type server struct {
 	// recentReads holds the latest requests for entries, oldest first.
 	recentReads      []servedRead
-	followedBacklogs backlogShares
+	followedBacklogs flowcontrol.BacklogShares
 
 	env       platform.Env
 	outbox    *outbox
@@ -80,7 +81,7 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 		return
 	}
 
-	s.followedBacklogs.setWeight(origin.task, int64(write.BacklogWeight), s.env.Clock.Now())
+	s.followedBacklogs.SetWeight(origin.task, int64(write.BacklogWeight), s.env.Clock.Now())
 	if write.ForwardTo != nil {
 		s.forwardWrite(origin, write)
 	}

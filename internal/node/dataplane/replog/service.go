@@ -7,6 +7,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/replica"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/node/dataplane/replog/witness"
@@ -45,7 +46,7 @@ type Service struct {
 	scheduled []*Log
 	// uncommittedBytes is the sum over logs.
 	uncommittedBytes int64
-	ownedBacklogs    backlogShares
+	ownedBacklogs    flowcontrol.BacklogShares
 
 	flushAlarm   *platform.Alarm
 	reviewAlarm  *platform.Alarm
@@ -64,7 +65,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 		replicas:  replica.Load(env.Store),
 		logs:      map[ident.TaskID]*Log{},
 
-		ownedBacklogs: newBacklogShares(),
+		ownedBacklogs: flowcontrol.NewBacklogShares(),
 	}
 	s.flushAlarm = platform.NewAlarm(env.Clock, s.advanceLogs)
 	s.reviewAlarm = platform.NewAlarm(env.Clock, s.reviewMembers)
@@ -86,7 +87,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 		marks:     marks,
 		collector: newCollector(env, control, s.outbox, s.replicas, witnesses),
 
-		followedBacklogs: newBacklogShares(),
+		followedBacklogs: flowcontrol.NewBacklogShares(),
 	}
 
 	platform.HandleMessages(env, platform.ServiceLog, s.handleBatch)
@@ -137,7 +138,7 @@ func (s *Service) newBatch(messages []*replogpb.Message) *replogpb.Batch {
 		LiveBytes:             usage.LiveBytes,
 		CapacityBytes:         usage.CapacityBytes,
 		UncommittedBytes:      s.uncommittedBytes,
-		FollowedBacklogWeight: s.server.followedBacklogs.getTotalWeight(s.env.Clock.Now()),
+		FollowedBacklogWeight: s.server.followedBacklogs.GetTotalWeight(s.env.Clock.Now()),
 	}
 }
 

@@ -1,0 +1,28 @@
+package flowcontrol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClaimOfASilentLogExpires(t *testing.T) {
+	shares := NewBacklogShares()
+	shares.SetWeight(1, 10, 0)
+	shares.SetWeight(2, 5, maxBacklogGap)
+	require.EqualValues(t, 15, shares.GetTotalWeight(maxBacklogGap))
+	require.EqualValues(t, 5, shares.GetTotalWeight(2*maxBacklogGap))
+}
+
+func TestCommitOfAWholeWindowDoesNotSustainThatWindow(t *testing.T) {
+	var bursty, steady SendWindow
+	for now := time.Duration(0); now < 10*time.Second; now += 10 * time.Millisecond {
+		steady.RecordCommit(1000, now)
+		if now%time.Second == 0 {
+			bursty.RecordCommit(100_000, now)
+		}
+	}
+	require.InEpsilon(t, 10_000, steady.ComputeLimitBytes(LinkUsage{})-maxShareBytes, 0.01)
+	require.InEpsilon(t, 10_000, bursty.ComputeLimitBytes(LinkUsage{})-maxShareBytes, 0.01)
+}
