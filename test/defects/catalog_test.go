@@ -92,6 +92,20 @@ var catalog = []defect{
 		check:    check{"internal/node/dataplane/replog", "TestWitnessFenceStopsOwnerThatReplacesFencedFollowers", "epoch|Not equal"},
 	},
 	{
+		name:     "P4 write through witnesses that may have lost a fence",
+		file:     "internal/node/dataplane/replog/witness/tally.go",
+		original: "return evidence.IsAdmitted(current)",
+		mutated:  "return true",
+		check:    check{"internal/node/dataplane/replog", "TestReplacedOwnerCannotCommitThroughWitnessesThatLostTheFence", "Not equal"},
+	},
+	{
+		name:     "P4 count a tentative fence on a witness that has restarted",
+		file:     "internal/node/dataplane/replog/witnesses.go",
+		original: "c.fence.replies.DiscardEnded(c.peers.hasRestarted)",
+		mutated:  "",
+		check:    check{"internal/node/dataplane/replog", "TestTentativeFenceIsRepeatedOnWitnessesThatRestartBeforeTheAssignment", "no-loss"},
+	},
+	{
 		name:     "P5 report NO_QUORUM for a proposed submission",
 		file:     "internal/node/controlplane/control/requester.go",
 		original: `errcode.New(errcode.OutcomeUnknown, "request %x %s;`,

@@ -124,6 +124,18 @@ func (t *peerTable) isLost(member ident.Member) bool {
 	return !t.findLatestRun(member).HasSameDisk(member) || !hasRecord && t.control.IsMember()
 }
 
+// isAdmitted reports whether member is the incarnation in its node's record.
+func (t *peerTable) isAdmitted(member ident.Member) bool {
+	node, hasRecord := t.control.State().Node(member.Name)
+	return hasRecord && node.Member == member
+}
+
+// hasRestarted reports whether another incarnation on the same disk has replaced member, which was admitted earlier.
+func (t *peerTable) hasRestarted(member ident.Member) bool {
+	node, hasRecord := t.control.State().Node(member.Name)
+	return hasRecord && node.Member.IsRestartOf(member)
+}
+
 func (t *peerTable) isDownFor(name string, duration time.Duration) bool {
 	downTime, isDown := t.downTimes[name]
 	return isDown && t.env.Clock.Now()-downTime >= duration

@@ -79,6 +79,8 @@ func (c *witnessClient) handleFenceReply(from ident.Member, reply *replogpb.Fenc
 
 // finishFence returns the highest manifest of a fenced quorum, or nil while there is none.
 func (c *witnessClient) finishFence() *manifest.Manifest {
+	// A tentative fence precedes the assignment. A witness may have lost it in between, and then counted for a write.
+	c.fence.replies.DiscardEnded(c.peers.hasRestarted)
 	switch {
 	case c.latest == nil,
 		c.isSalvaging && !c.finishSalvage(),
@@ -163,6 +165,8 @@ func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {
 		IsIntact: func(earlier, current ident.Member) bool {
 			return c.marks.VerifyDisk(earlier, current) == diskmark.Intact
 		},
+		// A view that shows a higher epoch has fenced this Log.
+		IsAdmitted: c.peers.isAdmitted,
 	}
 }
 

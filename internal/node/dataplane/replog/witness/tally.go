@@ -19,11 +19,14 @@ const (
 // by at most toleratedLossCount, and at most to all members that are not lost: waiting for those gains nothing. It
 // never shrinks below the size at which every fence quorum intersects every write quorum. Once all silent members
 // are absent, a restarted member whose disk is confirmed to be intact counts as unrestarted.
+//
+// A manifest has at least MinSetSize copies, so one of all members that are not lost still has it. A fence may have only
+// two, and can vanish entirely. A write quorum that cannot grow fully therefore counts only admitted restarted members.
 type Tally struct {
-	members          []ident.Member
-	missing          []ident.Member
-	unrestartedCount int
-	restarts         []restart
+	members     []ident.Member
+	missing     []ident.Member
+	unrestarted []ident.Member
+	restarts    []restart
 }
 
 // restart is a reply from current, a later incarnation of the member earlier.
@@ -37,6 +40,9 @@ type Evidence struct {
 	IsAbsent func(ident.Member) bool
 	// IsIntact reports whether current is confirmed to have what earlier wrote.
 	IsIntact func(earlier, current ident.Member) bool
+	// IsAdmitted reports whether consensus admitted an incarnation before it assigned any epoch above the caller's.
+	// The owner of such an epoch counts no fence on an earlier incarnation; see DiscardEnded.
+	IsAdmitted func(ident.Member) bool
 }
 
 // NewTally returns a Tally without replies.
@@ -58,12 +64,22 @@ func (t *Tally) Record(from ident.Member) (isCounted bool) {
 	case position < 0:
 		return false
 	case t.missing[position] == from:
-		t.unrestartedCount++
+		t.unrestarted = append(t.unrestarted, from)
 	default:
 		t.restarts = append(t.restarts, restart{earlier: t.missing[position], current: from})
 	}
 	t.missing = slices.Delete(t.missing, position, position+1)
 	return true
+}
+
+// DiscardEnded discards the replies of unrestarted members for which hasEnded holds, so that they are asked again.
+func (t *Tally) DiscardEnded(hasEnded func(ident.Member) bool) {
+	for _, member := range t.unrestarted {
+		if hasEnded(member) {
+			t.missing = append(t.missing, member)
+		}
+	}
+	t.unrestarted = slices.DeleteFunc(t.unrestarted, hasEnded)
 }
 
 // Missing returns the members that have not replied.
@@ -81,25 +97,27 @@ func (t *Tally) ListRecipients() []ident.Member {
 
 // HasWriteQuorum reports whether the replies make a manifest durable.
 func (t *Tally) HasWriteQuorum(evidence Evidence) bool {
-	return t.hasQuorum(t.writeQuorumSize(), t.writeQuorumSize(), evidence)
+	admittedCount := t.countReplies(func(_, current ident.Member) bool { return evidence.IsAdmitted(current) })
+	return t.hasQuorum(t.writeQuorumSize(), t.writeQuorumSize(), admittedCount, evidence)
 }
 
 // HasFenceQuorum reports whether the replies include the latest durable manifest and prevent any other of a lower
 // epoch.
 func (t *Tally) HasFenceQuorum(evidence Evidence) bool {
-	return t.hasQuorum(t.majoritySize(), max(1, len(t.members)-t.writeQuorumSize()+1), evidence)
+	return t.hasQuorum(t.majoritySize(), max(1, len(t.members)-t.writeQuorumSize()+1), len(t.members)-len(t.missing), evidence)
 }
 
 func (t *Tally) majoritySize() int { return len(t.members)/2 + 1 }
 
 func (t *Tally) writeQuorumSize() int { return max(t.majoritySize(), MinSetSize) }
 
-func (t *Tally) hasQuorum(usualSize, leastSize int, evidence Evidence) bool {
-	replyCount := t.unrestartedCount + len(t.restarts)
-	return t.unrestartedCount >= usualSize ||
+// hasQuorum takes in eligibleCount the number of replies that count once all silent members are lost.
+func (t *Tally) hasQuorum(usualSize, leastSize, eligibleCount int, evidence Evidence) bool {
+	replyCount := len(t.unrestarted) + len(t.restarts)
+	return len(t.unrestarted) >= usualSize ||
 		replyCount >= usualSize+toleratedLossCount ||
-		replyCount >= leastSize && t.AreAllMissing(evidence.IsLost) ||
-		replyCount >= leastSize && t.AreAllMissing(evidence.IsAbsent) && t.countIntact(evidence) >= leastSize
+		eligibleCount >= leastSize && t.AreAllMissing(evidence.IsLost) ||
+		replyCount >= leastSize && t.AreAllMissing(evidence.IsAbsent) && t.countReplies(evidence.IsIntact) >= leastSize
 }
 
 // AreAllMissing reports whether condition holds for every member that has not replied.
@@ -107,10 +125,11 @@ func (t *Tally) AreAllMissing(condition func(ident.Member) bool) bool {
 	return !slices.ContainsFunc(t.missing, func(member ident.Member) bool { return !condition(member) })
 }
 
-func (t *Tally) countIntact(evidence Evidence) int {
-	count := t.unrestartedCount
+// countReplies counts the unrestarted members, and the restarted ones for which isEligible holds.
+func (t *Tally) countReplies(isEligible func(earlier, current ident.Member) bool) int {
+	count := len(t.unrestarted)
 	for _, restarted := range t.restarts {
-		if evidence.IsIntact(restarted.earlier, restarted.current) {
+		if isEligible(restarted.earlier, restarted.current) {
 			count++
 		}
 	}

@@ -14,7 +14,8 @@ import (
 
 func TestQuorums(t *testing.T) {
 	// Each letter is one member: u replied unrestarted, r replied restarted, w replied from a wiped disk, x was removed,
-	// - is silent, a is absent, and i replied restarted from a disk that is confirmed to be intact.
+	// - is silent, a is absent, i replied restarted from a disk that is confirmed to be intact, and n replied restarted
+	// but is not admitted.
 	for _, test := range []struct {
 		members                        string
 		hasFenceQuorum, hasWriteQuorum bool
@@ -38,6 +39,11 @@ func TestQuorums(t *testing.T) {
 		{"uuaw", true, false},
 		{"uu-", true, false},
 		{"uur", true, true},
+		{"urr", true, true},
+		{"unn", true, false},
+		{"uunn", true, false},
+		{"uunnx", true, false},
+		{"nnnnn", true, true},
 		{"uuw", true, false},
 		{"ur-", false, false},
 		{"ux-", false, false},
@@ -51,7 +57,7 @@ func TestQuorums(t *testing.T) {
 		tally := NewTally(members)
 		for _, from := range append(members, members...) {
 			switch from.Disk {
-			case 'r', 'i':
+			case 'r', 'i', 'n':
 				from.Incarnation++
 			case 'w':
 				from.Disk++
@@ -62,9 +68,10 @@ func TestQuorums(t *testing.T) {
 		}
 		isLost := func(member ident.Member) bool { return member.Disk == 'w' || member.Disk == 'x' }
 		evidence := Evidence{
-			IsLost:   isLost,
-			IsAbsent: func(member ident.Member) bool { return isLost(member) || member.Disk == 'a' },
-			IsIntact: func(earlier, _ ident.Member) bool { return earlier.Disk == 'i' },
+			IsLost:     isLost,
+			IsAbsent:   func(member ident.Member) bool { return isLost(member) || member.Disk == 'a' },
+			IsIntact:   func(earlier, _ ident.Member) bool { return earlier.Disk == 'i' },
+			IsAdmitted: func(member ident.Member) bool { return member.Disk != 'n' },
 		}
 		require.Equal(t, test.hasFenceQuorum, tally.HasFenceQuorum(evidence), "fence quorum of %s", test.members)
 		require.Equal(t, test.hasWriteQuorum, tally.HasWriteQuorum(evidence), "write quorum of %s", test.members)
@@ -101,9 +108,10 @@ func TestWitnessThatRestartsAfterItsReplyCanBeConfirmed(t *testing.T) {
 	ended, running := members[0], members[0]
 	ended.Incarnation, running.Incarnation = 1, 2
 	evidence := Evidence{
-		IsLost:   func(ident.Member) bool { return false },
-		IsAbsent: func(ident.Member) bool { return true },
-		IsIntact: func(earlier, current ident.Member) bool { return earlier == members[0] && current == running },
+		IsLost:     func(ident.Member) bool { return false },
+		IsAbsent:   func(ident.Member) bool { return true },
+		IsIntact:   func(earlier, current ident.Member) bool { return earlier == members[0] && current == running },
+		IsAdmitted: func(ident.Member) bool { return true },
 	}
 	tally := NewTally(members)
 	require.True(t, tally.Record(ended))
