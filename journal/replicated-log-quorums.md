@@ -57,3 +57,19 @@ node's five observers are gone.
 Any fix changes a seed's message order, so a passing seed proves little. With each fix enabled only after the stall had
 begun, 1054599 and 1014628 had identical logs up to then, and recovered. The observer fix acts before the faults and
 changes them, so its evidence is the recorded observer list and a directed test.
+
+## Two rollbacks erased a fence
+
+A model check found that rule 11 failed for three witnesses: a fence needs two, both are rolled back, and the replaced owner
+writes to "all members that are not lost". The wrong guess was that a rule that protects manifests, which have three copies,
+also protects fences. With four or five witnesses the same takes a third loss, but that one may be old. `rollback_test.go`
+reproduces it, and a second form: the rollbacks fall between a tentative fence and its assignment.
+
+| Option | Outcome |
+| --- | --- |
+| Fence all three unless one is absent | Rejected: such a failover waits 7 s, and the absent one may be the paused owner. |
+| Confirm restarted witnesses by disk marks | Rejected: marks miss the last second, which may hold the fence. |
+| Count a restarted witness once the owner's view has admitted it | Chosen: consensus orders the restart before any later assignment. It needs no message or timer. |
+
+The cost: without a control quorum, an owner with three to five witnesses cannot write a manifest that needs a newly
+restarted one, unless five reply. Commits on an unchanged replica set need no manifest.
