@@ -2,7 +2,7 @@ package wal
 
 import "furrow.example/furrow/internal/platform"
 
-// capacityPercent is the share of the files that live records may fill. Logs stop growing at 85% of the capacity, where
+// capacityPercent is the share of the files that live records may fill. Logs usually stop below 88% of the capacity, where
 // compaction copies about two bytes for each byte that it frees.
 const capacityPercent = 75
 

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/platform"
@@ -11,13 +12,6 @@ import (
 
 // cacheStreamKind is the first id component of the streams in platform.SpaceCache that hold prefetched inputs.
 const cacheStreamKind = 0x696e707574 // "input"
-
-// The cache grows up to the first percentage of the disk's capacity, and must be deleted above the second. Both are
-// below the level at which logs report disk pressure.
-const (
-	cacheGrowthPercent   = 40
-	cacheEvictionPercent = 50
-)
 
 // messageBuffer is a queue of consecutive messages. A prefix of it may be on disk.
 type messageBuffer struct {
@@ -42,16 +36,14 @@ func DeleteCache(store platform.Store) {
 	}
 }
 
-// HasCacheRoom reports whether more inputs may be cached.
-func HasCacheRoom(store platform.Store) bool { return isDiskBelow(store, cacheGrowthPercent) }
+// HasCacheRoom reports whether more inputs may be cached. It leaves a gap to MustEvictCache, so that the two do not alternate.
+func HasCacheRoom(store platform.Store) bool {
+	disk := flowcontrol.MeasureDisk(store)
+	return disk.CountGrowthBytes(flowcontrol.PurposeOptional, disk.UsedBytes) > 0
+}
 
 // MustEvictCache reports whether logs need the space that cached inputs use.
-func MustEvictCache(store platform.Store) bool { return !isDiskBelow(store, cacheEvictionPercent) }
-
-func isDiskBelow(store platform.Store, percent int64) bool {
-	usage := store.Usage()
-	return usage.LiveBytes < usage.CapacityBytes/100*percent
-}
+func MustEvictCache(store platform.Store) bool { return flowcontrol.MeasureDisk(store).IsFilling() }
 
 func (b *messageBuffer) length() uint64 { return b.diskEnd - b.diskStart + uint64(len(b.memory)) }
 

@@ -106,6 +106,9 @@ func (o *Outbox) SetCheckpointIndex(index uint64) {
 // NeedsCheckpointToTrim reports whether the task's own checkpoint, and no consumer, limits the trim of its log.
 func (o *Outbox) NeedsCheckpointToTrim() bool { return o.findRetainIndex() > max(1, o.checkpointIndex) }
 
+// IsTrimmedToCheckpoint reports whether no consumer retains an entry before the last committed checkpoint.
+func (o *Outbox) IsTrimmedToCheckpoint() bool { return o.log.FirstIndex() >= o.checkpointIndex }
+
 // RequestRelease tells the consuming tasks that prevent a trim how much they retain, so that they can weigh it against
 // the cost of a checkpoint. Without it, a partition that rarely receives a message would retain the whole log.
 // isBlocked means that the task has stopped for lack of disk space.

@@ -128,6 +128,7 @@ func TestLogsOfOneNodeShareASendWindow(t *testing.T) {
 
 func TestRepairLeavesAFullFollowerForAnyDiskOnWhichItFits(t *testing.T) {
 	const ballastBytes = 6 << 20
+	const fullPercent, targetPercent = 88, 70 // Repairs stop at 87.5%, and planned copies at 50%.
 	for targetIndex := range 5 {
 		c, owner := startLog(t, 8, 0)
 		owner.commitEntries(50, 4096)
@@ -137,9 +138,9 @@ func TestRepairLeavesAFullFollowerForAnyDiskOnWhichItFits(t *testing.T) {
 			for index := range uint64(ballastBytes / MaxEntryBytes) {
 				c.nodes[name].env.Store.Put(platform.Stream{Space: platform.SpaceCache}, index, make([]byte, MaxEntryBytes))
 			}
-			c.Host(name).DiskCapacity = ballastBytes * 100 / (repairPercent + 1)
+			c.Host(name).DiskCapacity = ballastBytes * 100 / fullPercent
 		}
-		c.Host(others[targetIndex]).DiskCapacity = ballastBytes * 100 / sharedPercent
+		c.Host(others[targetIndex]).DiskCapacity = ballastBytes * 100 / targetPercent
 
 		c.failNodes(replicas[1])
 		c.RunFor(testRoundTrip)

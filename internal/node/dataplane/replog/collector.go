@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/replica"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/node/dataplane/replog/witness"
@@ -107,7 +108,7 @@ func (c *collector) releaseManifests() {
 // contactOwners asks the current owners about the replicas that may have been replaced, and tells them of a filling
 // disk: the owner of an idle log gets no acknowledgement that could.
 func (c *collector) contactOwners(isFullSweep bool) {
-	isFilling := computeFillLevel(c.env.Store.Usage()) > 0
+	isFilling := flowcontrol.MeasureDisk(c.env.Store).IsFilling()
 	for _, id := range c.replicas.ListTasksWithEntries() {
 		switch task, found := c.control.State().Task(id); {
 		case !found:

@@ -1,110 +1,143 @@
 package replog
 
 import (
-	"furrow.example/furrow/internal/model/ident"
+	"math"
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/platform"
 )
 
-// The levels of a disk, in percent of its capacity. Each kind of write stops below the level of the kinds that can
-// free its space.
 const (
-	// plannedCopyPercent is the level up to which a planned change of followers may fill a disk. Its distance from
-	// sharedPercent keeps logs from moving back and forth when all disks fill.
-	plannedCopyPercent = 50
-	// fillingPercent is where logs with a large share are asked to checkpoint.
-	fillingPercent = 60
-	// sharedPercent is the part of the disk of which one log can take most.
-	sharedPercent = 70
-	// quotaPercent is where even an empty log is beyond its quota.
-	quotaPercent = 82
-	// repairPercent is where a node stops accepting copies of closed segments.
-	repairPercent = 82
-	// reservePercent is where the reserve of consuming tasks ends.
-	reservePercent = 85
-	// The checkpoints of each log stop at a level of its own in this range, unless they are known to fit.
-	minCheckpointPercent = 88
-	maxCheckpointPercent = 98
-	// cursorReserveBytes is the end of a disk that writes of a known size leave to cursors and manifests.
-	cursorReserveBytes = 16 << 10
-
-	// quotaFactor is the multiple of the free space that one log may retain.
-	quotaFactor = 4
-	// maxDiskBytes keeps the arithmetic on reported sizes from overflowing.
-	maxDiskBytes = 1 << 55
+	// minWorkingSetBytes lets a log continue while it retains one entry of the largest size.
+	minWorkingSetBytes = MaxEntryBytes + maxBatchBytes
+	// diskPollInterval is how often a log that waits for disk space asks for the usage of its disks.
+	diskPollInterval = 500 * time.Millisecond
 )
 
-func computeFreeBytes(usage platform.DiskUsage, percent int64) int64 {
-	return min(usage.CapacityBytes, maxDiskBytes)*percent/100 - usage.LiveBytes
+// diskAdmission applies the rules of flowcontrol.Disk to the three disks of a log.
+type diskAdmission struct {
+	session   *session
+	content   *content
+	local     *localDisk
+	followers *[]*follower
+
+	workingSetBytes, checkpointBytes int64
+	reservation                      reservation
+	// hasNewAnswer is set until the observer has been told that a reservation was granted or has ended.
+	hasNewAnswer bool
 }
 
-// computeQuota returns how many bytes one log may retain before a disk is too full for it.
-//
-// The quota is proportional to the free space, so the largest logs block first, and always leave space for the
-// others, without any node knowing all logs of the disk. The second term keeps small logs moving when a repair has
-// taken the disk beyond sharedPercent.
-func computeQuota(usage platform.DiskUsage) int64 {
-	return max(computeFreeBytes(usage, sharedPercent)*quotaFactor, computeFreeBytes(usage, quotaPercent)/quotaFactor)
+// DiskSpace summarizes the disks of a log. Each size is the least of the three.
+type DiskSpace struct {
+	// QuotaBytes is how many bytes of steps the log may add. QuotaNode is the node whose disk limits that.
+	QuotaBytes int64
+	QuotaNode  string
+	// UnreservedBytes is how much more the log may append without a reservation.
+	UnreservedBytes int64
+	// Node has the disk with the fewest FreeBytes, which is what a reservation can take.
+	Node                     string
+	FreeBytes, CapacityBytes int64
 }
 
-// computeAppendQuota returns where the appends of a log with the given working set block. A backlog beyond that set stops
-// earlier, and leaves the space to the working sets: without it, large checkpoints follow each other and fill the link.
-// rateBytes has a share of its own, so that a busy log blocks later than the quiet ones with the same working set.
-func computeAppendQuota(usage platform.DiskUsage, workingSetBytes, rateBytes int64) int64 {
-	const maxHeadroomBytes = 6 << 20
-	// A disk of up to twice that size cannot spare any.
-	headroomBytes := min(max(usage.CapacityBytes/2-maxHeadroomBytes, 0), maxHeadroomBytes)
-	backlogBytes := (computeFreeBytes(usage, sharedPercent) - headroomBytes) * quotaFactor
-	shareBytes := computeFreeBytes(usage, quotaPercent) / quotaFactor
-	return max(backlogBytes, min(workingSetBytes, shareBytes)+min(rateBytes, shareBytes))
+// MeasureDiskSpace returns what the log's disks can take, according to their last reports.
+func (l *Log) MeasureDiskSpace() DiskSpace { return l.disks.measureSpace() }
+
+// SetWorkingSet records how much the log retains while its consumers keep up, and the size of its checkpoint. On a
+// filling disk, working sets precede all backlogs.
+func (l *Log) SetWorkingSet(workingSetBytes, checkpointBytes int64) {
+	const releaseSeconds = 8 // The time that a release may take on full links.
+	l.disks.workingSetBytes, l.disks.checkpointBytes = workingSetBytes+releaseSeconds*l.getLoad()<<10, checkpointBytes
 }
 
-// computeReserve returns how many bytes a consuming task's log may retain on a disk besides its checkpoint. Like the
-// quota it is proportional to the free space, so that all reserves together leave the space for checkpoints.
-func computeReserve(usage platform.DiskUsage) int64 {
-	const divisor = 6
-	return computeFreeBytes(usage, reservePercent) / divisor
+// IsDiskPressured reports whether this log approaches its quota, and should be trimmed soon.
+func (l *Log) IsDiskPressured() bool { return l.disks.measureSpace().QuotaBytes <= l.RetainedBytes() }
+
+// RefreshDiskUsage keeps the usage of the followers' disks current while the caller waits for space on them.
+func (l *Log) RefreshDiskUsage() {
+	l.alarm.FireWithin(diskPollInterval)
+	for _, f := range l.followers {
+		if observed := l.peers.get(f.member.Name); l.env.Clock.Now()-max(observed.usageTime, observed.probeTime) >= diskPollInterval/2 {
+			l.peers.sendProbe(f.member.Name)
+		}
+	}
+	l.service.reviewAlarm.FireWithin(maxRetryDelay)
 }
 
-// computeCheckpointPercent returns the level at which the checkpoints of task stop. A checkpoint frees space only when
-// it is complete. At one common level, concurrent checkpoints could all stop halfway; with different levels, some wait
-// while the others complete.
-func computeCheckpointPercent(task ident.TaskID) int64 {
-	const levelCount = maxCheckpointPercent - minCheckpointPercent + 1
-	return minCheckpointPercent + int64((uint64(task.Pipeline())+uint64(task.StageIndex()+task.Partition()))%levelCount)
+func (d *diskAdmission) getLogSize() flowcontrol.LogSize {
+	return flowcontrol.LogSize{
+		RetainedBytes:   d.content.local.ByteCount(),
+		WorkingSetBytes: max(d.workingSetBytes, minWorkingSetBytes),
+		CheckpointBytes: d.checkpointBytes,
+	}
 }
 
-// computeDiskWindow returns how many uncommitted bytes one log may have on a disk. Owners learn of each other's writes
-// one round trip late, so the windows of all logs together must fit in the free space.
-func computeDiskWindow(usage platform.DiskUsage) int64 {
-	const concurrentWindowCount = 128
-	return max(computeFreeBytes(usage, maxCheckpointPercent)/concurrentWindowCount, 0)
+func (d *diskAdmission) measureSpace() DiskSpace {
+	space, size := DiskSpace{QuotaBytes: math.MaxInt64, UnreservedBytes: math.MaxInt64, FreeBytes: math.MaxInt64}, d.getLogSize()
+	addDisk := func(name string, disk flowcontrol.Disk) {
+		if quotaBytes := disk.CountQuotaBytes(size); quotaBytes < space.QuotaBytes {
+			space.QuotaBytes, space.QuotaNode = quotaBytes, name
+		}
+		if freeBytes := disk.CountFreeBytes(); freeBytes < space.FreeBytes {
+			space.Node, space.FreeBytes, space.CapacityBytes = name, freeBytes, disk.CapacityBytes
+		}
+		space.UnreservedBytes = min(space.UnreservedBytes, disk.CountUnreservedBytes()-d.content.uncommittedBytes)
+	}
+	addDisk(d.session.env.Self.Name, d.local.measure())
+	for _, f := range *d.followers {
+		addDisk(f.member.Name, d.session.peers.get(f.member.Name).usage.WithBytes(d.content.uncommittedBytes))
+	}
+	return space
 }
 
-// isPressured reports whether a log that retains retainedBytes should free space before it blocks.
-func isPressured(usage platform.DiskUsage, retainedBytes int64) bool {
-	const largeShareDivisor = 32
-	isLargeShare := retainedBytes >= usage.LiveBytes/largeShareDivisor
-	return retainedBytes > 0 && (2*retainedBytes >= computeQuota(usage) || isLargeShare && computeFillLevel(usage) > 0)
+// admitsSteps reports whether a step of unknown but small size may be appended.
+func (d *diskAdmission) admitsSteps() bool {
+	space := d.measureSpace()
+	return space.QuotaBytes > 0 && space.UnreservedBytes > 0
 }
 
-// hasRoom reports whether a disk could take a copy of a log that retains retainedBytes, and let it double.
-func hasRoom(usage platform.DiskUsage, retainedBytes int64) bool {
-	usage.LiveBytes += retainedBytes
-	return 2*retainedBytes < computeQuota(usage) && computeFreeBytes(usage, repairPercent) > 0
-}
-
-// admitsBytes is the limit that a replica enforces whatever owners believe about its disk.
-func admitsBytes(usage platform.DiskUsage, class platform.Class, byteCount int) bool {
+// admitsBytes is the limit that a replica of storedBytes enforces, whatever its owner believes about the disk.
+func admitsBytes(disk flowcontrol.Disk, class platform.Class, storedBytes int64, byteCount int) bool {
 	if class == platform.ClassBulk {
-		return int64(byteCount) <= computeFreeBytes(usage, repairPercent)
+		return int64(byteCount) <= disk.CountGrowthBytes(flowcontrol.PurposeRepair, storedBytes)
 	}
-	return int64(byteCount) <= computeFreeBytes(usage, 100)
+	return int64(byteCount) <= disk.CapacityBytes-disk.UsedBytes
 }
 
-// computeFillLevel returns the used percentage of a filling disk, and 0 for any other.
-func computeFillLevel(usage platform.DiskUsage) int64 {
-	if computeFreeBytes(usage, fillingPercent) > 0 {
-		return 0
+// isFull reports whether another follower would help the log, or the disk of f.
+func (l *Log) isFull(f *follower) bool {
+	// A log whose own disk is filling too would only move between disks that all fill alike.
+	isBottleneck := l.peers.get(f.member.Name).usage.CountQuotaBytes(l.disks.getLogSize()) <= 0 && !l.disks.local.measure().IsFilling()
+	return isBottleneck || l.mustLeaveDisk(f)
+}
+
+// mustLeaveDisk reports whether a commit, a checkpoint or a repair waits until f is replaced.
+func (l *Log) mustLeaveDisk(f *follower) bool {
+	return f.isWaitingForDisk || l.refusesRepair(f) || l.env.Clock.Now() < f.evictionDeadline ||
+		l.peers.get(f.member.Name).usage.CountAvailableBytes(flowcontrol.PurposeWorkingSet) <= 0
+}
+
+func (l *Log) refusesRepair(f *follower) bool {
+	return f.isRepairWaitingForDisk && l.lacksClosedEntries(f)
+}
+
+// fitsCopy reports whether disk could take a copy of the log with the priority of purpose.
+func (l *Log) fitsCopy(disk flowcontrol.Disk, purpose flowcontrol.Purpose) bool {
+	return l.RetainedBytes() < disk.CountGrowthBytes(purpose, 0)
+}
+
+// getCopyPurpose returns the priority of a planned change of followers, which depends on its reason.
+func (l *Log) getCopyPurpose() flowcontrol.Purpose {
+	if slices.ContainsFunc(l.followers, l.mustLeaveDisk) || slices.ContainsFunc(l.followers, l.isDraining) {
+		return flowcontrol.PurposeRepair
 	}
-	return max(fillingPercent, 100*usage.LiveBytes/max(usage.CapacityBytes, 1))
+	return flowcontrol.PurposeOptional
+}
+
+// handleEviction starts to replace a follower that needs the space for a log that it owns.
+func (l *Log) handleEviction(name string) {
+	if f := l.findFollower(name); f != nil {
+		f.evictionDeadline, l.review = l.env.Clock.Now()+reviewRetryDelay, reviewDue
+	}
 }

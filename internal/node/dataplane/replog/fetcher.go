@@ -26,6 +26,7 @@ const (
 type fetcher struct {
 	*session
 	*content
+	disk *localDisk
 	// listSources names the other nodes that should store the entry at index, the most promising first.
 	listSources func(index uint64) []string
 	fetches     []*fetch
@@ -62,7 +63,7 @@ func (f *fetcher) startRead(from uint64, maxBytes int, done func([]Entry)) {
 			lastIndex, partCount = min(lastIndex, pending.index-1), partCount-1
 		}
 	}
-	if maxBytes <= maxFetchBytes || partCount <= 0 || isRequested || !admitsBytes(f.env.Store.Usage(), platform.ClassBulk, maxBytes) {
+	if maxBytes <= maxFetchBytes || partCount <= 0 || isRequested || !f.canStore(maxBytes) {
 		f.startFetch(&fetch{index: from, lastIndex: lastIndex, maxBytes: maxBytes, done: done})
 		return
 	}
@@ -72,6 +73,10 @@ func (f *fetcher) startRead(from uint64, maxBytes int, done func([]Entry)) {
 		f.startFetch(&fetch{index: index, lastIndex: partEnd, maxBytes: maxFetchBytes, prefersSecondSource: partCount%2 == 1})
 		index = partEnd + 1
 	}
+}
+
+func (f *fetcher) canStore(byteCount int) bool {
+	return admitsBytes(f.disk.measure(), platform.ClassBulk, f.local.ByteCount(), byteCount)
 }
 
 func (f *fetcher) cancelAll() { f.fetches = nil }
@@ -186,7 +191,7 @@ func (f *fetcher) handleReply(from string, entries *replogpb.Entries) {
 				pending.request.deadline, pending.transferDeadline = 0, 0
 			}
 		}
-	case f.fetches[position].done == nil || admitsBytes(f.env.Store.Usage(), platform.ClassBulk, byteCount):
+	case f.fetches[position].done == nil || f.canStore(byteCount):
 		storeEntries(f.local, entries)
 		f.needsSync = true
 	default:

@@ -38,6 +38,11 @@ type follower struct {
 	urgentBytes int
 	// isWaitingForDisk is set while the tail is held back because the follower's disk would refuse it.
 	isWaitingForDisk bool
+	// isRepairWaitingForDisk is the same for closed segments. storedBytes is the replica's size after its last repair write.
+	isRepairWaitingForDisk bool
+	storedBytes            int64
+	// evictionDeadline is until when the follower's request to be replaced holds.
+	evictionDeadline time.Duration
 	// lastForwardedIndex is the last entry that was sent through the other follower.
 	lastForwardedIndex uint64
 	// lossTime is when a stall last showed that writes were lost.

@@ -9,7 +9,6 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
-	"furrow.example/furrow/internal/platform"
 )
 
 const (
@@ -151,7 +150,7 @@ func (l *Log) rankFollowers(chosen []*follower, isExcluded func(ident.Member) bo
 // reviewFollowers makes a planned change: to the followers that placement prefers, or away from a full disk. The
 // newcomer must first answer a probe, so that the change cannot stall a working log.
 func (l *Log) reviewFollowers() {
-	mayProbe := l.review == reviewDue || slices.ContainsFunc(l.followers, l.refusesRepair)
+	mayProbe := l.review == reviewDue || slices.ContainsFunc(l.followers, l.mustLeaveDisk)
 	l.review = reviewDone
 	hasFullFollower := slices.ContainsFunc(l.followers, l.isFull)
 	if hasFullFollower {
@@ -200,36 +199,18 @@ func (l *Log) isDoubtful(name string) bool {
 	observed, oldest := l.peers.get(name), l.env.Clock.Now()-observationLifetime
 	return l.detector.Health(name) != detector.Alive ||
 		observed.timeoutTime > max(oldest, observed.answerTime) ||
-		observed.usageTime > oldest && !hasRoom(observed.usage, l.RetainedBytes())
+		observed.usageTime > oldest && !l.fitsCopy(observed.usage, flowcontrol.PurposeRepair)
 }
 
 // allowsPlannedCopy reports whether a planned change may make the named node a follower.
 func (l *Log) allowsPlannedCopy(name string) bool {
 	observed := l.peers.get(name)
-	limitBytes, isBlocked := l.computeCopyLimit(observed.usage)
-	hasSpace := l.RetainedBytes() < limitBytes
-	if isBlocked && hasSpace {
+	hasSpace := l.fitsCopy(observed.usage, l.getCopyPurpose())
+	if hasSpace && slices.ContainsFunc(l.followers, l.mustLeaveDisk) {
 		return l.detector.Health(name) == detector.Alive
 	}
 	isUsageStale := observed.usageTime <= l.env.Clock.Now()-observationLifetime
 	return (hasSpace || isUsageStale) && !l.isDoubtful(name) && !l.hasTimedOutRecently(name)
-}
-
-// computeCopyLimit returns how many bytes a planned change may add to a disk, which depends on the reason for the change.
-//
-// isBlocked means that a follower's disk takes no checkpoint or no repair. The log must then not wait for a node with ample
-// space: half-written checkpoints may be all that fills that disk, and without the repair, a further loss can destroy data.
-func (l *Log) computeCopyLimit(usage platform.DiskUsage) (limitBytes int64, isBlocked bool) {
-	switch {
-	case slices.ContainsFunc(l.followers, func(f *follower) bool { return l.isAlmostFull(l.peers.get(f.member.Name).usage) }):
-		return computeFreeBytes(usage, repairPercent), true
-	case slices.ContainsFunc(l.followers, l.refusesRepair):
-		return computeFreeBytes(usage, repairPercent) - MaxEntryBytes, true
-	case slices.ContainsFunc(l.followers, l.isDraining):
-		return maxDiskBytes, false
-	default:
-		return computeFreeBytes(usage, plannedCopyPercent), false
-	}
 }
 
 // hasTimedOutRecently keeps a congested follower, which still answers probes, from being replaced and taken back in turn.

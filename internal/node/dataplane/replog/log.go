@@ -61,6 +61,7 @@ type Log struct {
 	witnesses *witnessClient
 	fetcher   *fetcher
 	window    flowcontrol.SendWindow
+	disks     diskAdmission
 	capacity  capacityState
 	load      loadMeter
 }
@@ -83,7 +84,8 @@ func newLog(service *Service, task *controlstate.Task, observer Observer) *Log {
 	l.isSalvaging = isSalvage(task)
 	l.alarm = platform.NewAlarm(l.env.Clock, l.scheduleAdvance)
 	l.witnesses = newWitnessClient(&l.session, task.Witnesses, service.proposer)
-	l.fetcher = &fetcher{session: &l.session, content: &l.content, listSources: l.listSources}
+	l.fetcher = &fetcher{session: &l.session, content: &l.content, disk: service.disk, listSources: l.listSources}
+	l.disks = diskAdmission{session: &l.session, content: &l.content, local: service.disk, followers: &l.followers}
 	return l
 }
 
@@ -94,6 +96,7 @@ func (l *Log) Append(data []byte) (index uint64) {
 		panic(fmt.Sprintf("append %d bytes to the log of task %v in phase %s", len(data), l.task, l.formatPhase()))
 	}
 	l.appendEntry(l.epoch, data)
+	l.disks.recordAppend(replica.MeasureEntry(data))
 	l.service.uncommittedBytes += int64(replica.MeasureEntry(data))
 	l.scheduleAdvance()
 	return l.lastIndex
@@ -192,7 +195,8 @@ func (l *Log) scheduleAdvance() {
 // it appends, trims or reads is sent by the same call. The observer may close the Log in any of them.
 func (l *Log) advanceProtocol() {
 	for _, step := range [...]func(*Log){
-		(*Log).restoreTail, (*Log).reportFence, (*Log).advanceFailover, (*Log).advanceCommit, (*Log).finishFetches, (*Log).reportCapacity,
+		(*Log).restoreTail, (*Log).reportFence, (*Log).advanceFailover, (*Log).advanceReservation, (*Log).advanceCommit,
+		(*Log).finishFetches, (*Log).reportCapacity,
 	} {
 		if l.phase != phaseClosed {
 			step(l)
@@ -226,6 +230,8 @@ func (l *Log) handleReply(from ident.Member, message *replogpb.Message) {
 		l.witnesses.handleFenceReply(from, body.FenceWitnessReply)
 	case *replogpb.Message_StoreManifestReply:
 		l.witnesses.handleStoreReply(from, body.StoreManifestReply)
+	case *replogpb.Message_Eviction:
+		l.handleEviction(from.Name)
 	case *replogpb.Message_Rejection:
 		l.markFenced()
 	}

@@ -6,6 +6,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -21,7 +22,7 @@ type peer struct {
 	// recorded is the run in the node's record.
 	recorded ident.Member
 
-	usage     platform.DiskUsage
+	usage     flowcontrol.Disk
 	usageTime time.Duration
 	// uncommittedBytes is the sum over the logs that the node owns. It grows when the node's uplink is full.
 	uncommittedBytes int64
@@ -46,7 +47,7 @@ type peerTable struct {
 
 // unknownPeer stands for a node that has sent nothing. Its disk counts as empty.
 var unknownPeer = peer{
-	usage:       platform.DiskUsage{CapacityBytes: maxDiskBytes},
+	usage:       flowcontrol.Disk{CapacityBytes: flowcontrol.MaxDiskBytes},
 	usageTime:   never,
 	answerTime:  never,
 	timeoutTime: never,
@@ -80,9 +81,10 @@ func (t *peerTable) getOrCreate(name string) *peer {
 // observeBatch records the sender of a batch and its load. It reports whether logs that got no message must react:
 // because the sender has restarted, or the level of its filling disk has changed.
 func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch) (hasChanged bool) {
-	usage := platform.DiskUsage{
-		LiveBytes:     min(max(batch.LiveBytes, 0), maxDiskBytes),
-		CapacityBytes: min(max(batch.CapacityBytes, 0), maxDiskBytes),
+	usage := flowcontrol.Disk{
+		LogCount:      int64(batch.LogCount),
+		UsedBytes:     min(max(batch.LiveBytes, 0), flowcontrol.MaxDiskBytes),
+		CapacityBytes: min(max(batch.CapacityBytes, 0), flowcontrol.MaxDiskBytes),
 	}
 	sender := t.getOrCreate(from.Name)
 	hasChanged = sender.member != from || computeFillLevel(sender.usage) != computeFillLevel(usage)
@@ -152,4 +154,12 @@ func (t *peerTable) sendProbe(name string) {
 		t.getOrCreate(name).probeTime = now
 		t.outbox.queueMessage(name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Probe{Probe: &replogpb.Probe{}}})
 	}
+}
+
+// computeFillLevel returns the used percentage of a filling disk, and 0 for any other.
+func computeFillLevel(disk flowcontrol.Disk) int64 {
+	if !disk.IsFilling() {
+		return 0
+	}
+	return 100 * (disk.UsedBytes + 1) / (disk.CapacityBytes + 1)
 }

@@ -179,8 +179,9 @@ func (l *Log) sendRepair(budgetBytes int) {
 	// Each segment has its own fetch, so that one without a reachable replica does not block the others.
 	for index := l.layout.FindMissing(l.localExtents(), l.firstIndex); index <= closedEnd; {
 		_, segmentEnd := l.layout.FindSegment(index)
-		if !admitsBytes(l.env.Store.Usage(), platform.ClassBulk, 0) {
-			l.pollDisk(l.env.Self.Name)
+		if !l.fetcher.canStore(0) {
+			l.disks.local.requestEviction()
+			l.alarm.FireWithin(diskPollInterval)
 		} else if !l.fetcher.isFetchingAny(index, segmentEnd) {
 			l.fetcher.startFetch(&fetch{index: index, lastIndex: segmentEnd, maxBytes: maxWriteBytes, isRepair: true})
 		}
@@ -189,7 +190,7 @@ func (l *Log) sendRepair(budgetBytes int) {
 	l.fetcher.sendRequests()
 	for _, f := range l.followers {
 		if f.hasAnswered && f.stall.attemptCount == 0 {
-			l.sendEntries(f, nil, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, f.repairWindow.getLimitBytes(l.env.Network.RoundTripTime(""))-f.repair.byteCount))
+			f.isRepairWaitingForDisk = l.sendEntries(f, nil, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, f.repairWindow.getLimitBytes(l.env.Network.RoundTripTime(""))-f.repair.byteCount))
 		}
 	}
 }

@@ -64,6 +64,9 @@ func (l *Log) handleWriteReply(from ident.Member, reply *replogpb.WriteReply) {
 	l.peers.noteAnswer(from.Name)
 	if f := l.findFollower(from.Name); f != nil && f.member == from && reply.Counter >= f.joinCounter {
 		f.recordReply(holdings, reply.ManifestCounter, reply.IsRefused, l.env.Clock.Now())
+		if reply.StoredBytes > 0 {
+			f.storedBytes = min(reply.StoredBytes, flowcontrol.MaxDiskBytes)
+		}
 		l.noteTrim(holdings.FirstIndex)
 	}
 }
@@ -132,8 +135,8 @@ func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex,
 		if byteCount == 0 {
 			continue // The entry is damaged, and no longer stored locally.
 		}
-		if !admitsBytes(l.peers.get(name).usage, class, queue.byteCount+byteCount) {
-			l.pollDisk(name)
+		if !admitsBytes(l.peers.get(name).usage, class, min(f.storedBytes, l.RetainedBytes()), queue.byteCount+byteCount) {
+			l.RefreshDiskUsage()
 			return true
 		}
 		write := &replogpb.Write{Entries: entries}
@@ -155,7 +158,7 @@ func (l *Log) isNoticeDue(f *follower) bool {
 		return true
 	}
 	hasTrim := f.sentNotice.firstIndex < current.firstIndex
-	if hasTrim && computeFillLevel(l.peers.get(f.member.Name).usage) > 0 {
+	if hasTrim && l.peers.get(f.member.Name).usage.IsFilling() {
 		return true
 	}
 	if !hasTrim && l.committedBytes-f.announcedBytes < maxUnannouncedBytes {

@@ -22,6 +22,7 @@ type server struct {
 	env       platform.Env
 	outbox    *outbox
 	replicas  *replica.Store
+	disk      *localDisk
 	witnesses *witness.Store
 	collector *collector
 	marks     DiskMarks
@@ -54,7 +55,7 @@ func (s *server) serveRequest(from string, message *replogpb.Message) (isRequest
 			stored.Release(manifest.Version{Epoch: origin.epoch, Counter: body.Release.GetCounter()})
 		}
 	case *replogpb.Message_Probe:
-		s.serveProbe(origin)
+		s.serveProbe(origin, body.Probe.GetReservation())
 	default:
 		return false
 	}
@@ -69,7 +70,7 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	if write.GetIncarnation() != s.env.Self.Incarnation {
 		// This disk may have lost entries and its fence epoch since it joined the replica set. The reply shows the
 		// owner the new incarnation.
-		s.serveProbe(origin)
+		s.serveProbe(origin, nil)
 		return
 	}
 	if s.rejectIfDeleted(origin) {
@@ -92,9 +93,14 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	target.Trim(write.FirstIndex)
 	class := platform.Class(write.Class)
 	reply := &replogpb.WriteReply{Counter: write.Counter}
-	reply.IsRefused = byteCount > 0 && !admitsBytes(s.env.Store.Usage(), class, byteCount)
+	reply.IsRefused = byteCount > 0 && !admitsBytes(s.disk.measure(), class, target.ByteCount(), byteCount)
 	if !reply.IsRefused {
 		storeEntries(target, write.Entries)
+	}
+	if class == platform.ClassBulk {
+		reply.StoredBytes = target.ByteCount()
+	} else if !reply.IsRefused {
+		s.disk.recordWrite(origin.task, byteCount)
 	}
 
 	reply.Holdings = target.Holdings().Encode()
@@ -192,8 +198,9 @@ func (s *server) serveStoreManifest(origin request, store *replogpb.StoreManifes
 	s.replyAfterSync(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
 
-func (s *server) serveProbe(origin request) {
-	reply := &replogpb.Message_ProbeReply{ProbeReply: &replogpb.ProbeReply{}}
+func (s *server) serveProbe(origin request, reservation *replogpb.Reservation) {
+	isRefused := reservation != nil && !s.disk.reserveSpace(origin.task, reservation)
+	reply := &replogpb.Message_ProbeReply{ProbeReply: &replogpb.ProbeReply{ReservationId: reservation.GetId(), IsRefused: isRefused}}
 	s.replyAfterSync(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
 

@@ -34,6 +34,7 @@ type Service struct {
 	marks     DiskMarks
 
 	replicas *replica.Store
+	disk     *localDisk
 	server   *server
 	outbox   *outbox
 	peers    *peerTable
@@ -72,6 +73,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 	s.witnessAlarm = platform.NewAlarm(env.Clock, s.reviewWitnesses)
 	s.sessionAlarm = platform.NewAlarm(env.Clock, s.checkSessions)
 	s.outbox = newOutbox(env, s.flushAlarm, s.newBatch)
+	s.disk = &localDisk{env: env, control: control, outbox: s.outbox, replicas: s.replicas}
 	s.peers = newPeerTable(env, control, s.outbox)
 	s.proposer = newWitnessProposer(env, control, s.listLogs)
 	s.renewer = newEpochRenewer(env, control)
@@ -83,6 +85,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 		env:       env,
 		outbox:    s.outbox,
 		replicas:  s.replicas,
+		disk:      s.disk,
 		witnesses: witnesses,
 		marks:     marks,
 		collector: newCollector(env, control, s.outbox, s.replicas, witnesses),
@@ -132,10 +135,11 @@ func (s *Service) advanceLogs() {
 
 // newBatch returns a batch of messages that also reports this node's load.
 func (s *Service) newBatch(messages []*replogpb.Message) *replogpb.Batch {
-	usage := s.env.Store.Usage()
+	usage := s.disk.measure()
 	return &replogpb.Batch{
 		Messages:              messages,
-		LiveBytes:             usage.LiveBytes,
+		LiveBytes:             usage.UsedBytes,
+		LogCount:              uint32(usage.LogCount),
 		CapacityBytes:         usage.CapacityBytes,
 		UncommittedBytes:      s.uncommittedBytes,
 		FollowedBacklogWeight: s.server.followedBacklogs.GetTotalWeight(s.env.Clock.Now()),
@@ -151,6 +155,9 @@ func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
 		switch {
 		case message.GetProbeReply() != nil:
 			s.handleProbeReply(from.Name)
+			if log, found := s.logs[task]; found && log.epoch == message.Epoch {
+				log.disks.handleReply(from.Name, message.GetProbeReply())
+			}
 		case message.GetInquiry() != nil:
 			if log, found := s.logs[task]; found {
 				log.releaseIfUnused(from.Name)

@@ -63,11 +63,11 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 	if name := l.findFollowerWithoutSpace(); name != "" {
 		usage := l.peers.get(name).usage
 		return errcode.Backpressure, fmt.Sprintf("the disk of node %s is too full for the %d uncommitted bytes of this log: %d of %d bytes are used",
-			name, l.uncommittedBytes, usage.LiveBytes, usage.CapacityBytes)
+			name, l.uncommittedBytes, usage.UsedBytes, usage.CapacityBytes)
 	}
-	if name := l.findDisk(l.exceedsQuota); name != "" {
+	if space := l.disks.measureSpace(); space.QuotaBytes <= 0 {
 		return errcode.Backpressure, fmt.Sprintf(
-			"the disk of node %s is too full for this log, which retains %d bytes", name, l.RetainedBytes())
+			"the disk of node %s is too full for this log, which retains %d bytes", space.QuotaNode, l.RetainedBytes())
 	}
 	return "", ""
 }

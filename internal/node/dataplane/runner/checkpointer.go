@@ -58,9 +58,6 @@ type checkpointer struct {
 	checkpointBytes  int64
 	earliestTime     time.Duration
 	uncommittedCount int
-	// isDraining means that the current checkpoint has waited for its delay, and continues beyond the log's checkpoint level.
-	isDraining bool
-	delay      writeDelay
 
 	// These describe the checkpoint whose chunks are being appended.
 	index  uint64
@@ -79,29 +76,25 @@ func newCheckpointer(task *ownedTask, checkpointBytes int64) *checkpointer {
 
 func (c *checkpointer) canStart() bool { return c.uncommittedCount == 0 && c.task.isLogOpen }
 
-// admitBytes reports whether a checkpoint that has remainingBytes to append may continue. Beyond the checkpoint level
-// of its log it may if it leads to a trim and fits completely, since nothing else would bring the disk below that level.
+// admitBytes reports whether a checkpoint that has remainingBytes to append may continue. They must fit completely,
+// because a checkpoint frees space only when it is complete.
 func (c *checkpointer) admitBytes(remainingBytes int64) bool {
-	task := c.task
-	if task.log.HasCheckpointCapacity() {
-		c.delay.cancelWrite()
-		return true
-	}
-	if task.log.CountFreeWindowBytes() <= 0 {
+	log := c.task.log
+	if !log.HasCheckpointCapacity() && log.CountFreeWindowBytes() <= 0 {
 		return false
 	}
-	task.log.RefreshDiskUsage()
-	if space := task.log.FindLeastSpace(); remainingBytes <= space.FreeBytes && task.outbox.NeedsCheckpointToTrim() {
-		c.isDraining = c.isDraining || c.delay.admitWrite(task, remainingBytes, 1, space)
-		return c.isDraining
+	isReserved := log.ReserveSpace(remainingBytes, 0)
+	if !isReserved {
+		c.task.advanceAlarm.FireWithin(blockedInterval)
 	}
-	c.isDraining = false
-	c.delay.cancelWrite()
-	task.advanceAlarm.FireWithin(blockedInterval)
-	return false
+	return isReserved
 }
 
 func (c *checkpointer) hasUnsentChunks() bool { return len(c.unsent) > 0 }
+
+func (c *checkpointer) hasReservation() bool {
+	return c.hasUnsentChunks() && int64(len(c.unsent)) <= c.task.log.CountReservedBytes()
+}
 
 // isDue reports whether a checkpoint would save more than it costs.
 func (c *checkpointer) isDue(replay backlog) bool {
@@ -109,12 +102,11 @@ func (c *checkpointer) isDue(replay backlog) bool {
 	if task.env.Clock.Now() < c.earliestTime {
 		return false
 	}
-	// The last space of a disk is for the checkpoints that free space in their own log.
-	allowsTrim := task.outbox.NeedsCheckpointToTrim()
-	if !allowsTrim && !task.log.IsWithinQuota() && !task.throttle.hasReserve(0) {
+	// The last space of a disk is for the checkpoints that free space in their own log, or a multiple of their size upstream.
+	allowsTrim, interval := task.outbox.NeedsCheckpointToTrim(), getIntervalBytes(c.checkpointBytes)
+	if !allowsTrim && replay.inputBytes < interval && task.log.MeasureDiskSpace().QuotaBytes <= 0 && !task.throttle.isLogEmpty() {
 		return false
 	}
-	interval := getIntervalBytes(c.checkpointBytes)
 	logBytes := task.writer.BytesSinceCheckpoint()
 	if logBytes >= interval || task.throttle.isBlocked && logBytes > 0 && allowsTrim {
 		return true
@@ -161,7 +153,7 @@ func (c *checkpointer) addChunkCredit(stepBytes int) {
 
 func (c *checkpointer) appendChunks() {
 	log := c.task.log
-	isUrgent := c.hasUnsentChunks() && log.IsDiskPressured() // Steps wait for the space that the checkpoint frees.
+	isUrgent := c.hasUnsentChunks() && (log.IsDiskPressured() || c.hasReservation()) // Steps wait for the space that the checkpoint frees.
 	for c.hasUnsentChunks() && (isUrgent || log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes) &&
 		c.admitBytes(int64(len(c.unsent))) {
 		size := min(len(c.unsent), chunkBytes)
@@ -176,7 +168,7 @@ func (c *checkpointer) finishIfComplete() {
 	if c.hasUnsentChunks() {
 		return
 	}
-	c.unsent, c.isDraining = nil, false
+	c.unsent = nil
 	c.task.releaseAfterCommit(c.index, c.inputs)
 	c.task.writer.AfterCommit(func() { c.uncommittedCount-- })
 }

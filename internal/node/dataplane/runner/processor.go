@@ -33,9 +33,8 @@ type processor struct {
 	backlog  backlog
 	// batchSteps starts at 1, so that a slow handler's first output is not delayed by a large batch.
 	batchSteps int
-	// expansion is the ratio of logged bytes to input bytes in the last batch, and at least 1.
-	expansion float64
-	isBusy    bool
+	unlogged   *unloggedBatch
+	isBusy     bool
 	// unannouncedBytes is the size of the inputs that a stateless task has consumed since its last urgent release.
 	unannouncedBytes int64
 }
@@ -48,13 +47,16 @@ func newProcessor(task *ownedTask, instance *instance, replayed backlog) *proces
 		inputs:     newInputSelector(task, instance),
 		backlog:    replayed,
 		batchSteps: 1,
-		expansion:  1,
 	}
 }
 
 func (p *processor) close() { p.inputs.timers.alarm.Stop() }
 
 func (p *processor) advanceProcessing() {
+	if p.unlogged != nil {
+		p.advanceUnloggedBatch()
+		return
+	}
 	if p.isBusy {
 		return
 	}
@@ -88,7 +90,6 @@ func (p *processor) startBatch(limit batchLimit) {
 		}
 		p.batchSteps = 1
 	}
-	limit.byteCount = max(1, int64(float64(limit.byteCount)/p.expansion))
 	batch := p.inputs.takeBatch(p.batchSteps, limit)
 	if len(batch) == 0 {
 		return
@@ -116,15 +117,20 @@ func (p *processor) startBatch(limit batchLimit) {
 			p.encoder.encodeResult(batch[index].step, steps[index], result)
 		}
 		if needsSnapshot && err == nil {
-			p.takeSnapshot(func(snapshot []byte) { p.appendCheckpoint(batch[0].step, snapshot) })
+			p.takeSnapshot(func(snapshot []byte) {
+				p.appendWhenAdmitted(batch, len(snapshot), func() { p.appendCheckpoint(batch[0].step, snapshot) })
+			})
 			return
 		}
-		p.appendBatch(batch[:len(results)], task.env.Clock.Now()-startTime)
-		if errors.Is(err, executor.ErrBatchTooLarge) {
-			task.supervisor.stop()
-		} else if err != nil {
-			p.appendFailure(batch[len(results)], err)
-		}
+		handlerTime := task.env.Clock.Now() - startTime
+		p.appendWhenAdmitted(batch[:len(results)], 0, func() {
+			p.appendBatch(batch[:len(results)], handlerTime)
+			if errors.Is(err, executor.ErrBatchTooLarge) {
+				task.supervisor.stop()
+			} else if err != nil {
+				p.appendFailure(batch[len(results)], err)
+			}
+		})
 	})
 }
 
@@ -145,7 +151,7 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 		if inbox := p.task.inbox; inbox.HasUpstream() {
 			consumed := p.task.writer.State().CopyInputs()
 			p.unannouncedBytes += int64(inputBytes)
-			isUrgent := p.unannouncedBytes >= p.task.log.FindLeastSpace().CapacityBytes/unannouncedDiskDivisor
+			isUrgent := p.unannouncedBytes >= p.task.log.MeasureDiskSpace().CapacityBytes/unannouncedDiskDivisor
 			if isUrgent {
 				p.unannouncedBytes = 0
 			}
@@ -156,7 +162,6 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 		p.task.checkpointer.addChunkCredit(max(inputBytes, loggedBytes))
 	}
 
-	p.expansion = max(1, float64(loggedBytes)/float64(max(1, inputBytes)))
 	stepCount := int64(len(batch))
 	limitByTime := stepCount * int64(targetBatchTime) / max(1, int64(handlerTime))
 	limitByBytes := stepCount * maxBatchBytes / int64(loggedBytes)

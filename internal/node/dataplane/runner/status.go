@@ -86,11 +86,12 @@ func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 	case log.IsWaitingForDisk:
 		return StateBlocked, log.Reason
 	case t.throttle.requiredBytes > 0:
-		space := t.log.FindLeastSpace()
+		space := t.log.MeasureDiskSpace()
 		return StateBlocked, fmt.Sprintf("the disk of node %s is too full for the next input, which requires %d free bytes: %d of %d are free",
 			space.Node, t.throttle.requiredBytes, space.FreeBytes, space.CapacityBytes)
-	case t.throttle.isBlocked && log.Code == errcode.Backpressure:
-		return StateBlocked, log.Reason + " " + t.describeRetention()
+	case t.throttle.isBlocked:
+		return StateBlocked, fmt.Sprintf("the disk of node %s is too full for this log, which retains %d bytes %s",
+			t.log.MeasureDiskSpace().QuotaNode, t.log.RetainedBytes(), t.describeRetention())
 	}
 	return StateRunning, ""
 }

@@ -24,10 +24,13 @@ const (
 
 // Batch holds the messages of one class that one loop iteration sends to one node, and the sender's load.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Messages      []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
-	LiveBytes     int64                  `protobuf:"varint,2,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
-	CapacityBytes int64                  `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Messages []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	// Includes reservations.
+	LiveBytes     int64 `protobuf:"varint,2,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
+	CapacityBytes int64 `protobuf:"varint,3,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	// The number of logs with entries on the sender's disk.
+	LogCount uint32 `protobuf:"varint,10,opt,name=log_count,json=logCount,proto3" json:"log_count,omitempty"`
 	// The sum over the logs that the sender owns.
 	UncommittedBytes int64 `protobuf:"varint,4,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
 	// The sum of Write.backlog_weight over the logs that the sender follows.
@@ -87,6 +90,13 @@ func (x *Batch) GetCapacityBytes() int64 {
 	return 0
 }
 
+func (x *Batch) GetLogCount() uint32 {
+	if x != nil {
+		return x.LogCount
+	}
+	return 0
+}
+
 func (x *Batch) GetUncommittedBytes() int64 {
 	if x != nil {
 		return x.UncommittedBytes
@@ -124,6 +134,7 @@ type Message struct {
 	//	*Message_Release
 	//	*Message_Probe
 	//	*Message_ProbeReply
+	//	*Message_Eviction
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -315,6 +326,15 @@ func (x *Message) GetProbeReply() *ProbeReply {
 	return nil
 }
 
+func (x *Message) GetEviction() *Eviction {
+	if x != nil {
+		if x, ok := x.Body.(*Message_Eviction); ok {
+			return x.Eviction
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -379,6 +399,10 @@ type Message_ProbeReply struct {
 	ProbeReply *ProbeReply `protobuf:"bytes,17,opt,name=probe_reply,json=probeReply,proto3,oneof"`
 }
 
+type Message_Eviction struct {
+	Eviction *Eviction `protobuf:"bytes,20,opt,name=eviction,proto3,oneof"`
+}
+
 func (*Message_Write) isMessage_Body() {}
 
 func (*Message_WriteReply) isMessage_Body() {}
@@ -408,6 +432,8 @@ func (*Message_Release) isMessage_Body() {}
 func (*Message_Probe) isMessage_Body() {}
 
 func (*Message_ProbeReply) isMessage_Body() {}
+
+func (*Message_Eviction) isMessage_Body() {}
 
 // Write stores consecutive entries of one creating epoch, possibly none, on a follower.
 type Write struct {
@@ -543,7 +569,9 @@ type WriteReply struct {
 	// The counter of the latest manifest of Message.epoch that the follower knows.
 	ManifestCounter uint64 `protobuf:"varint,3,opt,name=manifest_counter,json=manifestCounter,proto3" json:"manifest_counter,omitempty"`
 	// The entries were dropped because the disk is full.
-	IsRefused     bool `protobuf:"varint,4,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	IsRefused bool `protobuf:"varint,4,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
+	// In the reply to a repair: the size of the replica, on which it depends how much more the disk takes.
+	StoredBytes   int64 `protobuf:"varint,10,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +632,13 @@ func (x *WriteReply) GetIsRefused() bool {
 		return x.IsRefused
 	}
 	return false
+}
+
+func (x *WriteReply) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
 }
 
 // Read asks for the entries of one creating epoch from first_index to at most last_index.
@@ -1090,9 +1125,10 @@ func (x *Release) GetCounter() uint64 {
 	return 0
 }
 
-// Probe asks a node to show that it is reachable and that its disk works. It concerns no task.
+// Probe asks a node to show that it is reachable and that its disk works. Only a reservation concerns a task.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reservation   *Reservation           `protobuf:"bytes,1,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,16 +1163,127 @@ func (*Probe) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{14}
 }
 
+func (x *Probe) GetReservation() *Reservation {
+	if x != nil {
+		return x.Reservation
+	}
+	return nil
+}
+
+// Reservation replaces the disk space that the receiver holds for the next entries of a log.
+type Reservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts from 1 in each epoch.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// 0 releases the space.
+	ByteCount int64 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The space that must stay free beyond byte_count.
+	SpareBytes    int64 `protobuf:"varint,3,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Reservation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Reservation) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *Reservation) GetSpareBytes() int64 {
+	if x != nil {
+		return x.SpareBytes
+	}
+	return 0
+}
+
+// Eviction asks an owner to replace the sender as a follower, because the sender needs the disk space.
+type Eviction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Eviction) Reset() {
+	*x = Eviction{}
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Eviction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Eviction) ProtoMessage() {}
+
+func (x *Eviction) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Eviction.ProtoReflect.Descriptor instead.
+func (*Eviction) Descriptor() ([]byte, []int) {
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{16}
+}
+
 // ProbeReply answers a Probe.
 type ProbeReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReservationId uint64                 `protobuf:"varint,1,opt,name=reservation_id,json=reservationId,proto3" json:"reservation_id,omitempty"`
+	// The reservation does not fit.
+	IsRefused     bool `protobuf:"varint,2,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[15]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1295,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[15]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1308,21 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{15}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ProbeReply) GetReservationId() uint64 {
+	if x != nil {
+		return x.ReservationId
+	}
+	return 0
+}
+
+func (x *ProbeReply) GetIsRefused() bool {
+	if x != nil {
+		return x.IsRefused
+	}
+	return false
 }
 
 // Entries are consecutive entries of one creating epoch.
@@ -1176,7 +1337,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[16]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1349,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[16]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1362,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{16}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Entries) GetEpoch() uint64 {
@@ -1242,7 +1403,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[17]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1415,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[17]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1428,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{17}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Holdings) GetExtents() []uint64 {
@@ -1309,7 +1470,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[18]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1482,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[18]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1495,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{18}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Version) GetEpoch() uint64 {
@@ -1365,7 +1526,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[19]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1538,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[19]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1551,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{19}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Manifest) GetVersion() *Version {
@@ -1442,7 +1603,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[20]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1615,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[20]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1628,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{20}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaRecord) GetFenceEpoch() uint64 {
@@ -1511,7 +1672,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[21]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1684,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[21]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1697,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{21}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WitnessRecord) GetFenceEpoch() uint64 {
@@ -1570,7 +1731,7 @@ type Manifest_Run struct {
 
 func (x *Manifest_Run) Reset() {
 	*x = Manifest_Run{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[22]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1743,7 @@ func (x *Manifest_Run) String() string {
 func (*Manifest_Run) ProtoMessage() {}
 
 func (x *Manifest_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[22]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1756,7 @@ func (x *Manifest_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest_Run.ProtoReflect.Descriptor instead.
 func (*Manifest_Run) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{19, 0}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Manifest_Run) GetFirstIndex() uint64 {
@@ -1622,7 +1783,7 @@ type Manifest_Segment struct {
 
 func (x *Manifest_Segment) Reset() {
 	*x = Manifest_Segment{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[23]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1795,7 @@ func (x *Manifest_Segment) String() string {
 func (*Manifest_Segment) ProtoMessage() {}
 
 func (x *Manifest_Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[23]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1808,7 @@ func (x *Manifest_Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest_Segment.ProtoReflect.Descriptor instead.
 func (*Manifest_Segment) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{19, 1}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{21, 1}
 }
 
 func (x *Manifest_Segment) GetFirstIndex() uint64 {
@@ -1668,14 +1829,16 @@ var File_furrow_replog_v1_replog_proto protoreflect.FileDescriptor
 
 const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xe9\x01\n" +
+	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\x86\x02\n" +
 	"\x05Batch\x125\n" +
 	"\bmessages\x18\x01 \x03(\v2\x19.furrow.replog.v1.MessageR\bmessages\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\x02 \x01(\x03R\tliveBytes\x12%\n" +
-	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\x12+\n" +
+	"\x0ecapacity_bytes\x18\x03 \x01(\x03R\rcapacityBytes\x12\x1b\n" +
+	"\tlog_count\x18\n" +
+	" \x01(\rR\blogCount\x12+\n" +
 	"\x11uncommitted_bytes\x18\x04 \x01(\x03R\x10uncommittedBytes\x126\n" +
-	"\x17followed_backlog_weight\x18\x05 \x01(\x03R\x15followedBacklogWeight\"\x8d\b\n" +
+	"\x17followed_backlog_weight\x18\x05 \x01(\x03R\x15followedBacklogWeight\"\xc7\b\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
@@ -1697,7 +1860,8 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\arelease\x18\x0f \x01(\v2\x19.furrow.replog.v1.ReleaseH\x00R\arelease\x12/\n" +
 	"\x05probe\x18\x10 \x01(\v2\x17.furrow.replog.v1.ProbeH\x00R\x05probe\x12?\n" +
 	"\vprobe_reply\x18\x11 \x01(\v2\x1c.furrow.replog.v1.ProbeReplyH\x00R\n" +
-	"probeReplyB\x06\n" +
+	"probeReply\x128\n" +
+	"\beviction\x18\x14 \x01(\v2\x1a.furrow.replog.v1.EvictionH\x00R\bevictionB\x06\n" +
 	"\x04body\"\xff\x02\n" +
 	"\x05Write\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12 \n" +
@@ -1712,14 +1876,16 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"forward_to\x18\b \x01(\v2\x17.furrow.ident.v1.MemberR\tforwardTo\x12\x14\n" +
 	"\x05owner\x18\t \x01(\tR\x05owner\x12%\n" +
 	"\x0ebacklog_weight\x18\n" +
-	" \x01(\rR\rbacklogWeight\"\xa8\x01\n" +
+	" \x01(\rR\rbacklogWeight\"\xcb\x01\n" +
 	"\n" +
 	"WriteReply\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x126\n" +
 	"\bholdings\x18\x02 \x01(\v2\x1a.furrow.replog.v1.HoldingsR\bholdings\x12)\n" +
 	"\x10manifest_counter\x18\x03 \x01(\x04R\x0fmanifestCounter\x12\x1d\n" +
 	"\n" +
-	"is_refused\x18\x04 \x01(\bR\tisRefused\"\x9d\x01\n" +
+	"is_refused\x18\x04 \x01(\bR\tisRefused\x12!\n" +
+	"\fstored_bytes\x18\n" +
+	" \x01(\x03R\vstoredBytes\"\x9d\x01\n" +
 	"\x04Read\x12\x1f\n" +
 	"\ventry_epoch\x18\x01 \x01(\x04R\n" +
 	"entryEpoch\x12\x1f\n" +
@@ -1752,10 +1918,22 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\tRejection\"\t\n" +
 	"\aInquiry\"#\n" +
 	"\aRelease\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x04R\acounter\"\a\n" +
-	"\x05Probe\"\f\n" +
+	"\acounter\x18\x01 \x01(\x04R\acounter\"H\n" +
+	"\x05Probe\x12?\n" +
+	"\vreservation\x18\x01 \x01(\v2\x1d.furrow.replog.v1.ReservationR\vreservation\"]\n" +
+	"\vReservation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
-	"ProbeReply\"T\n" +
+	"byte_count\x18\x02 \x01(\x03R\tbyteCount\x12\x1f\n" +
+	"\vspare_bytes\x18\x03 \x01(\x03R\n" +
+	"spareBytes\"\n" +
+	"\n" +
+	"\bEviction\"R\n" +
+	"\n" +
+	"ProbeReply\x12%\n" +
+	"\x0ereservation_id\x18\x01 \x01(\x04R\rreservationId\x12\x1d\n" +
+	"\n" +
+	"is_refused\x18\x02 \x01(\bR\tisRefused\"T\n" +
 	"\aEntries\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -1812,7 +1990,7 @@ func file_furrow_replog_v1_replog_proto_rawDescGZIP() []byte {
 	return file_furrow_replog_v1_replog_proto_rawDescData
 }
 
-var file_furrow_replog_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_furrow_replog_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_furrow_replog_v1_replog_proto_goTypes = []any{
 	(*Batch)(nil),              // 0: furrow.replog.v1.Batch
 	(*Message)(nil),            // 1: furrow.replog.v1.Message
@@ -1829,16 +2007,18 @@ var file_furrow_replog_v1_replog_proto_goTypes = []any{
 	(*Inquiry)(nil),            // 12: furrow.replog.v1.Inquiry
 	(*Release)(nil),            // 13: furrow.replog.v1.Release
 	(*Probe)(nil),              // 14: furrow.replog.v1.Probe
-	(*ProbeReply)(nil),         // 15: furrow.replog.v1.ProbeReply
-	(*Entries)(nil),            // 16: furrow.replog.v1.Entries
-	(*Holdings)(nil),           // 17: furrow.replog.v1.Holdings
-	(*Version)(nil),            // 18: furrow.replog.v1.Version
-	(*Manifest)(nil),           // 19: furrow.replog.v1.Manifest
-	(*ReplicaRecord)(nil),      // 20: furrow.replog.v1.ReplicaRecord
-	(*WitnessRecord)(nil),      // 21: furrow.replog.v1.WitnessRecord
-	(*Manifest_Run)(nil),       // 22: furrow.replog.v1.Manifest.Run
-	(*Manifest_Segment)(nil),   // 23: furrow.replog.v1.Manifest.Segment
-	(*identpb.Member)(nil),     // 24: furrow.ident.v1.Member
+	(*Reservation)(nil),        // 15: furrow.replog.v1.Reservation
+	(*Eviction)(nil),           // 16: furrow.replog.v1.Eviction
+	(*ProbeReply)(nil),         // 17: furrow.replog.v1.ProbeReply
+	(*Entries)(nil),            // 18: furrow.replog.v1.Entries
+	(*Holdings)(nil),           // 19: furrow.replog.v1.Holdings
+	(*Version)(nil),            // 20: furrow.replog.v1.Version
+	(*Manifest)(nil),           // 21: furrow.replog.v1.Manifest
+	(*ReplicaRecord)(nil),      // 22: furrow.replog.v1.ReplicaRecord
+	(*WitnessRecord)(nil),      // 23: furrow.replog.v1.WitnessRecord
+	(*Manifest_Run)(nil),       // 24: furrow.replog.v1.Manifest.Run
+	(*Manifest_Segment)(nil),   // 25: furrow.replog.v1.Manifest.Segment
+	(*identpb.Member)(nil),     // 26: furrow.ident.v1.Member
 }
 var file_furrow_replog_v1_replog_proto_depIdxs = []int32{
 	1,  // 0: furrow.replog.v1.Batch.messages:type_name -> furrow.replog.v1.Message
@@ -1847,7 +2027,7 @@ var file_furrow_replog_v1_replog_proto_depIdxs = []int32{
 	4,  // 3: furrow.replog.v1.Message.read:type_name -> furrow.replog.v1.Read
 	5,  // 4: furrow.replog.v1.Message.read_reply:type_name -> furrow.replog.v1.ReadReply
 	6,  // 5: furrow.replog.v1.Message.fence_replica:type_name -> furrow.replog.v1.FenceReplica
-	17, // 6: furrow.replog.v1.Message.fence_replica_reply:type_name -> furrow.replog.v1.Holdings
+	19, // 6: furrow.replog.v1.Message.fence_replica_reply:type_name -> furrow.replog.v1.Holdings
 	7,  // 7: furrow.replog.v1.Message.fence_witness:type_name -> furrow.replog.v1.FenceWitness
 	8,  // 8: furrow.replog.v1.Message.fence_witness_reply:type_name -> furrow.replog.v1.FenceWitnessReply
 	9,  // 9: furrow.replog.v1.Message.store_manifest:type_name -> furrow.replog.v1.StoreManifest
@@ -1856,26 +2036,28 @@ var file_furrow_replog_v1_replog_proto_depIdxs = []int32{
 	12, // 12: furrow.replog.v1.Message.inquiry:type_name -> furrow.replog.v1.Inquiry
 	13, // 13: furrow.replog.v1.Message.release:type_name -> furrow.replog.v1.Release
 	14, // 14: furrow.replog.v1.Message.probe:type_name -> furrow.replog.v1.Probe
-	15, // 15: furrow.replog.v1.Message.probe_reply:type_name -> furrow.replog.v1.ProbeReply
-	16, // 16: furrow.replog.v1.Write.entries:type_name -> furrow.replog.v1.Entries
-	19, // 17: furrow.replog.v1.Write.manifest:type_name -> furrow.replog.v1.Manifest
-	24, // 18: furrow.replog.v1.Write.forward_to:type_name -> furrow.ident.v1.Member
-	17, // 19: furrow.replog.v1.WriteReply.holdings:type_name -> furrow.replog.v1.Holdings
-	16, // 20: furrow.replog.v1.ReadReply.entries:type_name -> furrow.replog.v1.Entries
-	19, // 21: furrow.replog.v1.FenceWitnessReply.manifest:type_name -> furrow.replog.v1.Manifest
-	19, // 22: furrow.replog.v1.StoreManifest.manifest:type_name -> furrow.replog.v1.Manifest
-	18, // 23: furrow.replog.v1.StoreManifestReply.version:type_name -> furrow.replog.v1.Version
-	18, // 24: furrow.replog.v1.Manifest.version:type_name -> furrow.replog.v1.Version
-	22, // 25: furrow.replog.v1.Manifest.runs:type_name -> furrow.replog.v1.Manifest.Run
-	23, // 26: furrow.replog.v1.Manifest.segments:type_name -> furrow.replog.v1.Manifest.Segment
-	18, // 27: furrow.replog.v1.ReplicaRecord.accepted:type_name -> furrow.replog.v1.Version
-	19, // 28: furrow.replog.v1.WitnessRecord.manifest:type_name -> furrow.replog.v1.Manifest
-	24, // 29: furrow.replog.v1.Manifest.Segment.replicas:type_name -> furrow.ident.v1.Member
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	17, // 15: furrow.replog.v1.Message.probe_reply:type_name -> furrow.replog.v1.ProbeReply
+	16, // 16: furrow.replog.v1.Message.eviction:type_name -> furrow.replog.v1.Eviction
+	18, // 17: furrow.replog.v1.Write.entries:type_name -> furrow.replog.v1.Entries
+	21, // 18: furrow.replog.v1.Write.manifest:type_name -> furrow.replog.v1.Manifest
+	26, // 19: furrow.replog.v1.Write.forward_to:type_name -> furrow.ident.v1.Member
+	19, // 20: furrow.replog.v1.WriteReply.holdings:type_name -> furrow.replog.v1.Holdings
+	18, // 21: furrow.replog.v1.ReadReply.entries:type_name -> furrow.replog.v1.Entries
+	21, // 22: furrow.replog.v1.FenceWitnessReply.manifest:type_name -> furrow.replog.v1.Manifest
+	21, // 23: furrow.replog.v1.StoreManifest.manifest:type_name -> furrow.replog.v1.Manifest
+	20, // 24: furrow.replog.v1.StoreManifestReply.version:type_name -> furrow.replog.v1.Version
+	15, // 25: furrow.replog.v1.Probe.reservation:type_name -> furrow.replog.v1.Reservation
+	20, // 26: furrow.replog.v1.Manifest.version:type_name -> furrow.replog.v1.Version
+	24, // 27: furrow.replog.v1.Manifest.runs:type_name -> furrow.replog.v1.Manifest.Run
+	25, // 28: furrow.replog.v1.Manifest.segments:type_name -> furrow.replog.v1.Manifest.Segment
+	20, // 29: furrow.replog.v1.ReplicaRecord.accepted:type_name -> furrow.replog.v1.Version
+	21, // 30: furrow.replog.v1.WitnessRecord.manifest:type_name -> furrow.replog.v1.Manifest
+	26, // 31: furrow.replog.v1.Manifest.Segment.replicas:type_name -> furrow.ident.v1.Member
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_furrow_replog_v1_replog_proto_init() }
@@ -1899,6 +2081,7 @@ func file_furrow_replog_v1_replog_proto_init() {
 		(*Message_Release)(nil),
 		(*Message_Probe)(nil),
 		(*Message_ProbeReply)(nil),
+		(*Message_Eviction)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1906,7 +2089,7 @@ func file_furrow_replog_v1_replog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_replog_v1_replog_proto_rawDesc), len(file_furrow_replog_v1_replog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
