@@ -5,6 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/control/view"
+	"furrow.example/furrow/internal/node/messaging/transfer"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -25,8 +26,7 @@ type fetcher struct {
 type download struct {
 	snapshotID uint64
 	data       []byte
-	// After deadline, another snapshot may replace this one.
-	deadline time.Duration
+	chunks     *transfer.Download
 }
 
 func newFetcher(shared local) *fetcher { return &fetcher{local: shared} }
@@ -64,21 +64,24 @@ func (f *fetcher) handleEntries(from string, message *controlpb.Entries) {
 }
 
 func (f *fetcher) handleChunk(from string, chunk *controlpb.Chunk) {
-	now := f.env.Clock.Now()
-	if chunk.GetOffset() == 0 && (f.download == nil || now >= f.download.deadline) {
-		f.download = &download{snapshotID: chunk.GetSnapshotId()}
+	isFirst := chunk.GetOffset() == 0 && f.download == nil
+	if isFirst {
+		f.download = f.newDownload(from, chunk.GetSnapshotId())
 	}
 	current := f.download
 	if current == nil || chunk.GetSnapshotId() != current.snapshotID || chunk.GetOffset() != uint64(len(current.data)) ||
-		len(current.data) > view.MaxSnapshotBytes {
+		len(current.data) > view.MaxSnapshotBytes || !current.chunks.AcceptChunk(chunk.GetOffset()/transfer.ChunkBytes) {
 		return
 	}
 	current.data = append(current.data, chunk.GetData()...)
 	if !chunk.GetIsLast() {
-		current.deadline, f.busyUntil = now+chunkTimeout, now+chunkTimeout
-		f.requestChunk(from, current, len(current.data))
+		f.busyUntil = f.env.Clock.Now() + chunkTimeout
+		if timeout := 2 * f.getReplyTimeout(); isFirst {
+			current.chunks.Start(timeout, int(chunkTimeout/timeout))
+		}
 		return
 	}
+	current.chunks.Reset()
 	f.download = nil
 	if err := f.view.Install(current.data); err != nil {
 		f.env.Logger.Warn("ignoring received control snapshot", "from", from, "error", err)
@@ -87,12 +90,14 @@ func (f *fetcher) handleChunk(from string, chunk *controlpb.Chunk) {
 	f.sendFetch(from)
 }
 
-// requestChunk repeats its request until the download has passed offset or its deadline.
-func (f *fetcher) requestChunk(peer string, current *download, offset int) {
-	if f.download != current || len(current.data) != offset || f.env.Clock.Now() >= current.deadline {
-		return
-	}
-	request := &controlpb.ChunkRequest{SnapshotId: current.snapshotID, Offset: uint64(offset)}
-	f.sendUrgent(peer, &controlpb.Envelope{Body: &controlpb.Envelope_ChunkRequest{ChunkRequest: request}})
-	f.env.Clock.AfterFunc(2*f.getReplyTimeout(), func() { f.requestChunk(peer, current, offset) })
+// newDownload requests one chunk at a time, because the source may serve many children.
+func (f *fetcher) newDownload(source string, snapshotID uint64) *download {
+	return &download{snapshotID: snapshotID, chunks: transfer.NewDownload(f.env.Clock, transfer.Config{
+		WindowChunks: 1,
+		RequestChunk: func(index uint64) {
+			request := &controlpb.ChunkRequest{SnapshotId: snapshotID, Offset: index * transfer.ChunkBytes}
+			f.sendUrgent(source, &controlpb.Envelope{Body: &controlpb.Envelope_ChunkRequest{ChunkRequest: request}})
+		},
+		OnTimeout: func() { f.download = nil },
+	})}
 }

@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/control/view"
+	"furrow.example/furrow/internal/node/messaging/transfer"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -14,8 +15,6 @@ const (
 	// broadcastInterval is the least time between broadcasts without an urgent entry. The rate of such entries grows with
 	// the cluster, and each message wakes every node.
 	broadcastInterval = 250 * time.Millisecond
-	// chunkBytes takes 26 ms at 20 Mbit/s, so a duplicate first chunk wastes little.
-	chunkBytes = 64 << 10
 	// maxQueuedBytes is the transport queue beyond which a peer gets no catch-up data: its request is probably a
 	// repetition whose answer is still queued.
 	maxQueuedBytes = 4 << 20
@@ -142,7 +141,7 @@ func (p *publisher) handleFetch(from string, fetch *controlpb.Fetch) {
 			child.startPosition = position
 		}
 	} else if p.view.Position().Covers(position) {
-		answerBytes = chunkBytes
+		answerBytes = transfer.ChunkBytes
 		p.sendChunk(from, p.offerSnapshot(position), 0)
 	}
 	p.answerDeadlines[from] = p.env.Clock.Now() + time.Duration(answerBytes)*answerTimePerByte
@@ -194,7 +193,7 @@ func (p *publisher) handleChunkRequest(from string, request *controlpb.ChunkRequ
 
 func (p *publisher) sendChunk(to string, snapshot *offeredSnapshot, offset int) {
 	snapshot.expiryAlarm.Reset(snapshotRetention)
-	end := min(offset+chunkBytes, len(snapshot.data))
+	end := min(offset+transfer.ChunkBytes, len(snapshot.data))
 	chunk := &controlpb.Chunk{
 		SnapshotId: snapshot.id, Offset: uint64(offset), Data: snapshot.data[offset:end], IsLast: end == len(snapshot.data),
 	}

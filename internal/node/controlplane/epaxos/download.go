@@ -1,7 +1,10 @@
 package epaxos
 
 import (
+	"time"
+
 	"furrow.example/furrow/internal/node/controlplane/epaxos/epaxospb"
+	"furrow.example/furrow/internal/node/messaging/transfer"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -20,22 +23,28 @@ const (
 
 // download fetches a snapshot for the Group's newest configuration, from the first node that announces one.
 type download struct {
-	group        *Group
-	alarm        *platform.Alarm
-	isDelayed    bool
-	source       string
-	timeoutCount int
+	group    *Group
+	transfer *transfer.Download
+	// alarm is pending while no chunks are requested: during the initial delay, and without a source.
+	alarm     *platform.Alarm
+	isDelayed bool
+	source    string
 
 	// digest is nil until the first chunk arrives. The chunks outlive a change of source if the digest is the same.
 	digest *epaxospb.SnapshotDigest
 	chunks map[uint32][]byte
-	// nextIndex is the lowest index that has not been requested since the last timeout.
-	nextIndex uint32
 }
 
 func newDownload(g *Group) *download {
 	d := &download{group: g, isDelayed: true, chunks: map[uint32][]byte{}}
-	d.alarm = platform.NewAlarm(g.env.Clock, d.handleTimeout)
+	d.transfer = transfer.NewDownload(g.env.Clock, transfer.Config{WindowChunks: downloadWindow, RequestChunk: d.requestChunk, OnTimeout: d.findSource})
+	d.alarm = platform.NewAlarm(g.env.Clock, func() {
+		if d.isDelayed = false; d.source == "" {
+			d.findSource()
+		} else {
+			d.startTransfer()
+		}
+	})
 	d.alarm.Reset(downloadDelayRounds * estimateRound(g.env))
 	return d
 }
@@ -44,21 +53,15 @@ func (d *download) offerSource(name string) {
 	if d.source != "" {
 		return
 	}
-	d.source, d.timeoutCount = name, 0
+	d.source = name
 	if !d.isDelayed {
-		d.requestWindow()
+		d.startTransfer()
 	}
 }
 
-func (d *download) handleTimeout() {
+func (d *download) findSource() {
 	g := d.group
 	if g.download != d {
-		return
-	}
-	d.isDelayed = false
-	d.timeoutCount++
-	if d.source != "" && d.timeoutCount < maxSourceTimeouts {
-		d.requestWindow()
 		return
 	}
 	// Former voters that hold the snapshot announce it unasked.
@@ -66,28 +69,25 @@ func (d *download) handleTimeout() {
 	for _, member := range g.config.Voters {
 		g.sendAnnouncement(member.Name, true)
 	}
-	d.resetTimeout()
+	d.alarm.Reset(d.getTimeout())
 }
 
-func (d *download) resetTimeout() { d.alarm.Reset(downloadTimeoutRounds * estimateRound(d.group.env)) }
+func (d *download) getTimeout() time.Duration {
+	return downloadTimeoutRounds * estimateRound(d.group.env)
+}
 
-func (d *download) requestWindow() {
-	d.nextIndex = 0
-	for range downloadWindow {
-		d.requestNextChunk()
+func (d *download) startTransfer() {
+	d.alarm.Stop()
+	if d.transfer.CountPrefixChunks() > 0 {
+		d.requestChunk(0) // Every source has it, so it reveals a shorter snapshot with another digest.
 	}
-	d.resetTimeout()
+	d.transfer.Start(d.getTimeout(), maxSourceTimeouts)
 }
 
-func (d *download) requestNextChunk() {
-	for ; d.digest == nil || d.nextIndex < d.digest.GetChunkCount(); d.nextIndex++ {
-		// Chunk 0 is always requested: every source has it, so it reveals a snapshot with another digest.
-		if _, found := d.readChunk(d.nextIndex); !found || d.nextIndex == 0 {
-			body := &epaxospb.Envelope_ChunkRequest{ChunkRequest: &epaxospb.ChunkRequest{Index: d.nextIndex}}
-			d.group.sendMessage(d.source, platform.ClassUrgent, &epaxospb.Envelope{Epoch: d.group.config.Epoch, Body: body})
-			d.nextIndex++
-			return
-		}
+func (d *download) requestChunk(index uint64) {
+	if g := d.group; g.download == d {
+		body := &epaxospb.Envelope_ChunkRequest{ChunkRequest: &epaxospb.ChunkRequest{Index: uint32(index)}}
+		g.sendMessage(d.source, platform.ClassUrgent, &epaxospb.Envelope{Epoch: g.config.Epoch, Body: body})
 	}
 }
 
@@ -104,25 +104,22 @@ func (d *download) handleChunk(from string, chunk *epaxospb.Chunk) {
 	}
 	if d.digest != nil && (digest.GetChecksum() != d.digest.GetChecksum() || digest.GetChunkCount() != d.digest.GetChunkCount()) {
 		d.discardChunks()
-		d.requestWindow()
+		d.startTransfer()
 	}
 	d.digest = digest
-	if _, isDuplicate := d.readChunk(chunk.GetIndex()); isDuplicate {
-		return
+	d.transfer.SetChunkCount(uint64(digest.GetChunkCount()))
+	if d.transfer.AcceptChunk(uint64(chunk.GetIndex())) {
+		d.chunks[chunk.GetIndex()] = chunk.GetData()
 	}
-	d.chunks[chunk.GetIndex()] = chunk.GetData()
-	d.timeoutCount = 0
-	d.resetTimeout()
-	if uint32(len(d.chunks)) < digest.GetChunkCount() {
-		d.requestNextChunk()
-		return
+	if d.transfer.IsComplete() {
+		d.restoreSnapshot()
 	}
-	d.restoreSnapshot()
 }
 
 func (d *download) discardChunks() {
 	d.digest = nil
 	clear(d.chunks)
+	d.transfer.Reset()
 }
 
 func (d *download) restoreSnapshot() {
@@ -135,6 +132,7 @@ func (d *download) restoreSnapshot() {
 	if err != nil {
 		g.env.Logger.Warn("downloaded consensus snapshot is unusable", "epoch", config.Epoch, "source", d.source, "error", err)
 		d.source = ""
+		d.alarm.Reset(d.getTimeout())
 		return
 	}
 	g.counters.SnapshotDownloads++

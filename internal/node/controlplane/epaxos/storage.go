@@ -9,6 +9,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/epaxos/epaxospb"
+	"furrow.example/furrow/internal/node/messaging/transfer"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -29,7 +30,7 @@ const (
 )
 
 // chunkBytes is the unit in which snapshots are stored and transferred.
-const chunkBytes = 64 << 10
+const chunkBytes = transfer.ChunkBytes
 
 func newStream(kind streamKind, epoch uint64, coordinator int) platform.Stream {
 	return platform.Stream{Space: platform.SpaceConsensus, ID: [3]uint64{uint64(kind), epoch, uint64(coordinator)}}

@@ -6,12 +6,12 @@ import (
 	"strconv"
 
 	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
+	"furrow.example/furrow/internal/node/messaging/transfer"
 	"furrow.example/furrow/internal/platform"
 )
 
 const (
-	// chunkBytes is part of the disk and wire formats.
-	chunkBytes    = 64 << 10
+	chunkBytes    = transfer.ChunkBytes
 	manifestIndex = 0
 )
 

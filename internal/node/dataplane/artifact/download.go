@@ -9,6 +9,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
+	"furrow.example/furrow/internal/node/messaging/transfer"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -28,6 +29,8 @@ const (
 type download struct {
 	blob
 	service *Service
+	chunks  *transfer.Download
+	// alarm paces the queries.
 	alarm   *platform.Alarm
 	waiters []func(error)
 
@@ -38,14 +41,15 @@ type download struct {
 	isCorrupt map[string]bool
 
 	// digest covers the first hashedCount chunks.
-	digest                      hash.Hash
-	hashedCount, requestedCount uint64
+	digest      hash.Hash
+	hashedCount uint64
 }
 
 func (s *Service) getDownload(hash string) *download {
 	if s.downloads[hash] == nil {
 		d := &download{blob: newBlob(s.env.Store, hash, 0), service: s, isCorrupt: map[string]bool{}}
 		d.alarm = platform.NewAlarm(s.env.Clock, d.querySources)
+		d.chunks = transfer.NewDownload(s.env.Clock, transfer.Config{WindowChunks: windowChunks, RequestChunk: d.requestChunk, OnTimeout: d.querySources})
 		d.alarm.Reset(0)
 		s.downloads[hash] = d
 	}
@@ -85,29 +89,28 @@ func (d *download) considerSource(name string, sizeBytes int64) {
 		d.finish(d.newDiskFullError())
 		return
 	}
-	d.source, d.requestedCount = name, d.hashedCount
-	d.requestChunks()
+	d.source = name
+	d.alarm.Stop()
+	d.chunks.Start(responseTimeout, 1)
 }
 
 func (d *download) resetContent(sizeBytes int64) {
 	d.deleteRecords()
-	d.sizeBytes, d.digest, d.hashedCount, d.requestedCount = sizeBytes, sha256.New(), 0, 0
+	d.sizeBytes, d.digest, d.hashedCount = sizeBytes, sha256.New(), 0
+	d.chunks.Reset()
+	d.chunks.SetChunkCount(d.countChunks())
 }
 
-func (d *download) requestChunks() {
-	for d.requestedCount < min(d.hashedCount+windowChunks, d.countChunks()) {
-		if d.requestedCount++; d.readChunk(d.requestedCount) == nil {
-			d.service.sendMessage(d.source, &artifactpb.Envelope{Hash: d.hash, Body: &artifactpb.Envelope_ChunkRequest{ChunkRequest: d.requestedCount}})
-		}
-	}
-	d.alarm.Reset(responseTimeout)
+// requestChunk translates index, because the chunks of a blob count from 1.
+func (d *download) requestChunk(index uint64) {
+	d.service.sendMessage(d.source, &artifactpb.Envelope{Hash: d.hash, Body: &artifactpb.Envelope_ChunkRequest{ChunkRequest: index + 1}})
 }
 
 func (d *download) storeChunk(index uint64, data []byte) {
-	if index <= d.hashedCount || index > d.requestedCount {
+	if index == 0 || index > d.countChunks() || d.source == d.service.env.Self.Name {
 		return
 	}
-	if start, end := d.getChunkRange(index); int64(len(data)) != end-start {
+	if start, end := d.getChunkRange(index); int64(len(data)) != end-start || !d.chunks.AcceptChunk(index-1) {
 		return
 	}
 	if !hasCapacity(d.store, int64(len(data))) {
@@ -120,8 +123,7 @@ func (d *download) storeChunk(index uint64, data []byte) {
 		d.hashedCount++
 	}
 	switch {
-	case d.hashedCount < d.countChunks():
-		d.requestChunks()
+	case !d.chunks.IsComplete():
 	case hex.EncodeToString(d.digest.Sum(nil)) == d.hash:
 		d.finish(nil)
 	default:
@@ -166,6 +168,7 @@ func (d *download) newDiskFullError() error {
 func (d *download) finish(err error) {
 	s := d.service
 	d.alarm.Stop()
+	d.chunks.Reset()
 	delete(s.downloads, d.hash)
 	if err == nil {
 		d.writeManifest(0)
