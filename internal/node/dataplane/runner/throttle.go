@@ -111,7 +111,6 @@ func (t *throttle) computeWorkingSet() int64 {
 	return max(checkpointBytes*3/2+getIntervalBytes(checkpointBytes), 2*max(minIntervalBytes, t.task.outbox.GetConsumerIntervalBytes()))
 }
 
-
 // isLogEmpty reports whether the log holds hardly more than its checkpoint.
 func (t *throttle) isLogEmpty() bool {
 	return t.task.outbox.IsTrimmedToCheckpoint() && t.task.checkpointer.canStart() && t.task.writer.BytesSinceCheckpoint() < maxEmptyLogBytes

@@ -1,0 +1,56 @@
+# Disk admission: one rule, and reservations
+
+This replaces the levels of [the first disk limits](replicated-log-disk-limits.md).
+
+## Problem
+
+- A repair could fill a disk to 82%, the level at which every log's quota was zero. A large replica of an unconsumed pipeline
+  then blocked unrelated ones.
+- Eight readers of one large message each saw enough space, wrote part of their step, and deadlocked the disk. A random delay of up
+  to 4 s only made that rarer.
+- An owner above 82% could not fetch its own replica. In `small_disks`, such a repair lasted until the consumers resumed.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| A fixed share per log or pipeline | Not built. A lone backlog would get a fraction of an empty disk. |
+| A dynamic threshold per pipeline | Not built. Each batch would carry the usage of about 25 pipelines. |
+| **A dynamic threshold per log, above a headroom that halves with each priority** | Repair now stops before working sets do, which ends the first fault. |
+| Reserve every batch | Not built: two round trips per batch. |
+| **Reserve only what exceeds the free space divided by the number of logs** | Costs nothing on a disk with space. The request travels in a probe, so an old node's plain reply is a grant. |
+| Hold a step that does not fit in memory | Rejected on paper: its instance is ahead of the log, and cannot take the checkpoint that frees the space. The step is discarded instead. |
+| Require one free copy per later stage | Rejected earlier: long chains block. A sole reader frees its input, so **only sources and branches add a copy**. |
+| Pass a repair through the owner without storing it | Not built: the log would still lack its third replica. **The owner evicts logs that it follows.** |
+
+## Results
+
+| Seeds that pass | Before | After |
+| --- | --- | --- |
+| Eight readers, or eight branches, of 1 MB messages on 6 MiB disks | 0 of 6 | 6 of 6 |
+| Eight outputs per input | 3 of 3 | 3 of 3 |
+| Another pipeline beside a step that exceeds the disk | 0 of 1 | 1 of 1 |
+| Another pipeline during repairs of an unconsumed one | 0 of 6: two stop, four are slow | 6 of 6 |
+
+`small_disks`, seed 8, single runs on a shared 32-core host. All passed, and drained in the same time within a few seconds.
+
+| Version | Repair p50; p99; maximum (s) | Amplification | Host CPU |
+| --- | --- | --- | --- |
+| `53e6b59` | 2.4; 140; 201 | 4.06 | 20% |
+| This rule, with evictions | 3.0; 12.6; 15.2 | 4.08 | 26% |
+
+The gains of the higher repair level and of evictions were not measured separately.
+
+## Constants
+
+| | Count | Names |
+| --- | --- | --- |
+| Before | 30 | Nine percentages, two of them for caches; `quotaFactor`, `maxHeadroomBytes`, the reserve's divisor, `concurrentWindowCount`, `maxDiskWindowCount`, `largeShareDivisor`, `cursorReserveBytes`, `minWorkingSetBytes`, `quotaRateSeconds`, `diskPollInterval`, `minReserveBytes`, `reserveBatchBytes`, `smallInputDivisor`, `blockedInterval`, `maxWriteJitter`, `delayPerMissingCopy`; five unnamed factors |
+| After | 14 | The ratio of headrooms, `shareFactor`, `minWriterCount`, `metadataBytes`, `reservationLease`, `minWorkingSetBytes`, `releaseSeconds`, `diskPollInterval`, `maxEmptyLogBytes`, `blockedInterval`; two for framing, half the allowance for a batch, and the ratio of disk pressure |
+
+## Mistakes
+
+- "The log is empty" first compared `RetainedBytes` with 4 KiB. That figure is interpolated within a block, and was 19 kB for a log
+  that held only its checkpoint, so a chain of 12 stages stalled. The test is now on indexes.
+- A task that held any reservation skipped the quota, renewed the reservation for each step, and filled a disk to 99%. One seed
+  in six showed it. Only the step for which the space was granted skips the quota now.
