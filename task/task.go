@@ -1,7 +1,8 @@
 // Package task is the API for writing the tasks of a pipeline in Go.
 //
-// A task receives one message at a time. Its state must depend only on those messages and on what the Context logs
-// (Now, Rand and Record), because recovery restores the last snapshot and replays the messages that followed it.
+// A task receives one message at a time. With Keyed or KeyedEntries, the runtime stores its state, and recovery runs
+// no task code. Any other state must depend only on the messages and on what the Context logs (Now, Rand and Record),
+// because recovery restores the last snapshot and replays the messages that followed it.
 // Output payloads need not be deterministic: the logged outputs are authoritative.
 package task
 
@@ -16,9 +17,9 @@ const (
 	MaxMessageBytes = 16 << 20
 	// MaxKeyBytes is the largest key of a message.
 	MaxKeyBytes = 4 << 10
-	// MaxStepBytes is the largest total size of the keys, payloads, recorded values and timer names of one step.
+	// MaxStepBytes is the largest total size of the keys, payloads, recorded values, written entries and timer names of one step.
 	MaxStepBytes = 128 << 20
-	// MaxStepEffects is the largest total number of outputs, recorded values and timer changes of one step.
+	// MaxStepEffects is the largest total number of outputs, recorded values, entry writes and timer changes of one step.
 	MaxStepEffects = 100_000
 	// MaxSnapshotBytes is the largest snapshot of a task.
 	MaxSnapshotBytes = 1 << 30

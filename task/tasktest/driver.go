@@ -22,19 +22,25 @@ type Driver struct {
 	backend   executor.Backend
 	now       time.Time
 	stepCount uint64
-	deadlines map[string]time.Time
+	deadlines map[timerID]time.Time
+	isKeyed   bool
+	entries   executor.EntryOverlay
 
 	hasSnapshot bool
 	snapshot    []byte
 	loggedSteps []executor.Step
 }
 
+// timerID has a key only in a keyed task.
+type timerID struct{ key, name string }
+
 // Start creates the task. If it is a task.Starter, Start runs with the first call of Process or AdvanceTime.
 func Start(factory task.Factory, config task.Config) (*Driver, error) {
-	driver := &Driver{factory: factory, config: config, now: time.Unix(0, 0), deadlines: map[string]time.Time{}}
+	driver := &Driver{factory: factory, config: config, now: time.Unix(0, 0), deadlines: map[timerID]time.Time{}}
 	traits, err := driver.startInstance()
+	driver.isKeyed = traits.IsKeyed
 	if traits.HasStart {
-		driver.deadlines[task.StartTimer] = driver.now
+		driver.deadlines[timerID{name: task.StartTimer}] = driver.now
 	}
 	return driver, err
 }
@@ -58,15 +64,15 @@ func (d *Driver) Process(message task.Message) ([]Output, error) {
 func (d *Driver) AdvanceTime(duration time.Duration) (outputs []Output, err error) {
 	end := d.now.Add(duration)
 	for len(d.deadlines) > 0 && err == nil {
-		name := slices.MinFunc(slices.Collect(maps.Keys(d.deadlines)), func(a, b string) int {
-			return cmp.Or(d.deadlines[a].Compare(d.deadlines[b]), cmp.Compare(a, b))
+		id := slices.MinFunc(slices.Collect(maps.Keys(d.deadlines)), func(a, b timerID) int {
+			return cmp.Or(d.deadlines[a].Compare(d.deadlines[b]), cmp.Compare(a.key, b.key), cmp.Compare(a.name, b.name))
 		})
-		if d.deadlines[name].After(end) {
+		if d.deadlines[id].After(end) {
 			break
 		}
-		d.now = d.deadlines[name]
-		delete(d.deadlines, name)
-		outputs, err = d.runStep(task.Message{Timer: name}, outputs)
+		d.now = d.deadlines[id]
+		delete(d.deadlines, id)
+		outputs, err = d.runStep(task.Message{Key: id.key, Timer: id.name}, outputs)
 	}
 	d.now = end
 	return outputs, err
@@ -104,14 +110,19 @@ func (d *Driver) replayLog() error {
 // runStep appends the outputs of one step to outputs.
 func (d *Driver) runStep(message task.Message, outputs []Output) ([]Output, error) {
 	d.stepCount++
-	step := executor.Step{Message: message, Time: d.now, Seed: d.stepCount, Epoch: 1}
+	step := executor.Step{Message: message, Time: d.now, Seed: d.stepCount, Epoch: 1, Entries: &d.entries}
 	err := d.backend.Process([]executor.Step{step}, func(result executor.Result) error {
 		step.IsReplay, step.Records = true, result.Records
 		d.loggedSteps = append(d.loggedSteps, step)
 		outputs = append(outputs, result.Outputs...)
+		d.entries.ApplyWrites(message.Key, result.Writes...)
 		for _, timer := range result.Timers {
-			if d.deadlines[timer.Name] = d.now.Add(timer.Delay); timer.IsCanceled {
-				delete(d.deadlines, timer.Name)
+			id := timerID{name: timer.Name}
+			if d.isKeyed {
+				id.key = message.Key
+			}
+			if d.deadlines[id] = d.now.Add(timer.Delay); timer.IsCanceled {
+				delete(d.deadlines, id)
 			}
 		}
 		return nil

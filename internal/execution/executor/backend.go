@@ -73,8 +73,18 @@ func (c resultChecker) checkResult(result Result) error {
 			return fmt.Errorf("timer name %.80q is empty, reserved or longer than %d bytes", timer.Name, task.MaxKeyBytes)
 		}
 	}
-	if count := len(result.Outputs) + len(result.Records) + len(result.Timers); count > task.MaxStepEffects {
-		return errcode.New(errcode.TooLarge, "step with %d outputs, recorded values and timer changes exceeds the limit of %d", count, task.MaxStepEffects)
+	for index, write := range result.Writes {
+		switch {
+		case len(write.Name) > task.MaxKeyBytes:
+			return newSizeError("entry name", len(write.Name), task.MaxKeyBytes)
+		case len(write.Value) > task.MaxEntryBytes:
+			return newSizeError("entry value", len(write.Value), task.MaxEntryBytes)
+		case index > 0 && write.Name <= result.Writes[index-1].Name:
+			return fmt.Errorf("the write of entry %.80q is repeated or not sorted by name", write.Name)
+		}
+	}
+	if count := len(result.Outputs) + len(result.Records) + len(result.Timers) + len(result.Writes); count > task.MaxStepEffects {
+		return errcode.New(errcode.TooLarge, "step with %d outputs, recorded values, entry writes and timer changes exceeds the limit of %d", count, task.MaxStepEffects)
 	}
 	if size := measureResult(result); size > task.MaxStepBytes {
 		return newSizeError("step", size, task.MaxStepBytes)
@@ -91,6 +101,9 @@ func measureResult(result Result) (size int64) {
 	}
 	for _, timer := range result.Timers {
 		size += int64(len(timer.Name))
+	}
+	for _, write := range result.Writes {
+		size += int64(len(write.Name) + len(write.Value))
 	}
 	return size
 }

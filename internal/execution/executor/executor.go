@@ -28,6 +28,8 @@ type Launcher interface {
 type Traits struct {
 	// IsStateless means that the task needs neither snapshots nor replay.
 	IsStateless bool
+	// IsKeyed means that the runtime stores the task's state. The instance itself is then stateless.
+	IsKeyed bool
 	// HasStart means that the task's first step must be the expiry of task.StartTimer.
 	HasStart bool
 	// Runtime names what can make the same code behave differently on another node, such as the word size. It may be empty.
@@ -59,13 +61,19 @@ type Step struct {
 	Records []Record
 	// Logged holds, in replay, the Evidence of the step's logged Result.
 	Logged Evidence
+	// Store is the state of a keyed task before the batch. An Instance derives Entries from it.
+	Store EntryStore
+	// Entries is, for a Backend, the state of a keyed task after all the steps that it has reported.
+	Entries EntryReader
 }
 
 // Result is the effect of one step. That of a replayed step has only Evidence and the keys of Outputs.
 type Result struct {
-	Outputs  []Output
-	Timers   []TimerChange
-	Records  []Record
+	Outputs []Output
+	Timers  []TimerChange
+	Records []Record
+	// Writes is sorted by name, without duplicates.
+	Writes   []EntryWrite
 	Evidence Evidence
 }
 

@@ -50,6 +50,9 @@ func (b *inProcessBackend) Start() (traits Traits, err error) {
 	}
 	b.task = created
 	_, traits.IsStateless = created.(task.Func)
+	if _, traits.IsKeyed = created.(task.KeyedFunc); traits.IsKeyed {
+		traits.IsStateless = true
+	}
 	_, traits.HasStart = created.(task.Starter)
 	if _, isVerified := created.(task.Checksummer); isVerified {
 		traits.Runtime = "Go on " + runtime.GOARCH
@@ -80,6 +83,12 @@ func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err
 }
 
 func (b *inProcessBackend) callHandler(ctx *stepContext) error {
+	if process, isKeyed := b.task.(task.KeyedFunc); isKeyed {
+		entries := newStepEntries(ctx)
+		err := process(ctx, entries, ctx.step.Message)
+		ctx.result.Writes = entries.listWrites()
+		return err
+	}
 	if ctx.step.Message.Timer != task.StartTimer {
 		return b.task.Process(ctx, ctx.step.Message)
 	}

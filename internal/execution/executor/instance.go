@@ -17,6 +17,8 @@ type dispatcher interface {
 	runInOrder(call func())
 	// runOnLoop queues callback on the event loop.
 	runOnLoop(callback func())
+	// runWithLoopCaller lets call, within runInOrder, wait for the event loop until closed is closed.
+	runWithLoopCaller(closed <-chan struct{}, call func(loopCaller))
 	// startWatchdog calls expire when the handler timeout passes without a restart or stop.
 	startWatchdog(expire func(error)) (restart, stop func())
 	// getTime measures the duration of calls.
@@ -29,11 +31,12 @@ type instance struct {
 	backend    Backend
 	checker    resultChecker
 	isClosed   atomic.Bool
+	closed     chan struct{}
 }
 
 func startInstance(dispatcher dispatcher, backend Backend, checker resultChecker, ready func(Traits, error)) *instance {
 	backend = &evidenceBackend{Backend: backend, now: dispatcher.getTime}
-	started := &instance{dispatcher: dispatcher, backend: backend, checker: checker}
+	started := &instance{dispatcher: dispatcher, backend: backend, checker: checker, closed: make(chan struct{})}
 	started.enqueueCall(func() {
 		traits, err := backend.Start()
 		started.postCallback(func() { ready(traits, err) })
@@ -82,36 +85,55 @@ func (i *instance) enqueueWithTimeout(call func() ([]byte, error), done func([]b
 
 func (i *instance) Process(steps []Step, done func([]Result, error)) {
 	i.enqueueCall(func() {
-		collector := &resultCollector{results: make([]Result, 0, len(steps))}
-		finish := func(err error) bool {
-			results, isFirst := collector.takeResults()
-			if isFirst {
-				i.postCallback(func() { done(results, err) })
-			}
-			return isFirst
+		if len(steps) == 0 || steps[0].Store == nil {
+			i.processBatch(steps, nil, done)
+		} else {
+			i.dispatcher.runWithLoopCaller(i.closed, func(callOnLoop loopCaller) { i.processBatch(steps, callOnLoop, done) })
 		}
-		restartWatchdog, stopWatchdog := i.dispatcher.startWatchdog(func(err error) {
-			if finish(err) {
-				i.backend.Interrupt()
-			}
-		})
-		defer stopWatchdog()
-		var batchBytes int64
-		finish(i.backend.Process(steps, func(result Result) error {
-			restartWatchdog()
-			if steps[0].IsReplay && result.Evidence.EffectsChecksum != 0 {
-				result = summarizeResult(result)
-			} else if err := i.checker.checkResult(result); err != nil {
-				return err
-			} else if batchBytes += measureResult(result); batchBytes > task.MaxStepBytes {
-				return ErrBatchTooLarge
-			}
-			if i.isClosed.Load() || !collector.addResult(result) {
-				return errAbandoned
-			}
-			return nil
-		}))
 	})
+}
+
+// processBatch blocks. callOnLoop is nil unless the task is keyed.
+func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([]Result, error)) {
+	collector := &resultCollector{results: make([]Result, 0, len(steps))}
+	finish := func(err error) bool {
+		results, isFirst := collector.takeResults()
+		if isFirst {
+			i.postCallback(func() { done(results, err) })
+		}
+		return isFirst
+	}
+	restartWatchdog, stopWatchdog := i.dispatcher.startWatchdog(func(err error) {
+		if finish(err) {
+			i.backend.Interrupt()
+		}
+	})
+	defer stopWatchdog()
+	var entries EntryOverlay
+	if callOnLoop != nil {
+		entries.base = &storeReader{store: steps[0].Store, callOnLoop: callOnLoop, restartWatchdog: restartWatchdog, stopWatchdog: stopWatchdog}
+		for index := range steps {
+			steps[index].Entries = &entries
+		}
+	}
+	var batchBytes int64
+	reportedCount := 0
+	finish(i.backend.Process(steps, func(result Result) error {
+		restartWatchdog()
+		if steps[0].IsReplay && result.Evidence.EffectsChecksum != 0 {
+			result = summarizeResult(result)
+		} else if err := i.checker.checkResult(result); err != nil {
+			return err
+		} else if batchBytes += measureResult(result); batchBytes > task.MaxStepBytes {
+			return ErrBatchTooLarge
+		}
+		if i.isClosed.Load() || !collector.addResult(result) {
+			return errAbandoned
+		}
+		entries.ApplyWrites(steps[reportedCount].Message.Key, result.Writes...)
+		reportedCount++
+		return nil
+	}))
 }
 
 // summarizeResult frees the payloads of a replayed step. No limit applies to it, because it has already committed.
@@ -124,6 +146,7 @@ func summarizeResult(result Result) Result {
 
 func (i *instance) Close() {
 	if !i.isClosed.Swap(true) {
+		close(i.closed)
 		i.backend.Interrupt()
 		i.dispatcher.runInOrder(i.backend.Close)
 	}

@@ -103,6 +103,9 @@ func (p *processor) startBatch(limit batchLimit) {
 	wallTime := time.Unix(0, task.env.Clock.WallTime().UnixNano()).UTC() // As a replay will see it.
 	for index, pending := range batch {
 		steps[index] = executor.Step{Message: pending.message, Time: wallTime, Seed: task.env.Random.Uint64(), Epoch: task.epoch}
+		if p.instance.traits.IsKeyed {
+			steps[index].Store = task.keyed
+		}
 	}
 	p.isBusy = true
 	startTime := task.env.Clock.Now()
@@ -115,6 +118,7 @@ func (p *processor) startBatch(limit batchLimit) {
 		task.scheduleAdvance()
 		for index, result := range results {
 			p.encoder.encodeResult(batch[index].step, steps[index], result)
+			batch[index].writes = encodeKeyedWrites(steps[index].Message.Key, result.Writes)
 		}
 		if needsSnapshot && err == nil {
 			p.takeSnapshot(func(snapshot []byte) {
@@ -141,10 +145,11 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 	inputBytes, loggedBytes := 0, 0
 	for _, pending := range batch {
 		inputBytes += getMessageSize(pending.message)
-		record := p.task.writer.Append(p.task.timerClock.addElapsedTime(&steplogpb.Record{Step: pending.step}))
+		record, byteCount := p.task.keyed.appendRecord(p.task.timerClock.addElapsedTime(&steplogpb.Record{Step: pending.step}), pending.writes)
 		p.inputs.markLogged(record)
-		loggedBytes += record.EncodedBytes
+		loggedBytes += byteCount
 	}
+	p.task.compactor.stepBytes += int64(loggedBytes)
 
 	p.task.log.AddLoad(int64(loggedBytes) + p.task.checkpointer.computeAmortizedBytes(max(inputBytes, loggedBytes)))
 	if p.instance.traits.IsStateless {

@@ -173,9 +173,13 @@ func (r *replayer) mayDiverge(step *steplogpb.Step) bool {
 
 // reportStatelessCode halts the task, because the next checkpoint of a stateless instance would discard its state.
 func (r *replayer) reportStatelessCode() {
+	kind := "stateless"
+	if r.instance.traits.IsKeyed {
+		kind = "keyed"
+	}
 	r.task.supervisor.haltTask(StateFailed, fmt.Sprintf(
-		"the code of revision %d is stateless, but the task has state from earlier code; the state is kept: "+
-			"update the pipeline with stateful code to resume, or submit a new pipeline to run without it", r.instance.revision))
+		"the code of revision %d is %s, but the task has state from earlier code; the state is kept: "+
+			"update the pipeline with stateful code to resume, or submit a new pipeline to run without it", r.instance.revision, kind))
 }
 
 func (r *replayer) reportDivergence(record steplog.Record, difference string) {

@@ -11,6 +11,8 @@ type pendingStep struct {
 	message task.Message
 	// step has only the identity of the input.
 	step *steplogpb.Step
+	// writes holds the changes of keyed state, once the step has run.
+	writes []*steplogpb.KeyedWrite
 	// attemptCount is the number of failed attempts so far.
 	attemptCount uint32
 }

@@ -22,6 +22,7 @@ type preparation struct {
 	wasStandby bool
 	instance   *instance
 	inbox      *proxy.Inbox
+	keyed      *directoryLoader
 }
 
 // standby prepares the takeover of one task. It never restores or runs the task's code, so a false suspicion repeats
@@ -45,7 +46,7 @@ type standby struct {
 func newStandby(shared *dependencies, id ident.TaskID) *standby {
 	return &standby{
 		dependencies: shared,
-		preparation:  preparation{wasStandby: true},
+		preparation:  preparation{wasStandby: true, keyed: &directoryLoader{}},
 		id:           id,
 		replica:      steplog.LocalReplica{Replicas: shared.logs, Task: id},
 		cancelLoad:   func() {},
@@ -139,7 +140,7 @@ func (s *standby) followCheckpoints(mayStart bool) (needsStart bool) {
 func (s *standby) isReady() bool {
 	first, _ := s.logs.LocalCommitted(s.id)
 	hasLog := s.logs.IsReplicaCurrent(s.id) && first <= max(1, s.replica.FindCheckpointIndex())
-	if !hasLog || s.instance != nil && !s.instance.isReady {
+	if !hasLog || !s.keyed.followLog(s.env.Clock, s.replica) || s.instance != nil && !s.instance.isReady {
 		return false
 	}
 	needsCache := s.followCheckpoints(false)

@@ -83,6 +83,7 @@ func (s *standbySet) reconcileStandby(id ident.TaskID) {
 	case existing != nil && !isStandby:
 		existing.closeInbox()
 		existing.closeInstance()
+		existing.keyed.stopLoading()
 		existing.hasEnded = true
 		delete(s.standbys, id)
 	}
@@ -113,6 +114,7 @@ func (s *standbySet) checkOwner(existing *standby) {
 func (s *standbySet) handleTick() {
 	s.tickCount++
 	for _, existing := range s.listStandbys() {
+		existing.keyed.followLog(s.env.Clock, existing.replica)
 		if needsStart := existing.followCheckpoints(false); needsStart {
 			s.downlink.queueCacheFill(existing)
 		}

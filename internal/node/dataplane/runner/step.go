@@ -33,7 +33,8 @@ func newPublishedMessage(id ident.TaskID, published *steplogpb.Published) task.M
 }
 
 func newTimerMessage(id ident.TaskID, timer *steplogpb.Timer) task.Message {
-	return task.Message{ID: fmt.Sprintf("%s/timer/%s/%d", id, timer.Name, timer.Index), Timer: timer.Name}
+	key, name := decodeTimerName(timer.Name)
+	return task.Message{ID: fmt.Sprintf("%s/timer/%s/%d", id, timer.Name, timer.Index), Key: key, Timer: name}
 }
 
 func getMessageSize(message task.Message) int {
@@ -80,6 +81,9 @@ func (e stepEncoder) encodeResult(step *steplogpb.Step, call executor.Step, resu
 		step.Outputs = append(step.Outputs, &steplogpb.Output{Key: []byte(output.Key), Payload: output.Payload, Routes: e.listRoutes(output)})
 	}
 	for _, change := range result.Timers {
+		if e.instance.traits.IsKeyed {
+			change.Name = encodeTimerName(call.Message.Key, change.Name)
+		}
 		encoded := &steplogpb.TimerChange{Name: change.Name, DelayNanoseconds: int64(change.Delay), IsCanceled: change.IsCanceled}
 		step.TimerChanges = append(step.TimerChanges, encoded)
 	}

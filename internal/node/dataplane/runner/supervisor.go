@@ -132,12 +132,17 @@ func (s *supervisor) advanceInstance() {
 	case !s.instance.isReady:
 	case s.processor != nil:
 		s.processor.advanceProcessing()
+	case s.instance.traits.IsKeyed && task.control.State().ProtocolVersion() < keyedProtocolVersion:
+		s.handleInstanceError("start the task", errKeyedProtocolVersion)
+	case !s.instance.traits.IsKeyed && task.keyed != nil && task.keyed.CountLiveBytes() > 0:
+		s.haltTask(StateFailed, fmt.Sprintf("the code of revision %d is not keyed, but the task has keyed state; the state is kept: "+
+			"update the pipeline with keyed code to resume, or submit a new pipeline to run without it", s.instance.revision))
 	case s.replayer.advanceReplay():
 		s.processor = newProcessor(task, s.instance, s.replayer.backlog)
 		s.replayer, s.state, s.reason = nil, "", ""
 		s.processor.advanceProcessing()
 	}
-	if s.processor != nil && s.instance.traits.IsStateless {
+	if s.processor != nil && s.instance.traits.IsStateless && !s.instance.traits.IsKeyed {
 		s.statelessRevision = s.instance.revision
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/keyedstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy"
 	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
@@ -23,8 +24,10 @@ type ownedTask struct {
 	minRevision uint64
 
 	log *replog.Log
-	// writer, checkpointer and timerClock are nil until the adopted log has been read.
+	// writer, keyed, compactor, checkpointer and timerClock are nil until the adopted log has been read.
 	writer       *steplog.Writer
+	keyed        *keyedStore
+	compactor    *compactor
 	checkpointer *checkpointer
 	timerClock   *timerClock
 	inbox        *proxy.Inbox
@@ -35,6 +38,8 @@ type ownedTask struct {
 
 	// localHistory is the history of the entries that this node knew to be committed before the adoption.
 	localHistory *steplog.History
+	// directory is loaded before the writer exists, starting from what a standby has loaded.
+	directory    *keyedstate.Directory
 	cancelLoad   func()
 	advanceAlarm *platform.Alarm
 
@@ -49,6 +54,7 @@ func startTask(shared *dependencies, record *controlstate.Task, pipeline *contro
 	t := &ownedTask{dependencies: shared, id: record.ID, epoch: record.Epoch, pipeline: pipeline, inbox: prepared.inbox}
 	t.logEvent("task acquired", "pipeline", pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
 	t.minRevision = record.MinRevision
+	t.directory = prepared.keyed.stopLoading()
 	t.acquisitionTime = t.env.Clock.Now()
 	t.advanceAlarm = platform.NewAlarm(t.env.Clock, t.advanceTask)
 	t.log = t.logs.Open(record, t)
@@ -107,7 +113,7 @@ func (t *ownedTask) loadLocalHistory(wasStandby bool) {
 // OnAdopted reads the rest of the log.
 func (t *ownedTask) OnAdopted(lastIndex uint64) {
 	t.cancelLoad()
-	t.cancelLoad = steplog.LoadHistory(t.env.Clock, t.log, lastIndex, t.localHistory, t.finishRecovery)
+	t.cancelLoad = steplog.LoadHistory(t.env.Clock, t.log, lastIndex, t.localHistory, t.loadKeyedState)
 	if t.localHistory == nil && t.inbox.HasUpstream() {
 		// The history may have to come from other nodes. The inputs for its replay travel meanwhile.
 		steplog.LoadCheckpointInputs(t.log, lastIndex, func(inputs steplog.InputPositions) {
@@ -119,6 +125,16 @@ func (t *ownedTask) OnAdopted(lastIndex uint64) {
 	t.localHistory = nil
 }
 
+func (t *ownedTask) loadKeyedState(history *steplog.History, err error) {
+	if err != nil || history.State.KeyedStartIndex() == 0 {
+		t.finishRecovery(history, err)
+		return
+	}
+	t.cancelLoad = t.directory.Load(t.env.Clock, t.log, history.State.KeyedStartIndex(), history.LastIndex, func(err error) {
+		t.finishRecovery(history, err)
+	})
+}
+
 func (t *ownedTask) finishRecovery(history *steplog.History, err error) {
 	t.cancelLoad = func() {} // Frees the loader and its history.
 	if err != nil {
@@ -126,6 +142,8 @@ func (t *ownedTask) finishRecovery(history *steplog.History, err error) {
 		return
 	}
 	t.writer = steplog.NewWriter(t.log, t.epoch, history, t.deliverRecord)
+	t.keyed = &keyedStore{Directory: t.directory, log: t.log, writer: t.writer, onDataLoss: t.reportDataLoss}
+	t.compactor = &compactor{task: t}
 	t.checkpointer = newCheckpointer(t, history.CheckpointBytes)
 	t.timerClock = newTimerClock(t)
 	t.outbox.Open(history.State)
@@ -139,8 +157,8 @@ func (t *ownedTask) finishRecovery(history *steplog.History, err error) {
 
 // releaseAfterCommit lets this log and the upstream logs be trimmed once the last checkpoint has committed.
 func (t *ownedTask) releaseAfterCommit(checkpointIndex uint64, inputs steplog.InputPositions) {
+	t.compactor.followCheckpoint(checkpointIndex)
 	t.writer.AfterCommit(func() {
-		t.outbox.SetCheckpointIndex(checkpointIndex)
 		t.inbox.SetCheckpointInterval(getIntervalBytes(t.checkpointer.checkpointBytes))
 		t.inbox.Release(inputs, true)
 	})
@@ -191,6 +209,9 @@ func (t *ownedTask) scheduleAdvance() {
 
 // advanceTask starts whatever work is possible now.
 func (t *ownedTask) advanceTask() {
+	if t.compactor != nil {
+		t.compactor.advanceCompaction() // It precedes the steps, which would take the whole send window.
+	}
 	t.supervisor.advanceInstance()
 	if t.recoveryTime == 0 && t.isLogOpen && t.supervisor.processor != nil {
 		t.recoveryTime = max(time.Millisecond, t.env.Clock.Now()-t.acquisitionTime)

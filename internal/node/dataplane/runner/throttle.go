@@ -107,7 +107,7 @@ func (t *throttle) blockTask(wasBlocked bool) {
 // computeWorkingSet returns what the log must retain so that neither this task nor its consumers checkpoint early. The
 // outputs of a consumer's interval share the log with checkpoints and with the outputs in flight.
 func (t *throttle) computeWorkingSet() int64 {
-	checkpointBytes := t.task.checkpointer.checkpointBytes
+	checkpointBytes := t.task.checkpointer.checkpointBytes + t.task.keyed.CountLiveBytes()
 	return max(checkpointBytes*3/2+getIntervalBytes(checkpointBytes), 2*max(minIntervalBytes, t.task.outbox.GetConsumerIntervalBytes()))
 }
 

@@ -15,7 +15,7 @@ func (p *processor) appendWhenAdmitted(batch []*pendingStep, snapshotBytes int, 
 	p.unlogged = &unloggedBatch{stepBytes: int64(snapshotBytes), appendSteps: appendSteps}
 	for index, pending := range batch {
 		p.unlogged.inputBytes += int64(getMessageSize(pending.message))
-		p.unlogged.stepBytes += int64(pending.step.SizeVT())
+		p.unlogged.stepBytes += int64(pending.step.SizeVT()) + measureKeyedWrites(pending.writes)
 		if index == 0 {
 			p.unlogged.firstStepBytes = p.unlogged.stepBytes
 		}

@@ -75,6 +75,7 @@ func (r LocalReplica) hasFragment(index, epoch uint64, ordinal uint32) bool {
 type CheckpointSummary struct {
 	SnapshotBytes uint64
 	Inputs        InputPositions
+	HasKeyedState bool
 }
 
 // FindCheckpointIndex returns the last checkpoint that this node knows to be committed, or 0.
@@ -103,7 +104,8 @@ func (r LocalReplica) ReadCheckpoint(index uint64) (CheckpointSummary, bool) {
 func summarizeCheckpoint(record Record) CheckpointSummary {
 	state := decodeState(record.Checkpoint.State)
 	state.apply(record)
-	return CheckpointSummary{SnapshotBytes: record.Checkpoint.SnapshotBytes, Inputs: state.inputs}
+	hasKeyedState := state.keyedStartIndex != 0 && !record.Checkpoint.HasSnapshot
+	return CheckpointSummary{SnapshotBytes: record.Checkpoint.SnapshotBytes, Inputs: state.inputs, HasKeyedState: hasKeyedState}
 }
 
 // IsCheckpointCurrent reports whether this copy's committed entries reach into epoch, and the entries that follow

@@ -31,6 +31,7 @@ type State struct {
 
 	hasStarted              bool
 	inputCount, outputCount uint64
+	keyedStartIndex         uint64
 }
 
 type cursorKey struct {
@@ -100,7 +101,13 @@ func (s *State) InputCount() uint64 { return s.inputCount }
 // OutputCount returns the number of messages that the task has emitted.
 func (s *State) OutputCount() uint64 { return s.outputCount }
 
+// KeyedStartIndex returns the log index from which the records define the task's keyed state, or 0 if it never had any.
+func (s *State) KeyedStartIndex() uint64 { return s.keyedStartIndex }
+
 func (s *State) apply(record Record) {
+	if s.keyedStartIndex = max(s.keyedStartIndex, record.KeyedStartIndex); s.keyedStartIndex == 0 && len(record.KeyedWrites) > 0 {
+		s.keyedStartIndex = record.Index
+	}
 	s.timers.advanceClock(record.ElapsedNanoseconds)
 	switch {
 	case record.Step != nil:

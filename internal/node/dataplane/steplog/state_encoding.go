@@ -21,6 +21,7 @@ func (s *State) encode() *steplogpb.State {
 		HasStarted:         s.hasStarted,
 		InputCount:         s.inputCount,
 		OutputCount:        s.outputCount,
+		KeyedStartIndex:    s.keyedStartIndex,
 	}
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
 		encoded.Inputs = append(encoded.Inputs, &steplogpb.Input{Task: uint64(upstream), Position: s.inputs[upstream].Encode()})
@@ -50,6 +51,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		hasStarted:         encoded.GetHasStarted(),
 		inputCount:         encoded.GetInputCount(),
 		outputCount:        encoded.GetOutputCount(),
+		keyedStartIndex:    encoded.GetKeyedStartIndex(),
 	}
 	for _, input := range encoded.GetInputs() {
 		state.inputs[ident.TaskID(input.Task)] = DecodePosition(input.Position)

@@ -189,8 +189,14 @@ type Record struct {
 	// Any record may also advance the timers that were pending before it, by a time that its writer has measured on its
 	// monotonic clock.
 	ElapsedNanoseconds int64 `protobuf:"varint,10,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Changes of distinct entries of keyed state: those of the step, or the copies that compaction has made.
+	KeyedWrites []*KeyedWrite `protobuf:"bytes,30,rep,name=keyed_writes,json=keyedWrites,proto3" json:"keyed_writes,omitempty"`
+	// The record has only keyed_writes. They take effect with the next record that is not staged, if it has the same epoch.
+	IsStaged bool `protobuf:"varint,31,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"`
+	// If not 0, the new State.keyed_start_index.
+	KeyedStartIndex uint64 `protobuf:"varint,32,opt,name=keyed_start_index,json=keyedStartIndex,proto3" json:"keyed_start_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -272,6 +278,96 @@ func (x *Record) GetElapsedNanoseconds() int64 {
 	return 0
 }
 
+func (x *Record) GetKeyedWrites() []*KeyedWrite {
+	if x != nil {
+		return x.KeyedWrites
+	}
+	return nil
+}
+
+func (x *Record) GetIsStaged() bool {
+	if x != nil {
+		return x.IsStaged
+	}
+	return false
+}
+
+func (x *Record) GetKeyedStartIndex() uint64 {
+	if x != nil {
+		return x.KeyedStartIndex
+	}
+	return 0
+}
+
+// KeyedWrite sets or deletes an entry of keyed state.
+type KeyedWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	IsDeleted     bool                   `protobuf:"varint,4,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyedWrite) Reset() {
+	*x = KeyedWrite{}
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyedWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyedWrite) ProtoMessage() {}
+
+func (x *KeyedWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyedWrite.ProtoReflect.Descriptor instead.
+func (*KeyedWrite) Descriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeyedWrite) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *KeyedWrite) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *KeyedWrite) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *KeyedWrite) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
 // Position names a message of an edge, and the record that holds it by its first entry.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -284,7 +380,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +392,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +405,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{3}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Position) GetSequence() uint64 {
@@ -364,7 +460,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +472,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +485,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{4}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Step) GetInput() isStep_Input {
@@ -543,7 +639,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +651,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +664,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{5}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Input) GetTask() uint64 {
@@ -599,7 +695,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +707,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +720,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{6}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Producer) GetName() string {
@@ -669,7 +765,7 @@ type Published struct {
 
 func (x *Published) Reset() {
 	*x = Published{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +777,7 @@ func (x *Published) String() string {
 func (*Published) ProtoMessage() {}
 
 func (x *Published) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +790,7 @@ func (x *Published) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Published.ProtoReflect.Descriptor instead.
 func (*Published) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{7}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Published) GetProducer() *Producer {
@@ -736,7 +832,7 @@ type RecordedValue struct {
 
 func (x *RecordedValue) Reset() {
 	*x = RecordedValue{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +844,7 @@ func (x *RecordedValue) String() string {
 func (*RecordedValue) ProtoMessage() {}
 
 func (x *RecordedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +857,7 @@ func (x *RecordedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedValue.ProtoReflect.Descriptor instead.
 func (*RecordedValue) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordedValue) GetValue() []byte {
@@ -790,7 +886,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +898,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +911,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{9}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Output) GetKey() []byte {
@@ -850,7 +946,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +958,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +971,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Route) GetEdge() uint32 {
@@ -904,7 +1000,7 @@ type TimerChange struct {
 
 func (x *TimerChange) Reset() {
 	*x = TimerChange{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1012,7 @@ func (x *TimerChange) String() string {
 func (*TimerChange) ProtoMessage() {}
 
 func (x *TimerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1025,7 @@ func (x *TimerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerChange.ProtoReflect.Descriptor instead.
 func (*TimerChange) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TimerChange) GetName() string {
@@ -970,7 +1066,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1078,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1091,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Timer) GetName() string {
@@ -1046,7 +1142,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1154,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1167,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cursor) GetEdge() uint32 {
@@ -1115,7 +1211,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1223,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1236,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Failure) GetMessageId() string {
@@ -1188,7 +1284,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1296,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1309,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checkpoint) GetState() *State {
@@ -1262,7 +1358,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1370,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1383,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotChunk) GetCheckpointIndex() uint64 {
@@ -1315,7 +1411,7 @@ type EdgePosition struct {
 
 func (x *EdgePosition) Reset() {
 	*x = EdgePosition{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1423,7 @@ func (x *EdgePosition) String() string {
 func (*EdgePosition) ProtoMessage() {}
 
 func (x *EdgePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1436,7 @@ func (x *EdgePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgePosition.ProtoReflect.Descriptor instead.
 func (*EdgePosition) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EdgePosition) GetEdge() uint32 {
@@ -1369,7 +1465,7 @@ type DeadLetter struct {
 
 func (x *DeadLetter) Reset() {
 	*x = DeadLetter{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1477,7 @@ func (x *DeadLetter) String() string {
 func (*DeadLetter) ProtoMessage() {}
 
 func (x *DeadLetter) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1490,7 @@ func (x *DeadLetter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadLetter.ProtoReflect.Descriptor instead.
 func (*DeadLetter) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeadLetter) GetPosition() *Position {
@@ -1433,13 +1529,15 @@ type State struct {
 	OutputCount        uint64                 `protobuf:"varint,10,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
 	ForgottenProducers []string               `protobuf:"bytes,11,rep,name=forgotten_producers,json=forgottenProducers,proto3" json:"forgotten_producers,omitempty"`
 	DeadLetters        []*DeadLetter          `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
+	KeyedStartIndex uint64 `protobuf:"varint,30,opt,name=keyed_start_index,json=keyedStartIndex,proto3" json:"keyed_start_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1549,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1562,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *State) GetInputs() []*Input {
@@ -1551,6 +1649,13 @@ func (x *State) GetDeadLetters() []*DeadLetter {
 	return nil
 }
 
+func (x *State) GetKeyedStartIndex() uint64 {
+	if x != nil {
+		return x.KeyedStartIndex
+	}
+	return 0
+}
+
 var File_furrow_steplog_v1_steplog_proto protoreflect.FileDescriptor
 
 const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
@@ -1564,7 +1669,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x86\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x91\x04\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -1575,7 +1680,17 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x1a.furrow.steplog.v1.FailureR\afailure\x12-\n" +
 	"\x12forgotten_producer\x18\x06 \x01(\tR\x11forgottenProducer\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\n" +
-	" \x01(\x03R\x12elapsedNanoseconds\"R\n" +
+	" \x01(\x03R\x12elapsedNanoseconds\x12@\n" +
+	"\fkeyed_writes\x18\x1e \x03(\v2\x1d.furrow.steplog.v1.KeyedWriteR\vkeyedWrites\x12\x1b\n" +
+	"\tis_staged\x18\x1f \x01(\bR\bisStaged\x12*\n" +
+	"\x11keyed_start_index\x18  \x01(\x04R\x0fkeyedStartIndex\"g\n" +
+	"\n" +
+	"KeyedWrite\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x04 \x01(\bR\tisDeleted\"R\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -1662,7 +1777,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xeb\x04\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\x97\x05\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -1678,7 +1793,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\foutput_count\x18\n" +
 	" \x01(\x04R\voutputCount\x12/\n" +
 	"\x13forgotten_producers\x18\v \x03(\tR\x12forgottenProducers\x12@\n" +
-	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLettersBAZ?furrow.example/furrow/internal/node/dataplane/steplog/steplogpbb\x06proto3"
+	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12*\n" +
+	"\x11keyed_start_index\x18\x1e \x01(\x04R\x0fkeyedStartIndexBAZ?furrow.example/furrow/internal/node/dataplane/steplog/steplogpbb\x06proto3"
 
 var (
 	file_furrow_steplog_v1_steplog_proto_rawDescOnce sync.Once
@@ -1692,63 +1808,65 @@ func file_furrow_steplog_v1_steplog_proto_rawDescGZIP() []byte {
 	return file_furrow_steplog_v1_steplog_proto_rawDescData
 }
 
-var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(*Entry)(nil),         // 0: furrow.steplog.v1.Entry
 	(*Fragment)(nil),      // 1: furrow.steplog.v1.Fragment
 	(*Record)(nil),        // 2: furrow.steplog.v1.Record
-	(*Position)(nil),      // 3: furrow.steplog.v1.Position
-	(*Step)(nil),          // 4: furrow.steplog.v1.Step
-	(*Input)(nil),         // 5: furrow.steplog.v1.Input
-	(*Producer)(nil),      // 6: furrow.steplog.v1.Producer
-	(*Published)(nil),     // 7: furrow.steplog.v1.Published
-	(*RecordedValue)(nil), // 8: furrow.steplog.v1.RecordedValue
-	(*Output)(nil),        // 9: furrow.steplog.v1.Output
-	(*Route)(nil),         // 10: furrow.steplog.v1.Route
-	(*TimerChange)(nil),   // 11: furrow.steplog.v1.TimerChange
-	(*Timer)(nil),         // 12: furrow.steplog.v1.Timer
-	(*Cursor)(nil),        // 13: furrow.steplog.v1.Cursor
-	(*Failure)(nil),       // 14: furrow.steplog.v1.Failure
-	(*Checkpoint)(nil),    // 15: furrow.steplog.v1.Checkpoint
-	(*SnapshotChunk)(nil), // 16: furrow.steplog.v1.SnapshotChunk
-	(*EdgePosition)(nil),  // 17: furrow.steplog.v1.EdgePosition
-	(*DeadLetter)(nil),    // 18: furrow.steplog.v1.DeadLetter
-	(*State)(nil),         // 19: furrow.steplog.v1.State
+	(*KeyedWrite)(nil),    // 3: furrow.steplog.v1.KeyedWrite
+	(*Position)(nil),      // 4: furrow.steplog.v1.Position
+	(*Step)(nil),          // 5: furrow.steplog.v1.Step
+	(*Input)(nil),         // 6: furrow.steplog.v1.Input
+	(*Producer)(nil),      // 7: furrow.steplog.v1.Producer
+	(*Published)(nil),     // 8: furrow.steplog.v1.Published
+	(*RecordedValue)(nil), // 9: furrow.steplog.v1.RecordedValue
+	(*Output)(nil),        // 10: furrow.steplog.v1.Output
+	(*Route)(nil),         // 11: furrow.steplog.v1.Route
+	(*TimerChange)(nil),   // 12: furrow.steplog.v1.TimerChange
+	(*Timer)(nil),         // 13: furrow.steplog.v1.Timer
+	(*Cursor)(nil),        // 14: furrow.steplog.v1.Cursor
+	(*Failure)(nil),       // 15: furrow.steplog.v1.Failure
+	(*Checkpoint)(nil),    // 16: furrow.steplog.v1.Checkpoint
+	(*SnapshotChunk)(nil), // 17: furrow.steplog.v1.SnapshotChunk
+	(*EdgePosition)(nil),  // 18: furrow.steplog.v1.EdgePosition
+	(*DeadLetter)(nil),    // 19: furrow.steplog.v1.DeadLetter
+	(*State)(nil),         // 20: furrow.steplog.v1.State
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	2,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
 	1,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
-	4,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
-	15, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
-	16, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
-	13, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
-	14, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
-	5,  // 7: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
-	7,  // 8: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
-	12, // 9: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
-	8,  // 10: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
-	9,  // 11: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
-	11, // 12: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
-	3,  // 13: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
-	6,  // 14: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	10, // 15: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	3,  // 16: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	19, // 17: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	3,  // 18: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	3,  // 19: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	5,  // 20: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	17, // 21: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	6,  // 22: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	12, // 23: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	13, // 24: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	17, // 25: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	14, // 26: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	18, // 27: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	5,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
+	16, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
+	17, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
+	14, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
+	15, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
+	3,  // 7: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
+	6,  // 8: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
+	8,  // 9: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
+	13, // 10: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
+	9,  // 11: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
+	10, // 12: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
+	12, // 13: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
+	4,  // 14: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
+	7,  // 15: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	11, // 16: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	4,  // 17: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	20, // 18: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	4,  // 19: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	4,  // 20: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	6,  // 21: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	18, // 22: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	7,  // 23: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	13, // 24: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	14, // 25: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	18, // 26: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	15, // 27: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	19, // 28: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -1760,7 +1878,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 		(*Entry_Record)(nil),
 		(*Entry_Fragment)(nil),
 	}
-	file_furrow_steplog_v1_steplog_proto_msgTypes[4].OneofWrappers = []any{
+	file_furrow_steplog_v1_steplog_proto_msgTypes[5].OneofWrappers = []any{
 		(*Step_Upstream)(nil),
 		(*Step_Published)(nil),
 		(*Step_Timer)(nil),
@@ -1771,7 +1889,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_steplog_v1_steplog_proto_rawDesc), len(file_furrow_steplog_v1_steplog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

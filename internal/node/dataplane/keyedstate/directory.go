@@ -1,0 +1,89 @@
+// Package keyedstate uses a task's replicated log as the store of its keyed state.
+//
+// A value stays in the record that wrote it, so the log's replication, fencing and repair apply to it unchanged. A
+// Directory in memory maps each entry to that record. Compaction appends the oldest live values again, so that the
+// log can be trimmed. Every write names its key, so that the state can be divided by key without running task code.
+package keyedstate
+
+import (
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+// RecordBytes is the size up to which writes share a record. Reading one value decodes its whole record.
+const RecordBytes = 16 << 10
+
+// Directory locates the entries of one task. The zero value is empty.
+type Directory struct {
+	table     table
+	liveBytes int64
+	// staged holds the writes, appended in stagedEpoch, whose step has yet to follow.
+	staged      []stagedWrite
+	stagedEpoch uint64
+
+	// nextIndex is the first log entry that Load has not passed to decoder.
+	nextIndex uint64
+	decoder   steplog.Decoder
+}
+
+type stagedWrite struct {
+	id       []byte
+	location location
+}
+
+// CountLiveBytes returns the encoded size of all entries.
+func (d *Directory) CountLiveBytes() int64 { return d.liveBytes }
+
+// ListNames returns the sorted names of the entries under key.
+func (d *Directory) ListNames(key string) []string { return d.table.listSuffixes(encodeID(key, "")) }
+
+// ApplyRecord must receive, in log order, every record that has writes or a step.
+func (d *Directory) ApplyRecord(record steplog.Record) {
+	if record.Epoch != d.stagedEpoch { // A failover has separated the staged writes from their step.
+		d.staged, d.stagedEpoch = nil, record.Epoch
+	}
+	for _, write := range record.KeyedWrites {
+		staged := stagedWrite{id: encodeID(write.Key, write.Name)}
+		if !write.IsDeleted {
+			staged.location = location{recordIndex: record.Index, byteCount: uint64(max(1, write.SizeVT()))}
+		}
+		d.staged = append(d.staged, staged)
+	}
+	if record.IsStaged {
+		return
+	}
+	for _, write := range d.staged {
+		previous := d.table.swapLocation(write.id, write.location)
+		d.liveBytes += int64(write.location.byteCount) - int64(previous.byteCount)
+	}
+	d.staged = nil
+}
+
+// ListLiveWrites returns the writes of records that hold the current value of their entry.
+func (d *Directory) ListLiveWrites(records []steplog.Record) (live []*steplogpb.KeyedWrite) {
+	for _, record := range records {
+		for _, write := range record.KeyedWrites {
+			if d.table.getLocation(encodeID(write.Key, write.Name)).recordIndex == record.Index {
+				live = append(live, write)
+			}
+		}
+	}
+	return live
+}
+
+// AttachWrites returns the records that commit writes, which are for distinct entries, atomically with last. They must
+// be appended consecutively.
+func AttachWrites(last *steplogpb.Record, writes []*steplogpb.KeyedWrite) (records []*steplogpb.Record) {
+	if len(writes) == 0 {
+		return []*steplogpb.Record{last}
+	}
+	current, byteCount := last, last.SizeVT()
+	for _, write := range writes {
+		if byteCount += write.SizeVT(); byteCount > RecordBytes {
+			current, byteCount = &steplogpb.Record{IsStaged: true}, write.SizeVT()
+			records = append(records, current)
+		}
+		current.KeyedWrites = append(current.KeyedWrites, write)
+	}
+	return append(records, last)
+}

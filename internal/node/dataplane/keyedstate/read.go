@@ -1,0 +1,114 @@
+package keyedstate
+
+import (
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/node/dataplane/replog"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/platform"
+)
+
+// loadBatchBytes is how much of a log is decoded before other events may run.
+const loadBatchBytes = 512 << 10
+
+// Load extends d to the log's entry at lastIndex, where startIndex is steplog.State.KeyedStartIndex. All that d has
+// loaded before must be committed. After an error or cancel, another call continues. done never runs within this call.
+func (d *Directory) Load(clock platform.Clock, log steplog.Reader, startIndex, lastIndex uint64, done func(error)) (cancel func()) {
+	if d.nextIndex < startIndex { // The skipped records may have deleted entries.
+		*d = Directory{nextIndex: startIndex}
+	}
+	var alarm *platform.Alarm
+	isCanceled := false
+	alarm = platform.NewAlarm(clock, func() {
+		if startIndex == 0 || d.nextIndex > lastIndex {
+			done(nil)
+			return
+		}
+		log.Read(d.nextIndex, loadBatchBytes, func(entries []replog.Entry) {
+			if isCanceled {
+				return
+			}
+			entries = entries[:min(uint64(len(entries)), lastIndex+1-d.nextIndex)]
+			decodedCount, err := decodeEntries(&d.decoder, d.nextIndex, entries, d.ApplyRecord)
+			if d.nextIndex += decodedCount; err != nil {
+				done(err)
+			} else {
+				alarm.Reset(0)
+			}
+		})
+	})
+	alarm.Reset(0)
+	return func() {
+		isCanceled = true
+		alarm.Stop()
+	}
+}
+
+// MeasureEntry returns the encoded size of an entry, or 0 if it does not exist.
+func (d *Directory) MeasureEntry(key, name string) int {
+	return int(d.table.getLocation(encodeID(key, name)).byteCount)
+}
+
+// ReadValue passes done the value of an entry, or nil if it does not exist. done may run within this call.
+func (d *Directory) ReadValue(log steplog.Reader, key, name string, done func([]byte, error)) {
+	id := encodeID(key, name)
+	index := d.table.getLocation(id).recordIndex
+	if index == 0 {
+		done(nil, nil)
+		return
+	}
+	ReadRecords(log, index, 1, func(records []steplog.Record, err error) {
+		if err != nil && d.table.getLocation(id).recordIndex != index { // Compaction has moved it during the read.
+			d.ReadValue(log, key, name, done)
+			return
+		}
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		for _, write := range records[0].KeyedWrites {
+			if string(write.Key) == key && string(write.Name) == name {
+				done(append([]byte{}, write.Value...), nil)
+				return
+			}
+		}
+		done(nil, newMissingError(index))
+	})
+}
+
+// ReadRecords passes done the records from index on: at least one, and further ones within about maxBytes. done may
+// run within this call.
+func ReadRecords(log steplog.Reader, index uint64, maxBytes int, done func([]steplog.Record, error)) {
+	var decoder steplog.Decoder
+	var addEntries func([]replog.Entry)
+	addEntries = func(entries []replog.Entry) {
+		var records []steplog.Record
+		decodedCount, err := decodeEntries(&decoder, index, entries, func(record steplog.Record) { records = append(records, record) })
+		if index += decodedCount; err != nil || len(records) > 0 {
+			done(records, err)
+		} else {
+			log.Read(index, maxBytes, addEntries)
+		}
+	}
+	log.Read(index, maxBytes, addEntries)
+}
+
+// decodeEntries passes use the records that entries complete. They must start at firstIndex.
+func decodeEntries(decoder *steplog.Decoder, firstIndex uint64, entries []replog.Entry, use func(steplog.Record)) (decodedCount uint64, err error) {
+	if len(entries) == 0 || entries[0].Index != firstIndex {
+		return 0, newMissingError(firstIndex)
+	}
+	for _, entry := range entries {
+		record, isComplete, err := decoder.Decode(entry)
+		if err != nil {
+			return decodedCount, err
+		}
+		if decodedCount++; isComplete {
+			use(record)
+		}
+	}
+	return decodedCount, nil
+}
+
+func newMissingError(index uint64) error {
+	return errcode.New(errcode.DataUnavailable, "the keyed state in log entry %d is missing", index)
+}
