@@ -4,6 +4,20 @@ const randomTrials = "TestPromisesHoldUnderRandomFaults"
 
 var catalog = []defect{
 	{
+		name:     "P2 trim the records that hold keyed state",
+		file:     "internal/node/dataplane/runner/compactor.go",
+		original: "task.keyed.appendRecord(content, live)",
+		mutated:  "task.keyed.appendRecord(content, nil)",
+		check:    check{"internal/testing/simulator", randomTrials, "did not start from the state|the keyed state in log entry"},
+	},
+	{
+		name:     "P2 copy an overwritten value of keyed state",
+		file:     "internal/node/dataplane/keyedstate/directory.go",
+		original: ".recordIndex == record.Index {",
+		mutated:  ".recordIndex >= record.Index {",
+		check:    check{"internal/testing/simulator", randomTrials, "P2: step .* did not start from the state"},
+	},
+	{
 		name:     "P1 acknowledge on two replicas",
 		file:     "internal/node/dataplane/replog/replication.go",
 		original: "range l.followers {\n\t\tindex = min(index, l.findEnd(f.held))",

@@ -26,6 +26,8 @@ type step struct {
 	key                     string
 	input                   *step // nil for a published message
 	stateBefore, stateAfter uint64
+	// stateKey is the key whose state they describe, in a keyed task.
+	stateKey string
 	// timerDeadline is the earliest virtual time at which the step's timer may expire, or 0 if it set none.
 	timerDeadline   time.Duration
 	hasTimerExpired bool
@@ -126,12 +128,12 @@ func (h *history) hasPartitionedReader(stageIndex int) bool {
 }
 
 func (h *history) checkStateChain(id ident.TaskID, steps []*step) {
-	var state uint64
+	states := map[string]uint64{}
 	for _, next := range steps {
-		if next.stateBefore != state {
+		if next.stateBefore != states[next.stateKey] {
 			h.reportViolation("P2: step %v of task %v did not start from the state of the previous accepted step", next, id)
 		}
-		state = next.stateAfter
+		states[next.stateKey] = next.stateAfter
 	}
 }
 

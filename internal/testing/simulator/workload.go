@@ -27,9 +27,14 @@ func drawPipelineFile(random *rand.Rand) string {
 				inputs = append(inputs, fmt.Sprint("s", earlier))
 			}
 		}
+		handler, parallelism := drawElement(random, "stateful", "stateful", "stateless"), drawElement(random, 1, 1, 2)
+		checkpoint, hasStandby := drawElement(random, "auto", "auto", "auto", "auto", "every_step"), random.IntN(4) == 0
+		stateBytes := drawElement(random, 0, 0, 100, 40_000)
+		if handler == "stateless" && stateBytes > 0 {
+			handler = "keyed"
+		}
 		fmt.Fprintf(&file, "- {name: s%d, inputs: [%s], handler: %s, parallelism: %d, checkpoint: %s, standby: %t, config: {parameters: %d@0}}\n",
-			index, strings.Join(inputs, ", "), drawElement(random, "stateful", "stateful", "stateless"), drawElement(random, 1, 1, 2),
-			drawElement(random, "auto", "auto", "auto", "auto", "every_step"), random.IntN(4) == 0, drawElement(random, 0, 0, 100, 40_000))
+			index, strings.Join(inputs, ", "), handler, parallelism, checkpoint, hasStandby, stateBytes)
 	}
 	return file.String()
 }
@@ -65,6 +70,7 @@ func (w *workload) newRegistry() task.Registry {
 			stateBytes, err := strconv.Atoi(stateSize)
 			return &tracedTask{workload: w, config: config, isStateful: true, padding: make([]byte, stateBytes)}, err
 		},
+		"keyed": w.newKeyedTask,
 		"stateless": func(config task.Config) (task.Task, error) {
 			return task.Func((&tracedTask{workload: w, config: config}).Process), nil
 		},

@@ -68,7 +68,8 @@ func startFixture(t *testing.T, options simulator.Options, middleSettings string
 		"number": func(config task.Config) (task.Task, error) {
 			return &numberingTask{fixture: f, config: config}, f.launchError
 		},
-		"sum": f.newSummingTask,
+		"keyed": f.newKeyedTask,
+		"sum":   f.newSummingTask,
 		"ticker": func(config task.Config) (task.Task, error) {
 			return &tickerTask{numberingTask{fixture: f, config: config}}, nil
 		},
