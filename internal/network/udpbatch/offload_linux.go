@@ -1,6 +1,7 @@
 package udpbatch
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -49,6 +50,8 @@ type offloadSocket struct {
 	readBuffer                [64 << 10]byte
 	readControl, writeControl []byte
 	packets                   []Packet
+	// zones caches the names of interfaces by index, for the reader.
+	zones map[int]string
 }
 
 func adaptUDP(conn *net.UDPConn) Socket {
@@ -60,6 +63,7 @@ func adaptUDP(conn *net.UDPConn) Socket {
 	s := &offloadSocket{
 		conn:         conn,
 		rawConn:      rawConn,
+		zones:        map[int]string{},
 		readControl:  make([]byte, unix.CmsgSpace(4)),
 		writeControl: make([]byte, unix.CmsgSpace(2)),
 	}
@@ -71,7 +75,7 @@ func adaptUDP(conn *net.UDPConn) Socket {
 
 func (s *offloadSocket) ReadPackets() ([]Packet, error) {
 	for s.packets = s.packets[:0]; len(s.packets) == 0; {
-		length, controlLength, _, source, err := s.conn.ReadMsgUDPAddrPort(s.readBuffer[:], s.readControl)
+		length, controlLength, source, err := s.receiveMessage()
 		if err != nil {
 			return nil, err
 		}
@@ -80,10 +84,34 @@ func (s *offloadSocket) ReadPackets() ([]Packet, error) {
 			segmentBytes = int(binary.NativeEndian.Uint32(s.readControl[unix.CmsgLen(0):]))
 		}
 		for segment := range slices.Chunk(s.readBuffer[:length], max(1, segmentBytes)) {
-			s.packets = append(s.packets, Packet{segment, UnmapAddress(source)})
+			s.packets = append(s.packets, Packet{segment, source})
 		}
 	}
 	return s.packets, nil
+}
+
+// receiveMessage waits for a train of packets, and reads it into readBuffer and readControl.
+func (s *offloadSocket) receiveMessage() (length, controlLength int, source netip.AddrPort, err error) {
+	waitErr := s.rawConn.Read(func(descriptor uintptr) (isDone bool) {
+		var address SocketAddress
+		length, controlLength, err = transferMessage(unix.SYS_RECVMSG, descriptor, s.readBuffer[:], s.readControl, &address)
+		source = address.Decode()
+		if index := address.getInterfaceIndex(); index != 0 {
+			source = netip.AddrPortFrom(source.Addr().WithZone(s.getZone(index)), source.Port())
+		}
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	return length, controlLength, source, cmp.Or(waitErr, err)
+}
+
+// getZone returns the name of an interface, or "" if it has been removed.
+func (s *offloadSocket) getZone(interfaceIndex int) string {
+	if s.zones[interfaceIndex] == "" {
+		if device, err := net.InterfaceByIndex(interfaceIndex); err == nil {
+			s.zones[interfaceIndex] = device.Name
+		}
+	}
+	return s.zones[interfaceIndex]
 }
 
 func (s *offloadSocket) WriteSegments(data []byte, segmentBytes int, destination netip.AddrPort) error {
@@ -106,14 +134,9 @@ func (s *offloadSocket) WriteSegments(data []byte, segmentBytes int, destination
 
 // sendMessage fails if the socket's buffer is full, where package net would wait.
 func (s *offloadSocket) sendMessage(data, control []byte, destination netip.AddrPort) (err error) {
-	var address unix.Sockaddr
-	if ip, port := destination.Addr(), int(destination.Port()); ip.Is4() { // A dual-stack socket accepts both forms.
-		address = &unix.SockaddrInet4{Addr: ip.As4(), Port: port}
-	} else {
-		address = &unix.SockaddrInet6{Addr: ip.As16(), Port: port}
-	}
 	controlErr := s.rawConn.Control(func(descriptor uintptr) {
-		err = unix.Sendmsg(int(descriptor), data, control, address, unix.MSG_DONTWAIT)
+		address := EncodeSocketAddress(destination, false) // A dual-stack socket accepts both forms.
+		_, _, err = transferMessage(unix.SYS_SENDMSG, descriptor, data, control, &address)
 	})
 	return errors.Join(controlErr, err)
 }

@@ -1,11 +1,9 @@
 package radio
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 	"sync"
 	"time"
@@ -56,7 +54,7 @@ type messageHeader struct {
 
 // receiveSlot is the memory that one messageHeader points to.
 type receiveSlot struct {
-	source  socketAddress
+	source  udpbatch.SocketAddress
 	control struct {
 		unix.Cmsghdr
 		timestamp unix.Timespec
@@ -97,7 +95,7 @@ func (s *polledSocket) poll() (udpbatch.Packet, time.Time) {
 		return udpbatch.Packet{}, time.Time{}
 	}
 	slot := &s.slots[s.nextIndex]
-	received := udpbatch.Packet{Data: slot.buffer[:s.messages[s.nextIndex].length], Source: slot.source.decode()}
+	received := udpbatch.Packet{Data: slot.buffer[:s.messages[s.nextIndex].length], Source: slot.source.Decode()}
 	s.resetSlot(s.nextIndex)
 	s.nextIndex++
 	return received, time.Unix(slot.control.timestamp.Unix())
@@ -125,7 +123,7 @@ func (s *polledSocket) WriteTo(data []byte, address net.Addr) (int, error) {
 	if s.descriptor < 0 {
 		return 0, net.ErrClosed
 	}
-	destination := encodeSocketAddress(udpbatch.ConvertAddress(address), s.isIPv6)
+	destination := udpbatch.EncodeSocketAddress(udpbatch.ConvertAddress(address), s.isIPv6)
 	_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s.descriptor), uintptr(unsafe.Pointer(&data[0])),
 		uintptr(len(data)), unix.MSG_DONTWAIT, uintptr(unsafe.Pointer(&destination)), uintptr(len(destination)))
 	if errno != 0 && errno != unix.EAGAIN { // A full send buffer loses the packet.
@@ -142,27 +140,4 @@ func (s *polledSocket) Close() error {
 	descriptor := s.descriptor
 	s.descriptor = -1
 	return unix.Close(descriptor)
-}
-
-// socketAddress is the kernel's struct sockaddr_in or sockaddr_in6.
-type socketAddress [unix.SizeofSockaddrInet6]byte
-
-func encodeSocketAddress(address netip.AddrPort, isIPv6Socket bool) (encoded socketAddress) {
-	binary.BigEndian.PutUint16(encoded[2:], address.Port())
-	if isIPv6Socket || !address.Addr().Is4() {
-		binary.NativeEndian.PutUint16(encoded[:], unix.AF_INET6)
-		*(*[16]byte)(encoded[8:]) = address.Addr().As16()
-	} else {
-		binary.NativeEndian.PutUint16(encoded[:], unix.AF_INET)
-		*(*[4]byte)(encoded[4:]) = address.Addr().As4()
-	}
-	return encoded
-}
-
-func (a *socketAddress) decode() netip.AddrPort {
-	ip := netip.AddrFrom4([4]byte(a[4:]))
-	if binary.NativeEndian.Uint16(a[:]) == unix.AF_INET6 {
-		ip = netip.AddrFrom16([16]byte(a[8:])).Unmap()
-	}
-	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(a[2:]))
 }
