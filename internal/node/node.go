@@ -4,6 +4,7 @@ package node
 import (
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/node/controlplane/control"
+	"furrow.example/furrow/internal/node/controlplane/degradation"
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/node/controlplane/scheduler"
@@ -24,24 +25,28 @@ type Config struct {
 
 // Node lists the state machines in dependency order. They may be used only on the event loop.
 type Node struct {
-	Env       platform.Env
-	Control   *control.Service
-	Detector  *detector.Detector
-	Placement *placement.Policy
-	Logs      *replog.Service
-	Artifacts *artifact.Service
-	Runner    *runner.Service
-	Gateway   *gateway.Gateway
-	Query     *query.Service
-	Scheduler *scheduler.Scheduler
-	Overview  *overview.Service
+	Env         platform.Env
+	Control     *control.Service
+	Detector    *detector.Detector
+	Degradation *degradation.Monitor
+	Placement   *placement.Policy
+	Logs        *replog.Service
+	Artifacts   *artifact.Service
+	Runner      *runner.Service
+	Gateway     *gateway.Gateway
+	Query       *query.Service
+	Scheduler   *scheduler.Scheduler
+	Overview    *overview.Service
 }
 
 // New starts the state machines on env.
 func New(env platform.Env, config Config) *Node {
+	timedStore := degradation.NewTimedStore(env)
+	env.Store = timedStore
 	n := &Node{Env: env}
 	n.Control = control.New(env, config.Control)
 	n.Detector = detector.New(env, n.Control)
+	n.Degradation = degradation.New(env, n.Control, timedStore)
 	n.Placement = placement.New(env, n.Control, n.Detector)
 
 	// The parts that choose among many peers must see links as they are. The others need particular nodes.

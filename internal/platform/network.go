@@ -29,21 +29,23 @@ const (
 	ServiceArtifact
 	ServiceDiskMark
 	ServiceRelay
+	ServiceDegradation
 )
 
 // ServiceNames has the name of each service in metrics and reports.
 var ServiceNames = map[Service]string{
-	ServiceDetector:  "detector",
-	ServiceConsensus: "consensus",
-	ServiceControl:   "control",
-	ServiceScheduler: "scheduler",
-	ServiceLog:       "log",
-	ServiceDelivery:  "delivery",
-	ServiceGateway:   "gateway",
-	ServiceQuery:     "query",
-	ServiceArtifact:  "artifact",
-	ServiceDiskMark:  "disk_mark",
-	ServiceRelay:     "relay",
+	ServiceDetector:    "detector",
+	ServiceConsensus:   "consensus",
+	ServiceControl:     "control",
+	ServiceScheduler:   "scheduler",
+	ServiceLog:         "log",
+	ServiceDelivery:    "delivery",
+	ServiceGateway:     "gateway",
+	ServiceQuery:       "query",
+	ServiceArtifact:    "artifact",
+	ServiceDiskMark:    "disk_mark",
+	ServiceRelay:       "relay",
+	ServiceDegradation: "degradation",
 }
 
 // Class is the priority of a message. Lower values are sent first.

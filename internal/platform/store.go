@@ -23,6 +23,8 @@ const (
 	SpaceCache
 	SpaceDiskMark
 	SpaceArtifact
+	// SpaceDiskProbe holds one record, which is written to time the disk and never read.
+	SpaceDiskProbe
 )
 
 // RepairableSpaces lists the spaces whose owners can fetch a damaged record again.

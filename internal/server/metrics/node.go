@@ -66,7 +66,9 @@ func (c *nodeCollector) collectNode(samples *sampleList) {
 // collectCluster reports this node's view of the control state. All nodes report about the same values.
 func (c *nodeCollector) collectCluster(samples *sampleList) {
 	state := c.node.Control.State()
-	nodeCounts := map[controlstate.NodeStatus]float64{controlstate.NodeUp: 0, controlstate.NodeDraining: 0, controlstate.NodeDown: 0}
+	nodeCounts := map[controlstate.NodeStatus]float64{
+		controlstate.NodeUp: 0, controlstate.NodeDraining: 0, controlstate.NodeDegraded: 0, controlstate.NodeDown: 0,
+	}
 	for _, node := range state.Nodes() {
 		nodeCounts[node.Status]++
 	}

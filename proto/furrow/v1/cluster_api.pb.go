@@ -284,7 +284,7 @@ type ClusterStatus struct {
 	// The number of voters that the cluster aims for at its present size.
 	TargetVoterCount uint32 `protobuf:"varint,5,opt,name=target_voter_count,json=targetVoterCount,proto3" json:"target_voter_count,omitempty"`
 	NodeCount        uint32 `protobuf:"varint,6,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	// The members that are up or draining, except for silent voters.
+	// The members that are up, degraded or draining, except for silent voters.
 	LiveNodeCount uint32 `protobuf:"varint,7,opt,name=live_node_count,json=liveNodeCount,proto3" json:"live_node_count,omitempty"`
 	PipelineCount uint32 `protobuf:"varint,8,opt,name=pipeline_count,json=pipelineCount,proto3" json:"pipeline_count,omitempty"`
 	TaskCount     uint32 `protobuf:"varint,9,opt,name=task_count,json=taskCount,proto3" json:"task_count,omitempty"`
@@ -671,7 +671,7 @@ func (x *ListNodesResponse) GetNodes() []*Node {
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// "up", "draining", "down", or "silent" for a voter that is not yet down and did not report its disk use.
+	// "up", "degraded", "draining", "down", or "silent" for a voter that is not yet down and did not report its disk use.
 	Status  string            `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Zone    string            `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Labels  map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

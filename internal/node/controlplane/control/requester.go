@@ -176,9 +176,11 @@ func (r *requester) sendRequest(c *call) {
 	}
 }
 
-// listUsableVoters returns the live voters. After a power loss no voter has joined yet, and then it returns all.
+// listUsableVoters returns the live voters that are not degraded. If there are none, as after a power loss, it returns all.
 func (r *requester) listUsableVoters() []string {
-	live := slices.DeleteFunc(slices.Clone(r.state.Voters()), func(voter ident.Member) bool { return !r.state.IsLive(voter) })
+	live := slices.DeleteFunc(slices.Clone(r.state.Voters()), func(voter ident.Member) bool {
+		return !r.state.IsLive(voter) || r.state.IsDegraded(voter.Name)
+	})
 	if len(live) == 0 {
 		return r.listOtherVoters()
 	}

@@ -6,7 +6,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 )
 
-// Join creates or replaces the record of a node. The node becomes Up, unless Node.Status is NodeDraining.
+// Join creates or replaces the record of a node. The node becomes Up, unless Node.Status is NodeDraining or NodeDegraded.
 // A non-zero Node.JoinCount must be the next join count, so that a delayed Join cannot displace a later incarnation.
 type Join struct{ Node Node }
 
@@ -29,7 +29,7 @@ func (o Join) apply(state *State) verdict {
 	case node.JoinCount != 0 && node.JoinCount != previous.JoinCount+1:
 		return nodeRejoined
 	}
-	if node.Status != NodeDraining {
+	if node.Status != NodeDraining && node.Status != NodeDegraded {
 		node.Status = NodeUp
 	}
 	node.JoinCount, node.Version = previous.JoinCount+1, previous.Version
@@ -76,6 +76,35 @@ func (o Drain) apply(state *State) verdict {
 	return succeeded
 }
 
+// SetDegraded changes a member from Up to Degraded or back. It succeeds without effect if the member has another
+// status, or if its record is no longer at Version.
+type SetDegraded struct {
+	Member     ident.Member
+	Version    uint64
+	IsDegraded bool
+}
+
+func (o SetDegraded) String() string {
+	return fmt.Sprintf("set node %s to degraded=%t at version %d", o.Member, o.IsDegraded, o.Version)
+}
+func (o SetDegraded) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Member.Name)) }
+
+func (o SetDegraded) apply(state *State) verdict {
+	node, found := state.Node(o.Member.Name)
+	switch {
+	case !found:
+		return nodeNotFound
+	case node.Member != o.Member:
+		return nodeRejoined
+	case node.Version != o.Version:
+	case o.IsDegraded && node.Status == NodeUp:
+		state.setNodeStatus(*node, NodeDegraded)
+	case !o.IsDegraded && node.Status == NodeDegraded:
+		state.setNodeStatus(*node, NodeUp)
+	}
+	return succeeded
+}
+
 // Remove deletes the record of one join of a member that is Down or Draining. Tasks that name it are unchanged.
 type Remove struct {
 	Member    ident.Member
@@ -92,7 +121,7 @@ func (o Remove) apply(state *State) verdict {
 	switch {
 	case result != succeeded:
 		return result
-	case node.Status == NodeUp:
+	case node.Status == NodeUp, node.Status == NodeDegraded:
 		return nodeIsUp
 	}
 	state.nodes.remove(o.Member.Name)

@@ -27,7 +27,7 @@ func decodeNode(encoded *controlstatepb.Node) *Node {
 		CPU:         encoded.GetCpu(),
 		MemoryBytes: encoded.GetMemoryBytes(),
 		DiskLimit:   encoded.GetDiskLimit(),
-		Status:      NodeStatus(min(encoded.GetStatus(), uint32(NodeDown))),
+		Status:      NodeStatus(min(encoded.GetStatus(), uint32(NodeDegraded))),
 		JoinCount:   encoded.GetJoinCount(),
 		Version:     encoded.GetVersion(),
 	}

@@ -25,10 +25,13 @@ const (
 	NodeDraining
 	// NodeDown was declared failed. If it is running, it joins again.
 	NodeDown
+	// NodeDegraded is running, but is much slower than its peers or about to stop. It keeps only the roles that no other
+	// node can take.
+	NodeDegraded
 )
 
 func (s NodeStatus) String() string {
-	return [...]string{NodeUp: "up", NodeDraining: "draining", NodeDown: "down"}[s]
+	return [...]string{NodeUp: "up", NodeDraining: "draining", NodeDown: "down", NodeDegraded: "degraded"}[s]
 }
 
 // Node is the immutable record of a member.

@@ -37,6 +37,9 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return MarkDown{Member: ident.DecodeMember(kind.MarkDown.GetMember()), JoinCount: kind.MarkDown.GetJoinCount()}
 	case *controlstatepb.Operation_Drain:
 		return Drain{Member: ident.DecodeMember(kind.Drain)}
+	case *controlstatepb.Operation_SetDegraded:
+		change := kind.SetDegraded
+		return SetDegraded{Member: ident.DecodeMember(change.GetMember()), Version: change.GetVersion(), IsDegraded: change.GetIsDegraded()}
 	case *controlstatepb.Operation_Remove:
 		return Remove{Member: ident.DecodeMember(kind.Remove.GetMember()), JoinCount: kind.Remove.GetJoinCount()}
 	case *controlstatepb.Operation_Revoke:
@@ -101,6 +104,11 @@ func (o MarkDown) encode() *controlstatepb.Operation {
 
 func (o Drain) encode() *controlstatepb.Operation {
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_Drain{Drain: encodeRequiredMember(o.Member)}}
+}
+
+func (o SetDegraded) encode() *controlstatepb.Operation {
+	change := &controlstatepb.SetDegraded{Member: encodeRequiredMember(o.Member), Version: o.Version, IsDegraded: o.IsDegraded}
+	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_SetDegraded{SetDegraded: change}}
 }
 
 func (o Remove) encode() *controlstatepb.Operation {

@@ -183,3 +183,9 @@ func (s *State) indexTask(task *Task) {
 	s.tasksByStandby.put(task.Standby, task)
 	s.change.Tasks = append(s.change.Tasks, task.ID)
 }
+
+// IsDegraded reports whether the named node has the status NodeDegraded.
+func (s *State) IsDegraded(name string) bool {
+	node, found := s.Node(name)
+	return found && node.Status == NodeDegraded
+}

@@ -15,17 +15,22 @@ const (
 )
 
 // RankVoters returns the names of the live voters in the order in which they act on subject, which is a node's name
-// or any other key. A voter never acts on itself.
+// or any other key. A voter never acts on itself, and degraded voters come last.
 func RankVoters(state *controlstate.State, subject string) []string {
 	names := make([]string, 0, len(state.Voters()))
+	var degradedNames []string
 	for _, voter := range state.Voters() {
-		if voter.Name != subject && state.IsLive(voter) {
+		switch node, found := state.Node(voter.Name); {
+		case voter.Name == subject || !found || node.Member != voter || node.Status == controlstate.NodeDown:
+		case node.Status == controlstate.NodeDegraded:
+			degradedNames = append(degradedNames, voter.Name)
+		default:
 			names = append(names, voter.Name)
 		}
 	}
 	key := rendezvous.NewKey("deciders", subject)
 	slices.SortFunc(names, func(a, b string) int { return cmp.Compare(key.Score(a), key.Score(b)) })
-	return names
+	return append(names, degradedNames...)
 }
 
 // listDeciders returns the first count voters that act on the suspect.

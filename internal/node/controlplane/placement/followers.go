@@ -29,6 +29,7 @@ const (
 	costFollowerSameZone
 	costFollowerSuspected
 	costFollowerDraining
+	costFollowerDegraded
 )
 
 // RankFollowers returns the followers that this node should use now for the log of a task that it owns: two, or fewer
@@ -146,6 +147,7 @@ func (c *followerChoice) findSubstitute(task ident.TaskID, isReplacement bool) *
 		}
 		name, isNewcomer := node.Member.Name, !slices.Contains(c.current, node.Member)
 		cost := costIf(node.Status == controlstate.NodeDraining, costFollowerDraining) +
+			costIf(node.Status == controlstate.NodeDegraded, costFollowerDegraded) +
 			costIf(c.isSuspectedNewcomer(node), costFollowerSuspected) +
 			costIf(slices.Contains(c.zones, node.Zone), costFollowerSameZone) +
 			costIf(isNewcomer && isReplacement && !env.Network.HasSession(name), costFollowerWithoutSession)

@@ -22,7 +22,28 @@ func (p *Planner) ChooseOwner(task *controlstate.Task) *controlstate.Node {
 			return node
 		}
 	}
-	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool { return node.Member != task.Owner }))
+	node := p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool { return node.Member != task.Owner }))
+	if node == nil && !p.hasRunningOwner(task) {
+		return p.chooseDegradedOwner(task)
+	}
+	return node
+}
+
+func (p *Planner) hasRunningOwner(task *controlstate.Task) bool {
+	return p.state.IsLive(task.Owner) && p.getCondition(task.Owner.Name) != Failed
+}
+
+// chooseDegradedOwner returns the least loaded degraded node that can run task, or nil. A slow owner is better than none.
+func (p *Planner) chooseDegradedOwner(task *controlstate.Task) *controlstate.Node {
+	var best cheapest
+	stage := FindStage(p.state, task.ID)
+	for _, node := range p.state.Nodes() {
+		if name := node.Member.Name; node.Status == controlstate.NodeDegraded && p.getCondition(name) != Failed &&
+			matchesConstraints(node, stage) && hasHandler(node, stage) && p.hasCapacity(node, task, stage) {
+			best.offer(node, p.GetOwnedLoad(name), 0)
+		}
+	}
+	return best.node
 }
 
 // ChooseLessLoadedOwner is ChooseEquallySpreadOwner among the stable nodes whose owned load is at most maxLoad.
@@ -61,7 +82,7 @@ func (p *Planner) listLikelyReplicas(task *controlstate.Task) []string {
 		return nil
 	}
 	names := []string{task.Standby}
-	if p.state.IsLive(task.Owner) && p.getCondition(task.Owner.Name) != Failed {
+	if p.hasRunningOwner(task) && !p.state.IsDegraded(task.Owner.Name) {
 		return names // A planned move has the time to copy the log to a better node.
 	}
 	for _, id := range listConsumers(p.state, task.ID) {

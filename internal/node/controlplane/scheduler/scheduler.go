@@ -149,7 +149,7 @@ func (s *Scheduler) handleChange(change controlstate.Change) {
 	for _, id := range change.Tasks {
 		// When nodes fail together, the failover of one may choose another.
 		if task, found := state.Task(id); found && !task.Owner.IsZero() {
-			if !state.IsLive(task.Owner) {
+			if !state.IsLive(task.Owner) || state.IsDegraded(task.Owner.Name) {
 				s.scheduleNode(task.Owner.Name)
 			} else if standby, found := state.Node(task.Standby); found && standby.Status != controlstate.NodeUp {
 				s.scheduleNode(task.Standby)

@@ -49,6 +49,7 @@ const (
 	tierProven
 	tierRecentlyJoined
 	tierUnreliable
+	tierDegraded
 	tierDraining
 	tierAbsent
 	// tierFailed is a non-voter that has failed and is not yet Down. It is no better than the absent voter it would replace.
@@ -68,6 +69,11 @@ type voterCandidate struct {
 func chooseVoters(state *controlstate.State, getCondition func(string) placement.Condition, getUptime func(string) time.Duration) []ident.Member {
 	candidates := listVoterCandidates(state, getCondition, getUptime)
 	upCount, currentCount := len(placement.ListUpNodes(state)), len(state.Voters())
+	for _, candidate := range candidates {
+		if candidate.tier == tierDegraded {
+			upCount++ // A degraded voter without a replacement stays, because fewer voters tolerate fewer losses.
+		}
+	}
 	count := CountVoters(upCount)
 	if currentCount%2 == 1 && currentCount > count && currentCount <= min(upCount, CountVoters(upCount+shrinkHysteresis)) {
 		count = currentCount
@@ -112,6 +118,8 @@ func listVoterCandidates(state *controlstate.State, getCondition func(string) pl
 			candidate.tier = tierFailed
 		case node.Status == controlstate.NodeDraining:
 			candidate.tier = tierDraining
+		case node.Status == controlstate.NodeDegraded:
+			candidate.tier = tierDegraded
 		case !isVoter && getCondition(name) != placement.Stable:
 			candidate.tier = tierUnreliable
 		case candidate.seniority < minVoterUptime:

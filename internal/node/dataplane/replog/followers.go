@@ -56,7 +56,11 @@ func (l *Log) maintainFollowers() {
 	}
 }
 
-func (l *Log) isBroken(f *follower) bool { return f.hasTimedOut() || l.isGone(f) }
+func (l *Log) isBroken(f *follower) bool {
+	return f.hasTimedOut() || l.isGone(f) || l.isDegraded(f.member.Name)
+}
+
+func (l *Log) isDegraded(name string) bool { return l.service.control.State().IsDegraded(name) }
 
 // isGone reports whether others agree that the run of f has ended, as opposed to this node alone not reaching it.
 func (l *Log) isGone(f *follower) bool {
@@ -70,11 +74,14 @@ func (l *Log) replaceFollowers(count int) {
 	// cluster in turn.
 	needsAnswer := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.hasTimedOut() && !l.isGone(f) })
 	chosen := slices.DeleteFunc(slices.Clone(l.followers), l.isBroken)
+	// One degraded node is no better than another, but it is better than a failed one.
+	areFollowersWorking := len(l.followers) >= count && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.hasTimedOut() || l.isGone(f) })
 	isUnusable := func(candidate ident.Member) bool {
 		existing := l.findFollower(candidate.Name)
 		return findByName(chosen, candidate.Name) != nil ||
 			existing != nil && existing.member == l.peers.findLatestRun(existing.member) ||
 			l.detector.Health(candidate.Name) == detector.Failed ||
+			areFollowersWorking && l.isDegraded(candidate.Name) ||
 			needsAnswer && !l.hasAnsweredRecently(candidate.Name)
 	}
 	// A spare must not be silent too. The witnesses that have answered the fence are not.

@@ -24,6 +24,8 @@ const (
 	kindFailed    = "failed"
 	kindRestarted = "restarted"
 	kindDraining  = "draining"
+	kindDegraded  = "degraded"
+	kindRecovered = "recovered"
 	kindLeft      = "left"
 	kindMoved     = "moved"
 )
@@ -112,10 +114,14 @@ func classifyNodeChange(previous, current *controlstate.Node) string {
 		return kindRejoined
 	case previous.Member != current.Member:
 		return kindRestarted
-	case previous.Status == controlstate.NodeUp && current.Status == controlstate.NodeDraining:
+	case previous.Status == current.Status:
+		return ""
+	case current.Status == controlstate.NodeDraining:
 		return kindDraining
+	case current.Status == controlstate.NodeDegraded:
+		return kindDegraded
 	}
-	return ""
+	return kindRecovered
 }
 
 func (t *timeline) recordTask(id ident.TaskID) {

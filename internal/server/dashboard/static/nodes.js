@@ -28,7 +28,7 @@ function renderLegend() {
   const renderKey = (classes) => createElement("i", { class: `cell ${classes}` });
   return createElement("span", { class: "note legend" },
     createElement("span", {}, "disk empty", DISK_LEVELS.map((level) => renderKey(`disk-${level}`)), "full"),
-    ["voter", "draining", "down"].map((name) => createElement("span", {}, renderKey(name), name)),
+    ["voter", "degraded", "draining", "down"].map((name) => createElement("span", {}, renderKey(name), name)),
     createElement("span", {}, renderKey(""), "no sample"));
 }
 

@@ -150,6 +150,7 @@ type Operation struct {
 	//	*Operation_SetWitnesses
 	//	*Operation_RevokeToken
 	//	*Operation_SetMinRevision
+	//	*Operation_SetDegraded
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -336,6 +337,15 @@ func (x *Operation) GetSetMinRevision() *SetMinRevision {
 	return nil
 }
 
+func (x *Operation) GetSetDegraded() *SetDegraded {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetDegraded); ok {
+			return x.SetDegraded
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -404,6 +414,10 @@ type Operation_SetMinRevision struct {
 	SetMinRevision *SetMinRevision `protobuf:"bytes,20,opt,name=set_min_revision,json=setMinRevision,proto3,oneof"`
 }
 
+type Operation_SetDegraded struct {
+	SetDegraded *SetDegraded `protobuf:"bytes,30,opt,name=set_degraded,json=setDegraded,proto3,oneof"`
+}
+
 func (*Operation_Join) isOperation_Kind() {}
 
 func (*Operation_MarkDown) isOperation_Kind() {}
@@ -435,6 +449,8 @@ func (*Operation_SetWitnesses) isOperation_Kind() {}
 func (*Operation_RevokeToken) isOperation_Kind() {}
 
 func (*Operation_SetMinRevision) isOperation_Kind() {}
+
+func (*Operation_SetDegraded) isOperation_Kind() {}
 
 // Admission names one join of one member.
 type Admission struct {
@@ -567,6 +583,67 @@ func (x *Assignment) GetMoveId() uint32 {
 	return 0
 }
 
+// SetDegraded is the encoding of controlstate.SetDegraded.
+type SetDegraded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        *identpb.Member        `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	IsDegraded    bool                   `protobuf:"varint,3,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetDegraded) Reset() {
+	*x = SetDegraded{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetDegraded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetDegraded) ProtoMessage() {}
+
+func (x *SetDegraded) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetDegraded.ProtoReflect.Descriptor instead.
+func (*SetDegraded) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SetDegraded) GetMember() *identpb.Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *SetDegraded) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SetDegraded) GetIsDegraded() bool {
+	if x != nil {
+		return x.IsDegraded
+	}
+	return false
+}
+
 // SetLoad is the encoding of controlstate.SetLoad.
 type SetLoad struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -579,7 +656,7 @@ type SetLoad struct {
 
 func (x *SetLoad) Reset() {
 	*x = SetLoad{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +668,7 @@ func (x *SetLoad) String() string {
 func (*SetLoad) ProtoMessage() {}
 
 func (x *SetLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +681,7 @@ func (x *SetLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLoad.ProtoReflect.Descriptor instead.
 func (*SetLoad) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetLoad) GetTask() uint64 {
@@ -640,7 +717,7 @@ type SetMinRevision struct {
 
 func (x *SetMinRevision) Reset() {
 	*x = SetMinRevision{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +729,7 @@ func (x *SetMinRevision) String() string {
 func (*SetMinRevision) ProtoMessage() {}
 
 func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +742,7 @@ func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinRevision.ProtoReflect.Descriptor instead.
 func (*SetMinRevision) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetMinRevision) GetTask() uint64 {
@@ -700,7 +777,7 @@ type SetWitnesses struct {
 
 func (x *SetWitnesses) Reset() {
 	*x = SetWitnesses{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +789,7 @@ func (x *SetWitnesses) String() string {
 func (*SetWitnesses) ProtoMessage() {}
 
 func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +802,7 @@ func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses.ProtoReflect.Descriptor instead.
 func (*SetWitnesses) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetWitnesses) GetTasks() []*SetWitnesses_Change {
@@ -764,7 +841,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +853,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +866,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Node) GetMember() *identpb.Member {
@@ -892,7 +969,7 @@ type Pipeline struct {
 
 func (x *Pipeline) Reset() {
 	*x = Pipeline{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +981,7 @@ func (x *Pipeline) String() string {
 func (*Pipeline) ProtoMessage() {}
 
 func (x *Pipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +994,7 @@ func (x *Pipeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
 func (*Pipeline) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pipeline) GetId() uint64 {
@@ -982,7 +1059,7 @@ type StageCode struct {
 
 func (x *StageCode) Reset() {
 	*x = StageCode{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1071,7 @@ func (x *StageCode) String() string {
 func (*StageCode) ProtoMessage() {}
 
 func (x *StageCode) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1084,7 @@ func (x *StageCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageCode.ProtoReflect.Descriptor instead.
 func (*StageCode) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageCode) GetStageIndex() uint32 {
@@ -1050,7 +1127,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1139,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1152,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaskList) GetMembers() []*identpb.Member {
@@ -1111,7 +1188,7 @@ type ExecutedRequests struct {
 
 func (x *ExecutedRequests) Reset() {
 	*x = ExecutedRequests{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1200,7 @@ func (x *ExecutedRequests) String() string {
 func (*ExecutedRequests) ProtoMessage() {}
 
 func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1213,7 @@ func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedRequests.ProtoReflect.Descriptor instead.
 func (*ExecutedRequests) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExecutedRequests) GetIds() []uint64 {
@@ -1177,7 +1254,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1266,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1279,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Snapshot) GetClusterId() uint64 {
@@ -1307,7 +1384,7 @@ type SetWitnesses_Change struct {
 
 func (x *SetWitnesses_Change) Reset() {
 	*x = SetWitnesses_Change{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1396,7 @@ func (x *SetWitnesses_Change) String() string {
 func (*SetWitnesses_Change) ProtoMessage() {}
 
 func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1409,7 @@ func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses_Change.ProtoReflect.Descriptor instead.
 func (*SetWitnesses_Change) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *SetWitnesses_Change) GetTask() uint64 {
@@ -1365,7 +1442,7 @@ type TaskList_WitnessSet struct {
 
 func (x *TaskList_WitnessSet) Reset() {
 	*x = TaskList_WitnessSet{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1454,7 @@ func (x *TaskList_WitnessSet) String() string {
 func (*TaskList_WitnessSet) ProtoMessage() {}
 
 func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1467,7 @@ func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_WitnessSet.ProtoReflect.Descriptor instead.
 func (*TaskList_WitnessSet) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *TaskList_WitnessSet) GetMemberIndexes() []uint32 {
@@ -1418,7 +1495,7 @@ type TaskList_Task struct {
 
 func (x *TaskList_Task) Reset() {
 	*x = TaskList_Task{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1507,7 @@ func (x *TaskList_Task) String() string {
 func (*TaskList_Task) ProtoMessage() {}
 
 func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1520,7 @@ func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_Task.ProtoReflect.Descriptor instead.
 func (*TaskList_Task) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11, 1}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *TaskList_Task) GetId() uint64 {
@@ -1528,7 +1605,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\xc9\a\n" +
+	"operations\"\x93\b\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -1548,7 +1625,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"setStandby\x12K\n" +
 	"\rset_witnesses\x18\r \x01(\v2$.furrow.controlstate.v1.SetWitnessesH\x00R\fsetWitnesses\x12#\n" +
 	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12R\n" +
-	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevisionB\x06\n" +
+	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevision\x12H\n" +
+	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegradedB\x06\n" +
 	"\x04kind\"[\n" +
 	"\tAdmission\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
@@ -1560,7 +1638,12 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05owner\x18\x03 \x01(\v2\x17.furrow.ident.v1.MemberR\x05owner\x12\x18\n" +
 	"\astandby\x18\x04 \x01(\tR\astandby\x12\x17\n" +
-	"\amove_id\x18\x05 \x01(\rR\x06moveId\"Y\n" +
+	"\amove_id\x18\x05 \x01(\rR\x06moveId\"y\n" +
+	"\vSetDegraded\x12/\n" +
+	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
+	"\vis_degraded\x18\x03 \x01(\bR\n" +
+	"isDegraded\"Y\n" +
 	"\aSetLoad\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
@@ -1664,68 +1747,71 @@ func file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_controlstate_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: furrow.controlstate.v1.Batch
 	(*Request)(nil),             // 1: furrow.controlstate.v1.Request
 	(*Operation)(nil),           // 2: furrow.controlstate.v1.Operation
 	(*Admission)(nil),           // 3: furrow.controlstate.v1.Admission
 	(*Assignment)(nil),          // 4: furrow.controlstate.v1.Assignment
-	(*SetLoad)(nil),             // 5: furrow.controlstate.v1.SetLoad
-	(*SetMinRevision)(nil),      // 6: furrow.controlstate.v1.SetMinRevision
-	(*SetWitnesses)(nil),        // 7: furrow.controlstate.v1.SetWitnesses
-	(*Node)(nil),                // 8: furrow.controlstate.v1.Node
-	(*Pipeline)(nil),            // 9: furrow.controlstate.v1.Pipeline
-	(*StageCode)(nil),           // 10: furrow.controlstate.v1.StageCode
-	(*TaskList)(nil),            // 11: furrow.controlstate.v1.TaskList
-	(*ExecutedRequests)(nil),    // 12: furrow.controlstate.v1.ExecutedRequests
-	(*Snapshot)(nil),            // 13: furrow.controlstate.v1.Snapshot
-	(*SetWitnesses_Change)(nil), // 14: furrow.controlstate.v1.SetWitnesses.Change
-	nil,                         // 15: furrow.controlstate.v1.Node.LabelsEntry
-	(*TaskList_WitnessSet)(nil), // 16: furrow.controlstate.v1.TaskList.WitnessSet
-	(*TaskList_Task)(nil),       // 17: furrow.controlstate.v1.TaskList.Task
-	(*identpb.Member)(nil),      // 18: furrow.ident.v1.Member
-	(*v1.PipelineSpec)(nil),     // 19: furrow.v1.PipelineSpec
-	(*v1.StageSpec)(nil),        // 20: furrow.v1.StageSpec
+	(*SetDegraded)(nil),         // 5: furrow.controlstate.v1.SetDegraded
+	(*SetLoad)(nil),             // 6: furrow.controlstate.v1.SetLoad
+	(*SetMinRevision)(nil),      // 7: furrow.controlstate.v1.SetMinRevision
+	(*SetWitnesses)(nil),        // 8: furrow.controlstate.v1.SetWitnesses
+	(*Node)(nil),                // 9: furrow.controlstate.v1.Node
+	(*Pipeline)(nil),            // 10: furrow.controlstate.v1.Pipeline
+	(*StageCode)(nil),           // 11: furrow.controlstate.v1.StageCode
+	(*TaskList)(nil),            // 12: furrow.controlstate.v1.TaskList
+	(*ExecutedRequests)(nil),    // 13: furrow.controlstate.v1.ExecutedRequests
+	(*Snapshot)(nil),            // 14: furrow.controlstate.v1.Snapshot
+	(*SetWitnesses_Change)(nil), // 15: furrow.controlstate.v1.SetWitnesses.Change
+	nil,                         // 16: furrow.controlstate.v1.Node.LabelsEntry
+	(*TaskList_WitnessSet)(nil), // 17: furrow.controlstate.v1.TaskList.WitnessSet
+	(*TaskList_Task)(nil),       // 18: furrow.controlstate.v1.TaskList.Task
+	(*identpb.Member)(nil),      // 19: furrow.ident.v1.Member
+	(*v1.PipelineSpec)(nil),     // 20: furrow.v1.PipelineSpec
+	(*v1.StageSpec)(nil),        // 21: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
 	2,  // 1: furrow.controlstate.v1.Request.operations:type_name -> furrow.controlstate.v1.Operation
-	8,  // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
+	9,  // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
 	3,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
-	18, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
+	19, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
 	3,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
-	9,  // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	9,  // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	9,  // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
+	10, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	10, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	10, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
 	4,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
-	5,  // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
+	6,  // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
 	4,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
-	7,  // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
-	6,  // 13: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
-	18, // 14: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	18, // 15: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	14, // 16: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	18, // 17: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	18, // 18: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	15, // 19: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	19, // 20: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	10, // 21: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	20, // 22: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	18, // 23: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	16, // 24: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	17, // 25: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	18, // 26: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	8,  // 27: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	9,  // 28: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	11, // 29: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	12, // 30: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	12, // 31: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
+	7,  // 13: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
+	5,  // 14: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
+	19, // 15: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	19, // 16: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	19, // 17: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	15, // 18: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	19, // 19: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	19, // 20: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	16, // 21: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	20, // 22: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	11, // 23: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	21, // 24: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	19, // 25: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	17, // 26: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	18, // 27: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	19, // 28: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	9,  // 29: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	10, // 30: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	12, // 31: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	13, // 32: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	13, // 33: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -1750,6 +1836,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetWitnesses)(nil),
 		(*Operation_RevokeToken)(nil),
 		(*Operation_SetMinRevision)(nil),
+		(*Operation_SetDegraded)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1757,7 +1844,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_controlstate_proto_rawDesc), len(file_furrow_controlstate_v1_controlstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,65 @@
+package degradation
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// toleratedSyncTime is the fsync time of a working SD card under load. Only the time beyond it is lag.
+	toleratedSyncTime = 150 * time.Millisecond
+	// A disk is full when its free space is below minFreeBytes, and below 1/lostCapacityDivisor of the capacity that
+	// other programs have taken. A disk that only logs have filled causes backpressure instead: they would fill any other.
+	minFreeBytes        = 64 << 20
+	lostCapacityDivisor = 8
+)
+
+// TimedStore is a Store that measures its Sync calls.
+type TimedStore struct {
+	platform.Store
+	clock platform.Clock
+
+	// syncStartTimes holds the start of each pending Sync, oldest first.
+	syncStartTimes   []time.Duration
+	lastSyncDuration time.Duration
+	lastSyncEndTime  time.Duration
+	maxCapacityBytes int64
+}
+
+// NewTimedStore wraps env.Store.
+func NewTimedStore(env platform.Env) *TimedStore {
+	return &TimedStore{Store: env.Store, clock: env.Clock}
+}
+
+// Sync implements platform.Store.
+func (s *TimedStore) Sync(done func()) {
+	s.syncStartTimes = append(s.syncStartTimes, s.clock.Now())
+	s.Store.Sync(func() {
+		s.lastSyncEndTime = s.clock.Now()
+		s.lastSyncDuration, s.syncStartTimes = s.lastSyncEndTime-s.syncStartTimes[0], s.syncStartTimes[1:]
+		done()
+	})
+}
+
+// probeIfIdle writes a record if no other write keeps the measurement current.
+func (s *TimedStore) probeIfIdle() {
+	if len(s.syncStartTimes) == 0 && s.clock.Now()-s.lastSyncEndTime >= sampleInterval {
+		s.Put(platform.Stream{Space: platform.SpaceDiskProbe}, 0, []byte{0})
+		s.Sync(func() {})
+	}
+}
+
+func (s *TimedStore) measureLag() time.Duration {
+	usage := s.Usage()
+	s.maxCapacityBytes = max(s.maxCapacityBytes, usage.CapacityBytes)
+	lostBytes := s.maxCapacityBytes - usage.CapacityBytes
+	if max(0, usage.CapacityBytes-usage.LiveBytes) < min(minFreeBytes, lostBytes/lostCapacityDivisor) {
+		return maxLag
+	}
+	duration := s.lastSyncDuration
+	if len(s.syncStartTimes) > 0 {
+		duration = max(duration, s.clock.Now()-s.syncStartTimes[0])
+	}
+	return max(0, duration-toleratedSyncTime)
+}
