@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/gofrs/flock"
@@ -31,6 +32,7 @@ import (
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/degradation"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/eventloop"
 	"furrow.example/furrow/internal/platform/wal"
@@ -60,7 +62,7 @@ type Daemon struct {
 	resources []io.Closer
 }
 
-// Run runs a node until ctx ends or its disk fails.
+// Run runs a node until its disk fails, or until ctx has ended and the node has handed over its tasks.
 // It restarts a node that has lost votes or fences, which then rejoins as a new member.
 func Run(ctx context.Context, config Config) error {
 	if err := config.applyDefaults(); err != nil {
@@ -86,7 +88,13 @@ func runIncarnation(ctx context.Context, config Config) (err error) {
 	startCollectorTuning() // The start reads every stored entry, which must not count as a busy period.
 	config.Logger.Info("node started", "member", d.Node.Env.Self.String(), "address", d.config.Advertise, "api", d.config.AdvertiseAPI)
 
-	group, ctx := errgroup.WithContext(ctx)
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(degradation.HandoverTimeout, stop) // The event loop may be stuck.
+		d.Loop.Post(func() { d.Node.Degradation.HandOverRoles(stop) })
+	})()
+	group, ctx := errgroup.WithContext(running)
 	group.Go(d.watchForDuplicate(ctx))
 	group.Go(func() error {
 		d.followAddresses(ctx)

@@ -67,26 +67,6 @@ func New(env platform.Env, control Control, disk *TimedStore) *Monitor {
 	return m
 }
 
-// StartHandover makes this node give up its roles for the rest of its run.
-func (m *Monitor) StartHandover() {
-	m.isStopping = true
-	m.alarm.Reset(0)
-}
-
-// HasTasksToHandOver reports whether this node owns a task that its standby could take over after StartHandover.
-func (m *Monitor) HasTasksToHandOver() bool {
-	own, found := m.findOwnRecord()
-	if !found || !m.control.IsConnected() || own.Status == controlstate.NodeUp && !canSpareNode(m.state) {
-		return false
-	}
-	for _, task := range m.state.TasksOwnedBy(m.env.Self.Name) {
-		if standby, found := m.state.Node(task.Standby); found && standby.Status == controlstate.NodeUp {
-			return true
-		}
-	}
-	return false
-}
-
 // findOwnRecord finds nothing while this node is no member, or the cluster has members of an older release.
 func (m *Monitor) findOwnRecord() (*controlstate.Node, bool) {
 	own, _ := m.state.Node(m.env.Self.Name)

@@ -8,7 +8,7 @@ const AXIS_Y = 44;
 const MIN_BAR_HEIGHT = 8;
 const MAX_BAR_HEIGHT = 40;
 
-const severities = { failed: "error", restarted: "warning", joined: "good", rejoined: "good" };
+const severities = { failed: "error", restarted: "warning", degraded: "warning", recovered: "good", joined: "good", rejoined: "good" };
 const classifyEvent = (event) => severities[event.kind] ?? "accent";
 
 export function renderTimeline({ events = [], node }) {

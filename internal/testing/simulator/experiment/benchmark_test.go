@@ -58,6 +58,7 @@ func runBenchmark(b *testing.B, name, path string, inject func(*experiment.Exper
 		b.ReportMetric(result.Latency.P99, "p99-ms")
 		b.ReportMetric(result.Latency.Max, "max-ms")
 		b.ReportMetric(float64(result.MoveCount), "moves")
+		b.ReportMetric(float64(len(result.DegradedNodes)), "degraded")
 		b.ReportMetric(float64(result.FalseFailoverCount), "false-failovers")
 		b.ReportMetric(float64(result.UndeliveredCount), "undelivered")
 		b.ReportMetric(float64(result.SentBytes)/1e6, "sent-MB")

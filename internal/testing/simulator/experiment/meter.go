@@ -26,6 +26,8 @@ type Result struct {
 	FalseFailoverCount int
 	// MoveCount counts the assignments of tasks, planned or not.
 	MoveCount int
+	// DegradedNodes names each node that found itself degraded, once for each occasion.
+	DegradedNodes []string
 	// UndeliveredCount counts the messages without a result at the end. They are no samples of any latency.
 	UndeliveredCount int
 	// SentBytes is the traffic of all nodes and clients, with headers and retransmissions.
@@ -63,6 +65,7 @@ type meter struct {
 	// falseFailoverTimes holds the latest false failover of each node.
 	falseFailoverTimes                              map[string]time.Duration
 	undeliveredCount, falseFailoverCount, moveCount int
+	degradedNodes                                   []string
 }
 
 // observeOutput takes a payload that a task or a consumer has received. An outage ends with an output of a replacement,
@@ -89,7 +92,10 @@ func (m *meter) observeResult(result header) {
 	}
 }
 
-func (m *meter) observeRecord(_ string, record slog.Record) {
+func (m *meter) observeRecord(node string, record slog.Record) {
+	if record.Message == "node degraded" {
+		m.degradedNodes = append(m.degradedNodes, node)
+	}
 	if record.Message != history.TaskAssigned {
 		return
 	}
@@ -118,6 +124,7 @@ func (m *meter) summarize() Result {
 	result := Result{
 		Latency: m.latencies.Summarize(), Failover: m.failovers.Summarize(), FalseFailoverCount: m.falseFailoverCount,
 		MoveCount: m.moveCount, UndeliveredCount: m.undeliveredCount, SentBytes: m.world.Traffic().WireByteCount - m.warmupBytes,
+		DegradedNodes: m.degradedNodes,
 	}
 	for start := m.warmup.End; start < m.world.Now(); start += time.Second {
 		result.Goodput = append(result.Goodput, int(m.goodput.ComputeRate(measure.Period{Start: start, End: start + time.Second})))
