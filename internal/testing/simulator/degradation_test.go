@@ -67,7 +67,7 @@ func TestHandoverWithoutAQuorumEnds(t *testing.T) {
 func TestOwnerThatCannotHearTheMajorityLeavesItsLogThere(t *testing.T) {
 	forEachSeededChain(t, 8, 7, func(c *chain) {
 		others := excludeNames(c.listNodes(), slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas[:2])...)
-		minority := append(others[:2:2], c.getOwner(c.source))
+		minority := []string{others[0], others[1], c.getOwner(c.source)}
 		c.publish(1, 0) // Its acknowledgements are still in flight, so its followers time out.
 		for _, sender := range excludeNames(c.listNodes(), minority...) {
 			for _, receiver := range minority {

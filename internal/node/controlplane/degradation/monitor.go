@@ -61,6 +61,7 @@ type Monitor struct {
 func New(env platform.Env, control Control, disk *TimedStore) *Monitor {
 	m := &Monitor{env: env, control: control, state: control.State(), disk: disk, isProposing: map[string]bool{}}
 	m.peers = peerSample{env: env, state: m.state}
+	m.judge.catchUpEndTime = env.Clock.Now()
 	m.alarm = platform.NewAlarm(env.Clock, m.takeSample)
 	m.alarm.Reset(sampleInterval)
 	platform.HandleMessages(env, platform.ServiceDegradation, m.handleMessage)
@@ -82,8 +83,10 @@ func (m *Monitor) takeSample() {
 	}
 	diskLag := m.disk.measureLag()
 	echoLag, peerLag, isKnown := m.peers.computeMedians()
+	m.judge.updatePeerLag(peerLag)
+	m.judge.updateTaskCount(m.env.Clock.Now(), m.countMovedTasks())
 	if isKnown || diskLag <= toleratedLag {
-		m.judge.addSample(m.env.Clock.Now(), diskLag+echoLag, peerLag)
+		m.judge.addSample(m.env.Clock.Now(), diskLag, echoLag)
 	}
 	if m.sampleCount++; m.sampleCount%samplesPerRound == 0 {
 		m.peers.choosePeers()
@@ -92,7 +95,9 @@ func (m *Monitor) takeSample() {
 	if diskLag > 0 {
 		m.disk.probeIfIdle()
 	}
-	if diskLag > 0 || m.judge.excessLag > 0 || m.peers.hasSlowEcho() {
+	// In an overloaded fleet no lag exceeds the allowance, so the probes stop adding to the load.
+	if allowance := m.judge.computeAllowance(); allowance < maxLag &&
+		(diskLag+toleratedLag > allowance || m.judge.excessLag > 0 || m.peers.hasEchoLagAbove(allowance)) {
 		m.peers.probeAllPeers(diskLag > 0)
 	}
 
@@ -105,6 +110,16 @@ func (m *Monitor) takeSample() {
 		m.env.Logger.Warn("node degraded", "disk_lag", diskLag, "message_lag", echoLag, "peer_lag", peerLag)
 	}
 	m.requestStatus(own, isDegraded)
+}
+
+// countMovedTasks counts the tasks that this node has taken over. A task in its first epoch brings no backlog.
+func (m *Monitor) countMovedTasks() (count int) {
+	for _, task := range m.state.TasksOwnedBy(m.env.Self.Name) {
+		if task.Epoch > 1 {
+			count++
+		}
+	}
+	return count
 }
 
 // requestStatus asks the voters in turn, because some may be degraded too.
@@ -137,7 +152,7 @@ func (m *Monitor) handleLagQuery(from string, query *degradationpb.LagQuery) {
 	if query.GetProbesDisk() {
 		m.disk.probeIfIdle()
 	}
-	echoLag, _, _ := m.peers.computeMedians()
+	echoLag := m.peers.computeReportedLag()
 	reply := &degradationpb.LagReply{LagMs: uint32(min(m.disk.measureLag()+echoLag, maxLag).Milliseconds())}
 	m.env.Network.Send(from, platform.ServiceDegradation, platform.ClassHeartbeat,
 		&degradationpb.Envelope{Message: &degradationpb.Envelope_LagReply{LagReply: reply}})

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A node with fewer than minPeerCount neighbors adds voters.
-	minPeerCount = 4
+	minPeerCount = 5
 	maxPeerCount = 7
 	// lagReplyLifetime outlasts several lost queries. A peer that is silent for longer is left to the failure detector.
 	lagReplyLifetime = 6 * sampleInterval
@@ -123,13 +123,13 @@ func (s *peerSample) handleLagReply(from string, reply *degradationpb.LagReply) 
 	}
 }
 
-func (s *peerSample) hasSlowEcho() bool {
+func (s *peerSample) hasEchoLagAbove(limit time.Duration) bool {
 	now := s.env.Clock.Now()
-	return slices.ContainsFunc(s.peers, func(p *peer) bool { return p.measureEchoLag(now) > toleratedLag })
+	return slices.ContainsFunc(s.peers, func(p *peer) bool { return p.measureEchoLag(now) > limit })
 }
 
 // computeMedians returns the median lag of this node's echoes and the median of the peers' own lags, both over the peers
-// that answer queries. Ties favor this node. isKnown is false with fewer than two such peers.
+// that answer queries. Ties favor this node. isKnown is false unless they are several, and at least half of all.
 func (s *peerSample) computeMedians() (echoLag, peerLag time.Duration, isKnown bool) {
 	now := s.env.Clock.Now()
 	var echoLags, peerLags []time.Duration
@@ -138,10 +138,24 @@ func (s *peerSample) computeMedians() (echoLag, peerLag time.Duration, isKnown b
 			echoLags, peerLags = append(echoLags, p.measureEchoLag(now)), append(peerLags, p.reportedLag)
 		}
 	}
-	if len(echoLags) < 2 {
+	if len(echoLags) < max(2, (len(s.peers)+1)/2) {
 		return 0, 0, false
 	}
 	slices.Sort(echoLags)
 	slices.Sort(peerLags)
 	return echoLags[(len(echoLags)-1)/2], peerLags[len(peerLags)/2], true
+}
+
+// computeReportedLag is the median over all peers, silent ones included. When every link is saturated, few queries are
+// answered, and a node must not appear to be a healthy replacement for that reason.
+func (s *peerSample) computeReportedLag() time.Duration {
+	if len(s.peers) == 0 {
+		return maxLag
+	}
+	lags := make([]time.Duration, len(s.peers))
+	for index, p := range s.peers {
+		lags[index] = p.measureEchoLag(s.env.Clock.Now())
+	}
+	slices.Sort(lags)
+	return lags[len(lags)/2]
 }

@@ -73,6 +73,9 @@ func (l *Log) replaceFollowers(count int) {
 	// A timeout may mean that this node is cut off. Its candidates must then have answered, or it would try the whole
 	// cluster in turn.
 	needsAnswer := slices.ContainsFunc(l.followers, func(f *follower) bool { return f.hasTimedOut() && !l.isGone(f) })
+	if needsAnswer && l.phase == phaseOpen && !l.hearsWitnessMajority() {
+		return
+	}
 	chosen := slices.DeleteFunc(slices.Clone(l.followers), l.isBroken)
 	// One degraded node is no better than another, but it is better than a failed one.
 	areFollowersWorking := len(l.followers) >= count && !slices.ContainsFunc(l.followers, func(f *follower) bool { return f.hasTimedOut() || l.isGone(f) })
@@ -87,7 +90,8 @@ func (l *Log) replaceFollowers(count int) {
 	// A spare must not be silent too. The witnesses that have answered the fence are not.
 	isSpare := count > followerCount && !l.failover.isCreation
 	isDoubtful := func(candidate ident.Member) bool {
-		return isUnusable(candidate) || l.isDoubtful(candidate.Name) || isSpare && !l.hasAnsweredRecently(candidate.Name)
+		return isUnusable(candidate) || l.isDoubtful(candidate.Name) || isSpare && !l.hasAnsweredRecently(candidate.Name) ||
+			needsAnswer && l.env.Clock.Now()-l.peers.get(candidate.Name).timeoutTime < observationLifetime // It may answer only probes.
 	}
 	for _, isExcluded := range [...]func(ident.Member) bool{isDoubtful, isUnusable} {
 		for len(chosen) < count {
@@ -121,6 +125,18 @@ func (l *Log) replaceFollowers(count int) {
 	} else {
 		l.followers = chosen
 	}
+}
+
+// hearsWitnessMajority is false for an owner that can send to most witnesses but not hear them. They would store its
+// manifest, which would leave the log on nodes that the next owner cannot reach.
+func (l *Log) hearsWitnessMajority() bool {
+	members, answerCount := l.witnesses.current.Members, 0
+	for _, member := range members {
+		if member.Name == l.env.Self.Name || l.hasAnsweredRecently(member.Name) {
+			answerCount++
+		}
+	}
+	return 2*answerCount > len(members)
 }
 
 // findCandidate returns the best node to join chosen. isExcluded must hold for the nodes of chosen.

@@ -214,6 +214,8 @@ func requireRepairAfterOverload(t *testing.T, seed uint64) (isOverloadedOwnerKep
 	f.requireResults()
 	f.World.RunFor(10 * time.Second)
 	owner, follower := f.getOwner(f.middle), f.GetTaskStatus(f.middle).Replicas[2]
+	// The owner would otherwise hand over its task before the overload ends.
+	f.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceDegradation }
 	owner.MessageTime = 8 * time.Millisecond
 	f.World.RunFor(2500 * time.Millisecond)
 	f.World.Host(follower).Crash()
