@@ -31,6 +31,9 @@ Simulator, 24 nodes, faults of 20 s in runs of 25 s, one seed.
 
 ## Results
 
+On the testbed, `gray_failures` has a p99 of 1.06 s, a maximum of 4.1 s and no false failover (one run, host at 65% of 32
+cores). The first version had 1.00 and 3.1 s.
+
 | Fault, in the simulator | p99; maximum before (s) | After |
 | --- | --- | --- |
 | Owner: hung disk | 19.1; 20.1 | 1.2; 2.4 |
