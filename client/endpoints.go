@@ -25,9 +25,12 @@ type endpoint struct {
 	address   string
 	lastHeard sharedTime
 
-	// Streams ignore routes to the node until excludedUntil. The mutex of the endpointSet guards both fields.
+	// Streams ignore routes to the node until excludedUntil. The mutex of the endpointSet guards the fields below.
 	exclusion     time.Duration
 	excludedUntil time.Time
+	// silenceTime is when the node last missed a silence timeout, and spuriousSilenceTime the last such time that a
+	// response followed.
+	silenceTime, spuriousSilenceTime time.Time
 }
 
 // endpointSet is a bounded list of nodes in order of preference. Failed nodes move to its end, where they are evicted.
@@ -108,6 +111,17 @@ func (s *endpointSet) recordFailure(e *endpoint) {
 	}
 }
 
+// recordSilence records that e has missed a silence timeout. It reports whether a recent one proved spurious.
+func (s *endpointSet) recordSilence(e *endpoint) (isSlow bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if e.lastHeard.getTime().After(e.silenceTime) {
+		e.spuriousSilenceTime = e.silenceTime
+	}
+	e.silenceTime = time.Now()
+	return time.Since(e.spuriousSilenceTime) < maxExclusion
+}
+
 // recordResponse records the time that e took for a request that needs no work, including any handshake.
 func (s *endpointSet) recordResponse(e *endpoint, responseTime time.Duration) {
 	const sampleCount = 3
@@ -172,8 +186,10 @@ func (t *sharedTime) setNow() {
 	t.value = time.Now()
 }
 
-func (t *sharedTime) getElapsed() time.Duration {
+func (t *sharedTime) getElapsed() time.Duration { return time.Since(t.getTime()) }
+
+func (t *sharedTime) getTime() time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return time.Since(t.value)
+	return t.value
 }

@@ -52,9 +52,28 @@ func (e *exchange) cancelOnSilence(timeout time.Duration) {
 	const confirmation = 50 * time.Millisecond
 	for sleepUnlessCanceled(e.ctx, timeout-confirmation-e.lastHeard.getElapsed()) {
 		if e.lastHeard.getElapsed() >= timeout-confirmation && sleepUnlessCanceled(e.ctx, confirmation) && e.lastHeard.getElapsed() >= timeout {
-			e.cancel(fmt.Errorf("%w for %v", errSilent, timeout.Round(time.Millisecond)))
+			if !e.waitForSlowNode() {
+				e.cancel(fmt.Errorf("%w for %v", errSilent, e.lastHeard.getElapsed().Round(time.Millisecond)))
+			}
 		}
 	}
+}
+
+// waitForSlowNode runs at the silence timeout, and reports whether the node has responded after all.
+//
+// A node that recently missed the timeout and then responded is slow, not failed. Each retry would cost it a handshake
+// and the unacknowledged messages, so it has a budget of one early retry per maxExclusion.
+func (e *exchange) waitForSlowNode() bool {
+	silenceStart := e.lastHeard.getTime()
+	if !e.client.endpoints.recordSilence(e.endpoint) {
+		return false
+	}
+	for time.Since(silenceStart) < maxSilenceTimeout && sleepUnlessCanceled(e.ctx, wire.KeepaliveInterval) {
+		if e.lastHeard.getTime().After(silenceStart) {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *exchange) recordFirstResponse() {

@@ -155,7 +155,7 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, sentSequence uint6
 			allowed = allowed[:min(1, len(allowed))]
 		}
 		unsent = allowed[min(sentSequence-q.stored.sequence, uint64(len(allowed))):]
-		return len(unsent) > 0 && unsent[0].offset-q.pending[0].offset < q.window.getLimitBytes()
+		return len(unsent) > 0 && q.isWithinWindow(unsent[0])
 	}
 	if !q.sendable.waitUntil(ctx, &q.producer.mutex, hasUnsent) {
 		return nil
@@ -163,12 +163,16 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, sentSequence uint6
 	request := &furrowv1.PublishStreamRequest{Previous: &furrowv1.ProducerPosition{Sequence: sentSequence, Hash: unsent[0].previousHash}}
 	batchBytes := 0
 	for index, message := range unsent {
-		if batchBytes += message.getSize(); batchBytes > maxBatchBytes && index > 0 {
+		if batchBytes += message.getSize(); batchBytes > maxBatchBytes && index > 0 || !q.isWithinWindow(message) {
 			break
 		}
 		request.Messages = append(request.Messages, &furrowv1.Message{Key: message.Key, Payload: message.Payload})
 	}
 	return request
+}
+
+func (q *partitionProducer) isWithinWindow(message pendingMessage) bool {
+	return message.offset-q.pending[0].offset < q.window.getLimitBytes()
 }
 
 func (q *partitionProducer) handleResponse(response *furrowv1.PublishStreamResponse) error {

@@ -13,6 +13,9 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
+// loopStallTimeout is how long the event loop may leave an event queued before its node counts as hung.
+const loopStallTimeout = 3 * time.Second
+
 // nodeSelector returns the names of the nodes that a stream to task should use. It runs on the event loop.
 type nodeSelector func(task ident.TaskID) (preferred, fallback string)
 
@@ -20,20 +23,28 @@ type nodeSelector func(task ident.TaskID) (preferred, fallback string)
 type routeTracker struct {
 	session     *session
 	selectNodes nodeSelector
-	// latest is written by the event loop. The other fields belong to the sender.
-	latest   atomic.Pointer[furrowv1.Route]
-	sent     *furrowv1.Route
-	pollTime time.Time
+	// latest and isPolling are written by the event loop. The other fields belong to the sender.
+	latest    atomic.Pointer[furrowv1.Route]
+	isPolling atomic.Bool
+	sent      *furrowv1.Route
+	pollTime  time.Time
 }
 
-// takeChange returns the route if the client does not have it yet. It asks the event loop once per keepalive interval,
-// so a node whose loop hangs also stops its keepalives.
+// takeChange returns the route if the client does not have it yet. It requests an update once per keepalive interval.
+// A slow event loop must not delay keepalives, because clients would reconnect and resend. So takeChange waits only for
+// the first route, and for an update that is overdue by loopStallTimeout, which makes a node whose loop hangs silent.
 func (t *routeTracker) takeChange() *furrowv1.Route {
-	if time.Since(t.pollTime) >= wire.KeepaliveInterval {
-		t.pollTime = time.Now()
+	switch elapsed := time.Since(t.pollTime); {
+	case t.sent == nil || t.isPolling.Load() && elapsed >= loopStallTimeout:
 		if t.session.loop.Call(t.session.ctx, t.updateRoute) != nil {
 			return nil
 		}
+	case elapsed >= wire.KeepaliveInterval && !t.isPolling.Swap(true):
+		t.pollTime = time.Now()
+		t.session.loop.Post(func() {
+			t.updateRoute()
+			t.isPolling.Store(false)
+		})
 	}
 	route := t.latest.Load()
 	if route == t.sent {

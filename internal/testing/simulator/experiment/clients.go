@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/base/decay"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/platform"
@@ -14,7 +15,7 @@ import (
 )
 
 const (
-	producerWindowBytes = 8 << 20
+	minSendWindowBytes  = 48 << 10
 	acknowledgeInterval = time.Second
 	consumerName        = "consumer"
 )
@@ -75,6 +76,7 @@ type publisher struct {
 	stream
 	name              string
 	acknowledgedCount int
+	acknowledgedBytes decay.Sum
 	// pending holds the unacknowledged messages. The first sentCount of them, with sentBytes, have been sent.
 	pending              []gateway.Message
 	sentCount, sentBytes int
@@ -86,9 +88,10 @@ func (p *publisher) resendMessages() {
 }
 
 func (p *publisher) sendMessages() {
-	for p.sentCount < len(p.pending) && p.sentBytes < producerWindowBytes {
+	windowBytes := minSendWindowBytes + int(p.acknowledgedBytes.Value())
+	for p.sentCount < len(p.pending) && p.sentBytes < windowBytes {
 		firstIndex, batchBytes := p.sentCount, 0
-		for ; p.sentCount < len(p.pending) && batchBytes < maxBatchBytes; p.sentCount++ {
+		for ; p.sentCount < len(p.pending) && batchBytes < min(maxBatchBytes, windowBytes-p.sentBytes); p.sentCount++ {
 			batchBytes += len(p.pending[p.sentCount].Payload)
 		}
 		p.sentBytes += batchBytes
@@ -105,6 +108,7 @@ func (p *publisher) sendMessages() {
 
 func (p *publisher) handleAcknowledgement(sequence int) {
 	for ; p.acknowledgedCount < sequence; p.acknowledgedCount++ {
+		p.acknowledgedBytes.Add(int64(len(p.pending[0].Payload)), p.env.Clock.Now())
 		p.pending, p.sentCount, p.sentBytes = p.pending[1:], p.sentCount-1, p.sentBytes-len(p.pending[0].Payload)
 	}
 	p.sendMessages()

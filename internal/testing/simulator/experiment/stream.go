@@ -20,6 +20,8 @@ const (
 	maxBatchBytes                      = 128 << 10
 	keepaliveInterval                  = 250 * time.Millisecond
 	minSilenceTimeout                  = 600 * time.Millisecond
+	maxSilenceTimeout                  = 3 * time.Second
+	slowNodeLifetime                   = 30 * time.Second
 	routePollInterval                  = 25 * time.Millisecond
 )
 
@@ -60,9 +62,10 @@ type stream struct {
 	task        ident.TaskID
 	selectNodes func(*gateway.Gateway, ident.TaskID) (preferred, fallback string)
 	// onActivate repeats the client's requests on a new active connection.
-	onActivate  func()
-	connections []*connection
-	active      *connection
+	onActivate   func()
+	connections  []*connection
+	active       *connection
+	silenceTimes map[*node.Node]time.Duration
 	// generation counts the changes of active. cancels ends the requests of the present one.
 	generation int
 	cancels    map[uint64]func()
@@ -78,6 +81,7 @@ type connection struct {
 func (s *stream) start(hostName string) {
 	s.experiment.World.AddClientHost(hostName, func(env platform.Env) { s.env = env }).Start()
 	s.env.Network.Handle(clientService, s.experiment.calls.handleCall)
+	s.silenceTimes = map[*node.Node]time.Duration{}
 	s.superviseConnections()
 }
 
@@ -112,7 +116,7 @@ func (s *stream) sendInGeneration(from, to platform.Env, payloadBytes int, callb
 func (s *stream) superviseConnections() {
 	s.env.Clock.AfterFunc(keepaliveInterval/2, s.superviseConnections)
 	s.connections = slices.DeleteFunc(s.connections, func(c *connection) bool {
-		c.isClosed = c.isClosed || s.env.Clock.Now()-c.heardTime > minSilenceTimeout+2*s.env.Network.RoundTripTime(c.node.Env.Self.Name)
+		c.isClosed = c.isClosed || s.hasTimedOut(c)
 		return c.isClosed
 	})
 	if len(s.connections) == 0 {
@@ -123,6 +127,18 @@ func (s *stream) superviseConnections() {
 	if len(s.connections) > 0 && !slices.Contains(s.connections, s.active) {
 		s.activate(s.connections[0])
 	}
+}
+
+// hasTimedOut gives a node maxSilenceTimeout if it has recently missed the silence timeout, and responded afterwards.
+func (s *stream) hasTimedOut(c *connection) bool {
+	now := s.env.Clock.Now()
+	if now-c.heardTime <= minSilenceTimeout+2*s.env.Network.RoundTripTime(c.node.Env.Self.Name) {
+		return false
+	}
+	silenceTime, wasSilent := s.silenceTimes[c.node]
+	s.silenceTimes[c.node] = now
+	isSlow := wasSilent && now-silenceTime < slowNodeLifetime && c.preferred != ""
+	return !isSlow || now-c.heardTime > maxSilenceTimeout
 }
 
 func (s *stream) activate(next *connection) {
