@@ -43,7 +43,7 @@ func callWithRetries[Request, Response any](
 	ctx context.Context, c *Client, send procedure[Request, Response], request *Request, isRetryable func(error) bool,
 ) (*Response, error) {
 	var lastError error
-	for retries := (backoff{client: c}); ; {
+	for retries := (retrySchedule{client: c}); ; {
 		var response *Response
 		address, err := c.FindLiveNode(ctx)
 		if err == nil {
@@ -70,7 +70,7 @@ func callMutation[Request, Response any](
 	ctx context.Context, c *Client, send procedure[Request, Response], request *Request,
 ) (*Response, error) {
 	var unknownOutcome error
-	for retries := (backoff{client: c}); ; {
+	for retries := (retrySchedule{client: c}); ; {
 		var response *Response
 		address, err := c.FindLiveNode(ctx)
 		if err == nil {

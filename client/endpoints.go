@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"furrow.example/furrow/internal/base/backoff"
 )
 
 const (
@@ -106,7 +108,7 @@ func (s *endpointSet) recordFailure(e *endpoint) {
 	defer s.mutex.Unlock()
 	s.moveAddress(e.address, len(s.endpoints)-1)
 	if now := time.Now(); now.After(e.excludedUntil) {
-		e.exclusion = min(max(2*e.exclusion, minExclusion), maxExclusion)
+		e.exclusion = backoff.DoubleDelay(e.exclusion, minExclusion, maxExclusion)
 		e.excludedUntil = now.Add(e.exclusion)
 	}
 }

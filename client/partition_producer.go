@@ -94,7 +94,7 @@ func (q *partitionProducer) run() {
 // sendMessages returns the error that stops the partition.
 func (q *partitionProducer) sendMessages() error {
 	p := q.producer
-	for retries := (backoff{client: p.client}); q.confirmRepetition(); {
+	for retries := (retrySchedule{client: p.client}); q.confirmRepetition(); {
 		supervisor := streamSupervisor{client: p.client, runAttempt: q.runAttempt, onRetry: q.recordRetry, hasBackup: true}
 		mismatch := supervisor.run(p.lifetime)
 		if errcode.Of(mismatch) != errcode.ProducerMismatch || p.isAnonymous {

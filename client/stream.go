@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -60,7 +61,7 @@ func (s *streamSupervisor) run(ctx context.Context) error {
 	defer s.attempts.Wait()
 	defer cancel()
 	s.events = make(chan streamEvent)
-	retries := backoff{client: s.client}
+	retries := retrySchedule{client: s.client}
 	for {
 		startTime := time.Now()
 		err := s.runUntilFailure(ctx)
@@ -168,7 +169,7 @@ func (s *streamSupervisor) rejectCandidate() {
 	s.candidate.cancel(nil)
 	s.candidate = nil
 	if s.route.GetIsDetached() {
-		s.searchDelay = min(max(2*s.searchDelay, minExclusion/2), maxExclusion)
+		s.searchDelay = backoff.DoubleDelay(s.searchDelay, minExclusion/2, maxExclusion)
 		s.nextSearch = time.Now().Add(s.searchDelay)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"furrow.example/furrow/internal/base/backoff"
 )
 
 const (
@@ -22,24 +24,24 @@ func sleepUnlessCanceled(ctx context.Context, duration time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// backoff spaces the retries of one operation. The first retry is immediate, because it goes to another node.
-type backoff struct {
+// retrySchedule spaces the retries of one operation. The first retry is immediate, because it goes to another node.
+type retrySchedule struct {
 	client *Client
 	delay  time.Duration
 }
 
 // waitForRetry returns nil when an operation that failed with cause should be tried again, or else its final error.
-func (b *backoff) waitForRetry(ctx context.Context, cause error) error {
+func (b *retrySchedule) waitForRetry(ctx context.Context, cause error) error {
 	if b.client.lifetime.Err() != nil {
 		return ErrClosed
 	}
 	if onRetry := b.client.config.OnRetry; onRetry != nil && ctx.Err() == nil {
 		onRetry(cause)
 	}
-	if !sleepUnlessCanceled(ctx, b.delay/2+rand.N(b.delay/2+1)) {
+	if !sleepUnlessCanceled(ctx, backoff.AddJitter(b.delay, rand.Int64N)) {
 		return explainCancellation(ctx, cause)
 	}
-	b.delay = min(max(2*b.delay, minRetryDelay), maxRetryDelay)
+	b.delay = backoff.DoubleDelay(b.delay, minRetryDelay, maxRetryDelay)
 	return nil
 }
 

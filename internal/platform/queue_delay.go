@@ -17,8 +17,18 @@ func UpdateQueueDelay(mean, delay time.Duration) time.Duration {
 
 // EstimateResponseTime extends Network.RoundTripTime by an unusual queue delay, which it assumes at both ends.
 //
-// The control plane's timeouts follow it. Overloaded voters would otherwise repeat requests whose replies are in their
+// Timeouts follow it. Overloaded voters would otherwise repeat requests whose replies are in their
 // queues and abort each other's commands, which sustains the overload.
 func EstimateResponseTime(network Network, name string) time.Duration {
-	return network.RoundTripTime(name) + 2*max(0, network.QueueDelay()-usualQueueDelay)
+	return network.RoundTripTime(name) + 2*GetExcessQueueDelay(network)
+}
+
+// GetExcessQueueDelay is positive while this node is short of CPU.
+func GetExcessQueueDelay(network Network) time.Duration {
+	return max(0, network.QueueDelay()-usualQueueDelay)
+}
+
+// ComputeTimeout returns responseCount response times of the named node, and at least minTimeout.
+func ComputeTimeout(network Network, name string, responseCount int, minTimeout time.Duration) time.Duration {
+	return max(minTimeout, time.Duration(responseCount)*EstimateResponseTime(network, name))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/apernet/quic-go"
 
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/network/radioquic"
 	"furrow.example/furrow/internal/platform"
 )
@@ -157,9 +158,9 @@ func (p *peer) recordDialFailure(ctx context.Context, plan dialPlan, err error) 
 		limit = maxRefusedDialBackoff
 	}
 	p.transport.logDialFailure(plan.addresses[0], err)
-	backoff := min(minDialBackoff<<min(p.dialer.failureCount, 10), limit)
+	delay := backoff.ComputeDelay(minDialBackoff, limit, p.dialer.failureCount)
 	p.dialer.failureCount++
-	return backoff/2 + rand.N(backoff/2)
+	return backoff.AddJitter(delay, rand.Int64N)
 }
 
 // isRefusal reports whether err means that either node has rejected the other's credentials or protocol.

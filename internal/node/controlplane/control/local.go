@@ -39,7 +39,7 @@ func (l local) sendToAddress(address string, envelope *controlpb.Envelope) {
 
 // getReplyTimeout returns the time after which a message that needs no consensus counts as unanswered.
 func (l local) getReplyTimeout() time.Duration {
-	return max(minReplyTimeout, 2*platform.EstimateResponseTime(l.env.Network, ""))
+	return platform.ComputeTimeout(l.env.Network, "", 2, minReplyTimeout)
 }
 
 // findVoterIndex returns the index of this incarnation among the voters of the view, or -1.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/control/view"
@@ -78,7 +79,7 @@ func (p *prober) advanceSurvey(s *survey) {
 		}
 	}
 	s.alarm.Reset(min(remaining, s.interval))
-	s.interval = min(2*s.interval, 2*p.getReplyTimeout())
+	s.interval = backoff.DoubleDelay(s.interval, 0, 2*p.getReplyTimeout())
 }
 
 func (p *prober) handleProbe(from string, probe *controlpb.Probe) {

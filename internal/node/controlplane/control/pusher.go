@@ -44,7 +44,7 @@ func (p *pusher) pushAssignments(operations []controlstate.Operation) {
 		push := &controlpb.Push{
 			Id: p.env.Random.Uint64(), Generation: p.state.Generation(), Tasks: controlstate.EncodeTasks(tasksByOwner[owner]),
 		}
-		p.sendPush(owner, push, max(minPushInterval, 2*platform.EstimateResponseTime(p.env.Network, owner)))
+		p.sendPush(owner, push, platform.ComputeTimeout(p.env.Network, owner, 2, minPushInterval))
 	}
 }
 

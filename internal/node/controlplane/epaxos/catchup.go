@@ -3,6 +3,7 @@ package epaxos
 import (
 	"time"
 
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/node/controlplane/epaxos/epaxospb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -44,7 +45,7 @@ func (c *catchUp) contactNextPeer() {
 		c.lastPeer = (c.lastPeer + 1) % voterCount
 	}
 	c.sendStatus(c.lastPeer, false)
-	c.interval = min(2*c.interval, maxStatusInterval)
+	c.interval = backoff.DoubleDelay(c.interval, 0, maxStatusInterval)
 	c.alarm.Reset(c.interval)
 }
 

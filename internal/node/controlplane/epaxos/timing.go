@@ -3,6 +3,7 @@ package epaxos
 import (
 	"time"
 
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -25,6 +26,5 @@ func estimateRoundTo(env platform.Env, name string) time.Duration {
 
 // computeRetryInterval returns the delay before the next retransmission, which doubles from two rounds.
 func computeRetryInterval(env platform.Env, retryCount int) time.Duration {
-	initial := 2 * estimateRound(env)
-	return max(initial, min(initial<<min(retryCount, 8), maxRetryInterval))
+	return backoff.ComputeDelay(2*estimateRound(env), maxRetryInterval, retryCount)
 }

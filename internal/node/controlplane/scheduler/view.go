@@ -46,7 +46,7 @@ func (v *view) getRemainingSettleTime() time.Duration {
 
 // getBackoff returns the time within which another voter's command normally reaches this node's state.
 func (v *view) getBackoff() time.Duration {
-	return max(minBackoff, backoffRoundTrips*platform.EstimateResponseTime(v.env.Network, ""))
+	return platform.ComputeTimeout(v.env.Network, "", backoffRoundTrips, minBackoff)
 }
 
 // rankSelf returns the number of voters that act on subject before this node.

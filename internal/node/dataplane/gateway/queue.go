@@ -162,7 +162,7 @@ func (q *requestQueue) sendToOwner(content *proxypb.Request) {
 
 func (q *requestQueue) getPollTimeout() time.Duration {
 	oldest := q.requests[0]
-	initialTimeout := max(minPollTimeout, 6*q.gateway.env.Network.RoundTripTime(q.location.Node))
+	initialTimeout := platform.ComputeTimeout(q.gateway.env.Network, q.location.Node, 6, minPollTimeout)
 	timeout := proxy.BackOff(initialTimeout, q.pollCount)
 	// Only the reply to a poll reports a stall, so the backoff must not extend past stallTimeout.
 	if remaining := oldest.startTime + stallTimeout - q.gateway.env.Clock.Now(); remaining > 0 {

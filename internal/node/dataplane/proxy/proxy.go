@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/ident/identpb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -174,7 +175,7 @@ func SelectService(edge steplog.Edge) platform.Service {
 
 // BackOff doubles timeout for each of retryCount earlier retries, up to eight times its value.
 func BackOff(timeout time.Duration, retryCount int) time.Duration {
-	return timeout << min(retryCount, 3)
+	return backoff.ComputeDelay(timeout, 8*timeout, retryCount)
 }
 
 // NewNotFoundError returns the error for a task that the control state does not hold.

@@ -144,8 +144,8 @@ func (s *session) advanceDelivery() {
 	if s.acknowledgedCount >= s.requiredCount && !isStalled {
 		s.probeAlarm.Stop()
 	} else if s.deliveryCount != previousCount || !s.probeAlarm.IsPending() {
-		roundTripTime := s.outbox.proxy.env.Network.RoundTripTime(s.subscriber.Name)
-		s.probeAlarm.Reset(BackOff(max(minProbeTimeout, 8*roundTripTime), s.probeCount))
+		timeout := platform.ComputeTimeout(s.outbox.proxy.env.Network, s.subscriber.Name, 8, minProbeTimeout)
+		s.probeAlarm.Reset(BackOff(timeout, s.probeCount))
 	}
 }
 

@@ -142,7 +142,7 @@ func (s *Subscription) sendSubscribe() {
 }
 
 func (s *Subscription) getTimeout() time.Duration {
-	return max(minSubscribeTimeout, 3*s.proxy.env.Network.RoundTripTime(s.location.Node))
+	return platform.ComputeTimeout(s.proxy.env.Network, s.location.Node, 3, minSubscribeTimeout)
 }
 
 func (s *Subscription) handleTimeout() {

@@ -3,6 +3,7 @@ package replog
 import (
 	"time"
 
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
@@ -52,11 +53,10 @@ func (s *session) hasPassed(deadline time.Duration) bool {
 
 // startAttempt reports whether the next attempt of request is due, and if so counts it.
 func (s *session) startAttempt(request *retry) bool {
-	const maxDoublingCount = 5
 	if !s.hasPassed(request.deadline) {
 		return false
 	}
-	timeout := computeReplyTimeout(s.env, "") << min(request.attemptCount, maxDoublingCount)
+	timeout := backoff.ComputeDelay(computeReplyTimeout(s.env, ""), maxRetryDelay, request.attemptCount)
 	s.recordAttempt(request, min(timeout, maxRetryDelay))
 	return true
 }

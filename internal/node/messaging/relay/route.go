@@ -60,7 +60,7 @@ func (r *route) noteRelayed(relay string) {
 
 func (r *route) startCheck() {
 	env := r.network.env
-	timeout := max(minCheckTimeout, 8*platform.EstimateResponseTime(env.Network, ""))
+	timeout := platform.ComputeTimeout(env.Network, "", 8, minCheckTimeout)
 	r.nextCheckTime = env.Clock.Now() + timeout + checkInterval
 	if node, found := r.network.state.Node(r.peer); !found || node.Status == controlstate.NodeDown || r.peer == env.Self.Name {
 		r.relay = ""

@@ -95,7 +95,7 @@ func (s *Service) sendRequest(request *pendingRequest, remainingAttempts int) {
 	}
 	envelope := &querypb.Envelope{RequestId: request.id, Body: &querypb.Envelope_Request{Request: request.collection.request}}
 	s.env.Network.Send(request.node, platform.ServiceQuery, platform.ClassUrgent, envelope)
-	timeout := max(minAttemptTimeout, attemptRoundTrips*s.env.Network.RoundTripTime(request.node))
+	timeout := platform.ComputeTimeout(s.env.Network, request.node, attemptRoundTrips, minAttemptTimeout)
 	request.timer = s.env.Clock.AfterFunc(timeout, func() { s.sendRequest(request, remainingAttempts-1) })
 }
 
