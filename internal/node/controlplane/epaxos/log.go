@@ -90,6 +90,7 @@ func (l *instanceLog) setCommand(target *instance, encoded *epaxospb.Command) {
 
 // saveRecord writes the changed record of target.
 func (l *instanceLog) saveRecord(target *instance) {
+	target.assertInvariants()
 	if target.value.dependencies != nil && target.command == nil {
 		panic(fmt.Sprintf("epaxos: instance %v of epoch %d has a value but no command", target.id, l.epoch))
 	}

@@ -113,11 +113,12 @@ func (r *replica) handleMessage(from voter, message *epaxospb.InstanceMessage) {
 
 // learnCommit applies a Commit of any ballot, and reports whether it was new and complete.
 func (r *replica) learnCommit(from voter, target *instance, message *epaxospb.InstanceMessage) bool {
+	decided := decodeValue(message.GetValue())
 	if target.isCommitted() {
+		target.assertAgreement(decided)
 		return false
 	}
 	r.log.saveCommand(target, message.GetCommand())
-	decided := decodeValue(message.GetValue())
 	if target.command == nil && !decided.isNop {
 		r.sendMessage(from.index, target.newMessage(epaxospb.Kind_KIND_INQUIRE))
 		return false

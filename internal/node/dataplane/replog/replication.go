@@ -49,6 +49,7 @@ func (l *Log) findCommittableIndex() uint64 {
 }
 
 func (l *Log) commitEntries(commitIndex uint64) {
+	l.assertCommittable(commitIndex)
 	byteCount := l.markCommitted(commitIndex)
 	l.service.uncommittedBytes -= byteCount
 	l.window.RecordCommit(byteCount, l.env.Clock.Now())
