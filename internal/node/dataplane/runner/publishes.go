@@ -3,10 +3,8 @@ package runner
 import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/producerhash"
-	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
-	"furrow.example/furrow/internal/platform"
 )
 
 // publishQueue holds the published messages that a task has accepted and not yet logged. It accepts each producer's
@@ -16,16 +14,12 @@ type publishQueue struct {
 	messages []*queuedMessage
 	// takenCount is the number of messages that the running instance has been given.
 	takenCount int
-	// queuedBytes is the size of messages, and takenBytes that of the taken ones.
-	queuedBytes, takenBytes int64
-	admission               flowcontrol.Admission
 	// newest holds the last queued message of each producer that has one.
 	newest map[string]*queuedMessage
 }
 
 type queuedMessage struct {
 	published *steplogpb.Published
-	byteCount int64
 	// calls are complete when this message has committed.
 	calls []*call
 }
@@ -55,8 +49,6 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 		last = &steplogpb.Producer{Name: publish.Producer, Sequence: last.GetSequence() + 1, Hash: hash}
 		queued := &queuedMessage{published: &steplogpb.Published{Producer: last, Key: message.Key, Payload: message.Payload}}
 		q.messages = append(q.messages, queued)
-		queued.byteCount = int64(queued.published.SizeVT())
-		q.queuedBytes += queued.byteCount
 		q.newest[publish.Producer] = queued
 	}
 	if isLogged {
@@ -131,21 +123,12 @@ func (q *publishQueue) takeMessage() *steplogpb.Published {
 	if q.takenCount == len(q.messages) {
 		return nil
 	}
-	next, env := q.messages[q.takenCount], &q.task.env
-	if !q.admission.HasCredit() {
-		if delay := q.admission.RequestCredit(q.queuedBytes-q.takenBytes, platform.GetExcessQueueDelay(env.Network), env.Clock.Now()); delay > 0 {
-			q.task.advanceAlarm.FireWithin(delay)
-			return nil
-		}
-	}
-	q.admission.UseCredit(next.byteCount)
 	q.takenCount++
-	q.takenBytes += next.byteCount
-	return next.published
+	return q.messages[q.takenCount-1].published
 }
 
 // rewind returns the messages that a failed instance had taken.
-func (q *publishQueue) rewind() { q.takenCount, q.takenBytes = 0, 0 }
+func (q *publishQueue) rewind() { q.takenCount = 0 }
 
 // markLogged removes the oldest message, whose step is the last record of the log.
 func (q *publishQueue) markLogged() {
@@ -153,8 +136,6 @@ func (q *publishQueue) markLogged() {
 	q.messages[0] = nil
 	q.messages = q.messages[1:]
 	q.takenCount--
-	q.queuedBytes -= oldest.byteCount
-	q.takenBytes -= oldest.byteCount
 	producer := oldest.published.Producer.Name
 	if q.newest[producer] == oldest {
 		delete(q.newest, producer)
