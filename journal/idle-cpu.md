@@ -32,6 +32,9 @@ One simultaneous pair of `field_small` without churn, for 40 s, with the host at
 | Mean and peak RSS, MiB | 35.2, 53.2 | 37.0, 54.5 |
 | Bytes passed to write calls, kB per node and second | 1,196 | 1,482 |
 
+A second pair, with `590dce4`, no profiling and the host at 70%, had 166.2 and 173.0 `cpu_seconds`, a mean RSS of 34.9 and
+36.8 MiB, a peak RSS of 51 and 53 MiB, and at most 64 and 76 MiB on a disk.
+
 The additional bytes are probably the WAL's page padding. The kernel wrote whole pages before too, so the figure overstates
 the cost to the medium, which was not measured. The executable grew by 0.9 MB; the rest of the RSS is unexplained.
 
