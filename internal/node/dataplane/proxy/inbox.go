@@ -100,6 +100,9 @@ func (b *Inbox) EnableCache() {
 	}
 }
 
+// Watch sets the function that runs after each delivery, until Acquire.
+func (b *Inbox) Watch(onChange func()) { b.onChange = onChange }
+
 // HasUpstream reports whether the task reads other tasks.
 func (b *Inbox) HasUpstream() bool { return len(b.inputs) > 0 }
 

@@ -26,7 +26,7 @@ const (
 
 // backlog describes the steps that a recovery would have to replay.
 type backlog struct {
-	stepCount   int
+	stepCount   int64
 	inputBytes  int64
 	handlerTime time.Duration
 	// firstRevision is the pipeline revision of the first of them.
@@ -37,7 +37,7 @@ type backlog struct {
 
 func (b *backlog) add(revision uint64, stepCount, inputBytes int, handlerTime time.Duration) {
 	b.firstRevision = cmp.Or(b.firstRevision, revision)
-	b.stepCount += stepCount
+	b.stepCount += int64(stepCount)
 	b.inputBytes += int64(inputBytes)
 	b.handlerTime += handlerTime
 }

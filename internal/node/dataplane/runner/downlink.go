@@ -15,13 +15,13 @@ const (
 
 // downlinkScheduler orders the large transfers to this node. Senders share a full downlink equally, and a failure
 // can make a node the standby of a dozen tasks, which would leave a takeover a small fraction of it. So repairs are
-// throttled during takeovers, and standbys fill their input caches afterwards, one at a time.
+// throttled during takeovers, and hot standbys catch up afterwards, one at a time.
 type downlinkScheduler struct {
 	env   platform.Env
 	alarm *platform.Alarm
 
-	takeovers, cacheFills []inboundTransfer
-	// waiting holds the standbys that need a cache, oldest first.
+	takeovers, catchUps []inboundTransfer
+	// waiting holds the standbys that need to become hot, oldest first.
 	waiting []*standby
 }
 
@@ -42,7 +42,7 @@ func (d *downlinkScheduler) addTakeover(isActive func() bool) {
 	d.alarm.FireWithin(0)
 }
 
-func (d *downlinkScheduler) queueCacheFill(queued *standby) {
+func (d *downlinkScheduler) queueCatchUp(queued *standby) {
 	if !slices.Contains(d.waiting, queued) {
 		d.waiting = append(d.waiting, queued)
 		d.alarm.FireWithin(0)
@@ -57,7 +57,7 @@ func (d *downlinkScheduler) advance() {
 	hasEnded := func(transfer inboundTransfer) bool {
 		return d.env.Clock.Now() >= transfer.deadline || !transfer.isActive()
 	}
-	d.takeovers, d.cacheFills = slices.DeleteFunc(d.takeovers, hasEnded), slices.DeleteFunc(d.cacheFills, hasEnded)
+	d.takeovers, d.catchUps = slices.DeleteFunc(d.takeovers, hasEnded), slices.DeleteFunc(d.catchUps, hasEnded)
 	if len(d.takeovers) > 0 {
 		d.env.Network.ThrottleInboundBulk(2 * downlinkPollInterval)
 	}
@@ -65,7 +65,7 @@ func (d *downlinkScheduler) advance() {
 		next := d.waiting[0]
 		d.waiting = slices.Delete(d.waiting, 0, 1)
 		if !next.hasEnded && next.followCheckpoints(true) {
-			d.cacheFills = append(d.cacheFills, d.newTransfer(next.isFillingCache))
+			d.catchUps = append(d.catchUps, d.newTransfer(next.isCatchingUp))
 		}
 	}
 	if !d.isIdle() {
@@ -73,4 +73,4 @@ func (d *downlinkScheduler) advance() {
 	}
 }
 
-func (d *downlinkScheduler) isIdle() bool { return len(d.takeovers)+len(d.cacheFills) == 0 }
+func (d *downlinkScheduler) isIdle() bool { return len(d.takeovers)+len(d.catchUps) == 0 }

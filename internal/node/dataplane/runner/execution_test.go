@@ -82,7 +82,7 @@ func TestDivergedReplayStopsUntilEveryStepIsCheckpointed(t *testing.T) {
 }
 
 func TestNewRevisionKeepsStateWithoutReplay(t *testing.T) {
-	f := startChain(t, 4, "handler: number, config: {version: old, state_bytes: 200000}")
+	f := startChain(t, 4, "handler: number, config: {version: old, state_bytes: 100000}")
 	var versions []string
 	f.onProcess = func(_ task.Context, config task.Config, _ task.Message) error {
 		versions = append(versions, config.Settings["version"])

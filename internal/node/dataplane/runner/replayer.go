@@ -6,21 +6,28 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/proxy"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/task"
 )
 
 // replayer brings a new instance to the end of a history: it restores the snapshot and repeats the logged steps with
 // inputs from the upstream logs. It appends nothing, and uses the instance's outputs only to detect divergence.
 type replayer struct {
-	task     *ownedTask
+	host     replayHost
+	id       ident.TaskID
+	clock    platform.Clock
+	inbox    *proxy.Inbox
 	instance *instance
 	history  *steplog.History
 	// isFinal means that history has the last step of the log.
 	isFinal bool
 
 	hasStarted, isBusy bool
+	// nextStepIndex is the first of history.Steps that has not been replayed.
+	nextStepIndex int
 	// backlog describes the steps that were replayed.
 	backlog  backlog
 	detector divergenceDetector
@@ -31,7 +38,7 @@ type replayer struct {
 // setHistory reports false if the instance has already started from another history.
 func (r *replayer) setHistory(history *steplog.History, isFinal bool) bool {
 	if !r.hasStarted {
-		r.task.inbox.Seek(history.FindReplayStart())
+		r.inbox.Seek(history.FindReplayStart())
 	} else if history != r.history {
 		return false
 	}
@@ -56,10 +63,14 @@ func (r *replayer) advanceReplay() (isComplete bool) {
 			r.restoreSnapshot()
 			return false
 		}
-		r.task.logEvent("task restored")
+		r.host.logEvent("task restored")
 	}
-	if r.backlog.stepCount < len(r.history.Steps) {
+	if r.nextStepIndex < len(r.history.Steps) {
 		r.replayBatch()
+		return false
+	}
+	if r.history.TrailingSnapshotCount > 0 {
+		r.repeatSnapshot()
 		return false
 	}
 	if r.isFinal {
@@ -67,34 +78,62 @@ func (r *replayer) advanceReplay() (isComplete bool) {
 			r.reportDivergence(record, difference)
 			return false
 		}
-		r.task.logEvent("task replayed", "steps", r.backlog.stepCount)
-		r.task.inbox.Seek(r.task.writer.State().CopyInputs())
+		r.host.logEvent("task replayed", "steps", r.backlog.stepCount)
+		r.inbox.Seek(r.history.State.CopyInputs())
 	}
 	return r.isFinal
 }
 
-func (r *replayer) restoreSnapshot() {
+// isIdle reports whether the instance has reached the end of the history.
+func (r *replayer) isIdle() bool {
+	return r.hasStarted && !r.isBusy && r.nextStepIndex == len(r.history.Steps) && r.history.TrailingSnapshotCount == 0
+}
+
+// isBehindCheckpoint reports whether upstream tasks may have trimmed the next input. r may be nil.
+func (r *replayer) isBehindCheckpoint() bool {
+	return r != nil && r.history.IsContinuous() && r.nextStepIndex < len(r.history.Steps) &&
+		r.history.Steps[r.nextStepIndex].Index < r.history.CheckpointIndex
+}
+
+// repeatSnapshot takes a snapshot that the owner took after the last step, because a task may continue from its snapshot.
+func (r *replayer) repeatSnapshot() {
 	r.isBusy = true
-	r.instance.Restore(r.history.Snapshot, func(err error) {
+	r.history.TrailingSnapshotCount--
+	r.instance.Snapshot(func(_ []byte, err error) {
+		r.isBusy = false
+		r.host.scheduleAdvance()
+		if err != nil {
+			r.host.handleInstanceError("take a snapshot", err)
+		}
+	})
+}
+
+func (r *replayer) restoreSnapshot() {
+	snapshot := r.history.Snapshot
+	if r.history.IsContinuous() {
+		r.history.Snapshot = nil
+	}
+	r.isBusy = true
+	r.instance.Restore(snapshot, func(err error) {
 		r.isBusy = false
 		if err != nil {
-			r.task.supervisor.handleInstanceError("restore the checkpoint", err)
+			r.host.handleInstanceError("restore the checkpoint", err)
 			return
 		}
-		r.task.logEvent("task restored")
-		r.task.scheduleAdvance()
+		r.host.logEvent("task restored")
+		r.host.scheduleAdvance()
 	})
 }
 
 func (r *replayer) replayBatch() {
-	records := r.history.Steps[r.backlog.stepCount:]
+	records := r.history.Steps[r.nextStepIndex:]
 	var steps []executor.Step
 	batchBytes := 0
 	for len(steps) < min(len(records), maxBatchSteps) && batchBytes < maxBatchBytes {
 		record := records[len(steps)]
 		message, found, err := r.takeMessage(record.Step)
 		if err != nil {
-			r.task.reportDataLoss(err)
+			r.host.haltTask(StateDataUnavailable, err.Error())
 			return
 		}
 		if !found {
@@ -104,15 +143,20 @@ func (r *replayer) replayBatch() {
 		batchBytes += getMessageSize(message)
 	}
 	if len(steps) == 0 {
+		if r.isFinal && r.isBehindCheckpoint() || !r.isFinal && r.history.IsContinuous() && r.inbox.Err() != nil {
+			r.inbox.Seek(r.history.FindReplayStart())
+			r.host.restartReplay()
+		}
 		return
 	}
 
 	r.isBusy = true
-	startTime := r.task.env.Clock.Now()
+	startTime := r.clock.Now()
 	r.instance.Process(steps, func(results []executor.Result, err error) {
 		r.isBusy = false
-		r.backlog.add(records[0].Step.Revision, len(steps), batchBytes, r.task.env.Clock.Now()-startTime)
-		r.task.scheduleAdvance()
+		r.nextStepIndex += len(steps)
+		r.backlog.add(records[0].Step.Revision, len(steps), batchBytes, r.clock.Now()-startTime)
+		r.host.scheduleAdvance()
 		r.checkResults(records, results, err)
 	})
 }
@@ -120,15 +164,15 @@ func (r *replayer) replayBatch() {
 // takeMessage returns the input of a logged step, unless it has yet to arrive.
 func (r *replayer) takeMessage(step *steplogpb.Step) (message task.Message, found bool, err error) {
 	if published := step.GetPublished(); published != nil {
-		return newPublishedMessage(r.task.id, published), true, nil
+		return newPublishedMessage(r.id, published), true, nil
 	}
 	if timer := step.GetTimer(); timer != nil {
-		return newTimerMessage(r.task.id, timer), true, nil
+		return newTimerMessage(r.id, timer), true, nil
 	}
 
 	upstream, logged := ident.TaskID(step.GetUpstream().Task), steplog.DecodePosition(step.GetUpstream().Position)
 	for {
-		next, found := r.task.inbox.TakeFrom(upstream)
+		next, found := r.inbox.TakeFrom(upstream)
 		switch {
 		case !found:
 			r.awaitedUpstream = upstream
@@ -136,7 +180,7 @@ func (r *replayer) takeMessage(step *steplogpb.Step) (message task.Message, foun
 		case next.Sequence < logged.Sequence: // Its step needs no replay.
 		case next.Position == logged:
 			r.awaitedUpstream = 0
-			return newUpstreamMessage(r.task.pipeline.Spec, next), true, nil
+			return newUpstreamMessage(r.host.getPipeline().Spec, next), true, nil
 		default:
 			return task.Message{}, false, errcode.New(errcode.DataUnavailable,
 				"the log of task %s holds the input %+v, expected %+v: it has lost a committed entry", upstream, next.Position, logged)
@@ -147,7 +191,10 @@ func (r *replayer) takeMessage(step *steplogpb.Step) (message task.Message, foun
 func (r *replayer) checkResults(records []steplog.Record, results []executor.Result, err error) {
 	for index, result := range results {
 		logged := records[index].Step
-		if r.mayDiverge(logged) {
+		if r.mayDiverge(logged) && r.history.IsContinuous() {
+			r.reportDivergence(records[index], "an update allows another state than that of a later checkpoint")
+			return
+		} else if r.mayDiverge(logged) {
 			r.backlog.hasUnverifiedSteps = true
 		} else if difference := r.detector.compareStep(records[index], result, r.instance.traits.Runtime); difference != "" {
 			r.reportDivergence(records[index], difference)
@@ -158,8 +205,8 @@ func (r *replayer) checkResults(records []steplog.Record, results []executor.Res
 		return
 	}
 	failed := records[len(results)]
-	if r.task.supervisor.errorCount < r.task.getStage().MaxAttempts {
-		r.task.supervisor.handleInstanceError(fmt.Sprintf("replay the step at log index %d", failed.Index), err)
+	if r.host.mayRetryStep() {
+		r.host.handleInstanceError(fmt.Sprintf("replay the step at log index %d", failed.Index), err)
 	} else {
 		r.reportDivergence(failed, fmt.Sprintf("failed: %v", err))
 	}
@@ -168,8 +215,10 @@ func (r *replayer) checkResults(records []steplog.Record, results []executor.Res
 // mayDiverge reports whether an update since the step has accepted whatever state its replay produces.
 func (r *replayer) mayDiverge(step *steplogpb.Step) bool {
 	return step.Revision <= r.instance.stage.ReplaysRevision ||
-		step.Revision < r.task.pipeline.Revision && r.task.getStage().CheckpointEveryStep
+		step.Revision < r.getCurrentCode().revision && r.getCurrentCode().stage.CheckpointEveryStep
 }
+
+func (r *replayer) getCurrentCode() stageCode { return getCurrentCode(r.host.getPipeline(), r.id) }
 
 // reportStatelessCode halts the task, because the next checkpoint of a stateless instance would discard its state.
 func (r *replayer) reportStatelessCode() {
@@ -177,15 +226,15 @@ func (r *replayer) reportStatelessCode() {
 	if r.instance.traits.IsKeyed {
 		kind = "keyed"
 	}
-	r.task.supervisor.haltTask(StateFailed, fmt.Sprintf(
+	r.host.haltTask(StateFailed, fmt.Sprintf(
 		"the code of revision %d is %s, but the task has state from earlier code; the state is kept: "+
 			"update the pipeline with stateful code to resume, or submit a new pipeline to run without it", r.instance.revision, kind))
 }
 
 func (r *replayer) reportDivergence(record steplog.Record, difference string) {
-	r.task.supervisor.haltTask(StateReplayDiverged, appendTaskError(fmt.Sprintf(
+	r.host.haltTask(StateReplayDiverged, appendTaskError(fmt.Sprintf(
 		"the replay of the step at log index %d diverged; state must depend only on inputs, Now, Rand and Record, "+
-			"or update the stage with checkpoint: every_step%s", record.Index, r.task.supervisor.describeRetiredCode()), difference))
+			"or update the stage with checkpoint: every_step%s", record.Index, describeRetiredCode(r.instance, r.getCurrentCode())), difference))
 }
 
 // compareOutputs describes the first difference in count or keys, or returns "". Payloads may differ.

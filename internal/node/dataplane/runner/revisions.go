@@ -59,6 +59,15 @@ func selectReplayCode(pipeline *controlstate.Pipeline, id ident.TaskID, stepRevi
 	return stageCode{stage: retired, revision: revision}, nil
 }
 
+// describeRetiredCode returns a suffix for the reason of a failure, if the instance runs code that was replaced.
+func describeRetiredCode(failed *instance, current stageCode) string {
+	if spec.HasSameCode(failed.stage, current.stage) {
+		return ""
+	}
+	return fmt.Sprintf("; the code of revision %d must replay its steps and take a snapshot before newer code starts; %s",
+		failed.revision, describeReplayOverride(failed.revision))
+}
+
 func describeReplayOverride(revision uint64) string {
 	return fmt.Sprintf("to replay these steps with the current code, which may change the state, update the stage with replays_revision: %d", revision)
 }

@@ -9,13 +9,8 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 )
 
-const (
-	// maxOnDemandBytes is the largest checkpoint interval whose inputs are fetched only when the owner is suspected.
-	// The spare half of a 20 Mbit/s link carries that much between the suspicion and the assignment.
-	maxOnDemandBytes = 320 << 10
-	// maxStandbySessions bounds the nodes whose sessions one standby checks.
-	maxStandbySessions = 16
-)
+// maxStandbySessions bounds the nodes whose sessions one standby checks.
+const maxStandbySessions = 16
 
 // preparation is what a standby passes to the task when this node is assigned. Its fields may be nil.
 type preparation struct {
@@ -23,10 +18,11 @@ type preparation struct {
 	instance   *instance
 	inbox      *proxy.Inbox
 	keyed      *directoryLoader
+	// replayer drives instance, if the standby was hot.
+	replayer *replayer
 }
 
-// standby prepares the takeover of one task. It never restores or runs the task's code, so a false suspicion repeats
-// no work of the task.
+// standby prepares the takeover of one task. Unless it is hot, it never restores or runs the task's code.
 type standby struct {
 	*dependencies
 	preparation
@@ -36,8 +32,9 @@ type standby struct {
 	// isTakeoverLikely means that the owner is suspected, failed or draining.
 	isTakeoverLikely bool
 	cancelLoad       func()
-	// isCaching means that all inputs after the checkpoint at checkpointIndex are copied to this node's disk.
-	isCaching       bool
+	// hot is nil unless the standby replays continuously.
+	hot *hotReplay
+	// checkpointIndex is the last checkpoint that was found small, or from which a hotReplay has started.
 	checkpointIndex uint64
 	// hasEnded means that this node has become the owner, or that another one is the standby.
 	hasEnded bool
@@ -68,6 +65,9 @@ func (s *standby) ensureSessions() {
 
 // keepInstanceLaunched holds an instance of the current revision, if the stage asks for one.
 func (s *standby) keepInstanceLaunched(pipeline *controlstate.Pipeline) {
+	if s.hot != nil && s.hot.replayer != nil {
+		return
+	}
 	code := getCurrentCode(pipeline, s.id)
 	if s.instance != nil && (!s.instance.adoptCode(code) || s.instance.err != nil) {
 		s.closeInstance()
@@ -90,7 +90,7 @@ func (s *standby) setTakeoverLikely(isLikely bool) {
 		s.ensureSessions()
 	}
 	switch {
-	case s.isCaching:
+	case s.hot != nil:
 	case !isLikely:
 		s.closeInbox()
 	case len(s.control.State().UpstreamTasks(s.id)) > 0:
@@ -103,37 +103,46 @@ func (s *standby) setTakeoverLikely(isLikely bool) {
 	}
 }
 
-// followCheckpoints keeps the inputs since the last checkpoint on disk, if they are too many to fetch on demand. Unless
-// mayStart, it only maintains an existing cache. It reports whether the task needed a new one.
+// followCheckpoints reports whether the standby needs to become hot. If mayStart, it does.
 func (s *standby) followCheckpoints(mayStart bool) (needsStart bool) {
-	if s.isTakeoverLikely {
-		return false
-	}
-	if proxy.MustEvictCache(s.env.Store) {
-		s.closeInbox()
-		s.checkpointIndex = 0
+	if s.isTakeoverLikely || s.hot != nil {
 		return false
 	}
 	index := s.replica.FindCheckpointIndex()
-	if index == s.checkpointIndex || !s.isCaching && !proxy.HasCacheRoom(s.env.Store) {
+	if index == s.checkpointIndex {
 		return false
 	}
 	checkpoint, found := s.replica.ReadCheckpoint(index)
-	needsCache := found && getIntervalBytes(int64(checkpoint.SnapshotBytes)) > maxOnDemandBytes
-	if needsStart = needsCache && !s.isCaching; needsStart && !mayStart {
-		return true
-	}
-	if found {
-		s.checkpointIndex = index
-	}
-	if !needsCache {
-		s.closeInbox()
+	if first, _ := s.logs.LocalCommitted(s.id); !found || first > index {
 		return false
 	}
-	s.seekInbox(checkpoint.Inputs)
-	s.inbox.EnableCache()
-	s.isCaching = true
+	needsStart = !checkpoint.HasStep && needsHotStandby(int64(checkpoint.SnapshotBytes))
+	if needsStart && !mayStart {
+		return true
+	}
+	if s.checkpointIndex = index; needsStart {
+		s.hot = startHotReplay(s)
+	}
 	return needsStart
+}
+
+// stopHotReplay discards the instance that has replayed, and its inputs.
+func (s *standby) stopHotReplay() {
+	if s.detachReplayer() != nil {
+		s.closeInbox()
+		s.closeInstance()
+	}
+}
+
+// detachReplayer ends the hotReplay, and returns its replayer or nil.
+func (s *standby) detachReplayer() *replayer {
+	hot := s.hot
+	if hot == nil {
+		return nil
+	}
+	hot.stop()
+	s.hot = nil
+	return hot.replayer
 }
 
 // isReady reports whether a takeover would have to wait for no launch and for no large transfer.
@@ -143,11 +152,11 @@ func (s *standby) isReady() bool {
 	if !hasLog || !s.keyed.followLog(s.env.Clock, s.replica) || s.instance != nil && !s.instance.isReady {
 		return false
 	}
-	needsCache := s.followCheckpoints(false)
-	return !needsCache && !s.isFillingCache()
+	needsStart := s.followCheckpoints(false)
+	return !needsStart && !s.isCatchingUp()
 }
 
-func (s *standby) isFillingCache() bool { return !s.hasEnded && s.isCaching && s.inbox.IsReceiving() }
+func (s *standby) isCatchingUp() bool { return s.hot != nil && !s.hot.hasCaughtUp }
 
 func (s *standby) seekInbox(positions steplog.InputPositions) {
 	if s.inbox == nil {
@@ -161,7 +170,7 @@ func (s *standby) closeInbox() {
 	if s.inbox != nil {
 		s.inbox.Close()
 	}
-	s.inbox, s.isCaching = nil, false
+	s.inbox = nil
 }
 
 func (s *standby) closeInstance() {

@@ -48,7 +48,7 @@ func (s *standbySet) promoteStandby(id ident.TaskID) preparation {
 		return preparation{}
 	}
 	promoted.cancelLoad()
-	promoted.hasEnded = true
+	promoted.replayer, promoted.hasEnded = promoted.detachReplayer(), true
 	delete(s.standbys, id)
 	return promoted.preparation
 }
@@ -81,6 +81,7 @@ func (s *standbySet) reconcileStandby(id ident.TaskID) {
 		s.standbys[id] = newStandby(s.dependencies, id)
 		s.tickAlarm.FireWithin(standbyTickInterval)
 	case existing != nil && !isStandby:
+		existing.stopHotReplay()
 		existing.closeInbox()
 		existing.closeInstance()
 		existing.keyed.stopLoading()
@@ -116,7 +117,7 @@ func (s *standbySet) handleTick() {
 	for _, existing := range s.listStandbys() {
 		existing.keyed.followLog(s.env.Clock, existing.replica)
 		if needsStart := existing.followCheckpoints(false); needsStart {
-			s.downlink.queueCacheFill(existing)
+			s.downlink.queueCatchUp(existing)
 		}
 		if s.tickCount%ticksPerRenewal == 0 {
 			s.renew(existing)

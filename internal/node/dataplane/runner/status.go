@@ -69,7 +69,7 @@ func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 		return supervisor.state, supervisor.reason
 	case log.Code == errcode.DataUnavailable:
 		return StateDataUnavailable, log.Reason
-	case inputError != nil && t.writer != nil:
+	case inputError != nil && t.writer != nil && !supervisor.replayer.isBehindCheckpoint():
 		return StateDataUnavailable, inputError.Error()
 	case log.Code != "" && log.Code != errcode.Backpressure:
 		return StateBlocked, log.Reason

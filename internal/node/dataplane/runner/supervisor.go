@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
@@ -38,8 +37,10 @@ type supervisor struct {
 	statelessRevision uint64
 }
 
-// newSupervisor starts with warm, if it is not nil. The first instance gets its history through provideHistory.
-func newSupervisor(task *ownedTask, warm *instance) *supervisor {
+// newSupervisor continues with the instance and the replay that a standby has prepared, if any. The first instance gets
+// its history through provideHistory.
+func newSupervisor(task *ownedTask, prepared preparation) *supervisor {
+	warm := prepared.instance
 	s := &supervisor{task: task, cancelLoad: func() {}}
 	s.restartAlarm = platform.NewAlarm(task.env.Clock, task.scheduleAdvance)
 	if warm != nil && warm.err != nil {
@@ -48,8 +49,9 @@ func newSupervisor(task *ownedTask, warm *instance) *supervisor {
 	}
 	if warm == nil {
 		s.launchCode(getCurrentCode(task.pipeline, task.id))
-	} else {
-		s.useInstance(warm)
+	} else if s.useInstance(warm); prepared.replayer != nil {
+		s.replayer = prepared.replayer
+		s.replayer.host = inheritedReplayHost{s}
 	}
 	return s
 }
@@ -60,7 +62,7 @@ func (s *supervisor) launchCode(code stageCode) {
 
 func (s *supervisor) useInstance(launched *instance) {
 	launched.onLaunch = s.task.scheduleAdvance
-	s.instance, s.replayer = launched, &replayer{task: s.task, instance: launched}
+	s.instance, s.replayer = launched, &replayer{host: s, id: s.task.id, clock: s.task.env.Clock, inbox: s.task.inbox, instance: launched}
 }
 
 // prepareReplayCode makes the instance one that may replay the history, which can take a new launch. It reports false
@@ -76,6 +78,9 @@ func (s *supervisor) prepareReplayCode() bool {
 	}
 	code, err := selectReplayCode(task.pipeline, task.id, stepRevisions)
 	switch {
+	case replay.history.IsContinuous() && (err != nil || !s.instance.adoptCode(code)):
+		s.restartReplay()
+		return false
 	case err != nil && replay.isFinal: // An earlier history may lack the checkpoint that covers its steps.
 		s.haltTask(StateFailed, err.Error())
 	case err == nil && !s.instance.adoptCode(code):
@@ -95,15 +100,6 @@ func (s *supervisor) prepareReplayCode() bool {
 func (s *supervisor) isPipelineStale() bool {
 	history, revision := s.replayer.history, s.task.pipeline.Revision
 	return revision < s.task.minRevision || history != nil && revision < history.MaxRevision
-}
-
-// describeRetiredCode returns a suffix for the reason of a failure, if the instance runs code that was replaced.
-func (s *supervisor) describeRetiredCode() string {
-	if spec.HasSameCode(s.instance.stage, s.task.getStage()) {
-		return ""
-	}
-	return fmt.Sprintf("; the code of revision %d must replay its steps and take a snapshot before newer code starts; %s",
-		s.instance.revision, describeReplayOverride(s.instance.revision))
 }
 
 // provideHistory gives the instance a history to replay. Unless isFinal, it may be extended or replaced later.
@@ -179,7 +175,8 @@ func (s *supervisor) handleMessageFailure(failure *steplogpb.Failure) {
 // handleInstanceError handles a failure that no new message has caused. Such failures are retried without a limit.
 func (s *supervisor) handleInstanceError(operation string, err error) {
 	s.errorCount++
-	reason := fmt.Sprintf("attempt %d to %s failed, and will be repeated%s", s.errorCount, operation, s.describeRetiredCode())
+	reason := fmt.Sprintf("attempt %d to %s failed, and will be repeated%s", s.errorCount, operation,
+		describeRetiredCode(s.instance, getCurrentCode(s.task.pipeline, s.task.id)))
 	s.stopAndBackOff(s.errorCount, StateFailed, appendTaskError(reason, err.Error()))
 }
 

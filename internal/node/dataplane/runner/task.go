@@ -65,7 +65,7 @@ func startTask(shared *dependencies, record *controlstate.Task, pipeline *contro
 	t.inbox.Acquire(t.epoch, t.scheduleAdvance)
 	t.requests = newRequestServer(t)
 	t.throttle = newThrottle(t)
-	t.supervisor = newSupervisor(t, prepared.instance)
+	t.supervisor = newSupervisor(t, prepared)
 	t.announceDownstream()
 	t.loadLocalHistory(prepared.wasStandby)
 	if isTakeover := record.Witnesses.Generation > 0; isTakeover {
@@ -95,6 +95,11 @@ func (t *ownedTask) announceDownstream() {
 }
 
 func (t *ownedTask) loadLocalHistory(wasStandby bool) {
+	if t.localHistory = t.supervisor.replayer.history; t.localHistory != nil { // The standby was hot.
+		t.cancelLoad = func() {}
+		t.scheduleAdvance()
+		return
+	}
 	replica := steplog.LocalReplica{Replicas: t.logs, Task: t.id}
 	// Task code must not repeat inputs that its last checkpoint covers, so an outdated copy serves only to prefetch.
 	canReplay := wasStandby && replica.IsCheckpointCurrent(t.epoch-1)

@@ -25,6 +25,8 @@ type History struct {
 	StepRevisions []uint64
 	// MaxRevision is the highest revision whose code took the snapshot or ran one of Steps.
 	MaxRevision uint64
+	// TrailingSnapshotCount is the number of complete checkpoints of a continuous history that follow its last step.
+	TrailingSnapshotCount uint32
 	// State is the effect of all records up to LastIndex.
 	State *State
 	// LastIndex is the last entry that was read.
@@ -38,6 +40,8 @@ type History struct {
 	decoder              Decoder
 	// laterCheckpointCount is the number of incomplete checkpoints that have started after CheckpointIndex.
 	laterCheckpointCount uint32
+	later                laterCheckpoint
+	isContinuous         bool
 }
 
 func newHistory(checkpointIndex uint64) *History {
@@ -87,12 +91,13 @@ func (h *History) addEntry(entry replog.Entry) error {
 		h.CheckpointBytes += int64(record.EncodedBytes)
 	default:
 		h.bytesSinceCheckpoint += int64(record.EncodedBytes)
-		if record.Checkpoint != nil {
-			h.laterCheckpointCount++
+		if err := h.trackLaterCheckpoint(record); err != nil {
+			return err
 		}
 		if record.Step.GetNeedsReplay() {
 			// A replay restores the snapshot at CheckpointIndex, and takes only the later ones again.
-			record.Step.SnapshotCount = min(record.Step.SnapshotCount, h.laterCheckpointCount)
+			record.Step.SnapshotCount = min(record.Step.SnapshotCount, h.laterCheckpointCount) + h.TrailingSnapshotCount
+			h.TrailingSnapshotCount, h.later.hasLaterSteps = 0, true
 			return h.addStep(record)
 		}
 	}
@@ -107,8 +112,10 @@ func (h *History) addStep(record Record) error {
 	}
 	if input := step.GetUpstream(); input != nil {
 		upstream := ident.TaskID(input.Task)
-		if _, found := h.replayStart[upstream]; !found {
-			h.replayStart[upstream] = h.State.inputs[upstream]
+		for _, replayStart := range []InputPositions{h.replayStart, h.later.replayStart} {
+			if _, found := replayStart[upstream]; !found && replayStart != nil {
+				replayStart[upstream] = h.State.inputs[upstream]
+			}
 		}
 	}
 	if published := step.GetPublished(); published.GetPayloadOutput() != 0 {
@@ -131,6 +138,9 @@ func (h *History) addStep(record Record) error {
 
 // checkComplete verifies that the checkpoint which the last entry names was read in full.
 func (h *History) checkComplete() error {
+	if h.isContinuous {
+		return nil
+	}
 	if h.CheckpointIndex != 0 && !h.hasCheckpoint {
 		return newFormatError(h.CheckpointIndex, "it does not start a checkpoint")
 	}

@@ -14,8 +14,8 @@ type Reader interface {
 }
 
 // LoadHistory reads the history of the log that ends at lastIndex. prefix is nil, or the history of a prefix of that
-// log; if it starts from the same checkpoint, it is extended in place and passed to done. done never runs from
-// within this call, nor after cancel.
+// log; if it starts from the same checkpoint, or is continuous and the log still continues it, it is extended in place
+// and passed to done. done never runs from within this call, nor after cancel.
 func LoadHistory(clock platform.Clock, log Reader, lastIndex uint64, prefix *History, done func(*History, error)) (cancel func()) {
 	l := &loader{log: log, lastIndex: lastIndex, prefix: prefix, done: done}
 	l.alarm = platform.NewAlarm(clock, l.readNext)
@@ -75,9 +75,16 @@ func (l *loader) read(from uint64, maxBytes int, use func([]replog.Entry) error)
 		if l.isCanceled {
 			return
 		}
+		var err error
 		if len(entries) == 0 {
-			l.done(nil, newFormatError(from, "this node does not hold it"))
-		} else if err := use(entries); err != nil {
+			err = newFormatError(from, "this node does not hold it")
+		} else {
+			err = use(entries)
+		}
+		if err != nil && l.history.IsContinuous() {
+			l.prefix, l.history, err = nil, nil, nil
+		}
+		if err != nil {
 			l.done(nil, err)
 		} else {
 			l.alarm.Reset(0)
@@ -87,7 +94,7 @@ func (l *loader) read(from uint64, maxBytes int, use func([]replog.Entry) error)
 
 func (l *loader) chooseStart(last []replog.Entry) error {
 	checkpointIndex, err := findCheckpointIndex(last[0])
-	if l.prefix != nil && l.prefix.CheckpointIndex == checkpointIndex && l.prefix.LastIndex <= l.lastIndex {
+	if l.prefix != nil && (l.prefix.CheckpointIndex == checkpointIndex || l.prefix.isContinuous) && l.prefix.LastIndex <= l.lastIndex {
 		l.history = l.prefix
 	} else {
 		l.history = newHistory(checkpointIndex)

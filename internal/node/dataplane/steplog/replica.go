@@ -73,6 +73,8 @@ func (r LocalReplica) hasFragment(index, epoch uint64, ordinal uint32) bool {
 
 // CheckpointSummary describes a checkpoint without its snapshot.
 type CheckpointSummary struct {
+	// HasStep means that the task takes a checkpoint with every step, and replays none.
+	HasStep       bool
 	SnapshotBytes uint64
 	Inputs        InputPositions
 	HasKeyedState bool
@@ -105,7 +107,7 @@ func summarizeCheckpoint(record Record) CheckpointSummary {
 	state := decodeState(record.Checkpoint.State)
 	state.apply(record)
 	hasKeyedState := state.keyedStartIndex != 0 && !record.Checkpoint.HasSnapshot
-	return CheckpointSummary{SnapshotBytes: record.Checkpoint.SnapshotBytes, Inputs: state.inputs, HasKeyedState: hasKeyedState}
+	return CheckpointSummary{HasStep: record.Step != nil, SnapshotBytes: record.Checkpoint.SnapshotBytes, Inputs: state.inputs, HasKeyedState: hasKeyedState}
 }
 
 // IsCheckpointCurrent reports whether this copy's committed entries reach into epoch, and the entries that follow
