@@ -53,6 +53,13 @@ var catalog = []defect{
 		check:    check{"internal/platform/wal", "TestPowerLossWithTornWritesKeepsAPrefixThatIncludesSyncedWrites", "does not contain"},
 	},
 	{
+		name:     "P2 promote a hot standby that has skipped steps",
+		file:     "internal/node/dataplane/runner/hot_replay.go",
+		original: "\t\treplay.advanceReplay()",
+		mutated:  "\t\treplay.nextStepIndex = len(replay.history.Steps); replay.advanceReplay()",
+		check:    check{"internal/testing/simulator", randomTrials, "P2: .* did not start from the state"},
+	},
+	{
 		name:     "P2 trim before the consumer's checkpoint",
 		file:     "internal/node/dataplane/proxy/retention.go",
 		original: "min(o.checkpointIndex, o.findRetainIndex())",

@@ -16,6 +16,9 @@ import (
 	"furrow.example/furrow/task"
 )
 
+// hotStateBytes is a state size from which a standby replays continuously.
+const hotStateBytes = 120_000
+
 // drawPipelineFile returns a random graph of two to five stages: chains, fan-in and fan-out.
 func drawPipelineFile(random *rand.Rand) string {
 	var file strings.Builder
@@ -29,8 +32,8 @@ func drawPipelineFile(random *rand.Rand) string {
 		}
 		handler, parallelism := drawElement(random, "stateful", "stateful", "stateless"), drawElement(random, 1, 1, 2)
 		checkpoint, hasStandby := drawElement(random, "auto", "auto", "auto", "auto", "every_step"), random.IntN(4) == 0
-		stateBytes := drawElement(random, 0, 0, 100, 40_000)
-		if handler == "stateless" && stateBytes > 0 {
+		stateBytes := drawElement(random, 0, 100, 40_000, hotStateBytes)
+		if handler == "stateless" && stateBytes > 100 {
 			handler = "keyed"
 		}
 		fmt.Fprintf(&file, "- {name: s%d, inputs: [%s], handler: %s, parallelism: %d, checkpoint: %s, standby: %t, config: {parameters: %d@0}}\n",

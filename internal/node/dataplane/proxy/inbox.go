@@ -25,7 +25,6 @@ type Inbox struct {
 	epoch       uint64
 	windowBytes int
 	onChange    func()
-	isCaching   bool
 
 	inputs     []*input
 	byUpstream map[ident.TaskID]*input
@@ -71,7 +70,6 @@ func (p *Proxy) NewInbox(consumer ident.TaskID) *Inbox {
 		in := &input{
 			upstream: upstream,
 			idPrefix: steplog.NewMessageIDPrefix(upstream, steplog.EdgeTo(consumer)),
-			buffer:   newMessageBuffer(p.env.Store, consumer, upstream),
 		}
 		b.inputs = append(b.inputs, in)
 		b.byUpstream[upstream] = in
@@ -81,21 +79,11 @@ func (p *Proxy) NewInbox(consumer ident.TaskID) *Inbox {
 
 // Acquire makes the Inbox that of the task's owner in epoch. onChange runs after each delivery.
 func (b *Inbox) Acquire(epoch uint64, onChange func()) {
-	b.epoch, b.onChange, b.isCaching = epoch, onChange, false
+	b.epoch, b.onChange = epoch, onChange
 	for _, in := range b.inputs {
 		if in.subscription != nil {
 			in.subscription.config.ConsumerEpoch = epoch
 			in.subscription.sendProgress() // Stops the deliveries to the previous owner.
-		}
-	}
-}
-
-// EnableCache moves messages to the disk while it has room, so that the Inbox can hold more than its credit.
-func (b *Inbox) EnableCache() {
-	b.isCaching = true
-	for _, in := range b.inputs {
-		if in.subscription != nil {
-			in.subscription.GrantCredit(in.buffer.spillToDisk())
 		}
 	}
 }
@@ -139,13 +127,9 @@ func (b *Inbox) TakeFrom(upstream ident.TaskID) (Input, bool) {
 	if in == nil || in.hasGap || in.buffer.length() == 0 {
 		return Input{}, false
 	}
-	message, memoryBytes, isIntact := in.buffer.pop(1)
-	if !isIntact {
-		b.resubscribe(in, in.position)
-		return Input{}, false
-	}
+	message, byteCount := in.buffer.pop(1)
 	in.position = message.Position
-	in.subscription.GrantCredit(memoryBytes)
+	in.subscription.GrantCredit(byteCount)
 	return Input{Message: message, Upstream: upstream, ID: in.idPrefix.FormatID(message.Sequence)}, true
 }
 
@@ -250,7 +234,7 @@ func (b *Inbox) Err() error {
 	return nil
 }
 
-// Close ends all subscriptions, and deletes cached messages.
+// Close ends all subscriptions.
 func (b *Inbox) Close() {
 	for _, in := range b.inputs {
 		in.close()
@@ -267,9 +251,6 @@ func (b *Inbox) receiveBatch(in *input, batch Batch) {
 		in.position, in.hasGap = steplog.Position{Sequence: batch.TrimmedSequence}, true
 	}
 	in.buffer.push(batch.Messages)
-	if b.isCaching {
-		in.subscription.GrantCredit(in.buffer.spillToDisk())
-	}
 	b.markReady(in)
 	b.onChange()
 }
@@ -288,9 +269,9 @@ func (in *input) skipTo(target steplog.Position) bool {
 	if target.Sequence == in.position.Sequence {
 		return in.hasGap || in.position == target
 	}
-	last, memoryBytes, isIntact := in.buffer.pop(target.Sequence - in.position.Sequence)
-	in.subscription.GrantCredit(memoryBytes)
-	return isIntact && last.Position == target
+	last, byteCount := in.buffer.pop(target.Sequence - in.position.Sequence)
+	in.subscription.GrantCredit(byteCount)
+	return last.Position == target
 }
 
 func (in *input) close() {

@@ -20,6 +20,9 @@ const (
 	retentionFactor = 8
 	// chunkBytes is the size of a snapshot's entries. A step waits for at most this much on each link.
 	chunkBytes = 32 << 10
+	// catchUpWindowBytes is how much of a snapshot is in flight while a standby needs it to become hot. That fills the
+	// uplink of a 20 Mbit/s node, with two followers and a commit time of 70 ms.
+	catchUpWindowBytes = 3 * chunkBytes
 	// failoverRoundTrips is how long after a failover no checkpoint competes with the first outputs.
 	failoverRoundTrips = 11
 )
@@ -58,6 +61,9 @@ type checkpointer struct {
 	checkpointBytes  int64
 	earliestTime     time.Duration
 	uncommittedCount int
+	// standby is the standby at the last decision about a checkpoint. isStandbyWaiting means that it needs the next complete checkpoint.
+	standby          string
+	isStandbyWaiting bool
 
 	// These describe the checkpoint whose chunks are being appended.
 	index  uint64
@@ -108,7 +114,7 @@ func (c *checkpointer) isDue(replay backlog) bool {
 		return false
 	}
 	logBytes := task.writer.BytesSinceCheckpoint()
-	if logBytes >= interval || task.throttle.isBlocked && logBytes > 0 && allowsTrim {
+	if c.checkNewStandby(logBytes+replay.inputBytes) || logBytes >= interval || task.throttle.isBlocked && logBytes > 0 && allowsTrim {
 		return true
 	}
 	if replay.stepCount == 0 {
@@ -120,6 +126,25 @@ func (c *checkpointer) isDue(replay backlog) bool {
 		demand.IsBlocked ||
 		demand.IsDiskFilling && allowsTrim && replay.inputBytes >= interval*3/4 ||
 		demand.RetainedBytes >= retentionFactor*interval
+}
+
+// checkNewStandby reports whether a new standby becomes hot sooner from a fresh snapshot than by fetching and replaying
+// backlogBytes of steps and inputs.
+func (c *checkpointer) checkNewStandby(backlogBytes int64) bool {
+	if !needsHotStandby(c.checkpointBytes) {
+		return false
+	}
+	if standby := c.getStandby(); standby != c.standby {
+		c.standby, c.isStandbyWaiting = standby, standby != "" && backlogBytes >= c.checkpointBytes
+	}
+	return c.isStandbyWaiting
+}
+
+func (c *checkpointer) getStandby() string {
+	if record, found := c.task.control.State().Task(c.task.id); found {
+		return record.Standby
+	}
+	return ""
 }
 
 // startCheckpoint appends the first record of a checkpoint. With a step, that record holds the whole snapshot.
@@ -135,6 +160,8 @@ func (c *checkpointer) startCheckpoint(step *steplogpb.Step, snapshot []byte, so
 
 	c.task.env.Logger.Debug("checkpoint started", "task", c.task.id, "index", record.Index)
 	c.uncommittedCount++
+	c.standby = c.getStandby()
+	c.isStandbyWaiting = c.isStandbyWaiting || !needsHotStandby(c.checkpointBytes) && needsHotStandby(int64(len(snapshot)))
 	c.index, c.inputs, c.unsent = record.Index, c.task.writer.State().CopyInputs(), snapshot[len(firstChunk):]
 	c.lastChunkIndex, c.chunkCredit = record.LastIndex, 0
 	c.checkpointBytes = int64(record.EncodedBytes) + int64(len(c.unsent))
@@ -154,8 +181,7 @@ func (c *checkpointer) addChunkCredit(stepBytes int) {
 func (c *checkpointer) appendChunks() {
 	log := c.task.log
 	isUrgent := c.hasUnsentChunks() && (log.IsDiskPressured() || c.hasReservation()) // Steps wait for the space that the checkpoint frees.
-	for c.hasUnsentChunks() && (isUrgent || log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes) &&
-		c.admitBytes(int64(len(c.unsent))) {
+	for c.hasUnsentChunks() && (isUrgent || c.isChunkDue()) && c.admitBytes(int64(len(c.unsent))) {
 		size := min(len(c.unsent), chunkBytes)
 		chunk := &steplogpb.SnapshotChunk{CheckpointIndex: c.index, Data: c.unsent[:size]}
 		c.lastChunkIndex = c.task.writer.Append(&steplogpb.Record{SnapshotChunk: chunk}).LastIndex
@@ -164,11 +190,17 @@ func (c *checkpointer) appendChunks() {
 	}
 }
 
+func (c *checkpointer) isChunkDue() bool {
+	log := c.task.log
+	return log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes ||
+		c.isStandbyWaiting && log.UncommittedBytes() < catchUpWindowBytes
+}
+
 func (c *checkpointer) finishIfComplete() {
 	if c.hasUnsentChunks() {
 		return
 	}
-	c.unsent = nil
+	c.unsent, c.isStandbyWaiting = nil, false
 	c.task.releaseAfterCommit(c.index, c.inputs)
 	c.task.writer.AfterCommit(func() { c.uncommittedCount-- })
 }

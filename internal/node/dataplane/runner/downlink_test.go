@@ -9,11 +9,10 @@ import (
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
-	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 )
 
-func TestStandbysOfANodeFillTheirCachesInTurn(t *testing.T) {
+func TestStandbysOfANodeCatchUpInTurn(t *testing.T) {
 	f := startChain(t, 1, "handler: number, parallelism: 6, config: {state_bytes: 250000}")
 	for index := range 600 {
 		f.producer.Publish(fmt.Sprint(index), make([]byte, 4000))
@@ -38,12 +37,13 @@ func TestStandbysOfANodeFillTheirCachesInTurn(t *testing.T) {
 			roleCount++
 		}
 	}
-	f.waitUntil("the first fill starts", func() bool { return len(subscriptions) > 0 })
+	f.waitUntil("the first catch-up starts", func() bool { return len(subscriptions) > 0 })
 	f.World.RunFor(time.Second)
 	require.Len(t, subscriptions, 1)
-	f.waitUntil("the stalled fill times out", func() bool { return len(subscriptions) == 2 })
+	f.waitUntil("the stalled catch-up times out", func() bool { return len(subscriptions) == 2 })
 
+	events := f.countEvents()
 	f.World.Intercept = nil
 	f.World.RunFor(3 * time.Second)
-	require.Len(t, standby.Env().Store.ListStreams(platform.SpaceCache), roleCount)
+	require.Equal(t, roleCount, events["standby is hot"])
 }

@@ -46,7 +46,7 @@ func TestFirstOutputCommitsWithinTwoRoundsOfTheAssignment(t *testing.T) {
 }
 
 func TestReplayNeedsNoDeliveryAfterTheAssignment(t *testing.T) {
-	// The smaller state is prefetched at the suspicion, and the larger one continuously.
+	// The smaller state is prefetched at the suspicion, and the larger one is replayed continuously.
 	for _, stateBytes := range []int{100_000, 2_000_000} {
 		f := startChain(t, 1, fmt.Sprintf("handler: number, standby: true, config: {state_bytes: %d}", stateBytes))
 		f.publish(40, 4000)
@@ -54,20 +54,19 @@ func TestReplayNeedsNoDeliveryAfterTheAssignment(t *testing.T) {
 		f.requireResults()
 		f.World.RunFor(10 * time.Second)
 		record := f.GetTask(f.middle)
-		standbyStore := f.World.Host(record.Standby).Env().Store
-		require.Equal(t, stateBytes > 1<<20, len(standbyStore.ListStreams(platform.SpaceCache)) > 0)
+		isHot := stateBytes > 1<<20
+		require.Equal(t, isHot, f.replayCount > 0)
 
 		f.interceptEnvelopes(func(_ sim.Packet, envelope *proxypb.Envelope) bool {
 			return envelope.GetDelivery() == nil || f.GetTask(f.middle).Epoch == record.Epoch
 		})
 		f.onProcess = func(task.Context, task.Config, task.Message) error {
-			require.Greater(t, f.GetTask(f.middle).Epoch, record.Epoch, "task code ran before the assignment")
+			require.True(t, isHot || f.GetTask(f.middle).Epoch > record.Epoch, "task code ran before the assignment")
 			return nil
 		}
 		f.failOver(f.middle)
 		f.waitForState(f.middle, runner.StateRunning)
 		require.GreaterOrEqual(t, f.replayCount, 100)
-		require.Empty(t, standbyStore.ListStreams(platform.SpaceCache))
 
 		f.World.Intercept = nil
 		f.publish(1, 0)

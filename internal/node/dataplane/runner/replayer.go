@@ -191,6 +191,9 @@ func (r *replayer) takeMessage(step *steplogpb.Step) (message task.Message, foun
 func (r *replayer) checkResults(records []steplog.Record, results []executor.Result, err error) {
 	for index, result := range results {
 		logged := records[index].Step
+		if logged.SnapshotCount > 0 && r.history.IsContinuous() {
+			r.backlog.inputBytes, r.backlog.handlerTime = 0, 0
+		}
 		if r.mayDiverge(logged) && r.history.IsContinuous() {
 			r.reportDivergence(records[index], "an update allows another state than that of a later checkpoint")
 			return

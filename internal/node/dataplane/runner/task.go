@@ -95,7 +95,8 @@ func (t *ownedTask) announceDownstream() {
 }
 
 func (t *ownedTask) loadLocalHistory(wasStandby bool) {
-	if t.localHistory = t.supervisor.replayer.history; t.localHistory != nil { // The standby was hot.
+	if t.localHistory = t.supervisor.replayer.history; t.localHistory != nil {
+		t.logEvent("hot standby promoted")
 		t.cancelLoad = func() {}
 		t.scheduleAdvance()
 		return
