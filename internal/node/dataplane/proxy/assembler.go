@@ -73,16 +73,6 @@ func (a *assembler) readMessages(reference *proxypb.Part) []steplog.Message {
 	return messages
 }
 
-func encodePart(message steplog.Message) *proxypb.Part {
-	return &proxypb.Part{
-		Sequence: message.Sequence,
-		Index:    message.Index,
-		Epoch:    message.Epoch,
-		Key:      []byte(message.Key),
-		Payload:  message.Payload,
-	}
-}
-
 func decodePart(part *proxypb.Part) steplog.Message {
 	position := steplog.Position{Sequence: part.Sequence, Index: part.Index, Epoch: part.Epoch}
 	return steplog.Message{Position: position, Key: string(part.Key), Payload: part.Payload}
