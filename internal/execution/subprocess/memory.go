@@ -32,7 +32,7 @@ func (m *memoryMonitor) scheduleSample() {
 }
 
 func (m *memoryMonitor) takeSample() {
-	if usedBytes := measureResidentBytes(m.pid); usedBytes > m.limitBytes {
+	if usedBytes := measureResidentBytes(m.pid, m.limitBytes); usedBytes > m.limitBytes {
 		m.kill(fmt.Errorf("task process exceeded its memory limit: %d MiB resident, resources.memory is %d MiB", usedBytes>>20, m.limitBytes>>20))
 		return
 	}
