@@ -25,8 +25,10 @@ func BenchmarkTaskRate(b *testing.B) {
 		{Name: "in-process", Handler: "count"},
 		{Name: "go-subprocess", Command: []string{goTaskPath}},
 		{Name: "python", Command: []string{"python3", getCountScriptPath(b)}},
+		{Name: "python-keyed", Command: []string{"python3", getKeyedScriptPath(b)}},
 	} {
-		b.Run(stage.Name, func(b *testing.B) { measureTaskRate(b, stage) })
+		b.Run(stage.Name, func(b *testing.B) { measureTaskRate(b, stage, 1) })
+		b.Run(stage.Name+"-10000-keys", func(b *testing.B) { measureTaskRate(b, stage, 10_000) })
 	}
 }
 
@@ -40,7 +42,7 @@ func startLoadPipeline(b *testing.B, connection *client.Client, stages ...*furro
 	return producer, consumer
 }
 
-func measureTaskRate(b *testing.B, stage *furrowv1.StageSpec) {
+func measureTaskRate(b *testing.B, stage *furrowv1.StageSpec, keyCount int) {
 	cluster, err := devcluster.Start(b.Context(), devcluster.Config{Directory: b.TempDir(), NodeCount: 3, Executable: furrowPath})
 	require.NoError(b, err)
 	defer func() { require.NoError(b, cluster.Stop()) }()
@@ -53,7 +55,7 @@ func measureTaskRate(b *testing.B, stage *furrowv1.StageSpec) {
 	group, ctx := errgroup.WithContext(b.Context())
 	group.Go(func() (err error) {
 		for index := 0; index <= b.N && err == nil; index++ {
-			err = producer.Publish(ctx, message, nil)
+			err = producer.Publish(ctx, client.Message{Key: fmt.Sprint(index % keyCount), Payload: message.Payload}, nil)
 		}
 		return err
 	})
@@ -67,7 +69,7 @@ func measureTaskRate(b *testing.B, stage *furrowv1.StageSpec) {
 		case 0:
 			b.ResetTimer() // Excludes the placement and the start of the task.
 		case b.N:
-			require.Equal(b, fmt.Sprintf("%d %s", b.N+1, message.Payload), string(result.Payload))
+			require.Equal(b, fmt.Sprintf("%d %s", b.N/keyCount+1, message.Payload), string(result.Payload))
 		}
 	}
 	b.StopTimer()

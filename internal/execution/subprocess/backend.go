@@ -134,6 +134,9 @@ func (b *backend) Process(steps []executor.Step, report func(executor.Result) er
 		return fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, b.process.explainDisconnection())
 	}
 	for index := range steps {
+		if err := b.answerEntryRequests(steps[index].Entries); err != nil {
+			return err
+		}
 		// An oversized result is refused before it is allocated. readReply reports a failed read.
 		if header, err := b.process.reader.Peek(frameHeaderBytes); err == nil && header[0] == frameResult && !steps[index].IsReplay {
 			if size := binary.LittleEndian.Uint32(header[1:]); size > maxResultBytes {
@@ -144,7 +147,7 @@ func (b *backend) Process(steps []executor.Step, report func(executor.Result) er
 		if err != nil {
 			return err
 		}
-		result, err := decodeResult(reply)
+		result, err := decodeResult(reply, b.traits.IsKeyed)
 		if err != nil {
 			return err
 		}

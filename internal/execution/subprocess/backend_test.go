@@ -29,6 +29,8 @@ func TestMain(m *testing.M) {
 	switch append(os.Args, "")[1] {
 	case "task":
 		fmt.Println(Serve(task.Stateful(executeCommand)))
+	case "keyed":
+		fmt.Println(Serve(task.KeyedEntries(flushEntries)))
 	case "node":
 		config := Config{Directory: os.Args[2], OpenOutput: func(ident.TaskID, string) io.WriteCloser { return os.Stdout }}
 		fmt.Println(newBackend(config, &furrowv1.StageSpec{Command: os.Args[3:]}).Start())

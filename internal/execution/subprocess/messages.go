@@ -44,6 +44,7 @@ func encodeTraits(traits executor.Traits) (body encoder) {
 	body.writeBool(traits.IsStateless)
 	body.writeBool(traits.HasStart)
 	body.writeString(traits.Runtime)
+	body.writeBool(traits.IsKeyed)
 	return body
 }
 
@@ -55,7 +56,8 @@ func decodeTraits(body []byte) (executor.Traits, error) {
 	}
 	traits := executor.Traits{IsStateless: d.readBool(), HasStart: d.readBool()}
 	if version > startVersion {
-		traits.Runtime = d.readString()
+		traits.Runtime, traits.IsKeyed = d.readString(), d.readBool()
+		traits.IsStateless = traits.IsStateless || traits.IsKeyed
 	}
 	return traits, d.checkEnd()
 }
@@ -97,7 +99,7 @@ func decodeSteps(body []byte) ([]executor.Step, error) {
 	return steps, d.checkEnd()
 }
 
-func (e *encoder) writeResult(result executor.Result) {
+func (e *encoder) writeResult(result executor.Result, isKeyed bool) {
 	e.writeUint32(len(result.Outputs))
 	for _, output := range result.Outputs {
 		e.writeString(output.Stage)
@@ -111,9 +113,16 @@ func (e *encoder) writeResult(result executor.Result) {
 		e.writeBool(timer.IsCanceled)
 	}
 	e.writeRecords(result.Records)
+	if isKeyed {
+		e.writeUint32(len(result.Writes))
+		for _, write := range result.Writes {
+			e.writeString(write.Name)
+			e.writeEntryValue(write.Value)
+		}
+	}
 }
 
-func decodeResult(body []byte) (executor.Result, error) {
+func decodeResult(body []byte, isKeyed bool) (executor.Result, error) {
 	d := &decoder{data: body}
 	result := executor.Result{
 		Outputs: readList(d, func() executor.Output {
@@ -123,6 +132,11 @@ func decodeResult(body []byte) (executor.Result, error) {
 			return executor.TimerChange{Name: d.readString(), Delay: max(0, time.Duration(d.readUint64())), IsCanceled: d.readBool()}
 		}),
 		Records: d.readRecords(),
+	}
+	if isKeyed {
+		result.Writes = readList(d, func() executor.EntryWrite {
+			return executor.EntryWrite{Name: d.readString(), Value: d.readEntryValue()}
+		})
 	}
 	return result, d.checkEnd()
 }

@@ -22,9 +22,9 @@ func Serve(factory task.Factory) error {
 	}
 	syscall.CloseOnExec(descriptor)
 	s := server{socket: os.NewFile(uintptr(descriptor), "node socket"), factory: factory}
-	reader := bufio.NewReader(s.socket)
+	s.reader = bufio.NewReader(s.socket)
 	for {
-		frameType, body, err := readFrame(reader)
+		frameType, body, err := readFrame(s.reader)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
@@ -39,8 +39,10 @@ func Serve(factory task.Factory) error {
 
 type server struct {
 	socket  *os.File
+	reader  *bufio.Reader
 	factory task.Factory
 	backend executor.Backend
+	isKeyed bool
 }
 
 func (s *server) handleRequest(frameType byte, body []byte) error {
@@ -52,16 +54,20 @@ func (s *server) handleRequest(frameType byte, body []byte) error {
 		}
 		s.backend = executor.NewInProcessBackend(s.factory, config)
 		traits, err := s.backend.Start()
+		s.isKeyed = traits.IsKeyed
 		return s.replyUnlessFailed(frameStarted, encodeTraits(traits), err)
 	case frameProcess:
 		steps, err := decodeSteps(body)
 		if err != nil {
 			return err
 		}
+		for index := range steps {
+			steps[index].Entries = s
+		}
 		var reply encoder
 		return s.backend.Process(steps, func(result executor.Result) error {
 			reply = reply[:0]
-			reply.writeResult(result)
+			reply.writeResult(result, s.isKeyed)
 			return writeFrame(s.socket, frameResult, reply)
 		})
 	case frameSnapshot:

@@ -1,6 +1,18 @@
 """Write Furrow tasks in Python. See furrow.testing for unit tests, and furrow.client to publish and consume."""
 
 from furrow._context import Config, Context, Message, Output, RecordError
-from furrow._task import Task, stateful, stateless
+from furrow._keyed import KeyedState
+from furrow._task import Task, keyed, stateful, stateless
 
-__all__ = ["Config", "Context", "Message", "Output", "RecordError", "Task", "stateful", "stateless"]
+__all__ = [
+    "Config",
+    "Context",
+    "KeyedState",
+    "Message",
+    "Output",
+    "RecordError",
+    "Task",
+    "keyed",
+    "stateful",
+    "stateless",
+]

@@ -61,12 +61,13 @@ class Step(NamedTuple):
 
 
 class Effects:
-    """What one step commits. A delay of None cancels its timer."""
+    """What one step commits. A delay of None cancels its timer, and a write of None deletes its entry."""
 
     def __init__(self) -> None:
         self.outputs: list[Output] = []
         self.timer_delays_ns: dict[str, int | None] = {}
         self.records: list[Record] = []
+        self.writes: dict[str, bytes | None] = {}
         self.is_final = False
 
 

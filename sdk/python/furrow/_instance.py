@@ -12,6 +12,7 @@ from typing import Any
 from furrow._callbacks import reject_generator_function, run_callback
 from furrow._checksum import PICKLE_PROTOCOL, compute_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
+from furrow._keyed import EntryReader, KeyedState
 
 _IMMUTABLE_TYPES = (int, float, complex, str, bytes, tuple, frozenset, type(None))
 _restored_state: ContextVar[Any] = ContextVar("restored_state")
@@ -22,14 +23,17 @@ class Definition:
         reject_generator_function(handler)
         self.handler = handler
         self.create_state = create_state
+        self.create_keyed_value: Callable[[], Any] | None = None
         self.start_handler: Callable[..., Any] | None = None
 
 
 class Instance:
-    def __init__(self, definition: Definition, config: Config) -> None:
+    def __init__(self, definition: Definition, config: Config, entries: EntryReader) -> None:
+        self._entries = entries
         self._definition = definition
         self._config = config
         self.is_stateless = definition.create_state is None
+        self.is_keyed = definition.create_keyed_value is not None
         self.has_start = definition.start_handler is not None
         self.state = self._create_state()
 
@@ -41,14 +45,22 @@ class Instance:
             raise TypeError(f"a handler cannot modify a state of type {type(state).__name__}: use a dict or dataclass")
         return state
 
+    def open_keyed_state(self, key: str) -> KeyedState[Any]:
+        if self._definition.create_keyed_value is None:
+            raise TypeError("the task is not decorated with furrow.keyed")
+        return KeyedState(self._entries, key, self._definition.create_keyed_value)
+
     def run_step(self, step: Step) -> Effects:
         effects = Effects()
         context = Context(self._config, step, effects, self.is_stateless)
-        arguments = (context,) if self.is_stateless else (context, self.state)
+        state = self.open_keyed_state(step.message.key) if self.is_keyed else self.state
+        arguments = (context,) if state is None else (context, state)
         if step.message.timer != START_TIMER:
             run_callback(self._definition.handler, *arguments, step.message)
         elif self._definition.start_handler is not None:
             run_callback(self._definition.start_handler, *arguments)
+        if self.is_keyed:
+            effects.writes = state._finish_step()
         effects.is_final = True
         return effects
 

@@ -5,10 +5,12 @@ import socket
 import struct
 import sys
 import traceback
+from collections import deque
 
 from furrow._checksum import describe_runtime
 from furrow._context import Config, Effects, Message, Record, Step
 from furrow._instance import Definition, Instance
+from furrow._keyed import VALUE_NAME
 
 _START_VERSION = 1
 _VERSION = 2
@@ -17,6 +19,7 @@ _HEADER = struct.Struct("<cI")
 _UINT32 = struct.Struct("<I")
 _TRAITS = struct.Struct("<I??")
 _DETERMINANTS = struct.Struct("<qQQ?I")
+_ENTRY_VALUE = struct.Struct("<?I")
 _TIMER = struct.Struct("<q?")
 
 
@@ -38,6 +41,12 @@ class _Decoder:
     def read_string(self) -> str:
         return self.read_bytes().decode("utf-8", "surrogateescape")
 
+    def read_entry_value(self) -> bytes | None:
+        exists = self._body[self._offset]
+        self._offset += 1
+        value = self.read_bytes()
+        return value if exists else None
+
     def read_config(self) -> Config:
         if (version := self.read_uint32()) != _START_VERSION:
             raise ValueError(f"the node uses subprocess protocol version {version}; expected {_START_VERSION}")
@@ -58,7 +67,7 @@ def _encode_string(value: str) -> bytes:
     return _UINT32.pack(len(encoded)) + encoded
 
 
-def _encode_effects(effects: Effects) -> list[bytes]:
+def _encode_effects(effects: Effects, is_keyed: bool) -> list[bytes]:
     parts = [_UINT32.pack(len(effects.outputs))]
     for key, payload, stage in effects.outputs:
         parts += _encode_string(stage), _encode_string(key), _UINT32.pack(len(payload)), payload
@@ -68,6 +77,10 @@ def _encode_effects(effects: Effects) -> list[bytes]:
     parts.append(_UINT32.pack(len(effects.records)))
     for value, error in effects.records:
         parts += _UINT32.pack(len(value)), value, _encode_string(error)
+    if is_keyed:
+        parts.append(_UINT32.pack(len(effects.writes)))
+        for name, entry in sorted(effects.writes.items(), key=lambda write: _encode_string(write[0])[4:]):
+            parts += _encode_string(name), _ENTRY_VALUE.pack(entry is not None, len(entry or b"")), entry or b""
     return parts
 
 
@@ -76,6 +89,8 @@ class _Server:
         self._connection = connection
         self._reader = connection.makefile("rb")
         self._writer = open(connection.fileno(), "wb", closefd=False)  # noqa: SIM115
+        self._later_steps: deque[Step] = deque()
+        self._prefetched_values: dict[str, bytes | None] = {}
 
     def _read_frame(self) -> tuple[bytes, bytes]:
         header = self._reader.read(_HEADER.size)
@@ -89,16 +104,44 @@ class _Server:
         self._writer.writelines(body_parts)  # Joining them would double the memory of a large step.
         self._writer.flush()
 
+    def _request_values(self, keys: list[str], name: str) -> dict[str, bytes | None]:
+        self.write_frame(b"g", _UINT32.pack(len(keys)), *(_encode_string(key) + _encode_string(name) for key in keys))
+        reply = _Decoder(self._read_frame()[1])
+        return {key: reply.read_entry_value() for key in keys[: reply.read_uint32()]}
+
+    def read_value(self, key: str, name: str) -> bytes | None:
+        """One request fetches state.value for the later steps of the batch too."""
+        if name != VALUE_NAME:
+            return self._request_values([key], name)[key]
+        if key not in self._prefetched_values:
+            keys = dict.fromkeys([key, *(step.message.key for step in self._later_steps)])
+            self._prefetched_values = self._request_values(list(keys), name)
+        return self._prefetched_values[key]
+
+    def list_names(self, key: str) -> list[str]:
+        self.write_frame(b"l", _encode_string(key))
+        reply = _Decoder(self._read_frame()[1])
+        return [reply.read_string() for _ in range(reply.read_uint32())]
+
+    def _run_batch(self, instance: Instance, request: _Decoder) -> None:
+        self._later_steps.extend(request.read_step() for _ in range(request.read_uint32()))
+        while self._later_steps:
+            step = self._later_steps.popleft()
+            effects = instance.run_step(step)
+            if VALUE_NAME in effects.writes:
+                self._prefetched_values[step.message.key] = effects.writes[VALUE_NAME]
+            self.write_frame(b"p", *_encode_effects(effects, instance.is_keyed))
+            del effects  # Frees the outputs before the next step runs.
+        self._prefetched_values.clear()
+
     def answer_requests(self, definition: Definition) -> None:
-        instance = Instance(definition, _Decoder(self._read_frame()[1]).read_config())
+        instance = Instance(definition, _Decoder(self._read_frame()[1]).read_config(), self)
         traits = _TRAITS.pack(_VERSION, instance.is_stateless, instance.has_start)
-        self.write_frame(b"s", traits + _encode_string(describe_runtime()))
+        self.write_frame(b"s", traits + _encode_string(describe_runtime()) + bytes([instance.is_keyed]))
         while True:
             frame_type, body = self._read_frame()
             if frame_type == b"P":
-                decoder = _Decoder(body)
-                for _ in range(decoder.read_uint32()):
-                    self.write_frame(b"p", *_encode_effects(instance.run_step(decoder.read_step())))
+                self._run_batch(instance, _Decoder(body))
             elif frame_type == b"C":
                 self.write_frame(b"c", instance.take_snapshot())
             elif frame_type == b"R":

@@ -7,6 +7,7 @@ from typing import Any, Generic, TypeVar
 from furrow._callbacks import reject_generator_function
 from furrow._context import Context, Message
 from furrow._instance import Definition
+from furrow._keyed import KeyedState
 from furrow._protocol import serve_node
 
 State = TypeVar("State")
@@ -15,7 +16,7 @@ StartHandler = TypeVar("StartHandler", bound=Callable[..., HandlerResult])
 
 
 class Task(Definition, Generic[StartHandler]):
-    """A handler that furrow.stateless or furrow.stateful has decorated."""
+    """A handler that furrow.keyed, furrow.stateless or furrow.stateful has decorated."""
 
     def on_start(self, handler: StartHandler) -> StartHandler:
         """Decorate the task's first logged step. It has the parameters of the main handler, except the message."""
@@ -31,6 +32,25 @@ class Task(Definition, Generic[StartHandler]):
 def stateless(handler: Callable[[Context, Message], HandlerResult]) -> Task[Callable[[Context], HandlerResult]]:
     """Decorate a handler that keeps nothing between messages. It recovers without replay."""
     return Task(handler, None)
+
+
+def keyed(
+    create_value: Callable[[], State],
+) -> Callable[
+    [Callable[[Context, KeyedState[State], Message], HandlerResult]],
+    Task[Callable[[Context, KeyedState[State]], HandlerResult]],
+]:
+    """Decorate a handler whose state the node stores under the message's key. It recovers without replay.
+
+    create_value is a type, such as int, list or a dataclass, that gives the initial state.value of each key.
+    """
+
+    def create_task(handler: Callable[[Context, KeyedState[State], Message], HandlerResult]) -> Task[Any]:
+        task: Task[Any] = Task(handler, None)
+        task.create_keyed_value = create_value
+        return task
+
+    return create_task
 
 
 def stateful(

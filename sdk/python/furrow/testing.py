@@ -5,7 +5,16 @@ from typing import Any
 
 from furrow._context import START_TIMER, Config, Effects, Message, Output, Step, encode_payload
 from furrow._instance import Instance
+from furrow._keyed import KeyedState
 from furrow._task import Task
+
+
+class _MemoryEntries(dict[str, dict[str, bytes | None]]):
+    def read_value(self, key: str, name: str) -> bytes | None:
+        return self.get(key, {}).get(name)
+
+    def list_names(self, key: str) -> list[str]:
+        return [name for name, value in self.get(key, {}).items() if value is not None]
 
 
 class Driver:
@@ -14,10 +23,11 @@ class Driver:
     def __init__(self, task: Task[Any], config: Config | None = None) -> None:
         self._task = task
         self._config = config or Config()
-        self._instance = Instance(task, self._config)
+        self._entries = _MemoryEntries()
+        self._instance = Instance(task, self._config, self._entries)
         self._snapshot = self._instance.take_snapshot()
         self._logged_steps: list[tuple[Step, Effects]] = []
-        self._deadlines_ns = {START_TIMER: 0} if self._instance.has_start else {}
+        self._deadlines_ns = {("", START_TIMER): 0} if self._instance.has_start else {}
         self._time_ns = 0
         self._step_count = 0
         self._epoch = 1
@@ -27,6 +37,10 @@ class Driver:
         """The task's current state."""
         return self._instance.state
 
+    def get_keyed_state(self, key: str) -> KeyedState[Any]:
+        """Return a keyed task's state under key. Changes to it are not stored."""
+        return self._instance.open_keyed_state(key)
+
     def process(self, payload: bytes | str, key: str = "", stage: str = "") -> list[Output]:
         """Run the timers that are due and then one message. If the handler raises, the state is rolled back."""
         return self.advance_time(0) + self._run_step(Message(key=key, payload=encode_payload(payload), stage=stage))
@@ -35,10 +49,10 @@ class Driver:
         """Run the timers that expire within seconds."""
         end_ns = self._time_ns + round(seconds * 1e9)
         outputs = []
-        while due := [(deadline, name) for name, deadline in self._deadlines_ns.items() if deadline <= end_ns]:
-            self._time_ns, name = min(due)
-            del self._deadlines_ns[name]
-            outputs += self._run_step(Message(timer=name))
+        while due := [(deadline, timer) for timer, deadline in self._deadlines_ns.items() if deadline <= end_ns]:
+            self._time_ns, (key, name) = min(due)
+            del self._deadlines_ns[key, name]
+            outputs += self._run_step(Message(key=key, timer=name))
         self._time_ns = end_ns
         return outputs
 
@@ -65,7 +79,7 @@ class Driver:
 
     def _replay_log(self) -> bool:
         """Return whether the effects show that the replay is equivalent to the first run."""
-        self._instance = Instance(self._task, self._config)
+        self._instance = Instance(self._task, self._config, self._entries)
         self._instance.restore_snapshot(self._snapshot)
         is_equivalent = True
         for step, logged in self._logged_steps:
@@ -90,9 +104,11 @@ class Driver:
             raise
         if not self._instance.is_stateless:
             self._logged_steps.append((step._replace(is_replay=True, records=effects.records), effects))
+        key = message.key if self._instance.is_keyed else ""
+        self._entries.setdefault(key, {}).update(effects.writes)
         for name, delay_ns in effects.timer_delays_ns.items():
             if delay_ns is None:
-                self._deadlines_ns.pop(name, None)
+                self._deadlines_ns.pop((key, name), None)
             else:
-                self._deadlines_ns[name] = self._time_ns + delay_ns
+                self._deadlines_ns[key, name] = self._time_ns + delay_ns
         return effects.outputs

@@ -1,0 +1,102 @@
+"""State that the node stores under the key of a message."""
+
+import pickle
+from collections.abc import Callable, Iterator, MutableMapping
+from typing import Any, Generic, Protocol, TypeVar, cast
+
+from furrow._checksum import PICKLE_PROTOCOL
+
+VALUE_NAME = ""
+_MISSING = object()
+
+Value = TypeVar("Value")
+
+
+class EntryReader(Protocol):
+    """The state after all completed steps."""
+
+    def read_value(self, key: str, name: str) -> bytes | None: ...
+
+    def list_names(self, key: str) -> list[str]: ...
+
+
+class KeyedState(MutableMapping[str, Any], Generic[Value]):
+    """The state of one key during one step: a value, and a mapping of further entries that is sorted by name.
+
+    Each is read on first use. It is written with the step if its pickle has changed, so it may be modified in place.
+    """
+
+    __slots__ = ("_create_value", "_is_final", "_key", "_objects", "_reader", "_stored")
+
+    def __init__(self, reader: EntryReader, key: str, create_value: Callable[[], Value]) -> None:
+        self._reader = reader
+        self._key = key
+        self._create_value = create_value
+        self._stored: dict[str, bytes | None] = {}
+        self._objects: dict[str, Any] = {}
+        self._is_final = False
+
+    @property
+    def value(self) -> Value:
+        """The key's value. `del state.value` removes it, so that the next use creates another."""
+        if self._load_object(VALUE_NAME) is _MISSING:
+            self._objects[VALUE_NAME] = self._create_value()
+        return cast(Value, self._objects[VALUE_NAME])
+
+    @value.setter
+    def value(self, value: Value) -> None:
+        self._get_objects()[VALUE_NAME] = value
+
+    @value.deleter
+    def value(self) -> None:
+        self._get_objects()[VALUE_NAME] = _MISSING
+
+    def __getitem__(self, name: str) -> Any:
+        if (value := self._load_object(_check_name(name))) is _MISSING:
+            raise KeyError(name)
+        return value
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        self._get_objects()[_check_name(name)] = value
+
+    def __delitem__(self, name: str) -> None:
+        if name not in self:
+            raise KeyError(name)
+        self._objects[name] = _MISSING
+
+    def __iter__(self) -> Iterator[str]:
+        names = {*self._get_objects(), *self._reader.list_names(self._key)} - {VALUE_NAME}
+        return (name for name in sorted(names) if self._objects.get(name) is not _MISSING)
+
+    def __len__(self) -> int:
+        return sum(1 for _ in self)
+
+    def clear(self) -> None:
+        """Delete the value and all entries."""
+        self._objects.update(dict.fromkeys([VALUE_NAME, *self], _MISSING))
+
+    def _get_objects(self) -> dict[str, Any]:
+        if self._is_final:
+            raise RuntimeError(f"the state of key {self._key!r} is used after its handler returned")
+        return self._objects
+
+    def _load_object(self, name: str) -> Any:
+        if name not in self._get_objects():
+            stored = self._stored[name] = self._reader.read_value(self._key, name)
+            self._objects[name] = _MISSING if stored is None else pickle.loads(stored)
+        return self._objects[name]
+
+    def _finish_step(self) -> dict[str, bytes | None]:
+        self._is_final = True
+        writes = {}
+        for name, value in self._objects.items():
+            encoded = None if value is _MISSING else pickle.dumps(value, PICKLE_PROTOCOL)
+            if encoded != self._stored.get(name, _MISSING):
+                writes[name] = encoded
+        return writes
+
+
+def _check_name(name: str) -> str:
+    if not isinstance(name, str) or name == VALUE_NAME:
+        raise TypeError(f"entry name {name!r} must be a str that is not empty")
+    return name

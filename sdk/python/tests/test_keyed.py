@@ -1,0 +1,37 @@
+import unittest
+
+import furrow
+from furrow.testing import Driver
+
+
+@furrow.keyed(int)
+def group(context, state, message):
+    if message.timer:
+        context.emit(message.key, f"{state.value} {dict(state)}")
+        state.clear()
+        return
+    state.value += 1
+    state.setdefault(message.payload.decode(), []).append(state.value)
+    context.set_timer("flush", 1)
+
+
+class KeyedStateTest(unittest.TestCase):
+    def test_each_key_has_its_own_entries_and_timers(self):
+        driver = Driver(group)
+        for _ in range(2):
+            for key, payload in ["ay", "bx", "ax", "ay"]:
+                driver.process(payload, key=key)
+                driver.fail_over()
+            outputs = [output[:2] for output in driver.advance_time(1)]
+            self.assertEqual(outputs, [("a", b"3 {'x': [2], 'y': [1, 3]}"), ("b", b"1 {'x': [1]}")])
+
+    def test_failed_step_writes_nothing(self):
+        driver = Driver(group)
+        driver.process("x", key="a")
+        with self.assertRaisesRegex(TypeError, "entry name '' must be"):
+            driver.process("", key="a")
+        self.assertEqual(driver.get_keyed_state("a").value, 1)
+
+    def test_unknown_attribute_is_an_error(self):
+        with self.assertRaises(AttributeError):
+            Driver(group).get_keyed_state("a").count = 1
