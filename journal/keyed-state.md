@@ -42,3 +42,13 @@ assignment. The slow cases all assigned a task to a node without the log:
 The mistake was to weigh the replica's size lightly. A new owner reads the whole retained log, outputs included, before
 its first step. Untried remedies: assign only to complete replicas; fetch records without their outputs; log the
 directory, so that values can be fetched on demand.
+
+`BenchmarkTaskRate`, one run of 200,000 messages on a shared host, in messages a second:
+
+| Python counter | 1 key | 10,000 keys in rotation |
+| --- | --- | --- |
+| Stateful | 39,987 | 38,486 |
+| Keyed | 46,177 | 7,520 |
+
+The last figure misses the target of 20,000, and has not been profiled. Each message there reads one record from the log
+on the event loop, because there is no cache of values.
