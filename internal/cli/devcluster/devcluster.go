@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/network/portlease"
 )
 
 // The defaults of Config.
@@ -58,6 +60,7 @@ type Cluster struct {
 	authority     *pki.Authority
 	token         string
 	directoryLock *os.File
+	ports         *portlease.Allocator
 
 	mutex     sync.Mutex
 	layout    layout
@@ -100,7 +103,7 @@ func openDirectory(config Config) (c *Cluster, err error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("directory %s is in use by another cluster: %w", config.Directory, err), lock.Close())
 	}
-	return &Cluster{config: config, directoryLock: lock}, nil
+	return &Cluster{config: config, directoryLock: lock, ports: portlease.NewAllocator(netip.MustParseAddr("127.0.0.1"), 0)}, nil
 }
 
 func (c *Cluster) startCluster(ctx context.Context) error {
@@ -211,7 +214,7 @@ func (c *Cluster) Stop() error {
 		group.Go(process.terminate)
 	}
 	group.Wait()
-	err := errors.Join(os.RemoveAll(c.getPath(ClusterFile)), c.directoryLock.Close())
+	err := errors.Join(os.RemoveAll(c.getPath(ClusterFile)), c.ports.Close(), c.directoryLock.Close())
 	c.directoryLock = nil
 	return err
 }

@@ -5,11 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/google/renameio/v2"
 
@@ -31,12 +28,7 @@ const (
 	layoutFile = "layout.json"
 )
 
-const (
-	// Ports come from below the range that kernels give to outgoing sockets, so a stopped node's ports stay free.
-	// That range usually starts at 32768, but in some sandboxes and virtual machines at 16000.
-	firstPort, portCount = 10000, 6000
-	maxJoinCount         = 16
-)
+const maxJoinCount = 16
 
 // layout is what must stay the same when a cluster resumes.
 type layout struct {
@@ -94,13 +86,13 @@ func (c *Cluster) claimDirectory() error {
 // enrollNode adds a node to the layout, and writes its credentials.
 func (c *Cluster) enrollNode() error {
 	index := len(c.layout.Nodes)
-	addresses, err := c.findFreeAddresses(2)
+	addresses, err := c.ports.ReserveAddresses()
 	if err != nil {
 		return err
 	}
 	node := nodeLayout{
 		Name: fmt.Sprintf("node%d", index+1), Zone: fmt.Sprintf("zone%d", index%c.config.ZoneCount+1),
-		Address: addresses[0], APIAddress: addresses[1],
+		Address: addresses.Peer.String(), APIAddress: addresses.API.String(),
 	}
 	credentials, err := c.authority.IssueCredentials(node.Name)
 	if err != nil {
@@ -112,30 +104,6 @@ func (c *Cluster) enrollNode() error {
 	}
 	c.layout.Nodes = append(c.layout.Nodes, node)
 	return c.writeJSON(layoutFile, c.layout)
-}
-
-func (c *Cluster) findFreeAddresses(count int) ([]string, error) {
-	var addresses []string
-	for _, offset := range rand.Perm(portCount) {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+offset)
-		isAssigned := slices.ContainsFunc(c.layout.Nodes, func(n nodeLayout) bool { return n.Address == address || n.APIAddress == address })
-		if !isAssigned && isAddressFree(address) {
-			if addresses = append(addresses, address); len(addresses) == count {
-				return addresses, nil
-			}
-		}
-	}
-	return nil, fmt.Errorf("no free loopback port from %d to %d", firstPort, firstPort+portCount-1)
-}
-
-func isAddressFree(address string) bool {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return false
-	}
-	defer listener.Close()
-	socket, err := net.ListenPacket("udp", address)
-	return err == nil && socket.Close() == nil
 }
 
 // describeNode returns the node at index in the layout. It joins through the nodes before it, cyclically, so that

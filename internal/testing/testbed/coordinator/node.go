@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"furrow.example/furrow/internal/network/portlease"
 	"furrow.example/furrow/internal/testing/testbed/nodeproc"
 	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
@@ -23,7 +24,7 @@ type node struct {
 	zone      int
 	class     *scenario.NodeClass
 	machine   *machine
-	addresses worker.NodeAddresses
+	addresses portlease.NodeAddresses
 	random    *rand.Rand
 
 	// faults holds the active faults in the order of their start. Any of them may overlap.

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"furrow.example/furrow/client"
+	"furrow.example/furrow/internal/network/portlease"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/radio"
 )
@@ -36,7 +37,7 @@ func (d *Dialer) Dial(ctx context.Context, access Access, seed uint64, config cl
 	if remote, err := netip.ParseAddrPort(access.APIAddresses[0]); err == nil && remote.Addr().IsLoopback() {
 		local.IP = remote.Addr().AsSlice() // A run on one machine opens no socket on its other interfaces.
 	}
-	socket, err := listenForClient(local)
+	socket, err := portlease.ListenForClient(local)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/internal/network/portlease"
 	"furrow.example/furrow/internal/testing/testbed/faultfs"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/nodeproc"
@@ -37,7 +38,7 @@ type hostedNode struct {
 }
 
 // AddNode reserves ports and directories for a node.
-func (s *Service) AddNode(definition NodeDefinition, addresses *NodeAddresses) error {
+func (s *Service) AddNode(definition NodeDefinition, addresses *portlease.NodeAddresses) error {
 	credentials, err := pki.ParseCredentials(definition.Credentials)
 	if err != nil {
 		return err
@@ -51,7 +52,7 @@ func (s *Service) AddNode(definition NodeDefinition, addresses *NodeAddresses) e
 	if s.isShutDown {
 		return errShutDown
 	}
-	if *addresses, err = s.ports.reserveAddresses(); err != nil {
+	if *addresses, err = s.ports.ReserveAddresses(); err != nil {
 		return err
 	}
 	node := &hostedNode{name: name}

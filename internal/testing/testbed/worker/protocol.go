@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"net/netip"
 	"time"
 
 	"furrow.example/furrow/checker"
@@ -45,9 +44,6 @@ type NodeDefinition struct {
 	DiskLimit   int64
 	IsProfiled  bool
 }
-
-// NodeAddresses are the addresses that a node keeps for the whole run.
-type NodeAddresses struct{ Peer, API netip.AddrPort }
 
 // NodeStart starts a process for a stopped node, on its disk in the state that Disk names.
 type NodeStart struct {

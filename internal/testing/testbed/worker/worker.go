@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"furrow.example/furrow/internal/network/portlease"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 	"furrow.example/furrow/internal/testing/testbed/workload"
@@ -44,7 +45,7 @@ type Service struct {
 	clock    runClock
 	// records holds the events of the clients and of the machine.
 	records history.Buffer
-	ports   *portAllocator
+	ports   *portlease.Allocator
 
 	// These are set by Setup.
 	setup       Setup
@@ -65,7 +66,7 @@ func (c *runClock) now() time.Duration {
 
 // Serve answers the coordinator on conn until conn or ctx ends. Then it stops all nodes and clients.
 func Serve(ctx context.Context, conn io.ReadWriteCloser, config Config) error {
-	s := &Service{config: config, nodes: map[string]*hostedNode{}, ports: newPortAllocator(config.Host, int(config.PortBase))}
+	s := &Service{config: config, nodes: map[string]*hostedNode{}, ports: portlease.NewAllocator(config.Host, int(config.PortBase))}
 	s.lifetime, s.cancel = context.WithCancel(ctx)
 	defer s.cancel()
 	server := rpc.NewServer()
@@ -168,7 +169,7 @@ func (s *Service) Shutdown(shutdown Shutdown, _ *Empty) error {
 		stopping.Go(node.close)
 	}
 	stopping.Wait()
-	return errors.Join(s.ports.close(), s.directories.remove(shutdown.KeepsFiles))
+	return errors.Join(s.ports.Close(), s.directories.remove(shutdown.KeepsFiles))
 }
 
 func (s *Service) listNodes() []*hostedNode {

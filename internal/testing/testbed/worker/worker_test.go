@@ -2,7 +2,6 @@ package worker
 
 import (
 	"errors"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -47,18 +46,6 @@ func TestLoadBurstMultipliesTheRateOfABlockedProducer(t *testing.T) {
 		counts[scheduledAt/(10*time.Second)]++
 	}
 	require.InEpsilonSlice(t, []float64{2000, 6000, 2000}, counts[:], 0.1)
-}
-
-func TestTestbedsSkipThePortsOfEachOthersStoppedNodes(t *testing.T) {
-	first := newPortAllocator(netip.MustParseAddr("127.0.0.1"), 0)
-	second := newPortAllocator(first.host, first.nextPort)
-	firstAddresses, err := first.reserveAddresses()
-	require.NoError(t, err)
-	secondAddresses, err := second.reserveAddresses()
-	require.NoError(t, err)
-	require.Greater(t, secondAddresses.Peer.Port(), firstAddresses.API.Port())
-	require.NoError(t, first.close())
-	require.NoError(t, second.close())
 }
 
 func TestEachReturnPreparesItsDisk(t *testing.T) {

@@ -1,4 +1,5 @@
-package worker
+// Package portlease finds ports for the nodes of clusters that share a machine.
+package portlease
 
 import (
 	"errors"
@@ -18,23 +19,28 @@ const (
 	maxRandomPortBase = 13_000
 )
 
-// portAllocator finds free ports for nodes. It keeps each node's lease port bound for the whole run, so that other
-// testbeds on the machine skip the node's ports even while its process is stopped.
-type portAllocator struct {
+// NodeAddresses are the two addresses on which a node listens.
+type NodeAddresses struct{ Peer, API netip.AddrPort }
+
+// Allocator finds free ports for nodes. It keeps each node's lease port bound until Close, so that other
+// clusters on the machine skip the node's ports even while its process is stopped.
+type Allocator struct {
 	host     netip.Addr
 	nextPort int
 	leases   []*net.UDPConn
 }
 
-func newPortAllocator(host netip.Addr, portBase int) *portAllocator {
+// NewAllocator returns an Allocator that searches upward from portBase, or from a random port for 0.
+func NewAllocator(host netip.Addr, portBase int) *Allocator {
 	if portBase == 0 {
 		portBase = minRandomPortBase + rand.IntN(maxRandomPortBase-minRandomPortBase)
 	}
-	// All testbeds must agree on which ports are leases.
-	return &portAllocator{host: host, nextPort: (portBase + portsPerNode - 1) / portsPerNode * portsPerNode}
+	// All clusters must agree on which ports are leases.
+	return &Allocator{host: host, nextPort: (portBase + portsPerNode - 1) / portsPerNode * portsPerNode}
 }
 
-func (a *portAllocator) reserveAddresses() (NodeAddresses, error) {
+// ReserveAddresses leases the ports of one node.
+func (a *Allocator) ReserveAddresses() (NodeAddresses, error) {
 	for a.nextPort+portsPerNode <= math.MaxUint16 {
 		port := uint16(a.nextPort)
 		a.nextPort += portsPerNode
@@ -64,16 +70,17 @@ func checkPortIsFree(address netip.AddrPort) error {
 	return listener.Close()
 }
 
-func (a *portAllocator) close() (err error) {
+// Close ends all leases.
+func (a *Allocator) Close() (err error) {
 	for _, lease := range a.leases {
 		err = errors.Join(err, lease.Close())
 	}
 	return err
 }
 
-// listenForClient returns a socket on an ephemeral port that cannot be that of a stopped node, on a host whose
+// ListenForClient returns a socket on an ephemeral port that cannot be that of a stopped node, on a host whose
 // ephemeral range includes the ports of nodes.
-func listenForClient(local *net.UDPAddr) (*net.UDPConn, error) {
+func ListenForClient(local *net.UDPAddr) (*net.UDPConn, error) {
 	for {
 		socket, err := net.ListenUDP("udp", local)
 		if err != nil || socket.LocalAddr().(*net.UDPAddr).Port%portsPerNode == 0 {
