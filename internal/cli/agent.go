@@ -24,7 +24,7 @@ type agentOptions struct {
 }
 
 func newAgentCommand(handlers task.Registry) *cobra.Command {
-	options := agentOptions{config: daemon.Config{Handlers: handlers}}
+	options := agentOptions{config: daemon.Config{Version: getVersion(), Handlers: handlers}}
 	command := &cobra.Command{
 		Use:   "agent",
 		Short: "Run one node",

@@ -68,6 +68,7 @@ func printClusterStatus(command *cobra.Command, status *furrowv1.ClusterStatus) 
 		command.Printf("              absent: %s\n", formatNames(absent))
 	}
 	command.Printf("Nodes:        %d live of %d\n", status.GetLiveNodeCount(), status.GetNodeCount())
+	command.Printf("Protocol:     %d\n", max(1, status.GetProtocolVersion()))
 	command.Printf("Pipelines:    %d\n", status.GetPipelineCount())
 	command.Printf("Tasks:        %d (%d waiting, %d under-replicated)\n",
 		status.GetTaskCount(), len(status.GetWaitingTasks()), len(status.GetUnderReplicatedTasks()))

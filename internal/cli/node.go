@@ -43,7 +43,7 @@ func listNodes(ctx context.Context, in *invocation) error {
 		return err
 	}
 	return printValue(in.Command, &furrowv1.ListNodesResponse{Nodes: nodes}, func() {
-		header := table.Row{"name", "status", "zone", "voter", "tasks", "standbys", "disk", "address", "api", "labels"}
+		header := table.Row{"name", "status", "zone", "voter", "tasks", "standbys", "disk", "address", "api", "labels", "version"}
 		printTable(in.Command, header, nodes, formatNode)
 	})
 }
@@ -60,6 +60,6 @@ func formatNode(node *furrowv1.Node) table.Row {
 	slices.Sort(labels)
 	return table.Row{
 		node.GetName(), node.GetStatus(), cmp.Or(node.GetZone(), "-"), formatBool(node.GetIsVoter()), node.GetTaskCount(),
-		node.GetStandbyCount(), disk, node.GetAddress(), node.GetApiAddress(), formatNames(labels),
+		node.GetStandbyCount(), disk, node.GetAddress(), node.GetApiAddress(), formatNames(labels), cmp.Or(node.GetVersion(), "-"),
 	}
 }

@@ -97,7 +97,11 @@ func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
 	waitForRecovery(2)
 	upgradeNodes(old.nodes[3:], 2)
 
-	// The new protocol is in force now. It must handle an update during a failover of a pipeline that predates it.
+	upgraded.waitUntil("the protocol version has risen", func() bool {
+		return strings.Contains(upgraded.runCommand("", "cluster", "status"), "Protocol:     2\n")
+	})
+
+	// The new protocol must handle an update during a failover of a pipeline that predates it.
 	owner := upgraded.listTasks("live")[ledgerTaskIndex].Node
 	upgraded.signalNodes(syscall.SIGKILL, owner)
 	upgraded.applyLedger("update", "live", 3, true)

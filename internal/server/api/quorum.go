@@ -18,6 +18,7 @@ func summarizeQuorum(state *controlstate.State, quorum control.QuorumStatus) *fu
 		HasQuorum:        quorum.HasQuorum,
 		NoQuorumReason:   quorum.Reason,
 		NodeCount:        uint32(len(state.Nodes())),
+		ProtocolVersion:  state.ProtocolVersion(),
 		TargetVoterCount: uint32(scheduler.CountVoters(len(placement.ListUpNodes(state)))),
 	}
 	for _, node := range state.Nodes() {

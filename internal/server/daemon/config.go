@@ -37,6 +37,8 @@ type Config struct {
 	Labels map[string]string
 	// DiskLimit bounds the size of DataDirectory, in bytes.
 	DiskLimit int64
+	// Version is the version of the binary, which the node reports to the cluster.
+	Version string
 	// Handlers are the Go tasks that this node can run.
 	Handlers task.Registry
 	Logger   *slog.Logger

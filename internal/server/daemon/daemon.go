@@ -207,6 +207,7 @@ func (d *Daemon) startNode() (err error) {
 			Address:     config.Advertise,
 			APIAddress:  config.AdvertiseAPI,
 			Zone:        config.Zone,
+			Release:     config.Version,
 			Labels:      config.Labels,
 			CPU:         float64(runtime.NumCPU()),
 			MemoryBytes: int64(memory.TotalMemory()),

@@ -301,8 +301,10 @@ type ClusterStatus struct {
 	DrainingWitnesses []string `protobuf:"bytes,15,rep,name=draining_witnesses,json=drainingWitnesses,proto3" json:"draining_witnesses,omitempty"`
 	// Unless has_quorum, what the cluster waits for.
 	NoQuorumReason string `protobuf:"bytes,16,opt,name=no_quorum_reason,json=noQuorumReason,proto3" json:"no_quorum_reason,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The version of the protocol between nodes. It rises once all members are upgraded. 0 stands for 1.
+	ProtocolVersion uint32 `protobuf:"varint,20,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -445,6 +447,13 @@ func (x *ClusterStatus) GetNoQuorumReason() string {
 		return x.NoQuorumReason
 	}
 	return ""
+}
+
+func (x *ClusterStatus) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type RecoverClusterRequest struct {
@@ -686,8 +695,10 @@ type Node struct {
 	DiskUsedBytes int64 `protobuf:"varint,11,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
 	// The disk_used_bytes at which the node applies backpressure.
 	DiskCapacityBytes int64 `protobuf:"varint,12,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// What `furrow version` prints on the node. It is empty for a node of protocol version 1.
+	Version       string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -802,6 +813,13 @@ func (x *Node) GetDiskCapacityBytes() int64 {
 		return x.DiskCapacityBytes
 	}
 	return 0
+}
+
+func (x *Node) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type DrainNodeRequest struct {
@@ -1088,7 +1106,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
-	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\x9e\x05\n" +
+	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xc9\x05\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tis_member\x18\x02 \x01(\bR\bisMember\x12\x1d\n" +
@@ -1109,7 +1127,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x0edraining_nodes\x18\r \x03(\tR\rdrainingNodes\x12<\n" +
 	"\x0edraining_tasks\x18\x0e \x03(\v2\x15.furrow.v1.TaskStatusR\rdrainingTasks\x12-\n" +
 	"\x12draining_witnesses\x18\x0f \x03(\tR\x11drainingWitnesses\x12(\n" +
-	"\x10no_quorum_reason\x18\x10 \x01(\tR\x0enoQuorumReason\"5\n" +
+	"\x10no_quorum_reason\x18\x10 \x01(\tR\x0enoQuorumReason\x12)\n" +
+	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\"5\n" +
 	"\x15RecoverClusterRequest\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x01 \x01(\bR\bisDryRun\"\xfd\x01\n" +
@@ -1126,7 +1145,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\n" +
 	"skip_usage\x18\x01 \x01(\bR\tskipUsage\":\n" +
 	"\x11ListNodesResponse\x12%\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x0f.furrow.v1.NodeR\x05nodes\"\xc5\x03\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x0f.furrow.v1.NodeR\x05nodes\"\xdf\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x12\n" +
@@ -1142,7 +1161,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\thas_usage\x18\n" +
 	" \x01(\bR\bhasUsage\x12&\n" +
 	"\x0fdisk_used_bytes\x18\v \x01(\x03R\rdiskUsedBytes\x12.\n" +
-	"\x13disk_capacity_bytes\x18\f \x01(\x03R\x11diskCapacityBytes\x1a9\n" +
+	"\x13disk_capacity_bytes\x18\f \x01(\x03R\x11diskCapacityBytes\x12\x18\n" +
+	"\aversion\x18\x14 \x01(\tR\aversion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"E\n" +

@@ -23,6 +23,7 @@ func DescribeNodes(state *controlstate.State) []*furrowv1.Node {
 		nodes = append(nodes, &furrowv1.Node{
 			Name:         node.Member.Name,
 			Status:       node.Status.String(),
+			Version:      node.Release,
 			Zone:         node.Zone,
 			Labels:       node.Labels,
 			IsVoter:      slices.Contains(state.Voters(), node.Member),
