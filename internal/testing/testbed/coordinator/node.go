@@ -11,7 +11,6 @@ import (
 	"furrow.example/furrow/internal/testing/testbed/nodeproc"
 	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
-	"furrow.example/furrow/internal/testing/testbed/worker"
 )
 
 // never is an instant that has not occurred.
