@@ -75,6 +75,7 @@ func (t *instanceTable) observeStep(node string, event *Stepped) instanceRank {
 	}
 	if event.IsReplay {
 		t.coverage.ReplayedSteps++
+		current.lastSnapshotStep = 0 // A replay also repeats the snapshots of checkpoints that never completed.
 		if current.isActive() {
 			t.report(LocalRecovery, "%v on node %s replayed step %d although its instance was not replaced",
 				event.Task, node, event.Position.Step)
