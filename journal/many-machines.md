@@ -32,3 +32,8 @@ To run both `field_peak` and `dropout` at `a5a7d9a` with the machine time that w
 | `dropout` on one 32-core machine, three runs each of `a5a7d9a` and `92e57d6` | None finished. Two timed out, and four were killed, probably for memory, with no task running. |
 
 `dropout` has not run on enough machines since `279e66f`.
+
+## After disk format 2 and protocol 2
+
+The question: do degraded nodes, the new disk admission, a consensus read per opened client and a handshake spacing of 12 ms
+keep the promises and the failover time at 600 nodes? Each was tried with at most 60 nodes, and `field_peak` saturates 32 cores.
