@@ -2,7 +2,6 @@ package simulator_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,9 +9,6 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/controlplane/diskmark/diskmarkpb"
-	"furrow.example/furrow/internal/platform"
-	"furrow.example/furrow/internal/platform/sim"
 )
 
 func TestRolledBackFounderAndTwoNewNodesHaveNoQuorum(t *testing.T) {
@@ -60,37 +56,17 @@ func TestIntactMajorityResumesAfterAShutdown(t *testing.T) {
 
 // Five of nine voters delete the pipeline. After a shutdown three of them stay off, and the other two are rolled back.
 func TestTwoRolledBackVotersWaitForTheAbsentIntactOne(t *testing.T) {
-	t.Parallel()
-	detectableCount := 0
-	for seed := range uint64(12) {
-		if requireRolledBackVotersWait(startChain(t, seed, 24)) {
-			detectableCount++
-		}
-	}
-	require.GreaterOrEqual(t, detectableCount, 4)
+	forEachSeededChain(t, 12, 24, requireRolledBackVotersWait)
 }
 
-// A rollback is undetectable if all observers of its disk are voters, each of which is absent or misses the mark.
-func requireRolledBackVotersWait(c *chain) (isDetectable bool) {
+func requireRolledBackVotersWait(c *chain) {
 	t := c.t
 	c.World.RunFor(3 * time.Second) // After an idle second, a write gets its disk mark at once.
 	voters := listNames(c.DrawActiveNode().Control.State().Voters())
 	restoreDisks := c.copyDisks(voters[:2]...)
 	c.crashNodes(voters[5:]...)
-	hasOtherObserver := map[string]bool{}
-	c.World.Intercept = func(packet sim.Packet) bool {
-		var envelope diskmarkpb.Envelope
-		if packet.Service == platform.ServiceDiskMark && envelope.UnmarshalVT(packet.Payload) == nil &&
-			envelope.GetStoreCounter() > 0 && !slices.Contains(voters, packet.To) {
-			hasOtherObserver[packet.From.Name] = true
-		}
-		return true
-	}
 	require.NoError(t, c.Execute(c.Node(voters[0]), controlstate.DeletePipeline{ID: c.pipeline.ID}))
 	c.World.RunFor(200 * time.Millisecond) // A rollback is detectable only once that mark has reached an observer.
-	if !hasOtherObserver[voters[0]] || !hasOtherObserver[voters[1]] {
-		return false
-	}
 	c.crashNodes(c.listNodes()...)
 	restoreDisks()
 	c.startNodes(excludeNames(c.listNodes(), voters[2:5]...)...)
@@ -102,7 +78,6 @@ func requireRolledBackVotersWait(c *chain) (isDetectable bool) {
 	c.waitUntil("the deletion is confirmed", func() bool {
 		return errcode.Of(c.Execute(c.DrawActiveNode(), controlstate.ReadPipeline{ID: c.pipeline.ID})) == errcode.NotFound
 	})
-	return true
 }
 
 // Without a quorum nobody is marked Down, so to the early voters the nodes that stay off appear to be long-lived.

@@ -87,20 +87,28 @@ func (r *recorder) storeOwnMark() {
 
 // chooseObservers replaces the unusable observers. Where there is no replacement, one that is only Down stays: after
 // a power loss of the whole cluster, it returns with the marks of earlier incarnations.
+//
+// A voter prefers learners: its marks are needed exactly when other voters are absent.
 func (r *recorder) chooseObservers() []ident.Member {
-	chosen := slices.DeleteFunc(slices.Clone(r.observers), r.isUnusable)
+	chosen := slices.DeleteFunc(slices.Clone(r.observers), func(observer ident.Member) bool {
+		return r.isUnusable(observer) || r.areBothVoters(observer)
+	})
 	if len(chosen) == observerCount {
 		return chosen
 	}
 	key := rendezvous.NewKey("disk marks", r.env.Self.Name)
-	rankByHistory := func(node *controlstate.Node) int {
-		if slices.ContainsFunc(r.observers, node.Member.HasSameDisk) {
-			return 0
+	computeRank := func(node *controlstate.Node) int {
+		rank := 0
+		if r.areBothVoters(node.Member) {
+			rank += 2
 		}
-		return 1
+		if !slices.ContainsFunc(r.observers, node.Member.HasSameDisk) {
+			rank++
+		}
+		return rank
 	}
 	ranked := slices.SortedFunc(slices.Values(r.state.Nodes()), func(a, b *controlstate.Node) int {
-		return cmp.Or(cmp.Compare(a.Status, b.Status), cmp.Compare(rankByHistory(a), rankByHistory(b)),
+		return cmp.Or(cmp.Compare(a.Status, b.Status), cmp.Compare(computeRank(a), computeRank(b)),
 			cmp.Compare(key.Score(a.Member.Name), key.Score(b.Member.Name)))
 	})
 	for _, node := range ranked {
@@ -109,6 +117,11 @@ func (r *recorder) chooseObservers() []ident.Member {
 		}
 	}
 	return chosen
+}
+
+func (r *recorder) areBothVoters(observer ident.Member) bool {
+	voters := r.state.Voters()
+	return slices.ContainsFunc(voters, r.env.Self.HasSameDisk) && slices.ContainsFunc(voters, observer.HasSameDisk)
 }
 
 func (r *recorder) isUnusable(observer ident.Member) bool {
