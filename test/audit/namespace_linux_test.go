@@ -14,7 +14,7 @@ import (
 
 const (
 	namespaceVariable = "FURROW_AUDIT_IN_NAMESPACE"
-	subnetPrefix      = "10.77.0."
+	subnetPrefix      = "10.42.0."
 	// clientHost is the namespace of the test process.
 	clientHost = "client"
 	// switchHost holds the bridge, which has one port for each other host, named after it.
