@@ -45,6 +45,7 @@ type fetch struct {
 	request retry
 	// source is the node of the last attempt. It is empty once every source has failed.
 	source        string
+	requestTime   time.Duration
 	isUnavailable bool
 	// transferDeadline is how long source is awaited if it answers probes. It gets the request again at repeatTime.
 	transferDeadline, repeatTime time.Duration
@@ -133,10 +134,14 @@ func (f *fetcher) askNextSource(pending *fetch) {
 		pending.source, sources = sources[attempt], sources[attempt:attempt+1]
 		if !pending.isRepair {
 			timeout = 2 * computeReplyTimeout(f.env, pending.source)
+			if !f.env.Network.HasSession(pending.source) && f.detector.Health(pending.source) == detector.Alive {
+				timeout *= 2 // The request waits for a handshake.
+			}
 			pending.transferDeadline = f.env.Clock.Now() + maxTransferAllowance
 			if pending.maxBytes >= maxFetchBytes {
 				pending.transferDeadline = f.env.Clock.Now() + maxTransferTime
 			}
+			pending.requestTime = f.env.Clock.Now()
 			f.peers.sendProbe(pending.source)
 		}
 	}
@@ -162,7 +167,10 @@ func (f *fetcher) sendRequest(pending *fetch, sources ...string) {
 // extendDeadline postpones the next attempt of pending and returns true, if its source answers probes.
 func (f *fetcher) extendDeadline(pending *fetch) bool {
 	now, timeout := f.env.Clock.Now(), 2*computeReplyTimeout(f.env, pending.source)
-	if source := f.peers.get(pending.source); now >= pending.transferDeadline || source.answerTime < min(source.probeTime, now-timeout) {
+	source := f.peers.get(pending.source)
+	// A reply in transit fills the downlink, and delays the answers of all sources.
+	mayBeDelayed := slices.ContainsFunc(f.fetches, f.isInTransit) && f.detector.Health(pending.source) == detector.Alive
+	if now >= pending.transferDeadline || !mayBeDelayed && source.answerTime < min(source.probeTime, now-timeout) {
 		return false
 	}
 	if now >= pending.repeatTime {
@@ -172,6 +180,11 @@ func (f *fetcher) extendDeadline(pending *fetch) bool {
 	pending.request.deadline = now + timeout
 	f.alarm.FireWithin(timeout)
 	return true
+}
+
+// isInTransit reports whether the source of pending has answered the probe that accompanied the request.
+func (f *fetcher) isInTransit(pending *fetch) bool {
+	return !pending.isRepair && f.peers.get(pending.source).answerTime > pending.requestTime
 }
 
 // handleReply accepts entries from any node and any attempt, because epoch and index name their content.

@@ -59,11 +59,7 @@ func TestSlowLinksCarryEachFetchedEntryOnce(t *testing.T) {
 	c.Link.BytesPerSecond = 256 << 10
 	fetchedBytes := c.countFetchedBytes()
 	owner.readAll()
-	totalBytes := 0
-	for _, byteCount := range fetchedBytes {
-		totalBytes += byteCount
-	}
-	require.Equal(t, fetchedEntryCount*fetchedEntryBytes, totalBytes)
+	require.Equal(t, fetchedEntryCount*fetchedEntryBytes, sumValues(fetchedBytes))
 }
 
 func TestReadLeavesASilentSourceAfterOneTimeout(t *testing.T) {
@@ -87,4 +83,21 @@ func TestReadIsRepeatedToASourceThatAnswersProbes(t *testing.T) {
 	require.Equal(t, []int{4}, slices.Collect(maps.Values(requestCounts)))
 	c.RunFor(2 * time.Second)
 	require.Len(t, requestCounts, 2)
+}
+
+func TestSourcesThatShareAFullDownlinkSendEachEntryOnce(t *testing.T) {
+	for _, bytesPerSecond := range []int64{128 << 10, 256 << 10, 1 << 20} {
+		c, owner := openWithoutReplica(t)
+		c.Link.BytesPerSecond, c.Link.HasTransport = bytesPerSecond, true
+		fetchedBytes := c.countFetchedBytes()
+		owner.readAll()
+		require.Equal(t, fetchedEntryCount*fetchedEntryBytes, sumValues(fetchedBytes), "%d bytes per second", bytesPerSecond)
+	}
+}
+
+func sumValues(counts map[string]int) (total int) {
+	for _, count := range counts {
+		total += count
+	}
+	return total
 }

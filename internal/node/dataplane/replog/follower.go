@@ -20,7 +20,8 @@ type follower struct {
 	held, sent manifest.Extents
 	// tail carries the entries of the last segment, and repair those of closed segments.
 	tail, repair transfer
-	repairWindow repairWindow
+	// repairWindowBytes is the follower's last grant.
+	repairWindowBytes int
 	// sentNotice and acknowledgedNotice track what writes carry besides entries.
 	sentNotice, acknowledgedNotice notice
 	// announcedBytes is content.committedBytes at the last write.
@@ -53,7 +54,7 @@ type follower struct {
 type notice struct{ manifestCounter, firstIndex uint64 }
 
 func newFollower(member ident.Member, joinCounter uint64) *follower {
-	return &follower{member: member, joinCounter: joinCounter, needsWrite: true, lossTime: never}
+	return &follower{member: member, joinCounter: joinCounter, repairWindowBytes: initialRepairWindowBytes, needsWrite: true, lossTime: never}
 }
 
 // recordNotice records that a write on the tail carries current, and the commit index at committedBytes.
@@ -68,7 +69,7 @@ func (f *follower) recordEntries(queue *transfer, extent manifest.Extent, byteCo
 	if len(queue.writes) == 0 {
 		queue.progressTime = now
 	}
-	queue.writes = append(queue.writes, sentWrite{sendTime: now, extent: extent, byteCount: byteCount})
+	queue.writes = append(queue.writes, sentWrite{extent: extent, byteCount: byteCount})
 	queue.byteCount += byteCount
 }
 
@@ -95,15 +96,7 @@ func (f *follower) recordReply(holdings manifest.Holdings, manifestCounter uint6
 		extents.AddAll(holdings.Extents)
 		extents.Trim(firstIndex)
 	}
-	if previousBytes := f.repair.byteCount; previousBytes > 0 {
-		latency := now - f.repair.writes[0].sendTime
-		if f.repair.removeHeldWrites(f.held, firstIndex, now) {
-			f.repairWindow.recordReply(previousBytes-f.repair.byteCount, latency)
-		}
-	}
-	if len(f.tail.writes) > 0 && f.held.Covers(f.tail.writes[0].extent) {
-		f.repairWindow.recordLatency(now - f.tail.writes[0].sendTime)
-	}
+	f.repair.removeHeldWrites(f.held, firstIndex, now)
 	hasProgressed := f.tail.removeHeldWrites(f.held, firstIndex, now) || len(f.tail.writes) == 0 && f.acknowledgedNotice != previous
 
 	// A reply without progress after a stall follows the writes in flight, so those are lost. A first reply
@@ -137,7 +130,6 @@ type transfer struct {
 }
 
 type sentWrite struct {
-	sendTime  time.Duration
 	extent    manifest.Extent
 	byteCount int
 }

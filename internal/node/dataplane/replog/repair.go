@@ -5,22 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
 )
 
 const (
-	// A repair window holds at least minRepairWindowBytes, and at least one round trip at minRepairBytesPerSecond.
-	minRepairWindowBytes    = 48 << 10
-	minRepairBytesPerSecond = 1 << 20
+	// initialRepairWindowBytes applies until a follower has granted a window. One of protocol version 1 never does.
+	initialRepairWindowBytes = 3 * maxRepairWriteBytes
 	// repairPromotionDelay is how long a repair yields to appends. Repair time decides durability, so a full link must
 	// not prolong it without limit.
 	repairPromotionDelay = 3 * time.Second
-	maxRepairWindowBytes = 1 << 20
-	// repairQueueDelay is the delay beyond the fastest write from which a link counts as full.
-	repairQueueDelay = 20 * time.Millisecond
 	// maxRepairWriteBytes spreads a window over several writes, so that each reply releases a short burst.
 	maxRepairWriteBytes = 16 << 10
 	// repairDelayRoundTrips is how long after a change of followers the repair starts. The failure that caused the
@@ -30,34 +28,12 @@ const (
 	repairTimeout = time.Second
 )
 
-// repairWindow bounds the repair bytes in flight to one follower by what the links carry without a queue. A queue would
-// delay every append and failover on both nodes.
-type repairWindow struct {
-	extraBytes int
-	// minLatency includes the appends before the repair, because even its first writes queue behind other repairs.
-	minLatency time.Duration
-}
-
-func (w *repairWindow) getLimitBytes(roundTripTime time.Duration) int {
-	roundTripTime = min(roundTripTime, cmp.Or(w.minLatency, roundTripTime), time.Second) // A queue must not raise the limit.
-	return max(minRepairWindowBytes, int(roundTripTime.Seconds()*minRepairBytesPerSecond)) + w.extraBytes
-}
-
-func (w *repairWindow) recordLatency(latency time.Duration) {
-	w.minLatency = min(cmp.Or(w.minLatency, latency), latency)
-}
-
-func (w *repairWindow) recordReply(byteCount int, latency time.Duration) {
-	w.recordLatency(latency)
-	if latency > w.minLatency+max(repairQueueDelay, w.minLatency/3) {
-		byteCount = -byteCount
-	}
-	w.extraBytes = min(max(0, w.extraBytes+byteCount), maxRepairWindowBytes)
-}
-
 // repairQueue shares a node's repair window among its logs, those with the fewest copies first.
 type repairQueue struct {
 	repairs []queuedRepair
+	// window is that of this node's uplink. inFlightBytes is its use after the last sendRepairs.
+	window        flowcontrol.RecoveryWindow
+	inFlightBytes int
 	// hasChanged is set if any of the logs has advanced since sendRepairs.
 	hasChanged bool
 }
@@ -87,28 +63,29 @@ func (q *repairQueue) find(log *Log) int {
 	return slices.IndexFunc(q.repairs, func(queued queuedRepair) bool { return queued.log == log })
 }
 
-func (q *repairQueue) sendRepairs() {
+func (q *repairQueue) countInFlightBytes() (byteCount int) {
+	for _, queued := range q.repairs {
+		byteCount += queued.log.countRepairBytes()
+	}
+	return byteCount
+}
+
+func (q *repairQueue) sendRepairs(env platform.Env) {
 	if !q.hasChanged {
 		return
 	}
 	q.hasChanged = false
 	slices.SortStableFunc(q.repairs, func(a, b queuedRepair) int { return cmp.Compare(a.copyCount, b.copyCount) })
-	// All repairs share this node's uplink, so together they get little more than the largest window.
-	windowBytes, usedBytes := 0, 0
+	inFlightBytes := q.countInFlightBytes()
+	windowBytes := q.window.RecordDelivery(max(0, q.inFlightBytes-inFlightBytes), env.Network.RoundTripTime(""), env.Clock.Now())
+	q.inFlightBytes = inFlightBytes
 	for _, queued := range q.repairs {
-		usedBytes += queued.log.countRepairBytes()
-		for _, f := range queued.log.followers {
-			windowBytes = max(windowBytes, f.repairWindow.getLimitBytes(queued.log.env.Network.RoundTripTime("")))
-		}
-	}
-	budgetBytes := windowBytes + minRepairWindowBytes - usedBytes
-	for _, queued := range q.repairs {
-		if budgetBytes <= 0 {
+		if q.inFlightBytes >= windowBytes {
 			return
 		}
 		previousBytes := queued.log.countRepairBytes()
-		queued.log.sendRepair(budgetBytes)
-		budgetBytes -= queued.log.countRepairBytes() - previousBytes
+		queued.log.sendRepair(windowBytes - q.inFlightBytes)
+		q.inFlightBytes += queued.log.countRepairBytes() - previousBytes
 	}
 }
 
@@ -173,6 +150,8 @@ func (l *Log) countCopies() int {
 	return least
 }
 
+func (l *Log) isMove() bool { return l.countCopies() == manifest.ReplicaCount }
+
 // sendRepair fetches the closed entries that this node lacks, and sends each follower those that it lacks.
 func (l *Log) sendRepair(budgetBytes int) {
 	closedEnd := l.layout.LastSegment().FirstIndex - 1
@@ -184,13 +163,14 @@ func (l *Log) sendRepair(budgetBytes int) {
 			l.alarm.FireWithin(diskPollInterval)
 		} else if !l.fetcher.isFetchingAny(index, segmentEnd) {
 			l.fetcher.startFetch(&fetch{index: index, lastIndex: segmentEnd, maxBytes: maxWriteBytes, isRepair: true})
+			l.service.server.recordCopy(l.task, l.isMove(), 0)
 		}
 		index = l.layout.FindMissing(l.localExtents(), segmentEnd+1)
 	}
 	l.fetcher.sendRequests()
 	for _, f := range l.followers {
 		if f.hasAnswered && f.stall.attemptCount == 0 {
-			f.isRepairWaitingForDisk = l.sendEntries(f, nil, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, f.repairWindow.getLimitBytes(l.env.Network.RoundTripTime(""))-f.repair.byteCount))
+			f.isRepairWaitingForDisk = l.sendEntries(f, nil, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, f.repairWindowBytes-f.repair.byteCount))
 		}
 	}
 }
@@ -228,3 +208,17 @@ func (l *Log) releaseIfUnused(name string) (isUnused bool) {
 	}
 	return isUnused
 }
+
+// recordCopy counts a copy of task's closed entries to this node against its recovery budget, and returns that copy's window.
+// The least window admits one write at a time, so that no copy starves, and its owner learns when the window grows.
+func (s *server) recordCopy(task ident.TaskID, isMove bool, byteCount int) (windowBytes int) {
+	now, priority := s.env.Clock.Now(), flowcontrol.PriorityRepair
+	if isMove {
+		priority = flowcontrol.PriorityMove
+	}
+	s.recovery.RecordTransfer(task, priority, now, now+2*computeReplyTimeout(s.env, ""))
+	return max(1, s.recovery.ComputeShare(priority, s.downlink.RecordDelivery(byteCount, s.env.Network.RoundTripTime(""), now), now))
+}
+
+// GetRecoveryBudget returns the budget that all transfers of recovery data to this node share.
+func (s *Service) GetRecoveryBudget() *flowcontrol.RecoveryBudget { return &s.server.recovery }

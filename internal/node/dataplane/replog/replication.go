@@ -65,7 +65,8 @@ func (l *Log) handleWriteReply(from ident.Member, reply *replogpb.WriteReply) {
 	l.peers.noteAnswer(from.Name)
 	if f := l.findFollower(from.Name); f != nil && f.member == from && reply.Counter >= f.joinCounter {
 		f.recordReply(holdings, reply.ManifestCounter, reply.IsRefused, l.env.Clock.Now())
-		if reply.StoredBytes > 0 {
+		if reply.RepairWindowBytes > 0 {
+			f.repairWindowBytes = int(min(reply.RepairWindowBytes, maxQueuedBulkBytes))
 			f.storedBytes = min(reply.StoredBytes, flowcontrol.MaxDiskBytes)
 		}
 		l.noteTrim(holdings.FirstIndex)
@@ -196,7 +197,7 @@ func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write
 		}
 		f.recordNotice(current, l.committedBytes)
 	}
-	write.Class = uint32(class)
+	write.Class, write.IsMove = uint32(class), class == platform.ClassBulk && l.isMove()
 	if class == platform.ClassBulk && l.env.Clock.Now() >= l.repairStartTime+repairPromotionDelay {
 		class = platform.ClassData
 	}

@@ -17,6 +17,8 @@ import (
 type server struct {
 	// recentReads holds the latest requests for entries, oldest first.
 	recentReads      []servedRead
+	recovery         flowcontrol.RecoveryBudget
+	downlink         flowcontrol.RecoveryWindow
 	followedBacklogs flowcontrol.BacklogShares
 
 	env       platform.Env
@@ -98,7 +100,7 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 		storeEntries(target, write.Entries)
 	}
 	if class == platform.ClassBulk {
-		reply.StoredBytes = target.ByteCount()
+		reply.StoredBytes, reply.RepairWindowBytes = target.ByteCount(), uint32(s.recordCopy(origin.task, write.IsMove, byteCount))
 	} else if !reply.IsRefused {
 		s.disk.recordWrite(origin.task, byteCount)
 	}

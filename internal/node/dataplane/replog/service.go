@@ -129,7 +129,7 @@ func (s *Service) advanceLogs() {
 		s.scheduled[position].advanceProtocol()
 	}
 	s.scheduled = slices.Delete(s.scheduled, 0, count)
-	s.repairs.sendRepairs()
+	s.repairs.sendRepairs(s.env)
 	s.outbox.finishFlush()
 }
 

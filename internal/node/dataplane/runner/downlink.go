@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -17,8 +18,9 @@ const (
 // can make a node the standby of a dozen tasks, which would leave a takeover a small fraction of it. So repairs are
 // throttled during takeovers, and hot standbys catch up afterwards, one at a time.
 type downlinkScheduler struct {
-	env   platform.Env
-	alarm *platform.Alarm
+	env    platform.Env
+	budget *flowcontrol.RecoveryBudget
+	alarm  *platform.Alarm
 
 	takeovers, catchUps []inboundTransfer
 	// waiting holds the standbys that need to become hot, oldest first.
@@ -30,8 +32,8 @@ type inboundTransfer struct {
 	deadline time.Duration
 }
 
-func newDownlinkScheduler(env platform.Env) *downlinkScheduler {
-	d := &downlinkScheduler{env: env}
+func newDownlinkScheduler(env platform.Env, budget *flowcontrol.RecoveryBudget) *downlinkScheduler {
+	d := &downlinkScheduler{env: env, budget: budget}
 	d.alarm = platform.NewAlarm(env.Clock, d.advance)
 	return d
 }
@@ -58,7 +60,9 @@ func (d *downlinkScheduler) advance() {
 		return d.env.Clock.Now() >= transfer.deadline || !transfer.isActive()
 	}
 	d.takeovers, d.catchUps = slices.DeleteFunc(d.takeovers, hasEnded), slices.DeleteFunc(d.catchUps, hasEnded)
+	now := d.env.Clock.Now()
 	if len(d.takeovers) > 0 {
+		d.budget.RecordTransfer(0, flowcontrol.PriorityTakeover, now, now+2*downlinkPollInterval)
 		d.env.Network.ThrottleInboundBulk(2 * downlinkPollInterval)
 	}
 	for d.isIdle() && len(d.waiting) > 0 {
@@ -67,6 +71,9 @@ func (d *downlinkScheduler) advance() {
 		if !next.hasEnded && next.followCheckpoints(true) {
 			d.catchUps = append(d.catchUps, d.newTransfer(next.isCatchingUp))
 		}
+	}
+	if len(d.catchUps) > 0 {
+		d.budget.RecordTransfer(0, flowcontrol.PriorityCache, now, now+2*downlinkPollInterval)
 	}
 	if !d.isIdle() {
 		d.alarm.Reset(downlinkPollInterval)

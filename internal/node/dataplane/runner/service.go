@@ -57,7 +57,7 @@ type Service struct {
 // New starts the Service.
 func New(env platform.Env, control Control, detector Detector, logs *replog.Service, launcher executor.Launcher) *Service {
 	s := &Service{
-		dependencies: &dependencies{env: env, control: control, logs: logs, launcher: launcher, downlink: newDownlinkScheduler(env)},
+		dependencies: &dependencies{env: env, control: control, logs: logs, launcher: launcher, downlink: newDownlinkScheduler(env, logs.GetRecoveryBudget())},
 		tasks:        map[ident.TaskID]*ownedTask{},
 	}
 	s.releaser = newCodeReleaser(env.Clock, control)

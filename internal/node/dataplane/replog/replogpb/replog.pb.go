@@ -454,6 +454,8 @@ type Write struct {
 	ForwardTo *identpb.Member `protobuf:"bytes,8,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
 	// In a write that a follower has passed on, the name of the node that gets the reply.
 	Owner string `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The entries are a copy of closed ones that have three live replicas.
+	IsMove bool `protobuf:"varint,20,opt,name=is_move,json=isMove,proto3" json:"is_move,omitempty"`
 	// The log's claim on the receiver's downlink while it has a backlog, and otherwise 0.
 	BacklogWeight uint32 `protobuf:"varint,10,opt,name=backlog_weight,json=backlogWeight,proto3" json:"backlog_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -553,6 +555,13 @@ func (x *Write) GetOwner() string {
 	return ""
 }
 
+func (x *Write) GetIsMove() bool {
+	if x != nil {
+		return x.IsMove
+	}
+	return false
+}
+
 func (x *Write) GetBacklogWeight() uint32 {
 	if x != nil {
 		return x.BacklogWeight
@@ -571,9 +580,11 @@ type WriteReply struct {
 	// The entries were dropped because the disk is full.
 	IsRefused bool `protobuf:"varint,4,opt,name=is_refused,json=isRefused,proto3" json:"is_refused,omitempty"`
 	// In the reply to a repair: the size of the replica, on which it depends how much more the disk takes.
-	StoredBytes   int64 `protobuf:"varint,10,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoredBytes int64 `protobuf:"varint,10,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// In the reply to a repair: the log's share of the sender's recovery window, and at least 1.
+	RepairWindowBytes uint32 `protobuf:"varint,11,opt,name=repair_window_bytes,json=repairWindowBytes,proto3" json:"repair_window_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WriteReply) Reset() {
@@ -637,6 +648,13 @@ func (x *WriteReply) GetIsRefused() bool {
 func (x *WriteReply) GetStoredBytes() int64 {
 	if x != nil {
 		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *WriteReply) GetRepairWindowBytes() uint32 {
+	if x != nil {
+		return x.RepairWindowBytes
 	}
 	return 0
 }
@@ -1862,7 +1880,7 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\vprobe_reply\x18\x11 \x01(\v2\x1c.furrow.replog.v1.ProbeReplyH\x00R\n" +
 	"probeReply\x128\n" +
 	"\beviction\x18\x14 \x01(\v2\x1a.furrow.replog.v1.EvictionH\x00R\bevictionB\x06\n" +
-	"\x04body\"\xff\x02\n" +
+	"\x04body\"\x98\x03\n" +
 	"\x05Write\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -1874,9 +1892,10 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\bmanifest\x18\a \x01(\v2\x1a.furrow.replog.v1.ManifestR\bmanifest\x126\n" +
 	"\n" +
 	"forward_to\x18\b \x01(\v2\x17.furrow.ident.v1.MemberR\tforwardTo\x12\x14\n" +
-	"\x05owner\x18\t \x01(\tR\x05owner\x12%\n" +
+	"\x05owner\x18\t \x01(\tR\x05owner\x12\x17\n" +
+	"\ais_move\x18\x14 \x01(\bR\x06isMove\x12%\n" +
 	"\x0ebacklog_weight\x18\n" +
-	" \x01(\rR\rbacklogWeight\"\xcb\x01\n" +
+	" \x01(\rR\rbacklogWeight\"\xfb\x01\n" +
 	"\n" +
 	"WriteReply\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x126\n" +
@@ -1885,7 +1904,8 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
 	"is_refused\x18\x04 \x01(\bR\tisRefused\x12!\n" +
 	"\fstored_bytes\x18\n" +
-	" \x01(\x03R\vstoredBytes\"\x9d\x01\n" +
+	" \x01(\x03R\vstoredBytes\x12.\n" +
+	"\x13repair_window_bytes\x18\v \x01(\rR\x11repairWindowBytes\"\x9d\x01\n" +
 	"\x04Read\x12\x1f\n" +
 	"\ventry_epoch\x18\x01 \x01(\x04R\n" +
 	"entryEpoch\x12\x1f\n" +

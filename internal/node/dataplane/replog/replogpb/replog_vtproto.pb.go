@@ -484,6 +484,18 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMove {
+		i--
+		if m.IsMove {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.BacklogWeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogWeight))
 		i--
@@ -596,6 +608,11 @@ func (m *WriteReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepairWindowBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepairWindowBytes))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.StoredBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoredBytes))
@@ -1996,6 +2013,9 @@ func (m *Write) SizeVT() (n int) {
 	if m.BacklogWeight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogWeight))
 	}
+	if m.IsMove {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2021,6 +2041,9 @@ func (m *WriteReply) SizeVT() (n int) {
 	}
 	if m.StoredBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoredBytes))
+	}
+	if m.RepairWindowBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepairWindowBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3613,6 +3636,26 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMove", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMove = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3773,6 +3816,25 @@ func (m *WriteReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StoredBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairWindowBytes", wireType)
+			}
+			m.RepairWindowBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RepairWindowBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

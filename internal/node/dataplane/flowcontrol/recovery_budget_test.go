@@ -1,0 +1,37 @@
+package flowcontrol
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRecoveryBudgetServesOnePriorityAtATime(t *testing.T) {
+	priorities := []RecoveryPriority{PriorityTakeover, PriorityRepair, PriorityCache, PriorityMove}
+	var budget RecoveryBudget
+	for index, priority := range priorities {
+		deadline := time.Duration(index+1) * time.Second
+		budget.RecordTransfer(1, priority, 0, deadline)
+		budget.RecordTransfer(2, priority, 0, deadline)
+		budget.RecordTransfer(2, priority, 0, deadline)
+	}
+	for activeIndex := range priorities {
+		expected, actual := make([]int, len(priorities)-activeIndex), []int{}
+		expected[0] = 500
+		for _, priority := range priorities[activeIndex:] {
+			actual = append(actual, budget.ComputeShare(priority, 1000, time.Duration(activeIndex)*time.Second))
+		}
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestRecoveryWindowFollowsTheDeliveredRate(t *testing.T) {
+	const bytesPerMillisecond = 10_000
+	var window RecoveryWindow
+	for now := time.Millisecond; now <= time.Second; now += time.Millisecond {
+		window.RecordDelivery(bytesPerMillisecond, 0, now)
+	}
+	require.InEpsilon(t, bytesPerMillisecond*recoveryWindowTime.Milliseconds(), window.RecordDelivery(0, 0, time.Second), 0.05)
+	require.Equal(t, minRecoveryWindowBytes, window.RecordDelivery(0, 0, 2*time.Second))
+}
