@@ -92,7 +92,14 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 func (t *throttle) admitSteps(inputBytes, stepBytes int64) bool {
 	requiredBytes := t.stage.CountRequiredBytes(inputBytes, stepBytes, t.task.checkpointer.checkpointBytes)
 	t.expansion, t.discardedBytes = max(1, float64(stepBytes)/float64(max(1, inputBytes))), 0
-	return t.task.log.ReserveSpace(stepBytes, requiredBytes-stepBytes)
+	log, wasBlocked := t.task.log, t.isBlocked
+	t.isBlocked, t.requiredBytes = false, 0
+	isAdmitted := log.ReserveSpace(stepBytes, requiredBytes-stepBytes)
+	if !isAdmitted && t.task.isLogOpen && log.UncommittedBytes() == 0 && !log.IsReservationPending() {
+		t.requiredBytes = requiredBytes
+		t.blockTask(wasBlocked)
+	}
+	return isAdmitted
 }
 
 func (t *throttle) blockTask(wasBlocked bool) {

@@ -1,8 +1,14 @@
 package runner
 
+import "time"
+
+// discardTimeout outlasts the replacement of a full follower, and a compaction that lags.
+const discardTimeout = 10 * time.Second
+
 // unloggedBatch is a batch that has run, and waits for its disk space. Only then is the size of its outputs known.
 type unloggedBatch struct {
 	inputBytes, stepBytes, firstStepBytes int64
+	discardDeadline                       time.Duration
 	appendSteps                           func()
 }
 
@@ -12,7 +18,7 @@ func (p *processor) appendWhenAdmitted(batch []*pendingStep, snapshotBytes int, 
 		appendSteps()
 		return
 	}
-	p.unlogged = &unloggedBatch{stepBytes: int64(snapshotBytes), appendSteps: appendSteps}
+	p.unlogged = &unloggedBatch{stepBytes: int64(snapshotBytes), discardDeadline: p.task.env.Clock.Now() + discardTimeout, appendSteps: appendSteps}
 	for index, pending := range batch {
 		p.unlogged.inputBytes += int64(getMessageSize(pending.message))
 		p.unlogged.stepBytes += int64(pending.step.SizeVT()) + measureKeyedWrites(pending.writes)
@@ -23,8 +29,8 @@ func (p *processor) appendWhenAdmitted(batch []*pendingStep, snapshotBytes int, 
 	p.advanceUnloggedBatch()
 }
 
-// advanceUnloggedBatch discards a batch that does not fit, together with its instance. While the instance is ahead of
-// the log, it cannot take the checkpoint that may be necessary to free the space.
+// advanceUnloggedBatch keeps a batch that does not fit in memory. If that lasts, and a checkpoint would free space, it
+// discards the batch with its instance, which cannot take a checkpoint while it is ahead of the log.
 func (p *processor) advanceUnloggedBatch() {
 	batch, task := p.unlogged, p.task
 	switch {
@@ -32,7 +38,8 @@ func (p *processor) advanceUnloggedBatch() {
 		p.unlogged = nil
 		batch.appendSteps()
 		task.scheduleAdvance()
-	case task.isLogOpen && task.log.UncommittedBytes() == 0 && !task.log.IsReservationPending():
+	case task.throttle.isBlocked && task.env.Clock.Now() >= batch.discardDeadline &&
+		task.outbox.NeedsCheckpointToTrim() && !task.throttle.isLogEmpty():
 		task.throttle.discardedBytes = batch.firstStepBytes
 		task.supervisor.stop()
 	}
