@@ -19,7 +19,7 @@ This replaces the levels of [the first disk limits](replicated-log-disk-limits.m
 | **A dynamic threshold per log, above a headroom that halves with each priority** | Repair now stops before working sets do, which ends the first fault. |
 | Reserve every batch | Not built: two round trips per batch. |
 | **Reserve only what exceeds the free space divided by the number of logs** | Costs nothing on a disk with space. The request travels in a probe, so an old node's plain reply is a grant. |
-| Hold a step that does not fit in memory | Rejected on paper: its instance is ahead of the log, and cannot take the checkpoint that frees the space. The step is discarded instead. |
+| Hold a step that does not fit in memory | Its instance is ahead of the log, and cannot take a checkpoint. **It is held, and discarded after 10 s if a checkpoint would free space.** |
 | Require one free copy per later stage | Rejected earlier: long chains block. A sole reader frees its input, so **only sources and branches add a copy**. |
 | Pass a repair through the owner without storing it | Not built: the log would still lack its third replica. **The owner evicts logs that it follows.** |
 
@@ -32,21 +32,25 @@ This replaces the levels of [the first disk limits](replicated-log-disk-limits.m
 | Another pipeline beside a step that exceeds the disk | 0 of 1 | 1 of 1 |
 | Another pipeline during repairs of an unconsumed one | 0 of 6: two stop, four are slow | 6 of 6 |
 
-`small_disks`, seed 8, single runs on a shared 32-core host. All passed, and drained in the same time within a few seconds.
+`small_disks`, seed 8, single runs on a shared 32-core host. All drained in the same time within a few seconds. The last broke P3 (see Mistakes).
 
 | Version | Repair p50; p99; maximum (s) | Amplification | Host CPU |
 | --- | --- | --- | --- |
 | `53e6b59` | 2.4; 140; 201 | 4.06 | 20% |
 | This rule, with evictions | 3.0; 12.6; 15.2 | 4.08 | 26% |
+| And the first [recovery budget](recovery-budget.md) | 3.1; 28; 75 | 4.09 | 39% |
 
-The gains of the higher repair level and of evictions were not measured separately.
+The gains of the higher repair level and of evictions were not measured separately. The 75 s were two logs of one new owner, which
+ended together. Probably its disk stayed full despite evictions; disk levels were not recorded. That is open.
 
 ## Constants
 
 | | Count | Names |
 | --- | --- | --- |
-| Before | 30 | Nine percentages, two of them for caches; `quotaFactor`, `maxHeadroomBytes`, the reserve's divisor, `concurrentWindowCount`, `maxDiskWindowCount`, `largeShareDivisor`, `cursorReserveBytes`, `minWorkingSetBytes`, `quotaRateSeconds`, `diskPollInterval`, `minReserveBytes`, `reserveBatchBytes`, `smallInputDivisor`, `blockedInterval`, `maxWriteJitter`, `delayPerMissingCopy`; five unnamed factors |
-| After | 14 | The ratio of headrooms, `shareFactor`, `minWriterCount`, `metadataBytes`, `reservationLease`, `minWorkingSetBytes`, `releaseSeconds`, `diskPollInterval`, `maxEmptyLogBytes`, `blockedInterval`; two for framing, half the allowance for a batch, and the ratio of disk pressure |
+| Before | 26 | Ten percentages, two of them for caches; `quotaFactor`, `maxHeadroomBytes`, the reserve's divisor, `concurrentWindowCount`, `maxDiskWindowCount`, `largeShareDivisor`, `cursorReserveBytes`, `minWorkingSetBytes`, `quotaRateSeconds`, `diskPollInterval`, `minReserveBytes`, `reserveBatchBytes`, `smallInputDivisor`, `blockedInterval`, `maxWriteJitter`, `delayPerMissingCopy` |
+| After | 11 | The ratio of headrooms, `shareFactor`, `minWriterCount`, `metadataBytes`, `reservationLease`, `minWorkingSetBytes`, `releaseSeconds`, `diskPollInterval`, `maxEmptyLogBytes`, `blockedInterval`, `discardTimeout` |
+
+Neither row counts unnamed factors within formulas.
 
 ## Mistakes
 
@@ -54,3 +58,5 @@ The gains of the higher repair level and of evictions were not measured separate
   that held only its checkpoint, so a chain of 12 stages stalled. The test is now on indexes.
 - A task that held any reservation skipped the quota, renewed the reservation for each step, and filled a disk to 99%. One seed
   in six showed it. Only the step for which the space was granted skips the quota now.
+- A step that did not fit was first discarded at once. In `small_disks`, a task restarted without a fault before the disks were
+  full, probably because one reported a low capacity for a moment. The scenario has not run since the step is held.
