@@ -53,6 +53,10 @@ func TestPythonStateIsRecoveredExactlyOrTheTaskStops(t *testing.T) {
 	pipelines := []*plotPipeline{
 		{name: "async", kind: "str", environment: "USE_ASYNC=1,"},
 		{name: "hash-seed", kind: "str", environment: "PYTHONHASHSEED=random,", stopReason: "another (state|runtime)"},
+		// These states are too large for a checksum.
+		{name: "large-str", kind: "str", environment: "IMAGE_BYTES=1100000,"},
+		{name: "large-none", kind: "none", environment: "IMAGE_BYTES=1100000,", stopReason: "hashed by address"},
+		{name: "large-address", kind: "address", environment: "IMAGE_BYTES=1100000,", stopReason: "hashed by address"},
 	}
 	for _, kind := range []string{"str", "bytes", "int", "tuple", "frozenset", "dataclass", "random"} {
 		pipelines = append(pipelines, &plotPipeline{name: kind, kind: kind})

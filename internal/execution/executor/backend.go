@@ -21,6 +21,8 @@ type Backend interface {
 	Snapshot() ([]byte, error)
 	// ComputeChecksum returns a checksum of the task's state, or 0. The report of a batch's last step may call it.
 	ComputeChecksum() (uint32, error)
+	// CheckAddressOrder reports whether the task's state has a set whose order depends on memory addresses.
+	CheckAddressOrder() (bool, error)
 	// Interrupt makes a running call return early, if the backend can. Any goroutine may call it, at any time.
 	Interrupt()
 	Close()

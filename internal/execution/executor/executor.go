@@ -46,6 +46,8 @@ type Instance interface {
 	Process(steps []Step, done func(results []Result, err error))
 	// Snapshot returns the task's state.
 	Snapshot(done func(snapshot []byte, err error))
+	// CheckAddressOrder reports whether the task's state has a set whose order depends on memory addresses.
+	CheckAddressOrder(done func(hasAddressOrder bool, err error))
 	// Close ends the instance. No callback runs afterwards.
 	Close()
 }

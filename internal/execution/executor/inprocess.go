@@ -115,6 +115,8 @@ func (b *inProcessBackend) ComputeChecksum() (checksum uint32, err error) {
 	return checksum, nil
 }
 
+func (*inProcessBackend) CheckAddressOrder() (bool, error) { return false, nil }
+
 // Interrupt does nothing: Go cannot stop a goroutine.
 func (*inProcessBackend) Interrupt() {}
 

@@ -56,23 +56,28 @@ func (i *instance) skipIfClosed(function func()) func() {
 }
 
 func (i *instance) Restore(snapshot []byte, done func(error)) {
-	i.enqueueWithTimeout(
+	enqueueWithTimeout(i,
 		func() ([]byte, error) { return nil, i.backend.Restore(snapshot) },
 		func(_ []byte, err error) { done(err) },
 	)
 }
 
 func (i *instance) Snapshot(done func([]byte, error)) {
-	i.enqueueWithTimeout(i.backend.Snapshot, done)
+	enqueueWithTimeout(i, i.backend.Snapshot, done)
+}
+
+func (i *instance) CheckAddressOrder(done func(bool, error)) {
+	enqueueWithTimeout(i, i.backend.CheckAddressOrder, done)
 }
 
 // enqueueWithTimeout calls done once: with the result of call, or with an error when the handler timeout passes first.
-func (i *instance) enqueueWithTimeout(call func() ([]byte, error), done func([]byte, error)) {
+func enqueueWithTimeout[Value any](i *instance, call func() (Value, error), done func(Value, error)) {
 	i.enqueueCall(func() {
 		var isFinished atomic.Bool
 		_, stopWatchdog := i.dispatcher.startWatchdog(func(err error) {
 			if !isFinished.Swap(true) {
-				i.postCallback(func() { done(nil, err) })
+				var zero Value
+				i.postCallback(func() { done(zero, err) })
 				i.backend.Interrupt()
 			}
 		})

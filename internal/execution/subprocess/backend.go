@@ -126,6 +126,15 @@ func (b *backend) ComputeChecksum() (uint32, error) {
 	return uint32(d.readUint32()), d.checkEnd()
 }
 
+func (b *backend) CheckAddressOrder() (bool, error) {
+	reply, err := b.sendRequest(frameOrder, nil, frameOrderValue)
+	if err != nil {
+		return false, err
+	}
+	d := &decoder{data: reply}
+	return d.readBool(), d.checkEnd()
+}
+
 // Process relies on the task to write each result before it starts the next step. The first step without a result is
 // thus the one that ended the process.
 func (b *backend) Process(steps []executor.Step, report func(executor.Result) error) error {

@@ -34,6 +34,8 @@ const (
 	frameRestored      = 'r'
 	frameChecksum      = 'H'
 	frameChecksumValue = 'h'
+	frameOrder         = 'O'
+	frameOrderValue    = 'o'
 	frameError         = 'e'
 )
 

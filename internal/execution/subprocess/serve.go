@@ -73,6 +73,11 @@ func (s *server) handleRequest(frameType byte, body []byte) error {
 	case frameSnapshot:
 		snapshot, err := s.backend.Snapshot()
 		return s.replyUnlessFailed(frameState, snapshot, err)
+	case frameOrder:
+		hasAddressOrder, err := s.backend.CheckAddressOrder()
+		var reply encoder
+		reply.writeBool(hasAddressOrder)
+		return s.replyUnlessFailed(frameOrderValue, reply, err)
 	case frameChecksum:
 		checksum, err := s.backend.ComputeChecksum()
 		return s.replyUnlessFailed(frameChecksumValue, binary.LittleEndian.AppendUint32(nil, checksum), err)

@@ -13,6 +13,7 @@ from furrow._callbacks import reject_generator_function, run_callback
 from furrow._checksum import PICKLE_PROTOCOL, compute_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
 from furrow._keyed import EntryReader, KeyedState
+from furrow._set_order import has_address_order
 
 _IMMUTABLE_TYPES = (int, float, complex, str, bytes, tuple, frozenset, type(None))
 _restored_state: ContextVar[Any] = ContextVar("restored_state")
@@ -81,6 +82,9 @@ class Instance:
 
     def compute_checksum(self) -> int:
         return compute_checksum(self._get_saved_value())
+
+    def has_address_order(self) -> bool:
+        return has_address_order(self._get_saved_value())
 
     def _get_saved_value(self) -> Any:
         """Return a dict or dataclass without its type, which a later version of the code may rename or extend."""

@@ -147,6 +147,8 @@ class _Server:
             elif frame_type == b"R":
                 instance.restore_snapshot(body)
                 self.write_frame(b"r", b"")
+            elif frame_type == b"O":
+                self.write_frame(b"o", bytes([instance.has_address_order()]))
             elif frame_type == b"H":
                 self.write_frame(b"h", _UINT32.pack(instance.compute_checksum()))
             else:

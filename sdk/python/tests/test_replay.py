@@ -1,11 +1,13 @@
 import itertools
 import random
+import sys
 import unittest
 from collections import defaultdict
 from dataclasses import dataclass, field
 
 import furrow
 from furrow._checksum import compute_checksum
+from furrow._set_order import has_address_order
 from furrow.testing import Driver
 
 
@@ -56,6 +58,17 @@ class ChecksumTest(unittest.TestCase):
 
     def test_large_value_has_no_checksum(self):
         self.assertEqual(0, compute_checksum([bytes(2 << 20)]))
+
+
+class AddressOrderTest(unittest.TestCase):
+    def test_elements_hashed_by_value_are_accepted(self):
+        for create_element in ELEMENT_FACTORIES.values():
+            is_expected = create_element is ELEMENT_FACTORIES["tuple"] and sys.version_info < (3, 12)  # It holds None.
+            self.assertEqual(is_expected, has_address_order([{create_element(1)}, {Track(1): None}]))
+
+    def test_nested_address_is_found_in_a_large_state(self):
+        for element in Track(1), (1, Track(1)), frozenset([Track(1)]), Plot(Track(1)), float("nan"):
+            self.assertTrue(has_address_order([bytes(2 << 20), Survey({"north", element})]))
 
 
 class ReplayTest(unittest.TestCase):

@@ -22,6 +22,7 @@ class AddressHashedPlot:
 
 @dataclass
 class Survey:
+    image: bytes = bytes(int(os.environ.get("IMAGE_BYTES", "0")))
     plots: defaultdict = field(default_factory=lambda: defaultdict(set))
 
 

@@ -13,12 +13,14 @@ import (
 //
 // A replay that repeats all effects is as valid as the first run, whatever its state. One that emits other payloads is
 // valid too, if a later state checksum matches. Where the log has no such checksum, the payloads are taken to be
-// nondeterministic, unless another runtime ran the step.
+// nondeterministic, unless another runtime ran the step, or the final state has a set that is ordered by address.
 type divergenceDetector struct {
 	// isUnconfirmed means that the effects of a step since the last matching state checksum do not confirm its replay.
 	isUnconfirmed bool
 	// foreign is the first such step that had other effects on another runtime.
 	foreign *steplog.Record
+	// differing is the first such step that had other effects, if the task names its runtime.
+	differing *steplog.Record
 }
 
 // compareStep describes how the replay of the next step shows a divergence, or returns "".
@@ -32,6 +34,9 @@ func (d *divergenceDetector) compareStep(record steplog.Record, result executor.
 	d.isUnconfirmed = d.isUnconfirmed || hasOtherEffects || len(record.Step.RecordedValues) > 0
 	if d.foreign == nil && hasOtherEffects && record.Step.RuntimeChecksum != computeRuntimeChecksum(runtime) {
 		d.foreign = new(record)
+	}
+	if d.differing == nil && hasOtherEffects && runtime != "" {
+		d.differing = new(record)
 	}
 	switch {
 	case logged.StateChecksum == 0 || replayed.StateChecksum == 0:

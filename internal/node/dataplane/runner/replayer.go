@@ -78,6 +78,10 @@ func (r *replayer) advanceReplay() (isComplete bool) {
 			r.reportDivergence(record, difference)
 			return false
 		}
+		if r.detector.differing != nil {
+			r.checkAddressOrder()
+			return false
+		}
 		r.host.logEvent("task replayed", "steps", r.backlog.stepCount)
 		r.inbox.Seek(r.history.State.CopyInputs())
 	}
@@ -104,6 +108,23 @@ func (r *replayer) repeatSnapshot() {
 		r.host.scheduleAdvance()
 		if err != nil {
 			r.host.handleInstanceError("take a snapshot", err)
+		}
+	})
+}
+
+// checkAddressOrder accepts other effects that no state checksum followed, unless the order of a set may have caused them.
+func (r *replayer) checkAddressOrder() {
+	r.isBusy = true
+	r.instance.CheckAddressOrder(func(hasAddressOrder bool, err error) {
+		r.isBusy = false
+		switch {
+		case err != nil:
+			r.host.handleInstanceError("inspect the replayed state", err)
+		case hasAddressOrder:
+			r.reportDivergence(*r.detector.differing, "had other effects than the first run, and the state has a set whose elements are hashed by address")
+		default:
+			r.detector.differing = nil
+			r.host.scheduleAdvance()
 		}
 	})
 }
