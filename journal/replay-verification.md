@@ -45,7 +45,16 @@ membership and emits timestamps, at each change of the Python version. Sets are 
 A move from Python 3.10 to 3.13, with timestamps in the payloads, continued when the task took `min(plots)`. With
 `plots.pop()` it stopped, for a small state and for one of 2 MB.
 
+## Sets ordered by address, without a checksum
+
+With 1.1 MB of state, a task that popped plain objects from a set delivered the wrong elements while it was `running`.
+
+| Option | Outcome |
+| --- | --- |
+| Always compute the checksum of a state with such a set | Not built. Finding a set that was filled since the last snapshot takes a scan of the state per batch. |
+| Scan once, at the end of a replay with unconfirmed effects | Chosen. It adds one pickling to that failover, and also stops a task that emits timestamps and only tests membership in such a set. |
+
 ## What remains
 
-On one runtime, a divergence is missed if no checksum follows it: the state exceeds 1 MiB, the 2% of time were spent, or
+On one runtime, any other divergence is missed if no checksum follows it: the state exceeds 1 MiB, the 2% of time were spent, or
 the failover cut the last batch. Steps that `53e6b59` logged have no checksums.
