@@ -208,3 +208,10 @@ Later runs took up to 37 s, and we blamed the weighting of backlogs. The host's 
 resumes after 6.9 s on 8 cores, and after 34 and 37 s on 3. There, followers answer late, spares replace them, and each replacement
 costs a repair on a mast's full downlink. Waiting 1 s before adding a spare after a restart gave 33 and 42 s, on a host with other load,
 and was dropped.
+
+## A second follower that can take over
+
+Choosing a last stage's second follower among eligible nodes, by rendezvous hashing, gave `double_loss` (120 s, one run) a p99 of
+2,158 ms, and 1,978 ms when that follower also replaced a failed standby. `53e6b59` has 2.0 s. Repairs rose by 16%, probably
+because the hashed node changes with the membership, and it displaced usable followers. It was not kept. Only the recorded standby
+has prepared sessions and inputs, so a second standby in the control state is the next option.

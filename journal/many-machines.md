@@ -37,3 +37,7 @@ To run both `field_peak` and `dropout` at `a5a7d9a` with the machine time that w
 
 The question: do degraded nodes, the new disk admission, a consensus read per opened client and a handshake spacing of 12 ms
 keep the promises and the failover time at 600 nodes? Each was tried with at most 60 nodes, and `field_peak` saturates 32 cores.
+
+`cae0ca0`, seed 9101, 19 workers, one run: no promise was broken, but failover p50 / p99 was 721 / 1,185 ms, with 33 false failovers
+in 147 losses, a latency p99 of 1,450 ms and 84 MiB of RSS. One host was 87% busy. The cause was not traced. Degraded nodes on
+that host and the handshake spacing are the first suspects.

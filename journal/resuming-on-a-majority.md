@@ -39,3 +39,10 @@ in the view (`TestNodesThatStayOffDoNotBecomeVoters`). A node must now answer a 
 
 Nodes that stop one by one, seconds apart, shrink the voters to the last three, and those three must return. With one
 unrestarted and two restarted voters of five, and no other node, too few observers answer; they wait for a fourth voter.
+
+## Observers of a voter
+
+`TestTwoRolledBackVotersWaitForTheAbsentIntactOne` passed with its one seed, but failed with at least 8 of 30 others. A node keeps
+its first observers, and the first nodes are also the voters, so a voter's marks were absent together with the other voters.
+The test was first narrowed to seeds with another observer, which hid the fault. Now a voter prefers learners as observers, and
+the test requires all of 12 seeds. It still gives the mark 200 ms to arrive.
