@@ -66,6 +66,11 @@ func (c *content) findEnd(held manifest.Extents) uint64 {
 	return c.layout.FindMissing(held, c.commitIndex+1) - 1
 }
 
+// lacksClosedEntries reports whether the repair of f is incomplete.
+func (c *content) lacksClosedEntries(f *follower) bool {
+	return c.layout.FindMissing(f.held, c.firstIndex) < c.layout.LastSegment().FirstIndex
+}
+
 func (c *content) localExtents() manifest.Extents { return c.local.Holdings().Extents }
 
 func (c *content) isStoredLocally(index uint64) bool {

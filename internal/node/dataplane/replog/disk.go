@@ -2,7 +2,6 @@ package replog
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
@@ -106,38 +105,31 @@ func admitsBytes(disk flowcontrol.Disk, class platform.Class, storedBytes int64,
 }
 
 // isFull reports whether another follower would help the log, or the disk of f.
-func (l *Log) isFull(f *follower) bool {
+func (d *diskAdmission) isFull(f *follower) bool {
 	// A log whose own disk is filling too would only move between disks that all fill alike.
-	isBottleneck := l.peers.get(f.member.Name).usage.CountQuotaBytes(l.disks.getLogSize()) <= 0 && !l.disks.local.measure().IsFilling()
-	return isBottleneck || l.mustLeaveDisk(f)
+	isBottleneck := d.session.peers.get(f.member.Name).usage.CountQuotaBytes(d.getLogSize()) <= 0 && !d.local.measure().IsFilling()
+	return isBottleneck || d.mustLeaveDisk(f)
 }
 
 // mustLeaveDisk reports whether a commit, a checkpoint or a repair waits until f is replaced.
-func (l *Log) mustLeaveDisk(f *follower) bool {
-	return f.isWaitingForDisk || l.refusesRepair(f) || l.env.Clock.Now() < f.evictionDeadline ||
-		l.peers.get(f.member.Name).usage.CountAvailableBytes(flowcontrol.PurposeWorkingSet) <= 0
+func (d *diskAdmission) mustLeaveDisk(f *follower) bool {
+	return f.isWaitingForDisk || d.refusesRepair(f) || d.session.env.Clock.Now() < f.evictionDeadline ||
+		d.session.peers.get(f.member.Name).usage.CountAvailableBytes(flowcontrol.PurposeWorkingSet) <= 0
 }
 
-func (l *Log) refusesRepair(f *follower) bool {
-	return f.isRepairWaitingForDisk && l.lacksClosedEntries(f)
+func (d *diskAdmission) refusesRepair(f *follower) bool {
+	return f.isRepairWaitingForDisk && d.content.lacksClosedEntries(f)
 }
 
 // fitsCopy reports whether disk could take a copy of the log with the priority of purpose.
-func (l *Log) fitsCopy(disk flowcontrol.Disk, purpose flowcontrol.Purpose) bool {
-	return l.RetainedBytes() < disk.CountGrowthBytes(purpose, 0)
-}
-
-// getCopyPurpose returns the priority of a planned change of followers, which depends on its reason.
-func (l *Log) getCopyPurpose() flowcontrol.Purpose {
-	if slices.ContainsFunc(l.followers, l.mustLeaveDisk) || slices.ContainsFunc(l.followers, l.isDraining) {
-		return flowcontrol.PurposeRepair
-	}
-	return flowcontrol.PurposeOptional
+func (d *diskAdmission) fitsCopy(disk flowcontrol.Disk, purpose flowcontrol.Purpose) bool {
+	return d.content.local.ByteCount() < disk.CountGrowthBytes(purpose, 0)
 }
 
 // handleEviction starts to replace a follower that needs the space for a log that it owns.
 func (l *Log) handleEviction(name string) {
 	if f := l.findFollower(name); f != nil {
-		f.evictionDeadline, l.review = l.env.Clock.Now()+reviewRetryDelay, reviewDue
+		f.evictionDeadline = l.env.Clock.Now() + reviewRetryDelay
+		l.selector.requestReview()
 	}
 }

@@ -9,8 +9,8 @@
 //   - Replica and witness: server.go answers owners from the packages replica and witness; collector.go deletes what
 //     is no longer needed, and restorer.go replaces damaged entries.
 //   - Owner: one Log per task. failover.go opens it, replication.go commits entries, forwarding.go relieves a full
-//     uplink, followers.go and witnesses.go replace members, repair.go restores the third copy, fetcher.go reads from
-//     other nodes, and capacity.go applies backpressure.
+//     uplink, follower_selector.go chooses followers, followers.go and witnesses.go replace members, repair.go restores
+//     the third copy, fetcher.go reads from other nodes, and capacity.go applies backpressure.
 //   - Standby: standby.go prepares a failover, and tentative.go starts it before the assignment has committed.
 //
 // Handlers only record what they learn and schedule the Log. Once per loop iteration, Log.advanceProtocol derives every action

@@ -50,7 +50,6 @@ type Log struct {
 	vacancyCount int
 	// segmentVersion is the version of the manifest that opened the last segment.
 	segmentVersion manifest.Version
-	review         reviewState
 	// holders names the nodes that may store entries and have not been sent a Release.
 	holders          []string
 	repairStartTime  time.Duration
@@ -58,6 +57,7 @@ type Log struct {
 	// damageReportDeadline is until when another node counts as having a damaged entry.
 	damageReportDeadline time.Duration
 
+	selector  followerSelector
 	witnesses *witnessClient
 	fetcher   *fetcher
 	window    flowcontrol.SendWindow
@@ -86,6 +86,10 @@ func newLog(service *Service, task *controlstate.Task, observer Observer) *Log {
 	l.witnesses = newWitnessClient(&l.session, task.Witnesses, service.proposer)
 	l.fetcher = &fetcher{session: &l.session, content: &l.content, disk: service.disk, listSources: l.listSources}
 	l.disks = diskAdmission{session: &l.session, content: &l.content, local: service.disk, followers: &l.followers}
+	l.selector = followerSelector{
+		session: &l.session, content: &l.content, disks: &l.disks,
+		control: service.control, placement: service.placement, reviewAlarm: service.reviewAlarm, addFollower: l.addFollower,
+	}
 	return l
 }
 

@@ -180,9 +180,7 @@ func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
 func (s *Service) handleProbeReply(from string) {
 	s.peers.noteAnswer(from)
 	for _, log := range s.listLogs() {
-		if log.review == reviewProbing {
-			log.review = reviewAnswered
-		}
+		log.selector.noteProbeReply()
 		log.scheduleAdvance()
 	}
 }
@@ -222,7 +220,7 @@ func (s *Service) handleReconnect(name string) {
 // reviewMembers starts the planned changes of followers, and schedules those of witnesses.
 func (s *Service) reviewMembers() {
 	for _, log := range s.listLogs() {
-		log.review = reviewDue
+		log.selector.requestReview()
 		log.scheduleAdvance()
 	}
 	if len(s.logs) > 0 && !s.witnessAlarm.IsPending() {

@@ -95,3 +95,8 @@ func (r *retry) isOverdue() bool { return r.attemptCount > overdueAttemptCount }
 func computeReplyTimeout(env platform.Env, name string) time.Duration {
 	return 3*env.Network.RoundTripTime(name)/2 + replyMargin
 }
+
+// hasAnsweredRecently is false for the nodes that fell silent together with a follower that has timed out.
+func (s *session) hasAnsweredRecently(name string) bool {
+	return s.env.Clock.Now()-s.peers.get(name).answerTime < s.detector.FollowerTimeout()
+}
