@@ -11,11 +11,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"furrow.example/furrow/client"
-	"furrow.example/furrow/internal/cli/devcluster"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// BenchmarkTaskRate measures 32-byte messages from a producer through one stateful task to a consumer, on three nodes.
+// BenchmarkTaskRate measures 32-byte messages from a producer through one counting task to a consumer, on three nodes.
 // Use -benchtime 500000x.
 func BenchmarkTaskRate(b *testing.B) {
 	goTaskPath := filepath.Join(b.TempDir(), "gotask")
@@ -43,14 +42,10 @@ func startLoadPipeline(b *testing.B, connection *client.Client, stages ...*furro
 }
 
 func measureTaskRate(b *testing.B, stage *furrowv1.StageSpec, keyCount int) {
-	cluster, err := devcluster.Start(b.Context(), devcluster.Config{Directory: b.TempDir(), NodeCount: 3, Executable: furrowPath})
-	require.NoError(b, err)
-	defer func() { require.NoError(b, cluster.Stop()) }()
-	connection, err := client.New(cluster.ClientConfig())
-	require.NoError(b, err)
-	defer connection.Close()
-	producer, consumer := startLoadPipeline(b, connection, stage)
+	cluster := startBenchmarkCluster(b, 3)
+	producer, consumer := startLoadPipeline(b, cluster.client, stage)
 
+	var startMetrics map[string]float64
 	message := client.Message{Payload: []byte(strings.Repeat("x", 32))}
 	group, ctx := errgroup.WithContext(b.Context())
 	group.Go(func() (err error) {
@@ -67,6 +62,7 @@ func measureTaskRate(b *testing.B, stage *furrowv1.StageSpec, keyCount int) {
 		consumer.Acknowledge(result)
 		switch index {
 		case 0:
+			startMetrics = cluster.readMetrics(b)
 			b.ResetTimer() // Excludes the placement and the start of the task.
 		case b.N:
 			require.Equal(b, fmt.Sprintf("%d %s", b.N/keyCount+1, message.Payload), string(result.Payload))
@@ -75,4 +71,6 @@ func measureTaskRate(b *testing.B, stage *furrowv1.StageSpec, keyCount int) {
 	b.StopTimer()
 	require.NoError(b, group.Wait())
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "messages/s")
+	const cpuMetric = "process_cpu_seconds_total"
+	b.ReportMetric((cluster.readMetrics(b)[cpuMetric]-startMetrics[cpuMetric])*1e6/float64(b.N), "cluster-cpu-us/op")
 }

@@ -10,8 +10,11 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
-// RecordBytes is the size up to which writes share a record. Reading one value decodes its whole record.
-const RecordBytes = 16 << 10
+// Writes share a record up to RecordBytes and maxRecordWrites. Reading one value decodes its whole record.
+const (
+	RecordBytes     = 16 << 10
+	maxRecordWrites = 32
+)
 
 // Directory locates the entries of one task. The zero value is empty.
 type Directory struct {
@@ -79,7 +82,7 @@ func AttachWrites(last *steplogpb.Record, writes []*steplogpb.KeyedWrite) (recor
 	}
 	current, byteCount := last, last.SizeVT()
 	for _, write := range writes {
-		if byteCount += write.SizeVT(); byteCount > RecordBytes {
+		if byteCount += write.SizeVT(); byteCount > RecordBytes || len(current.KeyedWrites) == maxRecordWrites {
 			current, byteCount = &steplogpb.Record{IsStaged: true}, write.SizeVT()
 			records = append(records, current)
 		}

@@ -51,3 +51,11 @@ func TestStagedWritesTakeEffectOnlyWithTheirStep(t *testing.T) {
 	interrupted.ApplyRecord(steplog.Record{Record: &steplogpb.Record{Step: &steplogpb.Step{}}, Index: 2, Epoch: 2})
 	require.Empty(t, interrupted.ListNames(""), "the writes of a lost step")
 }
+
+func TestSmallWritesAreDividedAmongRecords(t *testing.T) {
+	records := AttachWrites(&steplogpb.Record{}, slices.Repeat([]*steplogpb.KeyedWrite{{}}, 2*maxRecordWrites+1))
+	require.Len(t, records, 3)
+	for _, record := range records {
+		require.LessOrEqual(t, len(record.KeyedWrites), maxRecordWrites)
+	}
+}
