@@ -48,6 +48,32 @@ func TestCorrectHistoriesHaveNoViolation(t *testing.T) {
 			h.source.replay(published)
 			h.forward(h.publish())
 		},
+		"replays repeat the snapshot of an incomplete checkpoint": func(h *testHistory) {
+			first := h.forward(h.publish())
+			h.source.takeSnapshot()
+			second := h.forward(h.publish())
+			for epoch := uint64(2); epoch <= 3; epoch++ {
+				h.source = h.startInstance(sourceTask, "c", epoch)
+				h.source.replay(first)
+				h.source.takeSnapshot()
+				h.source.replay(second)
+				h.source.takeSnapshot() // The first is a checkpoint that does not complete either.
+			}
+			h.forward(h.publish())
+		},
+		"replay ends with the snapshot of an incomplete checkpoint": func(h *testHistory) {
+			first := h.forward(h.publish())
+			h.source.takeSnapshot()
+			h.source = h.startInstance(sourceTask, "c", 2)
+			h.source.replay(first)
+			h.source.takeSnapshot()
+			second := h.forward(h.publish())
+			h.source.takeSnapshot()
+			h.source = h.startInstance(sourceTask, "d", 3)
+			h.source.replay(first)
+			h.source.replay(second)
+			h.forward(h.publish())
+		},
 		"standby replays without becoming active": func(h *testHistory) {
 			h.startInstance(sourceTask, "c", 1).replay(h.forward(h.publish()))
 			h.forward(h.publish())
@@ -138,6 +164,31 @@ func TestEachCheckCanFail(t *testing.T) {
 			second := h.forward(h.publish())
 			h.source.takeSnapshot()
 			h.source = h.startInstance(sourceTask, "c", 2)
+			h.source.replay(first)
+			h.source.replay(second)
+			h.forward(h.publish())
+		}},
+		{"replay from before a checkpoint that preceded the first new step", LocalRecovery, "recovered from step 0", func(h *testHistory) {
+			first := h.forward(h.publish())
+			h.source = h.startInstance(sourceTask, "c", 2)
+			h.source.replay(first)
+			h.source.takeSnapshot()
+			second := h.forward(h.publish())
+			h.source.takeSnapshot()
+			h.source = h.startInstance(sourceTask, "d", 3)
+			h.source.replay(first)
+			h.source.replay(second)
+			h.forward(h.publish())
+		}},
+		{"replay from before a checkpoint that a standby has repeated", LocalRecovery, "recovered from step 0", func(h *testHistory) {
+			first, standby := h.forward(h.publish()), h.startInstance(sourceTask, "c", 1)
+			h.source.takeSnapshot()
+			standby.replay(first)
+			standby.takeSnapshot()
+			second := h.forward(h.publish())
+			standby.replay(second)
+			h.source.takeSnapshot()
+			h.source = h.startInstance(sourceTask, "d", 2)
 			h.source.replay(first)
 			h.source.replay(second)
 			h.forward(h.publish())

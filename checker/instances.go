@@ -1,6 +1,9 @@
 package checker
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // instanceRank orders the instances of a task: by epoch, then by the time of their first step outside replay.
 type instanceRank struct{ epoch, ordinal uint64 }
@@ -23,7 +26,8 @@ type instanceTable struct {
 
 type instance struct {
 	// rank is zero until the instance is active.
-	rank             instanceRank
+	rank instanceRank
+	// lastSnapshotStep is that of the last snapshot that certainly started a checkpoint.
 	lastSnapshotStep uint64
 	// hasStepped is false at the start and after a restore. resumedAt is the step count from which the instance then
 	// continued, and checkpointAtResume the task's checkpointStep at that time.
@@ -41,6 +45,8 @@ type taskInstances struct {
 	// checkpointStep is the step of the newest checkpoint that is known to have committed. A commit cannot be seen
 	// from outside, but an instance has one checkpoint in progress at a time, so its next snapshot implies it.
 	checkpointStep uint64
+	// snapshotSteps holds the steps after checkpointStep at which any instance has taken a snapshot.
+	snapshotSteps []uint64
 }
 
 func newInstanceTable(findings *findings) *instanceTable {
@@ -75,7 +81,6 @@ func (t *instanceTable) observeStep(node string, event *Stepped) instanceRank {
 	}
 	if event.IsReplay {
 		t.coverage.ReplayedSteps++
-		current.lastSnapshotStep = 0 // A replay also repeats the snapshots of checkpoints that never completed.
 		if current.isActive() {
 			t.report(LocalRecovery, "%v on node %s replayed step %d although its instance was not replaced",
 				event.Task, node, event.Position.Step)
@@ -108,7 +113,16 @@ func (t *instanceTable) activate(node string, current *instance, event *Stepped)
 func (t *instanceTable) observeSnapshot(node string, event *Snapshotted) {
 	current, task := t.getInstance(node, event.Instance), &t.tasks[event.Task]
 	task.checkpointStep = max(task.checkpointStep, current.lastSnapshotStep)
-	current.lastSnapshotStep = event.Step
+	task.snapshotSteps = slices.DeleteFunc(task.snapshotSteps, func(step uint64) bool { return step <= task.checkpointStep })
+	// A replay repeats the snapshots of earlier instances, even after its last step, and even if their checkpoints never
+	// completed. Such a snapshot starts no checkpoint.
+	isRepeated := slices.Contains(task.snapshotSteps, event.Step)
+	if !isRepeated {
+		task.snapshotSteps = append(task.snapshotSteps, event.Step)
+	}
+	if !isRepeated || current.isActive() {
+		current.lastSnapshotStep = event.Step
+	}
 }
 
 func (t *instanceTable) observeRestore(node string, event *Restored) {

@@ -29,4 +29,8 @@ was wrong, and its gain was not measured alone. Not tried: replaying from the lo
 suspending the repair of entries that the fresh checkpoint makes obsolete.
 
 Both reports of P3 concern a task that had three failovers within 20 s. The checker took an instance's second snapshot
-as proof that its first had committed, but a replay repeats the snapshots of incomplete checkpoints. It now ignores those.
+as proof that its first had committed, but a replay repeats the snapshots of incomplete checkpoints. A first
+correction ignored a snapshot that a replayed step followed. That lost no detection, because an instance that starts checkpoints never
+replays. But it still counted a repeated snapshot after the last replayed step, and so could report a correct run. The checker
+now ignores a snapshot only if its instance has run no new step and another snapshot was taken at the same step. Tests cover both
+false reports, and a rewind behind a checkpoint that was taken before an instance's first new step.
