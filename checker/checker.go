@@ -49,6 +49,7 @@ type Coverage struct {
 	DurabilitySamples        int64 `json:"durability_samples"`
 	Restores                 int64 `json:"restores"`
 	ReplayedSteps            int64 `json:"replayed_steps"`
+	EntryReads               int64 `json:"entry_reads"`
 	SubmissionsWithoutQuorum int64 `json:"submissions_without_quorum"`
 	AlteredDisks             int64 `json:"altered_disks"`
 }
@@ -147,7 +148,10 @@ func (c *Checker) observeFault(node string, event *Faulted) {
 }
 
 // IsComplete reports whether every producer has stopped, and every message has been acknowledged and delivered.
-func (c *Checker) IsComplete() bool { return c.flow.isComplete() }
+func (c *Checker) IsComplete() bool { return c.flow.haveProducersStopped() && c.flow.isDrained() }
+
+// IsDrained reports whether every message that was published so far has been acknowledged and delivered.
+func (c *Checker) IsDrained() bool { return c.flow.isDrained() }
 
 // Coverage returns the counts of what has been checked so far.
 func (c *Checker) Coverage() Coverage { return c.findings.coverage }

@@ -29,7 +29,12 @@ type sender struct {
 	// newestRank is the highest rank among the instances that computed the retired slots.
 	newestRank instanceRank
 
+	// lastConsumed holds, for each reader, the last message that it has consumed.
+	lastConsumed map[EndpointID]emissionOrder
+
 	history stepHistory // tasks only
+	// keyed replaces history for a keyed task. Its slots are then in the order in which they were fixed.
+	keyed *keyedHistory
 	// queuedInputCount is the total length of the edges that end at this task.
 	queuedInputCount int
 
@@ -50,18 +55,35 @@ type slot struct {
 type emission struct {
 	message Message
 	// position is that of the emitting step. It is zero for a published message.
-	position    Position
+	position Position
+	// keyedStep replaces position for the output of a keyed task.
+	keyedStep   *keyedStep
 	rank        instanceRank
 	syncedNodes []string
 	// slot is nil until the emitting step is fixed.
 	slot *slot
 }
 
+// emissionOrder orders the accepted messages of one sender.
+type emissionOrder struct {
+	rank     instanceRank
+	sequence uint64
+}
+
+func (e *emission) getOrder() emissionOrder { return emissionOrder{e.rank, e.message.Sequence} }
+
+func (o emissionOrder) isBefore(other emissionOrder) bool {
+	return o.rank.isBefore(other.rank) || o.rank == other.rank && o.sequence < other.sequence
+}
+
 func newFlow(findings *findings) *flow {
 	f := &flow{findings: findings, emissions: map[uint64]*emission{}}
-	for range findings.topology.Endpoints {
+	for id := range findings.topology.Endpoints {
 		history := stepHistory{tentative: map[uint64][]*step{}}
-		f.senders = append(f.senders, sender{edges: map[EndpointID][]*slot{}, history: history})
+		f.senders = append(f.senders, sender{edges: map[EndpointID][]*slot{}, lastConsumed: map[EndpointID]emissionOrder{}, history: history})
+		if findings.topology.IsKeyed(EndpointID(id)) {
+			f.senders[id].keyed = newKeyedHistory()
+		}
 	}
 	return f
 }
@@ -79,7 +101,13 @@ func (f *flow) acknowledge(message Message) {
 		f.report(Delivery, "message %d of %v was acknowledged twice", message.Sequence, message.Sender)
 		return
 	}
-	f.accept(published)
+	endpoint := f.topology.Endpoints[message.Sender]
+	if reader := f.selectReader(message, endpoint.Pipeline, endpoint.Stage); f.senders[reader].keyed != nil {
+		published.slot.accepted = published
+		f.checkKeyedAcknowledgement(reader, message)
+	} else {
+		f.accept(published)
+	}
 	f.senders[message.Sender].unacknowledgedCount--
 	f.release(message.Sender, published.slot)
 }
@@ -111,8 +139,7 @@ func (f *flow) addSlot(versions []*emission) *slot {
 		stages = []int{endpoint.Stage}
 	}
 	for _, stage := range stages {
-		tasks := f.topology.ListTasks(endpoint.Pipeline, stage)
-		reader := tasks[message.KeyHash%uint64(len(tasks))]
+		reader := f.selectReader(message, endpoint.Pipeline, stage)
 		from.edges[reader] = append(from.edges[reader], added)
 		f.senders[reader].queuedInputCount++
 	}
@@ -121,6 +148,11 @@ func (f *flow) addSlot(versions []*emission) *slot {
 	}
 	added.referenceCount = max(1, len(stages))
 	return added
+}
+
+func (f *flow) selectReader(message Message, pipeline, stage int) EndpointID {
+	tasks := f.topology.ListTasks(pipeline, stage)
+	return tasks[message.KeyHash%uint64(len(tasks))]
 }
 
 func (f *flow) deliverResult(event *Delivered) {
@@ -143,7 +175,7 @@ func (f *flow) receive(reader EndpointID, message Message) {
 	received := f.emissions[message.Digest]
 	if received == nil {
 		// A retired message is received again in replay. If a fixed step consumes it again, consume reports that.
-		if message.Sequence > f.senders[message.Sender].retiredCount {
+		if from := &f.senders[message.Sender]; from.keyed == nil && message.Sequence > from.retiredCount {
 			f.report(Fencing, "%v received message %d of %v, epoch %d, which is not in that sender's accepted history",
 				f.formatReader(reader), message.Sequence, message.Sender, message.Epoch)
 		}
@@ -152,9 +184,22 @@ func (f *flow) receive(reader EndpointID, message Message) {
 	if f.topology.Endpoints[message.Sender].IsProducer {
 		return // A task receives a published message before it is logged. Its acknowledgement accepts it.
 	}
-	if received.slot != nil || f.fixHistory(message.Sender, received.position) {
+	if received.slot != nil || f.fixEmittingStep(received) {
 		f.accept(received)
 	}
+}
+
+func (f *flow) fixEmittingStep(output *emission) bool {
+	if output.keyedStep == nil {
+		return f.fixHistory(output.message.Sender, output.position)
+	}
+	return f.fixKeyedStep(output.message.Sender, output.keyedStep)
+}
+
+// hasConsumed reports whether a fixed step of reader has consumed message, or a later one of the same sender.
+func (f *flow) hasConsumed(reader EndpointID, message Message) bool {
+	version := f.emissions[message.Digest]
+	return version == nil || !f.senders[message.Sender].lastConsumed[reader].isBefore(version.getOrder())
 }
 
 // accept makes version the only valid content of its slot.
@@ -184,16 +229,27 @@ func (f *flow) consume(reader EndpointID, message Message) {
 		return
 	}
 	from := &f.senders[message.Sender]
-	edge := from.edges[reader]
-	index := slices.IndexFunc(edge, func(queued *slot) bool { return queued.sequence == message.Sequence })
+	edge, version := from.edges[reader], f.emissions[message.Digest]
+	index := slices.IndexFunc(edge, func(queued *slot) bool {
+		if from.keyed != nil {
+			return version != nil && version.slot == queued
+		}
+		return queued.sequence == message.Sequence
+	})
 	if index < 0 {
 		f.report(Delivery, "%v consumed message %d of %v, which is a duplicate or belongs to another reader",
 			f.formatReader(reader), message.Sequence, message.Sender)
 		return
 	}
-	if index > 0 {
+	if from.keyed == nil && index > 0 {
 		f.report(Delivery, "%v consumed message %d of %v: expected message %d",
 			f.formatReader(reader), message.Sequence, message.Sender, edge[0].sequence)
+	} else if last := from.lastConsumed[reader]; from.keyed != nil && f.hasConsumed(reader, message) {
+		f.report(Delivery, "%v consumed message %d of %v, epoch %d, after message %d of epoch %d",
+			f.formatReader(reader), message.Sequence, message.Sender, message.Epoch, last.sequence, last.rank.epoch)
+	}
+	if version != nil {
+		from.lastConsumed[reader] = version.getOrder()
 	}
 	consumed := edge[index]
 	copy(edge[1:], edge[:index])
@@ -218,7 +274,7 @@ func (f *flow) release(id EndpointID, released *slot) {
 func (f *flow) retireFirstSlot(id EndpointID) {
 	from := &f.senders[id]
 	retired := from.slots[0]
-	if accepted := retired.accepted; accepted != nil {
+	if accepted := retired.accepted; accepted != nil && from.keyed == nil {
 		if accepted.rank.isBefore(from.newestRank) {
 			f.report(Fencing, "message %d of %v was accepted from an instance of epoch %d, after a later one of epoch %d",
 				retired.sequence, id, accepted.rank.epoch, from.newestRank.epoch)
@@ -233,19 +289,24 @@ func (f *flow) retireFirstSlot(id EndpointID) {
 	from.retiredCount++
 }
 
-func (f *flow) isComplete() bool {
+func (f *flow) haveProducersStopped() bool {
+	for id, endpoint := range f.topology.Endpoints {
+		if endpoint.IsProducer && !f.senders[id].isStopped {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *flow) isDrained() bool {
 	for id := range f.senders {
 		from := &f.senders[id]
-		if f.topology.Endpoints[id].IsProducer {
-			if !from.isStopped || from.unacknowledgedCount > 0 {
-				return false
-			}
-			continue
-		}
 		// Trailing steps without outputs stay tentative, because no reader can accept them.
-		tail, _ := from.history.listStepsTo(from.history.head)
-		hasOutputs := slices.ContainsFunc(tail, func(tentative *step) bool { return len(tentative.outputs) > 0 })
-		if hasOutputs || len(tail) < from.queuedInputCount || len(from.edges[consumer]) > 0 {
+		stepCount, hasOutputs := from.history.measureTail()
+		if from.keyed != nil {
+			stepCount, hasOutputs = from.keyed.measureTail()
+		}
+		if from.unacknowledgedCount > 0 || hasOutputs || stepCount < from.queuedInputCount || len(from.edges[consumer]) > 0 {
 			return false
 		}
 	}
@@ -257,7 +318,9 @@ func (f *flow) finish() {
 	for id := range f.senders {
 		// An instance may have continued a log that lost entries, as long as no reader has accepted its outputs.
 		history, pipeline := &f.senders[id].history, f.topology.Endpoints[id].Pipeline
-		if _, isConnected := history.listStepsTo(history.head); isConnected {
+		if f.senders[id].keyed != nil {
+			f.fixAllKeyedSteps(EndpointID(id))
+		} else if _, isConnected := history.listStepsTo(history.head); isConnected {
 			f.fixHistory(EndpointID(id), history.head)
 		} else {
 			f.reportLoss(pipeline, Fencing, "the hash chain of the last instance of %v does not continue its accepted history", EndpointID(id))

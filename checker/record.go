@@ -15,7 +15,7 @@ type Record struct {
 // Message describes a key and payload as their sender wrote them, or as a reader found them.
 type Message struct {
 	Sender EndpointID
-	// Sequence counts the sender's messages from 1. A task keeps the count in its state.
+	// Sequence counts the sender's messages from 1. A task keeps the count in its state; a keyed one counts per instance.
 	Sequence uint64
 	// Epoch is that of the task instance that computed the message, or 0 for a published message.
 	Epoch uint64
@@ -84,7 +84,22 @@ type Stepped struct {
 	PreviousChain uint64
 	// Outputs is empty in replay.
 	Outputs []Message
+	// Entry is zero unless the step of a keyed task has rewritten one. Position then counts only this instance's steps.
+	Entry EntryAccess
 }
+
+// EntryAccess describes how a step has read and rewritten one entry of keyed state.
+type EntryAccess struct {
+	// ID is unique within the task. WrittenVersion is a hash of ReadVersion and the step's input.
+	ID, ReadVersion, WrittenVersion uint64
+}
+
+const (
+	// InitialVersion is that of an entry that no step has rewritten.
+	InitialVersion uint64 = iota
+	// InvalidVersion means that the entry was missing, or had a value that no step has written.
+	InvalidVersion
+)
 
 // Snapshotted is recorded when a task instance has written its state.
 type Snapshotted struct {

@@ -47,8 +47,18 @@ func (h *stepHistory) listStepsTo(position Position) (steps []*step, isConnected
 	return steps, len(steps) == 0 || position == h.fixed
 }
 
+// measureTail returns the number of tentative steps of the newest instance, and whether any has outputs.
+func (h *stepHistory) measureTail() (stepCount int, hasOutputs bool) {
+	tail, _ := h.listStepsTo(h.head)
+	return len(tail), slices.ContainsFunc(tail, func(tentative *step) bool { return len(tentative.outputs) > 0 })
+}
+
 func (f *flow) observeStep(event *Stepped, rank instanceRank) {
 	f.receive(event.Task, event.Input)
+	if f.senders[event.Task].keyed != nil {
+		f.observeKeyedStep(event, rank)
+		return
+	}
 	history := &f.senders[event.Task].history
 	if event.IsReplay {
 		return // A wrong replay shows in the hash chain of the instance's next step.

@@ -15,6 +15,8 @@ type Stage struct {
 	Inputs        []int
 	Parallelism   int
 	ProducerCount int
+	// IsKeyed means that the tasks keep their state in entries under the keys of their inputs.
+	IsKeyed bool
 }
 
 // EndpointID is an index into Topology.Endpoints.
@@ -66,6 +68,12 @@ func (t *Topology) addEndpoints(endpoint Endpoint, count int) []EndpointID {
 		t.Endpoints = append(t.Endpoints, endpoint)
 	}
 	return ids
+}
+
+// IsKeyed reports whether id is a task of a keyed stage.
+func (t *Topology) IsKeyed(id EndpointID) bool {
+	endpoint := t.Endpoints[id]
+	return !endpoint.IsProducer && t.Pipelines[endpoint.Pipeline].Stages[endpoint.Stage].IsKeyed
 }
 
 // ListTasks returns the tasks of a stage, by partition.

@@ -106,6 +106,13 @@ func TestEachFaultHasAnEffectOnThreeNodes(t *testing.T) {
 	}
 }
 
+func TestKeyedStagesFailOverWithTheirEntries(t *testing.T) {
+	skipIfShort(t)
+	result := runScenario(t, "testdata/keyed.yaml")
+	require.Greater(t, result.Checked.EntryReads, result.Messages.Scheduled)
+	require.Positive(t, result.Startup.FillSeconds)
+}
+
 func TestInvalidArgumentsAreErrors(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		"no such file":       {"run", "missing.yaml"},

@@ -26,9 +26,9 @@ type evaluation struct {
 	// position is the time up to which the history has been evaluated.
 	position time.Duration
 	// deliveryEnd is the time after which messages no longer count.
-	deliveryEnd     time.Duration
-	warmupEdgeBytes int64
-	resultCount     int
+	deliveryEnd                 time.Duration
+	warmupEdgeBytes             int64
+	publishedCount, resultCount int
 }
 
 func newEvaluation(s *session, clients *clientControl) *evaluation {
@@ -76,7 +76,7 @@ func (e *evaluation) observe(record checker.Record) {
 	case *measure.MeasurementStarted:
 		e.warmupEdgeBytes = e.checker.Coverage().EdgeBytes
 	case *checker.Published:
-		if event.Message.IsProbe {
+		if e.publishedCount++; event.Message.IsProbe {
 			e.clients.pendingProbeCount--
 		}
 	case *checker.Delivered:

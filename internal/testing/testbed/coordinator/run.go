@@ -75,6 +75,8 @@ func (r *run) runSteps() error {
 		measureStep(&r.result.Startup.JoinSeconds, r.startCluster),
 		measureStep(&r.result.Startup.SubmitSeconds, r.submitPipelines),
 		measureStep(&r.result.Startup.RunSeconds, r.waitForTasks),
+		func() error { return r.callAllMachines("ConnectClients", r.admin.buildAccess(r.fleet.nodes...)) },
+		measureStep(&r.result.Startup.FillSeconds, r.fillKeyedState),
 		r.applyLoad,
 		r.waitForDelivery,
 		r.closeHistory,
@@ -117,9 +119,6 @@ func (r *run) waitUntil(timeout time.Duration, condition func() bool) error {
 
 // applyLoad runs the warmup and the scenario's duration.
 func (r *run) applyLoad() error {
-	if err := r.callAllMachines("ConnectClients", r.admin.buildAccess(r.fleet.nodes...)); err != nil {
-		return err
-	}
 	warmupStart := r.now()
 	start := warmupStart + r.scenario.Warmup
 	end := start + r.scenario.Duration

@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/checker"
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/internal/node/controlplane/scheduler"
+	"furrow.example/furrow/internal/testing/testbed/worker"
 )
 
 const (
@@ -121,4 +122,33 @@ func (r *run) waitForTasks() error {
 		return fmt.Errorf("wait for %d tasks to run, such as %s: %w", len(stopped), stopped[0].Detail, err)
 	}
 	return err
+}
+
+// fillKeyedState returns when the results of all fill messages have been delivered.
+func (r *run) fillKeyedState() error {
+	fillCount := 0
+	for id, endpoint := range r.plan.Topology.Endpoints {
+		if endpoint.IsProducer {
+			fillCount += len(r.plan.ListFillKeys(checker.EndpointID(id)))
+		}
+	}
+	if fillCount == 0 {
+		return nil
+	}
+	r.printProgress("filling keyed state with %d messages", fillCount)
+	if err := r.callAllMachines("StartFill", worker.Empty{}); err != nil {
+		return err
+	}
+	// The time grows with the state, so the timeout applies to each result.
+	for resultCount, isFilled := 0, false; !isFilled; {
+		err := r.waitUntil(startupTimeout, func() bool {
+			e, previousCount := r.evaluation, resultCount
+			resultCount, isFilled = e.resultCount, e.publishedCount == fillCount && e.checker.IsDrained()
+			return isFilled || resultCount > previousCount
+		})
+		if err != nil {
+			return fmt.Errorf("fill keyed state, after %d results: %w", resultCount, err)
+		}
+	}
+	return nil
 }

@@ -76,6 +76,7 @@ func (g *generator) drawStageOptions() (options []string) {
 		"class: " + drawChoice(g, classNames...),
 		"parallelism: " + drawChoice(g, "2", "3"),
 		"state_size: " + drawChoice(g, "1KiB", "64KiB", "256KiB", "1MiB"),
+		"state_entry_size: " + drawChoice(g, "16", "256", "4KiB"),
 		"cpu_time: " + drawChoice(g, "20us", "500us"),
 		"output_size: " + g.drawMessageSize(),
 		"nondeterministic: true",

@@ -79,7 +79,7 @@ func NewMeter(plan *workload.Plan, roundTripTime time.Duration, publishProbe fun
 	}}
 }
 
-// SetWarmup must be called before any message is published.
+// SetWarmup must be called before any message of the load is published.
 func (m *Meter) SetWarmup(warmup Period) {
 	m.run.start, m.run.baseline = warmup.End, warmup.SelectLastThird()
 }

@@ -90,6 +90,9 @@ func (t *TaskTable) ListOwnedBy(node string) []checker.EndpointID {
 func (t *TaskTable) Observe(record checker.Record) {
 	switch event := record.Event.(type) {
 	case *checker.Stepped:
+		if event.Entry != (checker.EntryAccess{}) { // Each instance of a keyed task counts its steps from 1.
+			t.tasks[event.Task].InputCount++
+		}
 		t.tasks[event.Task].InputCount = max(t.tasks[event.Task].InputCount, event.Position.Step)
 	case *history.Trace:
 		if id, found := t.resolveID(event.Task, event.Pipeline); found {

@@ -155,6 +155,7 @@ type Startup struct {
 	JoinSeconds   float64 `json:"join_nodes_seconds"`
 	SubmitSeconds float64 `json:"submit_pipelines_seconds"`
 	RunSeconds    float64 `json:"start_tasks_seconds"`
+	FillSeconds   float64 `json:"fill_keyed_state_seconds"`
 }
 
 // FailoverDetails explains Report.Failover, and accounts for every lost task that is not a sample of it.

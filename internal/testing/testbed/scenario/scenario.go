@@ -88,12 +88,14 @@ type Keys struct {
 }
 
 // Stage describes the cost and the fan-out of a stage. An OutputSize of zero means the size of the input.
+// With a StateEntrySize, the stage has keyed state.
 type Stage struct {
 	Name             string        `yaml:"name"`
 	Inputs           []string      `yaml:"inputs"`
 	Class            string        `yaml:"class"`
 	Parallelism      int           `yaml:"parallelism"`
 	StateSize        Size          `yaml:"state_size"`
+	StateEntrySize   Size          `yaml:"state_entry_size"`
 	CPUTime          time.Duration `yaml:"cpu_time"`
 	StartupTime      time.Duration `yaml:"startup_time"`
 	Standby          bool          `yaml:"standby"`
@@ -101,6 +103,9 @@ type Stage struct {
 	OutputSize       RandomSize    `yaml:"output_size"`
 	Nondeterministic bool          `yaml:"nondeterministic"`
 }
+
+// MinStateEntrySize is the size of the version that starts an entry of keyed state.
+const MinStateEntrySize = 8
 
 const (
 	defaultDowntime    = 10 * time.Second

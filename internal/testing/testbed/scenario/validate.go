@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/platform/wal"
+
+	"furrow.example/furrow/task"
 )
 
 // validator collects every problem of a scenario, so that one run shows them all.
@@ -105,6 +107,8 @@ func (v *validator) validatePipeline(path string, pipeline Pipeline) {
 		names[stage.Name], v.stageNames[stage.Name] = true, true
 		v.require(stage.Class == "" || v.classSizes[stage.Class] > 0, "%s.class %q has no nodes", path, stage.Class)
 		v.require(stage.Parallelism > 0, "%s.parallelism %d must be positive", path, stage.Parallelism)
+		v.require(stage.StateEntrySize == 0 || MinStateEntrySize <= stage.StateEntrySize && stage.StateEntrySize <= task.MaxEntryBytes,
+			"%s.state_entry_size %d is outside [%d, %d]", path, stage.StateEntrySize, MinStateEntrySize, task.MaxEntryBytes)
 		v.require(stage.CPUTime >= 0, "%s.cpu_time %v is negative", path, stage.CPUTime)
 		v.require(stage.StartupTime >= 0, "%s.startup_time %v is negative", path, stage.StartupTime)
 		v.require(isFiniteNonNegative(*stage.OutputsPerInput), "%s.outputs_per_input %v is out of range",

@@ -72,7 +72,13 @@ func (l *load) connect(access Access, isHosted func(pipeline int) bool) error {
 			connectClient("the consumer of "+pipeline.Name, len(l.plan.Topology.Endpoints)+index, l.consumers[index].open)
 		}
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for index, started := range l.consumers {
+		go l.runClient(index, "the consumer of "+l.plan.Pipelines[index].Name, started.run)
+	}
+	return nil
 }
 
 func (l *load) dial(access Access, clientIndex int) (*client.Client, error) {
@@ -91,15 +97,18 @@ func (l *load) start(period LoadPeriod) {
 		own.Start += period.RampTime * time.Duration(id) / time.Duration(len(l.plan.Topology.Endpoints))
 		go l.runClient(l.plan.Topology.Endpoints[id].Pipeline, l.plan.Topology.FormatEndpoint(id), func() error { return started.run(own) })
 	}
-	for index, started := range l.consumers {
-		go l.runClient(index, "the consumer of "+l.plan.Pipelines[index].Name, started.run)
+}
+
+func (l *load) startFill() {
+	for id, started := range l.producers {
+		go l.runClient(l.plan.Topology.Endpoints[id].Pipeline, l.plan.Topology.FormatEndpoint(id), started.publishFill)
 	}
 }
 
 // runClient records the failure of a client. The client library retries every error that a fault can cause, so
 // nothing is restarted.
 func (l *load) runClient(pipeline int, name string, run func() error) {
-	if err := run(); l.lifetime.Err() == nil {
+	if err := run(); err != nil && l.lifetime.Err() == nil {
 		isExplicit := errcode.Of(err) == errcode.DataUnavailable || errcode.Of(err) == errcode.ProducerMismatch
 		l.recorder.Record(&checker.ClientFailed{Pipeline: pipeline, Client: name, Detail: err.Error(), IsExplicit: isExplicit})
 	}

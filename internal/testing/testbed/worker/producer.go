@@ -57,6 +57,19 @@ func (p *producer) changeSchedule(change func(*schedule)) {
 	}
 }
 
+// publishFill publishes the messages that fill the keyed state. run must not start before they are acknowledged.
+func (p *producer) publishFill() error {
+	for _, key := range p.load.plan.ListFillKeys(p.id) {
+		p.mutex.Lock()
+		publication := p.schedule.generator.DrawFill(key, p.load.clock.now())
+		p.mutex.Unlock()
+		if err := p.publish(p.load.lifetime, publication); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // run publishes the messages of period, and afterwards the probes that are still requested.
 func (p *producer) run(period LoadPeriod) error {
 	p.changeSchedule(func(s *schedule) { s.start(period) })

@@ -118,6 +118,12 @@ func (s *Service) ConnectClients(access Access, _ *Empty) error {
 	})
 }
 
+// StartFill makes the producers fill the keyed state of their pipelines.
+func (s *Service) StartFill(_ Empty, _ *Empty) error {
+	s.load.startFill()
+	return nil
+}
+
 // StartLoad starts the producers.
 func (s *Service) StartLoad(period LoadPeriod, _ *Empty) error {
 	s.load.start(period)

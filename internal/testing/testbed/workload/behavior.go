@@ -18,6 +18,7 @@ type behavior struct {
 	// FirstTask is the id of partition 0.
 	FirstTask          checker.EndpointID  `json:"task"`
 	StateBytes         int                 `json:"state,omitempty"`
+	Keyed              KeyedLayout         `json:"keyed,omitzero"`
 	CPUTime            time.Duration       `json:"cpu,omitempty"`
 	StartupTime        time.Duration       `json:"startup,omitempty"`
 	OutputsPerInput    float64             `json:"outputs"`
@@ -28,7 +29,7 @@ type behavior struct {
 // countOutputs returns the number of outputs for input. It depends on nothing but the input's lineage, so that
 // replay repeats it and a producer can predict it.
 func (b *behavior) countOutputs(input header) int {
-	if input.isProbe {
+	if input.kind != kindLoad {
 		return 1
 	}
 	whole, fraction := math.Modf(b.OutputsPerInput)
@@ -41,14 +42,17 @@ func (b *behavior) countOutputs(input header) int {
 // deriveHeader returns the fields that an output inherits from its input.
 func (b *behavior) deriveHeader(input header, outputIndex int) header {
 	lineage := mixHashes(mixHashes(uint64(b.FirstTask), uint64(outputIndex)), input.lineage)
-	return header{lineage: lineage, scheduledAt: input.scheduledAt, isProbe: input.isProbe}
+	return header{lineage: lineage, scheduledAt: input.scheduledAt, kind: input.kind}
 }
 
-// drawPayloadSize returns the size of the message with the given lineage, within the limits of a payload.
-func drawPayloadSize(size scenario.RandomSize, lineage uint64) int {
+// drawPayloadSize returns the size of the message with header h, within the limits of a payload.
+func drawPayloadSize(size scenario.RandomSize, h header) int {
+	if h.kind == kindFill {
+		return MinPayloadBytes
+	}
 	drawn := size.Constant
 	if size.Kind != "" {
-		drawn = size.Draw(rand.New(rand.NewPCG(lineage, 0)))
+		drawn = size.Draw(rand.New(rand.NewPCG(h.lineage, 0)))
 	}
 	return int(min(max(drawn, MinPayloadBytes), task.MaxMessageBytes))
 }

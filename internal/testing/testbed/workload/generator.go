@@ -65,8 +65,27 @@ func (g *Generator) DrawProbe(target checker.EndpointID, scheduledAt time.Durati
 	for task.SelectPartition(formatKey(rank), parallelism) != g.plan.Topology.Endpoints[target].Index {
 		rank++
 	}
-	lineage := mixHashes(mixHashes(g.plan.seed, uint64(g.id)), g.sequence)
-	return g.buildPublication(formatKey(rank), header{lineage: lineage, scheduledAt: scheduledAt, isProbe: true})
+	return g.buildPublication(formatKey(rank), header{lineage: g.deriveLineage(), scheduledAt: scheduledAt, kind: kindProbe})
+}
+
+// DrawFill returns, as the producer's next message, the one for an element of Plan.ListFillKeys.
+func (g *Generator) DrawFill(key string, scheduledAt time.Duration) Publication {
+	return g.buildPublication(key, header{lineage: g.deriveLineage(), scheduledAt: scheduledAt, kind: kindFill})
+}
+
+// deriveLineage leaves the random numbers of the load unchanged.
+func (g *Generator) deriveLineage() uint64 {
+	return mixHashes(mixHashes(g.plan.seed, uint64(g.id)), g.sequence)
+}
+
+// ListFillKeys returns the keys of the messages with which producer fills the keyed state of its pipeline.
+func (p *Plan) ListFillKeys(producer checker.EndpointID) (keys []string) {
+	for _, behavior := range p.Pipelines[p.Topology.Endpoints[producer].Pipeline].behaviors {
+		if p.FindProbeProducer(behavior.FirstTask) == producer {
+			keys = append(keys, behavior.Keyed.ListFillKeys()...)
+		}
+	}
+	return keys
 }
 
 // FindProbeProducer returns a producer whose messages reach the stage of target.
@@ -80,12 +99,14 @@ func (p *Plan) FindProbeProducer(target checker.EndpointID) checker.EndpointID {
 	panic("workload: a stage of an acyclic pipeline has no source")
 }
 
-func formatKey(rank int) string { return "key-" + strconv.Itoa(rank) }
+const keyPrefix = "key-"
+
+func formatKey(rank int) string { return keyPrefix + strconv.Itoa(rank) }
 
 func (g *Generator) buildPublication(key string, h header) Publication {
 	g.sequence++
 	h.sender, h.sequence = g.id, g.sequence
-	payload := make([]byte, drawPayloadSize(g.pipeline.Template.MessageSize, h.lineage))
+	payload := make([]byte, drawPayloadSize(g.pipeline.Template.MessageSize, h))
 	message := encodePayload(payload, key, h, h.lineage)
 	return Publication{key, payload, checker.Published{Message: message, YieldsResult: g.yieldsResult(g.endpoint.Stage, h)}}
 }

@@ -60,22 +60,36 @@ func newStageTask(config task.Config, recorder Recorder) (task.Task, error) {
 		return nil, fmt.Errorf("decode setting %s: %w", behaviorSetting, err)
 	}
 	t.id = t.behavior.FirstTask + checker.EndpointID(config.Partition)
+	time.Sleep(t.behavior.StartupTime)
+	if t.behavior.Keyed != (KeyedLayout{}) {
+		return task.KeyedFunc(t.processKeyed), nil
+	}
 	t.bulkState = make([]byte, t.behavior.StateBytes)
 	fillRandom(t.bulkState, 0) // Makes the state resident, as that of a real task is.
-	time.Sleep(t.behavior.StartupTime)
 	return t, nil
 }
 
 func (t *stageTask) Process(ctx task.Context, message task.Message) error {
+	t.runStep(ctx, message, func(_ header, stepped *checker.Stepped) {
+		t.progress.Position.Chain = mixHashes(stepped.PreviousChain, stepped.Input.Digest)
+	})
+	return nil
+}
+
+// runStep processes and records one input. updateState must advance the hash chain.
+func (t *stageTask) runStep(ctx task.Context, message task.Message, updateState func(header, *checker.Stepped)) {
 	receivedAt := time.Now()
 	inputHeader, input := decodePayload(message.Key, message.Payload)
-	previous := t.progress.Position
-	t.progress.Position = checker.Position{Step: previous.Step + 1, Chain: mixHashes(previous.Chain, input.Digest)}
 	stepped := checker.Stepped{
 		Task: t.id, Instance: t.instance, Epoch: ctx.Epoch(), IsReplay: ctx.IsReplay(),
-		Input: input, Position: t.progress.Position, PreviousChain: previous.Chain,
+		Input: input, PreviousChain: t.progress.Position.Chain,
 	}
-	consumeCPU(t.behavior.CPUTime)
+	t.progress.Position.Step++
+	updateState(inputHeader, &stepped)
+	stepped.Position = t.progress.Position
+	if inputHeader.kind != kindFill {
+		consumeCPU(t.behavior.CPUTime)
+	}
 	for index := range t.behavior.countOutputs(inputHeader) {
 		output := t.emitOutput(ctx, message, t.behavior.deriveHeader(inputHeader, index))
 		if !stepped.IsReplay {
@@ -84,7 +98,6 @@ func (t *stageTask) Process(ctx task.Context, message task.Message) error {
 	}
 	stepped.Elapsed = time.Since(receivedAt)
 	t.recorder.Record(&stepped)
-	return nil
 }
 
 func (t *stageTask) emitOutput(ctx task.Context, input task.Message, h header) checker.Message {
@@ -92,7 +105,7 @@ func (t *stageTask) emitOutput(ctx task.Context, input task.Message, h header) c
 	h.sender, h.sequence, h.epoch, h.chain = t.id, t.progress.OutputCount, ctx.Epoch(), t.progress.Position.Chain
 	size := max(len(input.Payload), MinPayloadBytes)
 	if t.behavior.OutputSize != (scenario.RandomSize{}) {
-		size = drawPayloadSize(t.behavior.OutputSize, h.lineage)
+		size = drawPayloadSize(t.behavior.OutputSize, h)
 	}
 	seed := h.lineage
 	if t.behavior.IsNondeterministic {

@@ -40,8 +40,18 @@ type header struct {
 	// lineage determines the number and the sizes of all messages that derive from this one.
 	lineage     uint64
 	scheduledAt time.Duration
-	isProbe     bool
+	kind        messageKind
 }
+
+// messageKind distinguishes the load from the messages that yield exactly one output at each stage.
+type messageKind byte
+
+const (
+	kindLoad messageKind = iota
+	kindProbe
+	// kindFill makes each keyed stage add initial entries to the message's key.
+	kindFill
+)
 
 // encodePayload fills payload, whose random bytes derive from seed, and returns its description.
 func encodePayload(payload []byte, key string, h header, seed uint64) checker.Message {
@@ -52,10 +62,7 @@ func encodePayload(payload []byte, key string, h header, seed uint64) checker.Me
 	binary.LittleEndian.PutUint64(body[16:], h.chain)
 	binary.LittleEndian.PutUint64(body[24:], h.lineage)
 	binary.LittleEndian.PutUint64(body[32:], uint64(h.scheduledAt))
-	body[40] = 0
-	if h.isProbe {
-		body[40] = 1
-	}
+	body[40] = byte(h.kind)
 	fillRandom(body[headerBytes:], seed)
 	message := describeMessage(key, h, body)
 	marker := encodeMarker(message)
@@ -78,7 +85,7 @@ func decodePayload(key string, payload []byte) (header, checker.Message) {
 		chain:       binary.LittleEndian.Uint64(body[16:]),
 		lineage:     binary.LittleEndian.Uint64(body[24:]),
 		scheduledAt: time.Duration(binary.LittleEndian.Uint64(body[32:])),
-		isProbe:     body[40] == 1,
+		kind:        messageKind(body[40]),
 	}
 	message := describeMessage(key, h, body)
 	if marker := encodeMarker(message); !bytes.HasPrefix(payload, marker[:]) || !bytes.HasSuffix(payload, marker[:]) {
@@ -99,7 +106,7 @@ func describeMessage(key string, h header, body []byte) checker.Message {
 	return checker.Message{
 		Sender: h.sender, Sequence: h.sequence, Epoch: h.epoch, Digest: digest, KeyHash: keyHash,
 		Size: len(body) + 2*markerBytes, ScheduledAt: h.scheduledAt,
-		IsSampled: digest%samplingInterval == 0, IsProbe: h.isProbe,
+		IsSampled: digest%samplingInterval == 0, IsProbe: h.kind == kindProbe,
 	}
 }
 

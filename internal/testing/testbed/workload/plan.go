@@ -59,6 +59,7 @@ func NewPlan(templates []scenario.Pipeline, seed uint64) *Plan {
 				FirstTask: plan.Topology.ListTasks(index, stageIndex)[0], StateBytes: int(stage.StateSize),
 				CPUTime: stage.CPUTime, StartupTime: stage.StartupTime, OutputsPerInput: *stage.OutputsPerInput,
 				OutputSize: stage.OutputSize, IsNondeterministic: stage.Nondeterministic,
+				Keyed: newKeyedLayout(stage, pipeline.Template.Keys.Count),
 			})
 		}
 	}
@@ -68,7 +69,7 @@ func NewPlan(templates []scenario.Pipeline, seed uint64) *Plan {
 func convertStages(template *scenario.Pipeline) []checker.Stage {
 	stages := make([]checker.Stage, len(template.Stages))
 	for index, stage := range template.Stages {
-		stages[index] = checker.Stage{Name: stage.Name, Parallelism: stage.Parallelism}
+		stages[index] = checker.Stage{Name: stage.Name, Parallelism: stage.Parallelism, IsKeyed: stage.StateEntrySize > 0}
 		for _, input := range stage.Inputs {
 			stages[index].Inputs = append(stages[index].Inputs, findStage(template, input))
 		}
@@ -96,6 +97,12 @@ func (p *Plan) FindTask(pipelineName string, stage, partition int) (checker.Endp
 func (p *Plan) GetStage(id checker.EndpointID) *scenario.Stage {
 	endpoint := p.Topology.Endpoints[id]
 	return &p.Pipelines[endpoint.Pipeline].Template.Stages[endpoint.Stage]
+}
+
+// GetKeyedLayout returns the layout of the keyed state of a task.
+func (p *Plan) GetKeyedLayout(id checker.EndpointID) KeyedLayout {
+	endpoint := p.Topology.Endpoints[id]
+	return p.Pipelines[endpoint.Pipeline].behaviors[endpoint.Stage].Keyed
 }
 
 // BuildSpec returns the definition that is submitted for the pipeline.
