@@ -79,3 +79,22 @@ func TestOwnerThatCannotHearTheMajorityLeavesItsLogThere(t *testing.T) {
 		c.requireDeliveryWithin(10 * time.Second)
 	})
 }
+
+// Concurrent requests leave two nodes up, so every log needs a degraded follower and a degraded witness.
+func TestDegradedNodesWithoutAReplacementServeAsReplicasAndWitnesses(t *testing.T) {
+	forEachSeededChain(t, 2, 4, func(c *chain) {
+		names := []string{"n1", "n3"}
+		for _, name := range names {
+			c.Node(name).Degradation.HandOverRoles(func() {})
+		}
+		state := c.Node("n2").Control.State()
+		c.waitUntil("both nodes are degraded", func() bool { return state.IsDegraded(names[0]) && state.IsDegraded(names[1]) })
+		c.requireDelivery()
+		require.NoError(c.t, c.WaitUntilHealthy())
+
+		c.crashNodes("n2", "n4") // A restart discards the witnesses that they chose earlier.
+		c.startNodes("n2", "n4")
+		require.NoError(c.t, c.WaitUntilHealthy())
+		addChain(c.t, c.Cluster, "second")
+	})
+}

@@ -34,7 +34,7 @@ type Policy struct {
 	isMembershipChanged bool
 	hasSeveralZones     bool
 	witnesses           []ident.Member
-	// witnessCandidateCount is the number of nodes that were Up when the witnesses were chosen.
+	// witnessCandidateCount is the number of candidates when the witnesses were chosen.
 	witnessCandidateCount int
 }
 
@@ -54,8 +54,8 @@ func (p *Policy) refreshMembership() {
 	p.isMembershipChanged = false
 	upNodes := ListUpNodes(p.state)
 	p.hasSeveralZones = spansSeveralZones(upNodes)
-	if p.needsNewWitnesses(len(upNodes)) {
-		p.witnesses, p.witnessCandidateCount = chooseWitnesses(p.state, upNodes, p.env.Self.Name), len(upNodes)
+	if candidates := addDegradedCandidates(p.state, upNodes); p.needsNewWitnesses(len(candidates)) {
+		p.witnesses, p.witnessCandidateCount = chooseWitnesses(p.state, candidates, p.env.Self.Name), len(candidates)
 	}
 }
 

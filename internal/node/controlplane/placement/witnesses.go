@@ -33,18 +33,28 @@ func (p *Policy) ChooseWitnesses() []ident.Member {
 	return p.witnesses
 }
 
-func (p *Policy) needsNewWitnesses(upCount int) bool {
+// addDegradedCandidates extends upNodes to minWitnessCount, because no log can be created with fewer witnesses.
+func addDegradedCandidates(state *controlstate.State, upNodes []*controlstate.Node) []*controlstate.Node {
+	for _, node := range state.Nodes() {
+		if len(upNodes) < minWitnessCount && node.Status == controlstate.NodeDegraded {
+			upNodes = append(upNodes, node)
+		}
+	}
+	return upNodes
+}
+
+func (p *Policy) needsNewWitnesses(candidateCount int) bool {
 	validCount := countUpMembers(p.state, p.witnesses)
 	switch {
-	case upCount < minWitnessCount && len(p.witnesses) >= minWitnessCount:
+	case candidateCount < minWitnessCount && len(p.witnesses) >= minWitnessCount:
 		return false // A smaller set could not make a manifest durable.
-	case len(p.witnesses) < maxWitnessCount && upCount > validCount:
+	case len(p.witnesses) < maxWitnessCount && candidateCount > validCount:
 		return true // An incomplete set takes every node.
 	case HasTooManyStaleWitnesses(p.state, p.witnesses):
 		return true
 	default:
 		// A set from a much smaller cluster consists of the same early nodes as every other set of that time.
-		return upCount >= 2*p.witnessCandidateCount
+		return candidateCount >= 2*p.witnessCandidateCount
 	}
 }
 

@@ -74,8 +74,14 @@ func (s *followerSelector) findSuccessor(current []*follower, f *follower) (succ
 	})
 }
 
+// isUnavailable reports whether the copy on f cannot be counted.
+func (s *followerSelector) isUnavailable(f *follower) bool {
+	return f.hasTimedOut() || s.hasFailedOrRestarted(f)
+}
+
+// needsReplacement includes a degraded follower, whose copy counts for as long as no other node can replace it.
 func (s *followerSelector) needsReplacement(f *follower) bool {
-	return f.hasTimedOut() || s.hasFailedOrRestarted(f) || s.isDegraded(f.member.Name)
+	return s.isUnavailable(f) || s.isDegraded(f.member.Name)
 }
 
 func (s *followerSelector) isDegraded(name string) bool { return s.control.State().IsDegraded(name) }
@@ -98,7 +104,7 @@ func (s *followerSelector) chooseReplacements(current []*follower, count int, is
 	needsAnswer := s.hasUnconfirmedTimeout(current)
 	chosen := slices.DeleteFunc(slices.Clone(current), s.needsReplacement)
 	// One degraded node is no better than another, but it is better than a failed one.
-	areFollowersWorking := len(current) >= count && !slices.ContainsFunc(current, func(f *follower) bool { return f.hasTimedOut() || s.hasFailedOrRestarted(f) })
+	areFollowersWorking := len(current) >= count && !slices.ContainsFunc(current, s.isUnavailable)
 	isUnusable := func(candidate ident.Member) bool {
 		existing := findByName(current, candidate.Name)
 		return findByName(chosen, candidate.Name) != nil ||
@@ -121,7 +127,8 @@ func (s *followerSelector) chooseReplacements(current []*follower, count int, is
 			chosen = append(chosen, s.addFollower(candidate))
 		}
 	}
-	for _, broken := range current {
+	available := slices.DeleteFunc(slices.Clone(current), s.isUnavailable)
+	for _, broken := range slices.Concat(available, current) {
 		if len(chosen) >= count || findByName(chosen, broken.member.Name) != nil {
 			continue
 		}

@@ -96,7 +96,7 @@ func (l *Log) advanceRepair() {
 		return
 	}
 	// A repair must not supersede the manifest that commits wait for, nor trade a working copy for a broken one.
-	if l.witnesses.isLatestDurable() && !slices.ContainsFunc(l.followers, l.selector.needsReplacement) {
+	if l.witnesses.isLatestDurable() && !slices.ContainsFunc(l.followers, l.selector.isUnavailable) {
 		l.holders = slices.DeleteFunc(l.holders, l.releaseIfUnused)
 		if repaired := l.layout.WithRepairs(l.isCopied); repaired != l.layout {
 			l.publishManifest(repaired)
@@ -120,7 +120,7 @@ func (l *Log) advanceRepair() {
 
 func (l *Log) isUnderReplicated() bool {
 	return l.phase != phaseOpen || len(l.layout.Segments) > 1 || !l.witnesses.isLatestDurable() ||
-		slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.hasAnswered || l.selector.needsReplacement(f) })
+		slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.hasAnswered || l.selector.isUnavailable(f) })
 }
 
 func (l *Log) isCopied(firstIndex, lastIndex uint64) bool {
