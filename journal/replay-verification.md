@@ -54,7 +54,31 @@ With 1.1 MB of state, a task that popped plain objects from a set delivered the 
 | Always compute the checksum of a state with such a set | Not built. Finding a set that was filled since the last snapshot takes a scan of the state per batch. |
 | Scan once, at the end of a replay with unconfirmed effects | Chosen. It adds one pickling to that failover, and also stops a task that emits timestamps and only tests membership in such a set. |
 
+## Any size, and any cause
+
+Go's map order, local sets, emptied sets and custom hashes still went unnoticed without a logged checksum. The log cannot
+decide: a step with another payload looks the same whether a timestamp or a popped element differs. Only running the code can.
+
+| Option | Outcome |
+| --- | --- |
+| Commit no output without a checksum | Exact. Not built: each batch would wait for a pass over the state, 16 ms per MiB in Python. |
+| Checksum the small containers of a large state | Not built. It misses a large map of small sets, and the batches beyond the 2%. |
+| Stop if the state has a map or set, or if all replays agree on a payload that the log lacks | Rejected. They stop a task that emits a timestamp, or its host name. |
+| Repeat the replay in new instances, and compare checksums of the whole state | Chosen. Steady state pays nothing. The last instance continues, so memory does not double. |
+
+Two replays miss a choice between two elements a quarter of the time, so there are up to 64. They end after 0.5 s, or after
+10 s while all of them emit the same unexpected payload: without a clock in its payloads, a task then gets nearly all 64. A
+replay that happens to repeat the log ends the series, and is right.
+
+The price is the failover of a large state whose task emits a timestamp of its own, or uses `record`: a replay from the
+checkpoint and two passes over the state, where the hot standby had sufficed. `record` is included because a replay gets
+the logged value even if it has popped another element, so that the effects prove nothing.
+
+Python processes must differ in the low bits of their addresses. I expected address space randomization to leave those
+equal, but 40 processes split 20 to 20 on a set of two objects. With it switched off, all 30 agreed. A stateful instance
+therefore shuffles the allocator's free blocks at its start, for 1.2 ms and 56 kB.
+
 ## What remains
 
-On one runtime, any other divergence is missed if no checksum follows it: the state exceeds 1 MiB, the 2% of time were spent, or
-the failover cut the last batch. Steps that `53e6b59` logged have no checksums.
+State that depends on something constant during the replays, or an equal random choice in all of them. Go tasks with custom
+snapshots and no checksum, whose encoding need not be canonical. Steps that `53e6b59` logged have no checksums.

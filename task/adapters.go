@@ -92,8 +92,8 @@ func (t *valueTask[State]) Snapshot(w io.Writer) error {
 	return t.Restore(&snapshot)
 }
 
-func (t *valueTask[State]) ComputeChecksum() uint32 {
-	return computeChecksum(reflect.ValueOf(&t.state))
+func (t *valueTask[State]) ComputeChecksum(maxBytes int) uint32 {
+	return computeChecksum(reflect.ValueOf(&t.state), maxBytes)
 }
 
 func (t *valueTask[State]) Restore(r io.Reader) error {

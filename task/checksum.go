@@ -7,14 +7,15 @@ import (
 )
 
 const (
-	// maxChecksumBytes bounds the delay that a checksum adds to a step. Each value counts as valueBytes plus its data.
-	maxChecksumBytes = 1 << 20
-	valueBytes       = 8
+	// Each value counts as valueBytes plus its data.
+	valueBytes = 8
+	// maxValueDepth ends the recursion in a cyclic value.
+	maxValueDepth = 100_000
 )
 
-// computeChecksum returns a checksum that is independent of addresses and of map order, or 0 if value is too large.
-func computeChecksum(value reflect.Value) uint32 {
-	var hasher valueHasher
+// computeChecksum returns a checksum that is independent of addresses and of map order, or 0 if value exceeds maxBytes.
+func computeChecksum(value reflect.Value, maxBytes int) uint32 {
+	hasher := valueHasher{remainingBytes: int64(maxBytes)}
 	hash := hasher.hashValue(value)
 	if hasher.isExhausted() {
 		return 0
@@ -22,12 +23,19 @@ func computeChecksum(value reflect.Value) uint32 {
 	return max(1, uint32(combineHashes(hash, 0)))
 }
 
-type valueHasher struct{ byteCount int }
+type valueHasher struct {
+	remainingBytes int64
+	depth          int
+}
 
-func (h *valueHasher) isExhausted() bool { return h.byteCount > maxChecksumBytes }
+func (h *valueHasher) isExhausted() bool { return h.remainingBytes < 0 }
 
 func (h *valueHasher) hashValue(value reflect.Value) uint64 {
-	h.byteCount += valueBytes
+	h.remainingBytes -= valueBytes
+	if h.depth++; h.depth > maxValueDepth {
+		h.remainingBytes = -1
+	}
+	defer func() { h.depth-- }()
 	switch kind := value.Kind(); {
 	case !value.IsValid() || h.isExhausted():
 		return 0
@@ -50,7 +58,7 @@ func (h *valueHasher) hashValue(value reflect.Value) uint64 {
 }
 
 func (h *valueHasher) hashData(value reflect.Value) uint64 {
-	if h.byteCount += value.Len(); h.isExhausted() {
+	if h.remainingBytes -= int64(value.Len()); h.isExhausted() {
 		return 0
 	}
 	if value.Kind() == reflect.String {

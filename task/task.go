@@ -86,8 +86,9 @@ type Starter interface {
 // Checksummer is implemented by tasks whose replay is verified, such as those of Stateful. If a replay emits other
 // payloads than the first run and also reaches a state with another checksum, the task stops.
 type Checksummer interface {
-	// ComputeChecksum returns a value that is equal for equal states in every process, or 0 if that would take too long.
-	ComputeChecksum() uint32
+	// ComputeChecksum returns a value that is equal for equal states in every process, or 0 if the state is
+	// larger than about maxBytes.
+	ComputeChecksum(maxBytes int) uint32
 }
 
 // Config tells a new instance which task it is.

@@ -57,6 +57,8 @@ func TestPythonStateIsRecoveredExactlyOrTheTaskStops(t *testing.T) {
 		{name: "large-str", kind: "str", environment: "IMAGE_BYTES=1100000,"},
 		{name: "large-none", kind: "none", environment: "IMAGE_BYTES=1100000,", stopReason: "hashed by address"},
 		{name: "large-address", kind: "address", environment: "IMAGE_BYTES=1100000,", stopReason: "hashed by address"},
+		{name: "large-custom", kind: "custom", environment: "IMAGE_BYTES=1100000,", stopReason: "another state"},
+		{name: "large-local", kind: "local", environment: "IMAGE_BYTES=1100000,", stopReason: "another state"},
 	}
 	for _, kind := range []string{"str", "bytes", "int", "tuple", "frozenset", "dataclass", "random"} {
 		pipelines = append(pipelines, &plotPipeline{name: kind, kind: kind})

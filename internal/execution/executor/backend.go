@@ -19,10 +19,9 @@ type Backend interface {
 	// its own or that of report.
 	Process(steps []Step, report func(Result) error) error
 	Snapshot() ([]byte, error)
-	// ComputeChecksum returns a checksum of the task's state, or 0. The report of a batch's last step may call it.
+	// ComputeChecksum returns a checksum of the task's state, or 0 if it exceeds 1 MiB. The report of a batch's last step may call it.
 	ComputeChecksum() (uint32, error)
-	// CheckAddressOrder reports whether the task's state has a set whose order depends on memory addresses.
-	CheckAddressOrder() (bool, error)
+	InspectState() (Inspection, error)
 	// Interrupt makes a running call return early, if the backend can. Any goroutine may call it, at any time.
 	Interrupt()
 	Close()

@@ -12,6 +12,17 @@ const (
 	checksumWindow      = 5 * time.Second
 )
 
+// maxStepChecksumBytes bounds the delay that a state checksum adds to a step.
+const maxStepChecksumBytes = 1 << 20
+
+// Inspection describes a replayed state of any size.
+type Inspection struct {
+	// HasAddressOrder means that the state has a set whose order depends on memory addresses.
+	HasAddressOrder bool
+	// Checksum is 0 if the task has none.
+	Checksum uint32
+}
+
 // Evidence is logged with each step of a stateful task, so that a replay can repeat the step and be compared with it.
 // A checksum of 0 is unknown.
 type Evidence struct {

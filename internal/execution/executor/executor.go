@@ -46,8 +46,8 @@ type Instance interface {
 	Process(steps []Step, done func(results []Result, err error))
 	// Snapshot returns the task's state.
 	Snapshot(done func(snapshot []byte, err error))
-	// CheckAddressOrder reports whether the task's state has a set whose order depends on memory addresses.
-	CheckAddressOrder(done func(hasAddressOrder bool, err error))
+	// InspectState reads the whole state, which takes about as long as a snapshot.
+	InspectState(done func(Inspection, error))
 	// Close ends the instance. No callback runs afterwards.
 	Close()
 }

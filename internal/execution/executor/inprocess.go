@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math"
 	"runtime"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -107,15 +108,22 @@ func (b *inProcessBackend) Snapshot() (snapshot []byte, err error) {
 	return writer.snapshot, writer.err
 }
 
-func (b *inProcessBackend) ComputeChecksum() (checksum uint32, err error) {
+func (b *inProcessBackend) ComputeChecksum() (uint32, error) {
+	return b.computeBoundedChecksum(maxStepChecksumBytes)
+}
+
+func (b *inProcessBackend) InspectState() (Inspection, error) {
+	checksum, err := b.computeBoundedChecksum(math.MaxInt)
+	return Inspection{Checksum: checksum}, err
+}
+
+func (b *inProcessBackend) computeBoundedChecksum(maxBytes int) (checksum uint32, err error) {
 	defer recoverPanic(&err)
 	if checksummer, ok := b.task.(task.Checksummer); ok {
-		checksum = checksummer.ComputeChecksum()
+		checksum = checksummer.ComputeChecksum(maxBytes)
 	}
 	return checksum, nil
 }
-
-func (*inProcessBackend) CheckAddressOrder() (bool, error) { return false, nil }
 
 // Interrupt does nothing: Go cannot stop a goroutine.
 func (*inProcessBackend) Interrupt() {}

@@ -66,8 +66,8 @@ func (i *instance) Snapshot(done func([]byte, error)) {
 	enqueueWithTimeout(i, i.backend.Snapshot, done)
 }
 
-func (i *instance) CheckAddressOrder(done func(bool, error)) {
-	enqueueWithTimeout(i, i.backend.CheckAddressOrder, done)
+func (i *instance) InspectState(done func(Inspection, error)) {
+	enqueueWithTimeout(i, i.backend.InspectState, done)
 }
 
 // enqueueWithTimeout calls done once: with the result of call, or with an error when the handler timeout passes first.

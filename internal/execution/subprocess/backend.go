@@ -126,13 +126,13 @@ func (b *backend) ComputeChecksum() (uint32, error) {
 	return uint32(d.readUint32()), d.checkEnd()
 }
 
-func (b *backend) CheckAddressOrder() (bool, error) {
-	reply, err := b.sendRequest(frameOrder, nil, frameOrderValue)
+func (b *backend) InspectState() (executor.Inspection, error) {
+	reply, err := b.sendRequest(frameInspect, nil, frameInspection)
 	if err != nil {
-		return false, err
+		return executor.Inspection{}, err
 	}
 	d := &decoder{data: reply}
-	return d.readBool(), d.checkEnd()
+	return executor.Inspection{HasAddressOrder: d.readBool(), Checksum: uint32(d.readUint32())}, d.checkEnd()
 }
 
 // Process relies on the task to write each result before it starts the next step. The first step without a result is

@@ -34,8 +34,8 @@ const (
 	frameRestored      = 'r'
 	frameChecksum      = 'H'
 	frameChecksumValue = 'h'
-	frameOrder         = 'O'
-	frameOrderValue    = 'o'
+	frameInspect       = 'O'
+	frameInspection    = 'o'
 	frameError         = 'e'
 )
 

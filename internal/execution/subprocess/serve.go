@@ -73,11 +73,11 @@ func (s *server) handleRequest(frameType byte, body []byte) error {
 	case frameSnapshot:
 		snapshot, err := s.backend.Snapshot()
 		return s.replyUnlessFailed(frameState, snapshot, err)
-	case frameOrder:
-		hasAddressOrder, err := s.backend.CheckAddressOrder()
+	case frameInspect:
+		inspection, err := s.backend.InspectState()
 		var reply encoder
-		reply.writeBool(hasAddressOrder)
-		return s.replyUnlessFailed(frameOrderValue, reply, err)
+		reply.writeBool(inspection.HasAddressOrder)
+		return s.replyUnlessFailed(frameInspection, binary.LittleEndian.AppendUint32(reply, inspection.Checksum), err)
 	case frameChecksum:
 		checksum, err := s.backend.ComputeChecksum()
 		return s.replyUnlessFailed(frameChecksumValue, binary.LittleEndian.AppendUint32(nil, checksum), err)

@@ -10,7 +10,7 @@ from typing import Any
 PICKLE_PROTOCOL = 5
 _SET_TYPES = (set, frozenset)
 # Bounds the delay that a checksum adds to a step.
-_MAX_STATE_BYTES = 1 << 20
+_MAX_STEP_CHECKSUM_BYTES = 1 << 20
 
 
 class _StateTooLargeError(Exception):
@@ -18,14 +18,14 @@ class _StateTooLargeError(Exception):
 
 
 class _ChecksumWriter:
-    def __init__(self) -> None:
+    def __init__(self, max_bytes: int) -> None:
         self.checksum = 0
-        self._byte_count = 0
+        self._remaining_bytes = max_bytes
 
     def write(self, data: bytes) -> None:
         view = pickle.PickleBuffer(data).raw()
-        self._byte_count += view.nbytes
-        if self._byte_count > _MAX_STATE_BYTES:
+        self._remaining_bytes -= view.nbytes
+        if self._remaining_bytes < 0:
             raise _StateTooLargeError
         self.checksum = zlib.crc32(view, self.checksum)
 
@@ -53,13 +53,13 @@ class _CanonicalPickler(pickle.Pickler):
         return checksum_sum
 
 
-def compute_checksum(value: object) -> int:
-    """Return a checksum of value, or 0 if value is too large or not picklable."""
+def compute_checksum(value: object, max_bytes: int = _MAX_STEP_CHECKSUM_BYTES) -> int:
+    """Return a checksum of value, or 0 if value exceeds max_bytes or is not picklable."""
     with contextlib.suppress(Exception):  # The next snapshot reports a value that is not picklable.
         try:
-            _CanonicalPickler(writer := _ChecksumWriter()).dump(value)
+            _CanonicalPickler(writer := _ChecksumWriter(max_bytes)).dump(value)
         except (ValueError, RecursionError):  # A cyclic value needs the memo.
-            pickle.dump(value, writer := _ChecksumWriter(), PICKLE_PROTOCOL)
+            pickle.dump(value, writer := _ChecksumWriter(max_bytes), PICKLE_PROTOCOL)
         return writer.checksum or 1
     return 0
 

@@ -13,9 +13,11 @@ from furrow._callbacks import reject_generator_function, run_callback
 from furrow._checksum import PICKLE_PROTOCOL, compute_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
 from furrow._keyed import EntryReader, KeyedState
-from furrow._set_order import has_address_order
+from furrow._set_order import has_address_order, randomize_addresses
 
 _IMMUTABLE_TYPES = (int, float, complex, str, bytes, tuple, frozenset, type(None))
+# Bounds the work for a value with many references to one object, which the checksum reads once per reference.
+_MAX_INSPECTED_BYTES = 1 << 31
 _restored_state: ContextVar[Any] = ContextVar("restored_state")
 
 
@@ -36,6 +38,7 @@ class Instance:
         self.is_stateless = definition.create_state is None
         self.is_keyed = definition.create_keyed_value is not None
         self.has_start = definition.start_handler is not None
+        self._padding = [] if self.is_stateless else randomize_addresses()
         self.state = self._create_state()
 
     def _create_state(self) -> Any:
@@ -83,8 +86,10 @@ class Instance:
     def compute_checksum(self) -> int:
         return compute_checksum(self._get_saved_value())
 
-    def has_address_order(self) -> bool:
-        return has_address_order(self._get_saved_value())
+    def inspect_state(self) -> tuple[bool, int]:
+        """Return whether the state has a set that is ordered by address, and its checksum at any size."""
+        value = self._get_saved_value()
+        return has_address_order(value), compute_checksum(value, _MAX_INSPECTED_BYTES)
 
     def _get_saved_value(self) -> Any:
         """Return a dict or dataclass without its type, which a later version of the code may rename or extend."""

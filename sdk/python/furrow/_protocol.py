@@ -148,7 +148,7 @@ class _Server:
                 instance.restore_snapshot(body)
                 self.write_frame(b"r", b"")
             elif frame_type == b"O":
-                self.write_frame(b"o", bytes([instance.has_address_order()]))
+                self.write_frame(b"o", struct.pack("<?I", *instance.inspect_state()))
             elif frame_type == b"H":
                 self.write_frame(b"h", _UINT32.pack(instance.compute_checksum()))
             else:

@@ -1,10 +1,11 @@
-"""Finds sets whose order differs between processes."""
+"""Exposes sets whose order depends on memory addresses."""
 
 import contextlib
 import dataclasses
 import math
 import os
 import pickle
+import random
 from typing import Any
 
 from furrow._checksum import PICKLE_PROTOCOL
@@ -43,3 +44,14 @@ def has_address_order(value: object) -> bool:
         with contextlib.suppress(Exception):  # The next snapshot reports a value that is not picklable.
             inspector.dump(value)
     return inspector.has_address_order
+
+
+def randomize_addresses() -> list[object]:
+    """Shuffle the free blocks of the allocator, and return objects that the caller must retain.
+
+    Without address space randomization, all replays would otherwise agree on an order that the first run did not have.
+    """
+    blocks: list[object] = [bytes(size) for size in range(8, 128, 16) for _ in range(128)]
+    blocks += [object() for _ in range(128)]
+    random.Random().shuffle(blocks)
+    return blocks[: len(blocks) // 2]

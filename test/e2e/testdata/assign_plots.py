@@ -20,6 +20,11 @@ class AddressHashedPlot:
         self.name = name
 
 
+class CustomHashedPlot(AddressHashedPlot):
+    def __hash__(self):
+        return hash((self.name, id(self)))
+
+
 @dataclass
 class Survey:
     image: bytes = bytes(int(os.environ.get("IMAGE_BYTES", "0")))
@@ -35,8 +40,13 @@ CONVERSIONS = {
     "dataclass": (Plot, lambda element: element.name),
     "none": (lambda name: (name, None), lambda element: element[0]),
     "address": (AddressHashedPlot, lambda element: element.name),
+    "custom": (CustomHashedPlot, lambda element: element.name),
 }
-CHOICES = {"random": random.choice, "urandom": random.SystemRandom().choice}
+CHOICES = {
+    "random": random.choice,
+    "urandom": random.SystemRandom().choice,
+    "local": lambda names: {AddressHashedPlot(name) for name in names}.pop().name,
+}
 
 
 def assign_plot(context, survey, message):

@@ -12,15 +12,17 @@ import (
 // divergenceDetector decides whether a replay has reached a state that contradicts the committed steps.
 //
 // A replay that repeats all effects is as valid as the first run, whatever its state. One that emits other payloads is
-// valid too, if a later state checksum matches. Where the log has no such checksum, the payloads are taken to be
-// nondeterministic, unless another runtime ran the step, or the final state has a set that is ordered by address.
+// valid too, if a later state checksum matches. Where the log has no such checksum, replayTrials decides, unless
+// another runtime ran the step.
 type divergenceDetector struct {
-	// isUnconfirmed means that the effects of a step since the last matching state checksum do not confirm its replay.
-	isUnconfirmed bool
+	// unconfirmed is the first step since the last matching state checksum whose effects do not confirm its replay.
+	unconfirmed *steplog.Record
 	// foreign is the first such step that had other effects on another runtime.
 	foreign *steplog.Record
-	// differing is the first such step that had other effects, if the task names its runtime.
+	// differing is the first such step that had other effects.
 	differing *steplog.Record
+	// differingEffects is the effects checksum of its replay.
+	differingEffects uint32
 }
 
 // compareStep describes how the replay of the next step shows a divergence, or returns "".
@@ -31,18 +33,20 @@ func (d *divergenceDetector) compareStep(record steplog.Record, result executor.
 	logged, replayed := decodeEvidence(record.Step), result.Evidence
 	hasOtherEffects := logged.EffectsChecksum != 0 && logged.EffectsChecksum != replayed.EffectsChecksum
 	// A replay gets the recorded values even if it would have computed them from other arguments.
-	d.isUnconfirmed = d.isUnconfirmed || hasOtherEffects || len(record.Step.RecordedValues) > 0
+	if d.unconfirmed == nil && (hasOtherEffects || len(record.Step.RecordedValues) > 0) {
+		d.unconfirmed = new(record)
+	}
 	if d.foreign == nil && hasOtherEffects && record.Step.RuntimeChecksum != computeRuntimeChecksum(runtime) {
 		d.foreign = new(record)
 	}
-	if d.differing == nil && hasOtherEffects && runtime != "" {
-		d.differing = new(record)
+	if d.differing == nil && hasOtherEffects {
+		d.differing, d.differingEffects = new(record), replayed.EffectsChecksum
 	}
 	switch {
 	case logged.StateChecksum == 0 || replayed.StateChecksum == 0:
 	case logged.StateChecksum == replayed.StateChecksum:
 		*d = divergenceDetector{}
-	case d.isUnconfirmed:
+	case d.unconfirmed != nil:
 		return "reached another state than the first run"
 	}
 	return ""

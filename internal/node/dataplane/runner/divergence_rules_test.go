@@ -3,6 +3,7 @@ package runner
 import (
 	"cmp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +39,34 @@ func TestDivergenceRules(t *testing.T) {
 		_, finalDifference := detector.finishReplay(test.runtime)
 		require.Regexp(t, test.expectedPattern, cmp.Or(difference, finalDifference), name)
 	}
+}
+
+func TestReplayTrialCount(t *testing.T) {
+	for name, test := range map[string]struct {
+		replayDuration     time.Duration
+		getEffectsChecksum func(index uint32) uint32
+		expectedCount      int
+	}{
+		"fast replay":     {time.Millisecond, func(index uint32) uint32 { return index + 1 }, 64},
+		"slow replay":     {time.Minute, func(index uint32) uint32 { return index + 1 }, 2},
+		"varying effects": {250 * time.Millisecond, func(index uint32) uint32 { return index + 1 }, 3},
+		"recorded values": {250 * time.Millisecond, func(uint32) uint32 { return 0 }, 3},
+		"equal effects":   {250 * time.Millisecond, func(uint32) uint32 { return 1 }, 41},
+	} {
+		var trials replayTrials
+		var now time.Duration
+		for index := uint32(0); !trials.isSufficient(now); index++ {
+			now += test.replayDuration
+			require.True(t, trials.addTrial(replayTrial{stateChecksum: 1, effectsChecksum: test.getEffectsChecksum(index)}, now), name)
+		}
+		require.Equal(t, test.expectedCount, trials.count, name)
+	}
+}
+
+func TestStateOfStandbyDoesNotStopTheTask(t *testing.T) {
+	var trials replayTrials
+	require.True(t, trials.addTrial(replayTrial{stateChecksum: 1, isStandby: true}, 0))
+	require.True(t, trials.addTrial(replayTrial{stateChecksum: 2}, time.Minute))
+	require.False(t, trials.isSufficient(time.Hour))
+	require.False(t, trials.addTrial(replayTrial{stateChecksum: 1}, time.Hour))
 }

@@ -90,44 +90,83 @@ func TestReplayRepeatsTheSnapshotOfAnIncompleteCheckpoint(t *testing.T) {
 	}
 }
 
+// surveyState has a checksum in the log unless Image exceeds 1 MiB.
+type surveyState struct {
+	Image []byte
+	Plots map[int]bool
+}
+
 func TestStateThatDependsOnMapOrderStopsTheTask(t *testing.T) {
-	f := startChainWithHandler(t, 2, task.Stateful(func(ctx task.Context, plots *map[int]bool, _ task.Message) error {
-		if *plots == nil {
-			*plots = map[int]bool{}
-			for plot := range 1000 {
-				(*plots)[plot] = true
-			}
-		}
-		for plot := range *plots {
-			delete(*plots, plot)
-			ctx.Emit("", fmt.Append(nil, plot))
-			break
-		}
-		return nil
-	}))
-	f.publish(20, 0)
+	for name, test := range map[string]struct {
+		imageBytes                int
+		hasHotStandby, isRecorded bool
+	}{
+		"small state":             {},
+		"large state":             {imageBytes: 1_100_000},
+		"hot standby":             {imageBytes: 1_100_000, hasHotStandby: true},
+		"only a recorded element": {imageBytes: 1_100_000, isRecorded: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startChainWithHandler(t, 2, task.Stateful(func(ctx task.Context, state *surveyState, _ task.Message) error {
+				if state.Plots == nil {
+					*state = surveyState{Image: make([]byte, test.imageBytes), Plots: map[int]bool{}}
+					for plot := range 1000 {
+						state.Plots[plot] = true
+					}
+				}
+				for plot := range state.Plots {
+					delete(state.Plots, plot)
+					payload := fmt.Append(nil, plot)
+					if test.isRecorded {
+						payload, _ = ctx.Record(func() ([]byte, error) { return payload, nil })
+					}
+					ctx.Emit("", payload)
+					break
+				}
+				return nil
+			}))
+			f.publishBeforeFailover(test.hasHotStandby)
+			f.failOver(f.middle)
+			require.Contains(t, f.waitForState(f.middle, runner.StateReplayDiverged).Reason, "reached another state")
+		})
+	}
+}
+
+// publishBeforeFailover completes 20 steps. With hasCheckpoint, a checkpoint follows the first.
+func (f *fixture) publishBeforeFailover(hasCheckpoint bool) {
+	if hasCheckpoint {
+		f.publish(1, 200_000)
+		f.World.RunFor(10 * time.Second)
+	} else {
+		f.publish(1, 0)
+	}
+	f.publish(19, 0)
 	f.waitForResultCount(20)
-	f.failOver(f.middle)
-	require.Contains(t, f.waitForState(f.middle, runner.StateReplayDiverged).Reason, "reached another state")
 }
 
 func TestNondeterministicPayloadsDoNotStopTheTask(t *testing.T) {
-	callCount := 0
-	f := startChainWithHandler(t, 3, task.Stateful(func(ctx task.Context, isSeen *map[string]bool, message task.Message) error {
-		if *isSeen == nil {
-			*isSeen = map[string]bool{}
+	for _, imageBytes := range []int{0, 1_100_000} {
+		for _, hasCheckpoint := range []bool{false, true} {
+			callCount := 0
+			f := startChainWithHandler(t, 3, task.Stateful(func(ctx task.Context, state *surveyState, _ task.Message) error {
+				callCount++
+				if state.Plots == nil {
+					*state = surveyState{Image: make([]byte, imageBytes), Plots: map[int]bool{}}
+				}
+				state.Plots[len(state.Plots)] = true
+				ctx.Emit("", fmt.Append(nil, len(state.Plots), callCount))
+				return nil
+			}))
+			f.publishBeforeFailover(hasCheckpoint)
+			f.failOver(f.middle)
+			f.publish(1, 0)
+			f.waitForResultCount(21)
+			if imageBytes == 0 && !hasCheckpoint {
+				require.Equal(t, "21 41", f.consumer.ListPayloads()[20], "a matching checksum needs one replay")
+			}
+			require.Regexp(t, "^21 ", f.consumer.ListPayloads()[20])
 		}
-		(*isSeen)[message.ID] = true
-		callCount++
-		ctx.Emit("", fmt.Append(nil, len(*isSeen), callCount))
-		return nil
-	}))
-	f.publish(20, 0)
-	f.waitForResultCount(20)
-	f.failOver(f.middle)
-	f.publish(1, 0)
-	f.waitForResultCount(21)
-	require.Equal(t, "21 41", f.consumer.ListPayloads()[20])
+	}
 }
 
 // Gob restores an empty slice as nil, and two pointers to one value as two values.

@@ -31,6 +31,8 @@ type replayer struct {
 	// backlog describes the steps that were replayed.
 	backlog  backlog
 	detector divergenceDetector
+	// trials is set before the history is final.
+	trials *replayTrials
 	// awaitedUpstream is the task whose message the next step waits for, or 0.
 	awaitedUpstream ident.TaskID
 }
@@ -78,8 +80,8 @@ func (r *replayer) advanceReplay() (isComplete bool) {
 			r.reportDivergence(record, difference)
 			return false
 		}
-		if r.detector.differing != nil {
-			r.checkAddressOrder()
+		if r.detector.unconfirmed != nil && r.instance.traits.Runtime != "" {
+			r.inspectState()
 			return false
 		}
 		r.host.logEvent("task replayed", "steps", r.backlog.stepCount)
@@ -112,18 +114,24 @@ func (r *replayer) repeatSnapshot() {
 	})
 }
 
-// checkAddressOrder accepts other effects that no state checksum followed, unless the order of a set may have caused them.
-func (r *replayer) checkAddressOrder() {
+// inspectState ends a replay that the log does not confirm: it halts the task, requests another replay, or accepts the state.
+func (r *replayer) inspectState() {
 	r.isBusy = true
-	r.instance.CheckAddressOrder(func(hasAddressOrder bool, err error) {
+	r.instance.InspectState(func(inspection executor.Inspection, err error) {
 		r.isBusy = false
+		trial := replayTrial{stateChecksum: inspection.Checksum, effectsChecksum: r.detector.differingEffects, isStandby: r.history.IsContinuous()}
 		switch {
 		case err != nil:
 			r.host.handleInstanceError("inspect the replayed state", err)
-		case hasAddressOrder:
+		case inspection.HasAddressOrder && r.detector.differing != nil:
 			r.reportDivergence(*r.detector.differing, "had other effects than the first run, and the state has a set whose elements are hashed by address")
+		case !r.trials.addTrial(trial, r.clock.Now()):
+			r.reportDivergence(*r.detector.unconfirmed, "reached another state when it was repeated")
+		case inspection.Checksum != 0 && !r.trials.isSufficient(r.clock.Now()):
+			r.host.restartReplay()
 		default:
-			r.detector.differing = nil
+			r.host.logEvent("replays agree", "replays", r.trials.count)
+			r.detector = divergenceDetector{}
 			r.host.scheduleAdvance()
 		}
 	})

@@ -24,6 +24,8 @@ type supervisor struct {
 	instance  *instance
 	replayer  *replayer
 	processor *processor
+	// trials describes the replays since an instance last processed new inputs.
+	trials replayTrials
 
 	restartAlarm *platform.Alarm
 	cancelLoad   func()
@@ -51,7 +53,7 @@ func newSupervisor(task *ownedTask, prepared preparation) *supervisor {
 		s.launchCode(getCurrentCode(task.pipeline, task.id))
 	} else if s.useInstance(warm); prepared.replayer != nil {
 		s.replayer = prepared.replayer
-		s.replayer.host = inheritedReplayHost{s}
+		s.replayer.host, s.replayer.trials = inheritedReplayHost{s}, &s.trials
 	}
 	return s
 }
@@ -62,7 +64,7 @@ func (s *supervisor) launchCode(code stageCode) {
 
 func (s *supervisor) useInstance(launched *instance) {
 	launched.onLaunch = s.task.scheduleAdvance
-	s.instance, s.replayer = launched, &replayer{host: s, id: s.task.id, clock: s.task.env.Clock, inbox: s.task.inbox, instance: launched}
+	s.instance, s.replayer = launched, &replayer{host: s, id: s.task.id, clock: s.task.env.Clock, inbox: s.task.inbox, instance: launched, trials: &s.trials}
 }
 
 // prepareReplayCode makes the instance one that may replay the history, which can take a new launch. It reports false
@@ -135,7 +137,7 @@ func (s *supervisor) advanceInstance() {
 			"update the pipeline with keyed code to resume, or submit a new pipeline to run without it", s.instance.revision))
 	case s.replayer.advanceReplay():
 		s.processor = newProcessor(task, s.instance, s.replayer.backlog)
-		s.replayer, s.state, s.reason = nil, "", ""
+		s.replayer, s.trials, s.state, s.reason = nil, replayTrials{}, "", ""
 		s.processor.advanceProcessing()
 	}
 	if s.processor != nil && s.instance.traits.IsStateless && !s.instance.traits.IsKeyed {
@@ -158,6 +160,7 @@ func (s *supervisor) restartInstance() {
 
 // handleNewRevision retries a stopped task. A live instance is replaced at its next advance, if its code has changed.
 func (s *supervisor) handleNewRevision() {
+	s.trials = replayTrials{}
 	if s.instance == nil && s.state != StateDataUnavailable {
 		s.stop()
 		s.errorCount, s.state, s.reason, s.isHalted = 0, "", "", false

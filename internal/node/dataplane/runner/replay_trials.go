@@ -1,0 +1,54 @@
+package runner
+
+import "time"
+
+// A replay is repeated at least once, and then until the count or the duration is reached. Each repetition lowers the
+// probability that all of them make the same random choice. See journal/replay-verification.md.
+const (
+	maxTrialCount    = 64
+	maxTrialDuration = 500 * time.Millisecond
+	// maxUnexplainedTrialDuration applies while all trials differ from the first run in the same way, as they do after
+	// the same random choice. A clock in a payload differs between them too.
+	maxUnexplainedTrialDuration = 10 * time.Second
+)
+
+// replayTrial is the outcome of one replay that the log does not confirm.
+type replayTrial struct {
+	stateChecksum uint32
+	// effectsChecksum is that of the first step with other effects than logged, or 0.
+	effectsChecksum uint32
+	// isStandby means that the replay began on the standby, possibly before the last checkpoint.
+	isStandby bool
+}
+
+// replayTrials compares replays of one history, each in a new instance. If their states agree, whatever differed from
+// the first run is taken not to reach the state.
+type replayTrials struct {
+	last              replayTrial
+	count             int
+	startTime         time.Duration
+	hasVaryingEffects bool
+}
+
+// addTrial reports false if two replays from the last checkpoint have reached different states.
+func (t *replayTrials) addTrial(trial replayTrial, now time.Duration) bool {
+	switch {
+	case t.count > 0 && trial.stateChecksum == t.last.stateChecksum:
+		t.hasVaryingEffects = t.hasVaryingEffects || trial.effectsChecksum != t.last.effectsChecksum
+	case t.count == 0 || t.last.isStandby:
+		*t = replayTrials{startTime: now}
+	default:
+		return false
+	}
+	t.last = trial
+	t.count++
+	return true
+}
+
+func (t *replayTrials) isSufficient(now time.Duration) bool {
+	duration := maxTrialDuration
+	if t.last.effectsChecksum != 0 && !t.hasVaryingEffects {
+		duration = maxUnexplainedTrialDuration
+	}
+	return t.count >= maxTrialCount || t.count >= 2 && now-t.startTime >= duration
+}
