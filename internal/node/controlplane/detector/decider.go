@@ -221,7 +221,10 @@ func (d *decider) refuteInvestigation(current *investigation) {
 // announceHealth sends a notice to this node and to those that depend on the suspect.
 func (d *decider) announceHealth(current *investigation, health Health) {
 	suspect := current.node
-	notice := &detectorpb.Notice{Member: suspect.Member.Encode(), JoinCount: suspect.JoinCount, Health: uint32(health)}
+	notice := &detectorpb.Notice{
+		Member: suspect.Member.Encode(), JoinCount: suspect.JoinCount, Health: uint32(health),
+		SilenceMs: uint32(max(0, current.getSilence(d.env.Clock.Now()).Milliseconds())),
+	}
 	envelope := &detectorpb.Envelope{Message: &detectorpb.Envelope_Notice{Notice: notice}}
 	dependents := listDependents(d.state, suspect.Member.Name, current.phase == phaseDecided)
 	slices.Sort(dependents)

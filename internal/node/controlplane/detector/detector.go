@@ -65,6 +65,9 @@ func New(env platform.Env, control Control) *Detector {
 // tasks and standbys depend on; it learns of other failures from the control state.
 func (d *Detector) Health(name string) Health { return d.health.getHealth(name) }
 
+// GetSilence returns how long the named node had been silent at its last unexpired notice, or zero without one.
+func (d *Detector) GetSilence(name string) time.Duration { return d.health.notices[name].silence }
+
 // Watch adds a listener for changes of Health.
 func (d *Detector) Watch(listener func(name string, health Health)) {
 	d.health.listeners = append(d.health.listeners, listener)

@@ -31,6 +31,8 @@ type heldNotice struct {
 	node   *controlstate.Node
 	health Health
 	expiry platform.Timer
+	// silence is how long the node had been silent when the notice was sent, or zero if that is unknown.
+	silence time.Duration
 }
 
 // healthTable combines notices with the control state, and tells listeners when the result changes.
@@ -70,19 +72,19 @@ func (t *healthTable) handleNotice(notice *detectorpb.Notice) {
 		return
 	}
 	if health := Health(notice.GetHealth()); health != Suspected || t.getHealth(member.Name) != Failed {
-		t.storeNotice(node, health)
+		t.storeNotice(node, health, decodeMilliseconds(notice.GetSilenceMs()))
 	}
 }
 
-func (t *healthTable) storeNotice(node *controlstate.Node, health Health) {
+func (t *healthTable) storeNotice(node *controlstate.Node, health Health, silence time.Duration) {
 	name := node.Member.Name
 	if previous, found := t.notices[name]; found {
 		previous.expiry.Stop()
 		delete(t.notices, name)
 	}
 	if health != Alive {
-		expiry := t.clock.AfterFunc(noticeLifetime, func() { t.storeNotice(node, Alive) })
-		t.notices[name] = heldNotice{node: node, health: health, expiry: expiry}
+		expiry := t.clock.AfterFunc(noticeLifetime, func() { t.storeNotice(node, Alive, 0) })
+		t.notices[name] = heldNotice{node: node, health: health, expiry: expiry, silence: silence}
 	}
 	t.publishHealth(name)
 }

@@ -18,16 +18,16 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	acknowledged, end := state.Acknowledged(edge), state.Output(edge)
 	cursor, isRegistered := state.Cursor(edge, request.Consumer)
 	if !isRegistered {
-		cursor = acknowledged
+		cursor = steplog.Cursor{Position: acknowledged, MissedCount: acknowledged.Sequence}
 	}
-	start := cursor
+	start := cursor.Position
 	if after := request.AfterSequence; after != nil {
 		if *after < acknowledged.Sequence || *after > end.Sequence {
 			c.failIfOwner(errcode.New(errcode.DataUnavailable, "task %s cannot serve its %s after sequence %d: it holds those after %d, up to %d",
 				task.id, edge, *after, acknowledged.Sequence, end.Sequence))
 			return
 		}
-		start = task.outbox.FindPosition(edge, *after, acknowledged, cursor)
+		start = task.outbox.FindPosition(edge, *after, acknowledged, cursor.Position)
 	}
 
 	if !isRegistered {
@@ -55,7 +55,7 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 			request.Consumer, sequence, edge, task.id, end.Sequence))
 		return
 	case sequence > cursor.Sequence:
-		request.Position = task.outbox.FindPosition(edge, sequence, cursor).Encode()
+		request.Position = task.outbox.FindPosition(edge, sequence, cursor.Position).Encode()
 		appendCursor(task, request)
 	}
 	c.completeAfterCommit()

@@ -35,6 +35,8 @@ type processor struct {
 	batchSteps int
 	unlogged   *unloggedBatch
 	isBusy     bool
+	// callStartTime is valid while isBusy.
+	callStartTime time.Duration
 	// unannouncedBytes is the size of the inputs that a stateless task has consumed since its last urgent release.
 	unannouncedBytes int64
 }
@@ -107,8 +109,7 @@ func (p *processor) startBatch(limit batchLimit) {
 			steps[index].Store = task.keyed
 		}
 	}
-	p.isBusy = true
-	startTime := task.env.Clock.Now()
+	p.isBusy, p.callStartTime = true, task.env.Clock.Now()
 	p.instance.Process(steps, func(results []executor.Result, err error) {
 		p.isBusy = false
 		if errors.Is(err, executor.ErrEndedWhileIdle) {
@@ -126,7 +127,7 @@ func (p *processor) startBatch(limit batchLimit) {
 			})
 			return
 		}
-		handlerTime := task.env.Clock.Now() - startTime
+		handlerTime := task.env.Clock.Now() - p.callStartTime
 		p.appendWhenAdmitted(batch[:len(results)], 0, func() {
 			p.appendBatch(batch[:len(results)], handlerTime)
 			if errors.Is(err, executor.ErrBatchTooLarge) {
@@ -200,7 +201,7 @@ func (p *processor) takeSnapshot(done func(snapshot []byte)) {
 		done(nil)
 		return
 	}
-	p.isBusy = true
+	p.isBusy, p.callStartTime = true, p.task.env.Clock.Now()
 	p.instance.Snapshot(func(snapshot []byte, err error) {
 		p.isBusy = false
 		if err != nil {

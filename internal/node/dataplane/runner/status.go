@@ -40,6 +40,15 @@ type TaskStatus struct {
 	RecoveryTime time.Duration
 	// StatelessRevision is the last revision of the pipeline at which the task ran without state in this epoch, or 0.
 	StatelessRevision uint64
+	// CallTime is how long the present call of the task's code has run, or zero between calls.
+	CallTime time.Duration
+	// DeadLetterCount and Consumers are set if HasCounts.
+	DeadLetterCount uint64
+	Consumers       []ConsumerStatus
+	// BlockingConsumer is set if the task is StateBlocked because that consumer's messages fill a disk.
+	BlockingConsumer *ConsumerStatus
+	// IsBlockedByTask means that the task is StateBlocked because the inputs of a downstream task fill a disk.
+	IsBlockedByTask bool
 }
 
 func (t *ownedTask) getStatus() TaskStatus {
@@ -58,6 +67,13 @@ func (t *ownedTask) getStatus() TaskStatus {
 	status.State, status.Reason = t.describeState(log)
 	if t.writer != nil {
 		status.InputCount, status.OutputCount = t.writer.State().InputCount(), t.writer.State().OutputCount()
+		status.DeadLetterCount, status.Consumers = t.writer.State().Output(steplog.DeadLetterEdge).Sequence, t.listConsumers()
+	}
+	if processor := t.supervisor.processor; processor != nil && processor.isBusy {
+		status.CallTime = t.env.Clock.Now() - processor.callStartTime
+	}
+	if edge, found := t.outbox.FindSlowestEdge(); found && status.State == StateBlocked && t.throttle.isBlocked {
+		status.BlockingConsumer, status.IsBlockedByTask = t.findRetainingConsumer(), !edge.IsClientEdge()
 	}
 	return status
 }
@@ -114,12 +130,13 @@ func (t *ownedTask) describeRetention() string {
 	switch {
 	case !found:
 		return "until its next checkpoint"
-	case edge == steplog.ResultEdge:
-		return "until every consumer has acknowledged its results"
-	case edge == steplog.DeadLetterEdge:
-		return "until every consumer has acknowledged its dead letters"
+	case !edge.IsClientEdge():
+		return "until " + t.describeTask(edge.Consumer(t.id.Pipeline())) + " has processed its outputs"
 	}
-	return "until " + t.describeTask(edge.Consumer(t.id.Pipeline())) + " has processed its outputs"
+	if consumer := t.findRetainingConsumer(); consumer != nil {
+		return "because " + consumer.DescribeBacklog()
+	}
+	return "until an acknowledgement has committed"
 }
 
 func (t *ownedTask) describeTask(id ident.TaskID) string {

@@ -1,7 +1,6 @@
 package steplog
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -23,7 +22,7 @@ type State struct {
 	// forgottenProducers is the eviction order of producers.
 	forgottenProducers []string
 	timers             timerTable
-	cursors            map[cursorKey]Position
+	cursors            map[cursorKey]Cursor
 	// acknowledged is, for each client edge, the highest position that all its consumers have ever reached together.
 	acknowledged map[Edge]Position
 	failures     map[string]*steplogpb.Failure
@@ -32,15 +31,6 @@ type State struct {
 	hasStarted              bool
 	inputCount, outputCount uint64
 	keyedStartIndex         uint64
-}
-
-type cursorKey struct {
-	edge     Edge
-	consumer string
-}
-
-func (k cursorKey) compare(other cursorKey) int {
-	return cmp.Or(cmp.Compare(k.edge, other.edge), cmp.Compare(k.consumer, other.consumer))
 }
 
 // CopyInputs returns the position of the last consumed message of each upstream task.
@@ -65,16 +55,6 @@ func (s *State) ListTimers() []*steplogpb.Timer { return s.timers.listTimers() }
 
 // HasUnexpiredTimers reports whether logging elapsed time may bring a pending timer closer to its expiry.
 func (s *State) HasUnexpiredTimers() bool { return s.timers.hasUnexpired() }
-
-// Cursor returns the last message that a consumer has acknowledged.
-func (s *State) Cursor(edge Edge, consumer string) (position Position, found bool) {
-	position, found = s.cursors[cursorKey{edge, consumer}]
-	return position, found
-}
-
-// Acknowledged returns the position up to which no consumer needs the messages of a client edge. New consumers
-// start there. It stands still while the edge has no consumer.
-func (s *State) Acknowledged(edge Edge) Position { return s.acknowledged[edge] }
 
 // ListFailures returns the messages that the code of revision has failed to handle, sorted by id.
 func (s *State) ListFailures(revision uint64) []*steplogpb.Failure {
@@ -150,28 +130,6 @@ func (s *State) applyStep(record Record) {
 		}
 	}
 	s.timers.applyChanges(record)
-}
-
-func (s *State) applyCursor(cursor *steplogpb.Cursor) {
-	edge := Edge(cursor.Edge)
-	if cursor.IsDeleted {
-		delete(s.cursors, cursorKey{edge, cursor.Consumer})
-	} else {
-		s.cursors[cursorKey{edge, cursor.Consumer}] = DecodePosition(cursor.Position)
-	}
-
-	var lowest Position
-	hasConsumer := false
-	for key, position := range s.cursors {
-		isLower := cmp.Or(cmp.Compare(position.Sequence, lowest.Sequence), cmp.Compare(position.Index, lowest.Index)) < 0
-		if key.edge == edge && (isLower || !hasConsumer) {
-			lowest, hasConsumer = position, true
-		}
-	}
-	if lowest.Sequence > s.acknowledged[edge].Sequence {
-		s.acknowledged[edge] = lowest
-		s.deadLetters.removeUpTo(s.acknowledged[DeadLetterEdge].Sequence)
-	}
 }
 
 func (s *State) forgetProducer(name string) {

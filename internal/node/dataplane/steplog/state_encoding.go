@@ -26,9 +26,9 @@ func (s *State) encode() *steplogpb.State {
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
 		encoded.Inputs = append(encoded.Inputs, &steplogpb.Input{Task: uint64(upstream), Position: s.inputs[upstream].Encode()})
 	}
-	for _, key := range slices.SortedFunc(maps.Keys(s.cursors), cursorKey.compare) {
-		cursor := &steplogpb.Cursor{Edge: uint32(key.edge), Consumer: key.consumer, Position: s.cursors[key].Encode()}
-		encoded.Cursors = append(encoded.Cursors, cursor)
+	for _, cursor := range s.ListCursors() {
+		encoded.Cursors = append(encoded.Cursors,
+			&steplogpb.Cursor{Edge: uint32(cursor.Edge), Consumer: cursor.Consumer, Position: cursor.Encode(), MissedCount: cursor.MissedCount})
 	}
 	for _, message := range s.deadLetters.messages {
 		deadLetter := &steplogpb.DeadLetter{Position: message.Encode(), Key: []byte(message.Key), Payload: message.Payload}
@@ -45,7 +45,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		producers:          indexValues(encoded.GetProducers(), (*steplogpb.Producer).GetName),
 		forgottenProducers: encoded.GetForgottenProducers(),
 		timers:             decodeTimers(encoded.GetTimers()),
-		cursors:            map[cursorKey]Position{},
+		cursors:            map[cursorKey]Cursor{},
 		acknowledged:       decodeEdgePositions(encoded.GetAcknowledged()),
 		failures:           indexValues(encoded.GetFailures(), (*steplogpb.Failure).GetMessageId),
 		hasStarted:         encoded.GetHasStarted(),
@@ -57,7 +57,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		state.inputs[ident.TaskID(input.Task)] = DecodePosition(input.Position)
 	}
 	for _, cursor := range encoded.GetCursors() {
-		state.cursors[cursorKey{Edge(cursor.Edge), cursor.Consumer}] = DecodePosition(cursor.Position)
+		state.storeCursor(cursor, cursor.MissedCount)
 	}
 	for _, deadLetter := range encoded.GetDeadLetters() {
 		state.deadLetters.add(Message{Position: DecodePosition(deadLetter.Position), Key: string(deadLetter.Key), Payload: deadLetter.Payload})

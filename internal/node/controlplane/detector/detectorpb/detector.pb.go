@@ -431,7 +431,9 @@ type Notice struct {
 	Member    *identpb.Member        `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	JoinCount uint64                 `protobuf:"varint,2,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
 	// A value of detector.Health.
-	Health        uint32 `protobuf:"varint,3,opt,name=health,proto3" json:"health,omitempty"`
+	Health uint32 `protobuf:"varint,3,opt,name=health,proto3" json:"health,omitempty"`
+	// How long the member has been silent, for the report of the outage. Nodes of protocol version 1 leave it 0.
+	SilenceMs     uint32 `protobuf:"varint,4,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +489,13 @@ func (x *Notice) GetHealth() uint32 {
 	return 0
 }
 
+func (x *Notice) GetSilenceMs() uint32 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
+}
+
 var File_furrow_detector_v1_detector_proto protoreflect.FileDescriptor
 
 const file_furrow_detector_v1_detector_proto_rawDesc = "" +
@@ -518,12 +527,14 @@ const file_furrow_detector_v1_detector_proto_rawDesc = "" +
 	"\x12learned_timeout_ms\x18\x02 \x01(\rR\x10learnedTimeoutMs\".\n" +
 	"\n" +
 	"ProbeReply\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"p\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x8f\x01\n" +
 	"\x06Notice\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +
 	"join_count\x18\x02 \x01(\x04R\tjoinCount\x12\x16\n" +
-	"\x06health\x18\x03 \x01(\rR\x06healthBFZDfurrow.example/furrow/internal/node/controlplane/detector/detectorpbb\x06proto3"
+	"\x06health\x18\x03 \x01(\rR\x06health\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\x04 \x01(\rR\tsilenceMsBFZDfurrow.example/furrow/internal/node/controlplane/detector/detectorpbb\x06proto3"
 
 var (
 	file_furrow_detector_v1_detector_proto_rawDescOnce sync.Once

@@ -448,6 +448,11 @@ func (m *Notice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilenceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Health != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Health))
 		i--
@@ -677,6 +682,9 @@ func (m *Notice) SizeVT() (n int) {
 	}
 	if m.Health != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Health))
+	}
+	if m.SilenceMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1525,6 +1533,25 @@ func (m *Notice) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Health |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceMs", wireType)
+			}
+			m.SilenceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1131,11 +1131,13 @@ func (x *Timer) GetElapsedNanoseconds() int64 {
 
 // Cursor is the last message that a named consumer has acknowledged.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Edge          uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
-	Consumer      string                 `protobuf:"bytes,2,opt,name=consumer,proto3" json:"consumer,omitempty"`
-	Position      *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
-	IsDeleted     bool                   `protobuf:"varint,4,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Edge      uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
+	Consumer  string                 `protobuf:"bytes,2,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	Position  *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	IsDeleted bool                   `protobuf:"varint,4,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// Only in a checkpoint: the sequence number at which the cursor was created.
+	MissedCount   uint64 `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1196,6 +1198,13 @@ func (x *Cursor) GetIsDeleted() bool {
 		return x.IsDeleted
 	}
 	return false
+}
+
+func (x *Cursor) GetMissedCount() uint64 {
+	if x != nil {
+		return x.MissedCount
+	}
+	return 0
 }
 
 // Failure counts the failed attempts to handle one message with the code of one revision.
@@ -1746,13 +1755,14 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
 	"\x14set_unix_nanoseconds\x18\x03 \x01(\x10R\x12setUnixNanoseconds\x12+\n" +
 	"\x11delay_nanoseconds\x18\x04 \x01(\x03R\x10delayNanoseconds\x12/\n" +
-	"\x13elapsed_nanoseconds\x18\x05 \x01(\x03R\x12elapsedNanoseconds\"\x90\x01\n" +
+	"\x13elapsed_nanoseconds\x18\x05 \x01(\x03R\x12elapsedNanoseconds\"\xb3\x01\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x127\n" +
 	"\bposition\x18\x03 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x04 \x01(\bR\tisDeleted\"\x7f\n" +
+	"is_deleted\x18\x04 \x01(\bR\tisDeleted\x12!\n" +
+	"\fmissed_count\x182 \x01(\x04R\vmissedCount\"\x7f\n" +
 	"\aFailure\x12\x1d\n" +
 	"\n" +
 	"message_id\x18\x01 \x01(\tR\tmessageId\x12#\n" +

@@ -1066,6 +1066,13 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsDeleted {
 		i--
 		if m.IsDeleted {
@@ -1979,6 +1986,9 @@ func (m *Cursor) SizeVT() (n int) {
 	}
 	if m.IsDeleted {
 		n += 2
+	}
+	if m.MissedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4667,6 +4677,25 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeleted = bool(v != 0)
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedCount", wireType)
+			}
+			m.MissedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,71 @@
+package steplog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+// Cursor is the durable state of one consumer of a client edge.
+type Cursor struct {
+	Edge     Edge
+	Consumer string
+	// Position is the last message that the consumer has acknowledged.
+	Position
+	// MissedCount is the number of messages that other consumers had released when this one first subscribed.
+	MissedCount uint64
+}
+
+type cursorKey struct {
+	edge     Edge
+	consumer string
+}
+
+// Cursor returns the cursor of a consumer.
+func (s *State) Cursor(edge Edge, consumer string) (cursor Cursor, found bool) {
+	cursor, found = s.cursors[cursorKey{edge, consumer}]
+	return cursor, found
+}
+
+// ListCursors returns all cursors, sorted by edge and consumer.
+func (s *State) ListCursors() []Cursor {
+	return slices.SortedFunc(maps.Values(s.cursors), func(a, b Cursor) int {
+		return cmp.Or(cmp.Compare(a.Edge, b.Edge), cmp.Compare(a.Consumer, b.Consumer))
+	})
+}
+
+// Acknowledged returns the position up to which no consumer needs the messages of a client edge. New consumers
+// start there. It stands still while the edge has no consumer.
+func (s *State) Acknowledged(edge Edge) Position { return s.acknowledged[edge] }
+
+func (s *State) storeCursor(encoded *steplogpb.Cursor, missedCount uint64) {
+	cursor := Cursor{Edge: Edge(encoded.Edge), Consumer: encoded.Consumer, Position: DecodePosition(encoded.Position), MissedCount: missedCount}
+	s.cursors[cursorKey{cursor.Edge, cursor.Consumer}] = cursor
+}
+
+func (s *State) applyCursor(change *steplogpb.Cursor) {
+	edge := Edge(change.Edge)
+	switch previous, found := s.Cursor(edge, change.Consumer); {
+	case change.IsDeleted:
+		delete(s.cursors, cursorKey{edge, change.Consumer})
+	case found:
+		s.storeCursor(change, previous.MissedCount)
+	default:
+		s.storeCursor(change, change.Position.GetSequence())
+	}
+
+	var lowest Position
+	hasConsumer := false
+	for _, cursor := range s.cursors {
+		isLower := cmp.Or(cmp.Compare(cursor.Sequence, lowest.Sequence), cmp.Compare(cursor.Index, lowest.Index)) < 0
+		if cursor.Edge == edge && (isLower || !hasConsumer) {
+			lowest, hasConsumer = cursor.Position, true
+		}
+	}
+	if lowest.Sequence > s.acknowledged[edge].Sequence {
+		s.acknowledged[edge] = lowest
+		s.deadLetters.removeUpTo(s.acknowledged[DeadLetterEdge].Sequence)
+	}
+}
