@@ -44,7 +44,7 @@ func TestFullDisksBlockThePublisherAndDrain(t *testing.T) {
 			f.World.RunFor(100 * time.Millisecond)
 		}
 		f.World.RunFor(20 * time.Second)
-		require.Contains(t, f.waitForState(f.sink, runner.StateBlocked).Reason, "acknowledged its results")
+		require.Contains(t, f.waitForState(f.sink, runner.StateBlocked).Reason, "results have no consumer")
 		for _, host := range f.World.Hosts() {
 			require.LessOrEqual(t, host.Env().Store.Usage().LiveBytes, int64(diskBytes))
 		}
