@@ -68,18 +68,15 @@ type Consumer struct {
 	// mutex guards the fields below and those of the partitions.
 	mutex            sync.Mutex
 	progress         condition
-	queue            []queuedResult
+	queuedCount      int
 	endedCount       int
 	acknowledgeTimer *time.Timer
 	lastRetry        error
 	failure          error
+	// readyPartitions holds the partitions that have queued results, in the order in which Receive serves them.
+	readyPartitions []*partitionConsumer
 	// byIDPrefix holds the partitions from which Receive has returned a result.
 	byIDPrefix map[string]*partitionConsumer
-}
-
-type queuedResult struct {
-	result    *furrowv1.Result
-	partition *partitionConsumer
 }
 
 // NewConsumer returns a Consumer. ctx bounds only this call.
@@ -126,19 +123,24 @@ func (c *Client) DeleteConsumer(ctx context.Context, config ConsumerConfig) erro
 	return err
 }
 
-// Receive returns the next result of any partition.
+// Receive returns the next result. The partitions that have results are served round-robin.
 func (c *Consumer) Receive(ctx context.Context) (Result, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.waitUntil(ctx, func() bool { return len(c.queue) > 0 || c.endedCount == len(c.partitions) }); err != nil {
+	if err := c.waitUntil(ctx, func() bool { return c.queuedCount > 0 || c.endedCount == len(c.partitions) }); err != nil {
 		return Result{}, err
 	}
-	if len(c.queue) == 0 {
+	if c.queuedCount == 0 {
 		return Result{}, io.EOF
 	}
-	result, partition := c.queue[0].result, c.queue[0].partition
-	c.queue[0] = queuedResult{}
-	c.queue = c.queue[1:]
+	partition := c.readyPartitions[0]
+	result := partition.queue[0]
+	partition.queue[0] = nil
+	partition.queue, c.readyPartitions = partition.queue[1:], c.readyPartitions[1:]
+	if len(partition.queue) > 0 {
+		c.readyPartitions = append(c.readyPartitions, partition)
+	}
+	c.queuedCount--
 	partition.releaseBytes(result.SizeVT())
 	c.byIDPrefix[getIDPrefix(result.GetId())] = partition
 	return Result{
@@ -156,7 +158,7 @@ func (c *Consumer) Receive(ctx context.Context) (Result, error) {
 func (c *Consumer) BufferedCount() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.queue)
+	return c.queuedCount
 }
 
 // Acknowledge lets the cluster delete result, which must come from Receive, and the earlier results of its partition.

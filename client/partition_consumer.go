@@ -14,6 +14,7 @@ type partitionConsumer struct {
 	task        *furrowv1.TaskReference
 	windowBytes int
 
+	queue       []*furrowv1.Result
 	queuedBytes int
 	hasEnded    bool
 	sendable    condition
@@ -146,7 +147,11 @@ func (s *consumeStream) enqueueResult(result *furrowv1.Result) error {
 	default:
 		s.receivedSequence = result.GetSequence()
 		s.queuedBytes += size
-		s.consumer.queue = append(s.consumer.queue, queuedResult{result, s.partitionConsumer})
+		if len(s.queue) == 0 {
+			s.consumer.readyPartitions = append(s.consumer.readyPartitions, s.partitionConsumer)
+		}
+		s.queue = append(s.queue, result)
+		s.consumer.queuedCount++
 	}
 	return nil
 }

@@ -305,6 +305,23 @@ func TestConsumerResumesAfterAcknowledgedResults(t *testing.T) {
 	})
 }
 
+func TestLaggingConsumerServesItsPartitionsEqually(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		_, err := cluster.publishAll("", newMessages(100*partitionCount))
+		require.NoError(t, err)
+		consumer, err := cluster.newClient().NewConsumer(cluster.ctx, client.ConsumerConfig{Name: "reader"})
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		resultCounts := make([]int, partitionCount)
+		for range 10 * partitionCount {
+			result, err := consumer.Receive(cluster.ctx)
+			require.NoError(t, err)
+			resultCounts[result.Partition]++
+		}
+		require.Equal(t, slices.Repeat([]int{10}, partitionCount), resultCounts)
+	})
+}
+
 func TestStalledConsumerHoldsOnlyItsWindow(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		_, err := cluster.publishAll("", slices.Repeat([]client.Message{{Payload: make([]byte, 1<<10)}}, 500))
