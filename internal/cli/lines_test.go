@@ -27,7 +27,8 @@ func TestEncodingsAndLineEndingsGiveTheSameMessages(t *testing.T) {
 		"no final line feed": "é,1\nb,2",
 		"BOM and CRLF":       "\ufeffé,1\r\nb,2\r\n",
 		"concatenated files": "\ufeffé,1\r\n\ufeffb,2\r\n\ufeff",
-		"empty lines":        "\né,1\n \r\nb,2\n\n",
+		"empty lines":        "\né,1\n\r\nb,2\n\n",
+		"blank lines":        " \né,1\n \r\nb,2\n",
 		"UTF-16LE":           "\xff\xfe\xe9\x00,\x001\x00\r\x00\n\x00b\x00,\x002\x00\r\x00\n\x00",
 		"UTF-16BE":           "\xfe\xff\x00\xe9\x00,\x001\x00\n\x00b\x00,\x002",
 	} {

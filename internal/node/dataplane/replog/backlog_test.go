@@ -32,7 +32,9 @@ func runBacklogs(t *testing.T, loads []uint32, ownerNames []string, standby stri
 	for index, owner := range owners {
 		log := owner.log
 		require.EqualValues(t, loads[index], log.getLoad(), "the rate of the catch-up must not be recorded")
-		baseBytes = append(baseBytes, log.measureLinkUsage().ComputeShareBytes())
+		var anyUsage flowcontrol.LinkUsage
+		commitRateBytes := log.window.ComputeLimitBytes(anyUsage) - anyUsage.ComputeShareBytes()
+		baseBytes = append(baseBytes, log.CountFreeWindowBytes()+log.UncommittedBytes()-commitRateBytes)
 	}
 	return baseBytes
 }

@@ -82,18 +82,25 @@ func TestDivergedReplayStopsUntilEveryStepIsCheckpointed(t *testing.T) {
 }
 
 func TestNewRevisionKeepsStateWithoutReplay(t *testing.T) {
-	f := startChain(t, 4, "handler: number, config: {version: old, state_bytes: 100000}")
-	var versions []string
-	f.onProcess = func(_ task.Context, config task.Config, _ task.Message) error {
-		versions = append(versions, config.Settings["version"])
-		return nil
-	}
-	f.publish(50, 100)
-	f.updateChain(1, "handler: number, config: {version: new}")
-	f.publish(50, 100)
-	f.requireResults()
-	require.Equal(t, []string{"old", "new"}, slices.Compact(versions))
-	require.Zero(t, f.replayCount)
+	forEachStandbyKind(t, func(t *testing.T, stateBytes int) {
+		f := startChain(t, 4, fmt.Sprintf("handler: number, config: {version: old, state_bytes: %d}", stateBytes))
+		var versions []string
+		isRunByNewCode := map[string]bool{}
+		f.onProcess = func(ctx task.Context, config task.Config, message task.Message) error {
+			versions = append(versions, config.Settings["version"])
+			if ctx.IsReplay() { // A hot standby follows the new code.
+				require.True(t, stateBytes == hotStateBytes && isRunByNewCode[string(message.Payload)], "%.3q was replayed", message.Payload)
+			} else {
+				isRunByNewCode[string(message.Payload)] = config.Settings["version"] == "new"
+			}
+			return nil
+		}
+		f.publish(50, 100)
+		f.updateChain(1, "handler: number, config: {version: new}")
+		f.publish(50, 100)
+		f.requireResults()
+		require.Equal(t, []string{"old", "new"}, slices.Compact(versions))
+	})
 }
 
 func TestPausedPipelineRefusesPublishesUntilResumed(t *testing.T) {

@@ -60,8 +60,8 @@ func TestReplayNeedsNoDeliveryAfterTheAssignment(t *testing.T) {
 		f.interceptEnvelopes(func(_ sim.Packet, envelope *proxypb.Envelope) bool {
 			return envelope.GetDelivery() == nil || f.GetTask(f.middle).Epoch == record.Epoch
 		})
-		f.onProcess = func(task.Context, task.Config, task.Message) error {
-			require.True(t, isHot || f.GetTask(f.middle).Epoch > record.Epoch, "task code ran before the assignment")
+		f.onProcess = func(ctx task.Context, _ task.Config, _ task.Message) error {
+			require.True(t, isHot && ctx.IsReplay() || f.GetTask(f.middle).Epoch > record.Epoch, "task code ran before the assignment")
 			return nil
 		}
 		f.failOver(f.middle)
@@ -201,20 +201,28 @@ func TestMoveWaitsUntilTheTargetHasTheState(t *testing.T) {
 func TestOverloadThatHasEndedDoesNotPostponeARepair(t *testing.T) {
 	for seed, keptOwnerCount := uint64(1), 0; keptOwnerCount < 3; seed++ {
 		require.Less(t, seed, uint64(60), "the overloaded owner kept its task in only %d runs", keptOwnerCount)
-		if requireRepairAfterOverload(t, seed) {
+		if requireRepairAfterOverload(t, seed, false) {
 			keptOwnerCount++
 		}
 	}
 }
 
-func requireRepairAfterOverload(t *testing.T, seed uint64) (isOverloadedOwnerKept bool) {
+func TestHandoverOfAnOverloadedOwnerDoesNotPostponeARepair(t *testing.T) {
+	for seed := range uint64(3) {
+		requireRepairAfterOverload(t, seed, true)
+	}
+}
+
+func requireRepairAfterOverload(t *testing.T, seed uint64, isDegradationReported bool) (isOverloadedOwnerKept bool) {
 	f := startChain(t, seed, "handler: number")
 	f.publish(100, 4000)
 	f.requireResults()
 	f.World.RunFor(10 * time.Second)
 	owner, follower := f.getOwner(f.middle), f.GetTaskStatus(f.middle).Replicas[2]
-	// The owner would otherwise hand over its task before the overload ends.
-	f.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceDegradation }
+	// A degraded owner hands over its task before the overload ends.
+	f.World.Intercept = func(packet sim.Packet) bool {
+		return isDegradationReported || packet.Service != platform.ServiceDegradation
+	}
 	owner.MessageTime = 8 * time.Millisecond
 	f.World.RunFor(2500 * time.Millisecond)
 	f.World.Host(follower).Crash()

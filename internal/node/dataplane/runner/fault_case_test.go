@@ -1,6 +1,7 @@
 package runner_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,8 +16,20 @@ import (
 	"furrow.example/furrow/task"
 )
 
+// hotStateBytes makes a standby replay continuously. With coldStateBytes, the replay starts after a failover.
+const coldStateBytes, hotStateBytes = 100_000, 300_000
+
+func forEachStandbyKind(t *testing.T, test func(t *testing.T, stateBytes int)) {
+	t.Run("cold standby", func(t *testing.T) { test(t, coldStateBytes) })
+	t.Run("hot standby", func(t *testing.T) { test(t, hotStateBytes) })
+}
+
 func TestFaultCase10ConsumerDiesAfterCatchingUp(t *testing.T) {
-	f := startChain(t, 10, "handler: number, config: {state_bytes: 300000}")
+	forEachStandbyKind(t, requireReplayAfterCatchUp)
+}
+
+func requireReplayAfterCatchUp(t *testing.T, stateBytes int) {
+	f := startChain(t, 10, fmt.Sprintf("handler: number, config: {state_bytes: %d}", stateBytes))
 	f.publish(40, 4000)
 	f.requireResults()
 	require.Equal(t, 1, f.snapshotCount)
@@ -24,7 +37,7 @@ func TestFaultCase10ConsumerDiesAfterCatchingUp(t *testing.T) {
 	f.interceptEnvelopes(func(_ sim.Packet, envelope *proxypb.Envelope) bool {
 		return envelope.Task != uint64(f.source) || envelope.GetDelivery() == nil
 	})
-	f.publish(100, 4000)
+	f.publish(100, min(4000, stateBytes/40)) // Enough for a checkpoint of the source, but not of the middle stage.
 	f.World.RunFor(10 * time.Second)
 	require.Len(t, f.consumer.Results, 40)
 	f.World.Intercept = nil
@@ -108,7 +121,11 @@ func TestFaultCase14PublishIsRetriedAfterBothSidesMove(t *testing.T) {
 }
 
 func TestFaultCase15TaskIsInterruptedDuringReplay(t *testing.T) {
-	f := startChain(t, 15, "handler: number, config: {state_bytes: 300000}")
+	forEachStandbyKind(t, requireRecoveryFromInterruptedReplays)
+}
+
+func requireRecoveryFromInterruptedReplays(t *testing.T, stateBytes int) {
+	f := startChain(t, 15, fmt.Sprintf("handler: number, config: {state_bytes: %d}", stateBytes))
 	f.publish(150, 4000)
 	f.requireResults()
 
