@@ -60,5 +60,6 @@ func New(env platform.Env, config Config) *Node {
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
 	n.Scheduler.WatchProposedAssignments(n.Logs.OpenTentatively)
+	n.Scheduler.WatchCandidacies(n.Runner.PrepareTakeover)
 	return n
 }

@@ -136,7 +136,7 @@ func TestOverlayIsVisibleOnlyToReaders(t *testing.T) {
 
 func TestReplaceReportsExactlyTheDifferences(t *testing.T) {
 	state, newer := newExampleState(t), newExampleState(t)
-	expected := mustApply(t, newer, Remove{downMember, 1}, Revoke{"c"}, RevokeToken{"A"}, CreatePipeline{2, newSpec("q", 1)}, SetStandby{sourceTask, 1, "c", 5})
+	expected := mustApply(t, newer, Remove{downMember, 1}, Revoke{"c"}, RevokeToken{"A"}, CreatePipeline{2, newSpec("q", 1)}, SetStandby{sourceTask, 1, "c", "b", 5})
 	state.Replace(newer)
 	require.Equal(t, expected, state.TakeChange())
 }

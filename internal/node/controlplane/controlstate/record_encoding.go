@@ -75,6 +75,8 @@ func EncodeTasks(tasks []*Task) *controlstatepb.TaskList {
 			OwnerIndex:        encoder.internMember(task.Owner),
 			Epoch:             task.Epoch,
 			Standby:           task.Standby,
+			SecondStandby:     task.SecondStandby,
+			Recovery:          task.GetRecovery().encode(),
 			MoveId:            task.MoveID,
 			MinRevision:       task.MinRevision,
 			KibPerSecond:      task.KiBPerSecond,
@@ -140,15 +142,17 @@ func DecodeTasks(list *controlstatepb.TaskList) ([]*Task, error) {
 				task.GetOwnerIndex(), task.GetWitnessSetIndex())
 		}
 		tasks[index] = &Task{
-			ID:           ident.TaskID(task.GetId()),
-			Owner:        members[task.GetOwnerIndex()],
-			Epoch:        task.GetEpoch(),
-			Standby:      task.GetStandby(),
-			MoveID:       task.GetMoveId(),
-			MinRevision:  task.GetMinRevision(),
-			KiBPerSecond: task.GetKibPerSecond(),
-			Witnesses:    WitnessSet{Generation: task.GetWitnessGeneration(), Members: witnessSets[task.GetWitnessSetIndex()]},
-			Version:      task.GetVersion(),
+			ID:            ident.TaskID(task.GetId()),
+			Owner:         members[task.GetOwnerIndex()],
+			Epoch:         task.GetEpoch(),
+			Standby:       task.GetStandby(),
+			SecondStandby: task.GetSecondStandby(),
+			Recovery:      decodeRecovery(task.GetRecovery()),
+			MoveID:        task.GetMoveId(),
+			MinRevision:   task.GetMinRevision(),
+			KiBPerSecond:  task.GetKibPerSecond(),
+			Witnesses:     WitnessSet{Generation: task.GetWitnessGeneration(), Members: witnessSets[task.GetWitnessSetIndex()]},
+			Version:       task.GetVersion(),
 		}
 	}
 	return tasks, nil

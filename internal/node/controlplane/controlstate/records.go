@@ -87,9 +87,14 @@ type Task struct {
 	Owner ident.Member
 	// Epoch is the fencing token: 0 until the first Assign, and raised by each. Its high 32 bits are the cluster
 	// generation at that Assign.
-	Epoch     uint64
-	Standby   string
-	Witnesses WitnessSet
+	Epoch   uint64
+	Standby string
+	// SecondStandby, if not "", is the other follower. It succeeds Standby, and prepares only when both that and the
+	// owner are suspected.
+	SecondStandby string
+	Witnesses     WitnessSet
+	// Recovery is the last report of an owner. It is nil for a task with little state.
+	Recovery *Recovery
 	// KiBPerSecond is the rate at which the task's log grows, as its owner last reported it. See Load.
 	KiBPerSecond uint32
 	// MoveID identifies the planned move that chose Standby. It is 0 if none did.

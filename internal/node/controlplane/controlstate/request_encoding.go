@@ -67,7 +67,12 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return SetMinRevision{Task: ident.TaskID(arguments.GetTask()), Epoch: arguments.GetEpoch(), Revision: arguments.GetRevision()}
 	case *controlstatepb.Operation_SetStandby:
 		assignment := decodeAssignment(kind.SetStandby)
-		return SetStandby{Task: assignment.Task, Epoch: assignment.Epoch, Standby: assignment.Standby, MoveID: kind.SetStandby.GetMoveId()}
+		return SetStandby{
+			Task: assignment.Task, Epoch: assignment.Epoch, Standby: assignment.Standby, SecondStandby: assignment.SecondStandby,
+			MoveID: kind.SetStandby.GetMoveId(),
+		}
+	case *controlstatepb.Operation_SetRecovery:
+		return decodeSetRecovery(kind.SetRecovery)
 	case *controlstatepb.Operation_SetWitnesses:
 		return decodeSetWitnesses(kind.SetWitnesses)
 	}
@@ -76,10 +81,11 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 
 func decodeAssignment(encoded *controlstatepb.Assignment) Assign {
 	return Assign{
-		Task:    ident.TaskID(encoded.GetTask()),
-		Epoch:   encoded.GetEpoch(),
-		Owner:   ident.DecodeMember(encoded.GetOwner()),
-		Standby: encoded.GetStandby(),
+		Task:          ident.TaskID(encoded.GetTask()),
+		Epoch:         encoded.GetEpoch(),
+		Owner:         ident.DecodeMember(encoded.GetOwner()),
+		Standby:       encoded.GetStandby(),
+		SecondStandby: encoded.GetSecondStandby(),
 	}
 }
 
@@ -149,7 +155,7 @@ func (o ReadPipeline) encode() *controlstatepb.Operation {
 
 func (o Assign) encode() *controlstatepb.Operation {
 	assignment := &controlstatepb.Assignment{
-		Task: uint64(o.Task), Epoch: o.Epoch, Owner: o.Owner.Encode(), Standby: o.Standby,
+		Task: uint64(o.Task), Epoch: o.Epoch, Owner: o.Owner.Encode(), Standby: o.Standby, SecondStandby: o.SecondStandby,
 	}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_Assign{Assign: assignment}}
 }
@@ -165,7 +171,7 @@ func (o SetMinRevision) encode() *controlstatepb.Operation {
 }
 
 func (o SetStandby) encode() *controlstatepb.Operation {
-	assignment := &controlstatepb.Assignment{Task: uint64(o.Task), Epoch: o.Epoch, Standby: o.Standby, MoveId: o.MoveID}
+	assignment := &controlstatepb.Assignment{Task: uint64(o.Task), Epoch: o.Epoch, Standby: o.Standby, SecondStandby: o.SecondStandby, MoveId: o.MoveID}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_SetStandby{SetStandby: assignment}}
 }
 

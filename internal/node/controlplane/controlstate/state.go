@@ -26,6 +26,8 @@ type State struct {
 	tasksByPipeline taskIndex[ident.PipelineID]
 	tasksByOwner    taskIndex[string]
 	tasksByStandby  taskIndex[string]
+	// tasksBySecondStandby omits the tasks without one.
+	tasksBySecondStandby taskIndex[string]
 
 	// shadowedTasks holds the replicated record of each task for which readers see a newer one from Overlay.
 	// Operations and snapshots use only replicated records.
@@ -41,10 +43,11 @@ type State struct {
 // NewState returns the state of a node that knows no cluster.
 func NewState() *State {
 	return &State{
-		tasksByPipeline: taskIndex[ident.PipelineID]{},
-		tasksByOwner:    taskIndex[string]{},
-		tasksByStandby:  taskIndex[string]{},
-		shadowedTasks:   map[ident.TaskID]*Task{},
+		tasksByPipeline:      taskIndex[ident.PipelineID]{},
+		tasksByOwner:         taskIndex[string]{},
+		tasksByStandby:       taskIndex[string]{},
+		tasksBySecondStandby: taskIndex[string]{},
+		shadowedTasks:        map[ident.TaskID]*Task{},
 	}
 }
 
@@ -91,6 +94,16 @@ func (s *State) TasksOwnedBy(name string) []*Task { return s.tasksByOwner[name].
 
 // TasksWithStandby returns the tasks whose standby is the named node, or those without a standby for "".
 func (s *State) TasksWithStandby(name string) []*Task { return s.tasksByStandby[name].listValues() }
+
+// TasksWithSecondStandby returns the tasks whose second standby is the named node.
+func (s *State) TasksWithSecondStandby(name string) []*Task {
+	return s.tasksBySecondStandby[name].listValues()
+}
+
+// TasksWithEitherStandby returns TasksWithStandby followed by TasksWithSecondStandby.
+func (s *State) TasksWithEitherStandby(name string) []*Task {
+	return append(slices.Clip(s.TasksWithStandby(name)), s.TasksWithSecondStandby(name)...)
+}
 
 // TakeChange returns what changed since the previous call.
 func (s *State) TakeChange() Change {
@@ -140,6 +153,9 @@ func (s *State) deletePipeline(pipeline *Pipeline) {
 	for _, task := range s.TasksOfPipeline(pipeline.ID) {
 		s.tasksByOwner.remove(task.Owner.Name, task.ID)
 		s.tasksByStandby.remove(task.Standby, task.ID)
+		if task.SecondStandby != "" {
+			s.tasksBySecondStandby.remove(task.SecondStandby, task.ID)
+		}
 		delete(s.shadowedTasks, task.ID)
 		s.change.Tasks = append(s.change.Tasks, task.ID)
 	}
@@ -177,10 +193,16 @@ func (s *State) indexTask(task *Task) {
 		if previous.Standby != task.Standby {
 			s.tasksByStandby.remove(previous.Standby, task.ID)
 		}
+		if previous.SecondStandby != task.SecondStandby && previous.SecondStandby != "" {
+			s.tasksBySecondStandby.remove(previous.SecondStandby, task.ID)
+		}
 	}
 	s.tasksByPipeline.put(task.ID.Pipeline(), task)
 	s.tasksByOwner.put(task.Owner.Name, task)
 	s.tasksByStandby.put(task.Standby, task)
+	if task.SecondStandby != "" {
+		s.tasksBySecondStandby.put(task.SecondStandby, task)
+	}
 	s.change.Tasks = append(s.change.Tasks, task.ID)
 }
 

@@ -15,6 +15,8 @@ type Assign struct {
 	Epoch   uint64
 	Owner   ident.Member
 	Standby string
+	// SecondStandby must be "" below protocol version 2.
+	SecondStandby string
 }
 
 func (o Assign) String() string {
@@ -25,7 +27,7 @@ func (o Assign) addKeys(keys *ConflictKeys) { keys.addTask(o.Task) }
 func (o Assign) apply(state *State) verdict {
 	task, result := state.matchTask(o.Task, o.Epoch)
 	if result == succeeded {
-		task.Owner, task.Standby, task.MoveID = o.Owner, o.Standby, 0
+		task.Owner, task.Standby, task.SecondStandby, task.MoveID = o.Owner, o.Standby, o.SecondStandby, 0
 		task.Epoch = state.ComputeNextEpoch(task.Epoch)
 		state.storeTask(task)
 	}
@@ -37,11 +39,13 @@ func (s *State) ComputeNextEpoch(taskEpoch uint64) uint64 {
 	return max(taskEpoch, s.taskEpochFloor, TruncateToGeneration(s.configEpoch)) + 1
 }
 
-// SetStandby changes the standby of a task whose epoch is Epoch.
+// SetStandby changes both standbys of a task whose epoch is Epoch.
 type SetStandby struct {
 	Task    ident.TaskID
 	Epoch   uint64
 	Standby string
+	// SecondStandby must be "" below protocol version 2.
+	SecondStandby string
 	// MoveID is the value of Task.MoveID.
 	MoveID uint32
 }
@@ -53,8 +57,8 @@ func (o SetStandby) addKeys(keys *ConflictKeys) { keys.addTask(o.Task) }
 
 func (o SetStandby) apply(state *State) verdict {
 	task, result := state.matchTask(o.Task, o.Epoch)
-	if result == succeeded && (task.Standby != o.Standby || task.MoveID != o.MoveID) {
-		task.Standby, task.MoveID = o.Standby, o.MoveID
+	if result == succeeded && (task.Standby != o.Standby || task.SecondStandby != o.SecondStandby || task.MoveID != o.MoveID) {
+		task.Standby, task.SecondStandby, task.MoveID = o.Standby, o.SecondStandby, o.MoveID
 		state.storeTask(task)
 	}
 	return result

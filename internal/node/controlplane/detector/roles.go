@@ -93,7 +93,7 @@ func listDependents(state *controlstate.State, name string, hasFailed bool) []st
 			}
 		}
 	}
-	for _, task := range state.TasksWithStandby(name) {
+	for _, task := range state.TasksWithEitherStandby(name) {
 		names = append(names, task.Owner.Name)
 	}
 	return names

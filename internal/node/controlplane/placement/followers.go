@@ -35,8 +35,8 @@ const (
 // RankFollowers returns the followers that this node should use now for the log of a task that it owns: two, or fewer
 // if no more nodes are usable. isExcluded may be nil.
 //
-// The first choice is the task's standby, which then holds the log at failover. The second is the consumer's owner,
-// whose replica doubles as the delivery. Only these two are worth a repair: any other current follower stays while it
+// The first choice is the task's standbys, which then hold the log at failover. The next is the consumer's owner,
+// whose replica doubles as the delivery. Only these are worth a repair: any other current follower stays while it
 // is usable and not overloaded. The membership is scanned only when a follower is missing.
 func (p *Policy) RankFollowers(task ident.TaskID, current []ident.Member, isExcluded func(ident.Member) bool) []ident.Member {
 	p.refreshMembership()
@@ -47,6 +47,7 @@ func (p *Policy) RankFollowers(task ident.TaskID, current []ident.Member, isExcl
 	record, found := p.state.Task(task)
 	if found {
 		choice.addPreferred(record.Standby)
+		choice.addPreferred(record.SecondStandby)
 		choice.addConsumer(task)
 	}
 	for _, member := range current {
@@ -184,5 +185,5 @@ func isOverloaded(state *controlstate.State, name string) bool {
 }
 
 func sumRoleLoads(state *controlstate.State, name string) int {
-	return sumLoads(state.TasksOwnedBy(name)) + sumLoads(state.TasksWithStandby(name))
+	return sumLoads(state.TasksOwnedBy(name)) + sumLoads(state.TasksWithStandby(name)) + sumLoads(state.TasksWithSecondStandby(name))
 }

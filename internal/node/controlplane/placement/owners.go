@@ -10,19 +10,24 @@ import (
 const (
 	costOwnerNeighborZone  = 10 * controlstate.MinLoad
 	costOwnerPerSharedTask = 100 * controlstate.MinLoad
+	costOwnerNoMemory      = 400 * controlstate.MinLoad
 	// standbyLoadDivisor discounts the roles that use mostly the downlink.
 	standbyLoadDivisor = 4
 )
 
 // ChooseOwner returns the node to which task should be assigned, or nil if none can run it. It prefers the nodes that
-// probably hold the task's log: the standby, a consumer's owner, and the restarted owner itself.
+// hold the task's log: those that an owner has reported, and otherwise the standbys, a consumer's owner, and the
+// restarted owner itself. A working owner keeps a task with large state until another node holds its log.
 func (p *Planner) ChooseOwner(task *controlstate.Task) *controlstate.Node {
-	for _, name := range p.listLikelyReplicas(task) {
-		if node, found := p.state.Node(name); found && node.Member != task.Owner && p.getCondition(name) != Failed && p.CanOwn(name, task) {
+	isAllowed := func(node *controlstate.Node) bool {
+		return node.Member != task.Owner && (!p.hasWorkingOwner(task) || !p.NeedsLargeCopy(task, node.Member.Name))
+	}
+	for _, name := range p.sortByReplica(task, p.listLikelyReplicas(task)) {
+		if node, found := p.state.Node(name); found && isAllowed(node) && p.getCondition(name) != Failed && p.CanOwn(name, task) {
 			return node
 		}
 	}
-	node := p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool { return node.Member != task.Owner }))
+	node := p.runSearch(p.newOwnerSearch(task, isAllowed))
 	if node == nil && !p.hasRunningOwner(task) {
 		return p.chooseDegradedOwner(task)
 	}
@@ -31,6 +36,10 @@ func (p *Planner) ChooseOwner(task *controlstate.Task) *controlstate.Node {
 
 func (p *Planner) hasRunningOwner(task *controlstate.Task) bool {
 	return p.state.IsLive(task.Owner) && p.getCondition(task.Owner.Name) != Failed
+}
+
+func (p *Planner) hasWorkingOwner(task *controlstate.Task) bool {
+	return p.hasRunningOwner(task) && !p.state.IsDegraded(task.Owner.Name)
 }
 
 // chooseDegradedOwner returns the least loaded degraded node that can run task, or nil. A slow owner is better than none.
@@ -52,13 +61,13 @@ func (p *Planner) ChooseLessLoadedOwner(task *controlstate.Task, maxLoad int) *c
 }
 
 // ChooseEquallySpreadOwner returns another allowed node on which task would be spread at least as well as now, or nil.
-// The task's owner must have a record.
+// That is a complete replica if its state is large. The task's owner must have a record.
 func (p *Planner) ChooseEquallySpreadOwner(task *controlstate.Task, isAllowed func(name string) bool) *controlstate.Node {
 	owner, _ := p.state.Node(task.Owner.Name)
 	rateConflict := p.newOwnerConflictRater(task)
 	currentConflict := rateConflict(owner)
 	return p.runSearch(p.newOwnerSearch(task, func(node *controlstate.Node) bool {
-		return node != owner && isAllowed(node.Member.Name) && rateConflict(node) <= currentConflict
+		return node != owner && isAllowed(node.Member.Name) && rateConflict(node) <= currentConflict && !p.NeedsLargeCopy(task, node.Member.Name)
 	}))
 }
 
@@ -81,8 +90,8 @@ func (p *Planner) listLikelyReplicas(task *controlstate.Task) []string {
 	if task.Owner.IsZero() {
 		return nil
 	}
-	names := []string{task.Standby}
-	if p.hasRunningOwner(task) && !p.state.IsDegraded(task.Owner.Name) {
+	names := []string{task.Standby, task.SecondStandby}
+	if p.hasWorkingOwner(task) {
 		return names // A planned move has the time to copy the log to a better node.
 	}
 	for _, id := range listConsumers(p.state, task.ID) {
@@ -112,7 +121,8 @@ func (p *Planner) newOwnerSearch(task *controlstate.Task, isAllowed func(*contro
 			return rating{}, false
 		}
 		load := p.getLoad(node.Member.Name)
-		return rating{rateConflict(node), load.owned + load.standby/standbyLoadDivisor}, true
+		conflict := rateConflict(node) + costIf(!p.hasMemoryBesideStandbys(node, task, stage), costOwnerNoMemory)
+		return rating{conflict, load.owned + (load.standby+load.secondStandby)/standbyLoadDivisor}, true
 	}}
 }
 

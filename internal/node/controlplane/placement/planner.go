@@ -40,9 +40,10 @@ type Planner struct {
 
 // nodeLoad sums the roles of one node, planned ones included.
 type nodeLoad struct {
-	// owned and standby are sums of controlstate.Task.Load. owned includes the node's vote.
-	owned, standby int
-	reserved       reservation
+	// These are sums of controlstate.Task.Load. owned includes the node's vote.
+	owned, standby, secondStandby int
+	// reserved is that of the owned tasks, and standbyReserved that of the instances which the node runs as a standby.
+	reserved, standbyReserved reservation
 	// newStandbyCount is the number of planned roles as standby, each of which needs a copy of a log.
 	newStandbyCount int
 }
@@ -60,7 +61,7 @@ func NewPlanner(state *controlstate.State, getCondition func(name string) Condit
 	}
 }
 
-// Task returns the record of an existing task with its planned owner and standby.
+// Task returns the record of an existing task with its planned owner and standbys.
 func (p *Planner) Task(id ident.TaskID) *controlstate.Task {
 	if task, found := p.planned[id]; found {
 		return task
@@ -69,25 +70,40 @@ func (p *Planner) Task(id ident.TaskID) *controlstate.Task {
 	return task
 }
 
-// SetRoles plans the owner and standby of an existing task.
-func (p *Planner) SetRoles(id ident.TaskID, owner ident.Member, standby string) {
+// Standbys names the standby and the second standby of a task. Either may be "".
+type Standbys struct{ First, Second string }
+
+// GetStandbys returns the standbys of task.
+func GetStandbys(task *controlstate.Task) Standbys { return Standbys{task.Standby, task.SecondStandby} }
+
+// SetOwner plans the owner of an existing task, and no standby.
+func (p *Planner) SetOwner(id ident.TaskID, owner ident.Member) { p.SetRoles(id, owner, Standbys{}) }
+
+// SetRoles plans the owner and the standbys of an existing task.
+func (p *Planner) SetRoles(id ident.TaskID, owner ident.Member, standbys Standbys) {
 	updated := *p.Task(id)
 	p.countRoles(&updated, -1)
 	recorded, _ := p.state.Task(id)
 	if loads := p.standbyLoads[recorded.Owner.Name]; loads != nil {
 		loads[updated.Standby] -= updated.Load()
-		loads[standby] += updated.Load()
+		loads[standbys.First] += updated.Load()
 	}
-	if standby != "" && standby != recorded.Standby && !recorded.Owner.IsZero() {
-		p.getLoad(standby).newStandbyCount++
+	for _, name := range [...]string{standbys.First, standbys.Second} {
+		isNew := !slices.Contains([]string{"", recorded.Standby, recorded.SecondStandby, updated.Standby, updated.SecondStandby}, name)
+		if isNew && !recorded.Owner.IsZero() {
+			p.getLoad(name).newStandbyCount++
+		}
 	}
-	updated.Owner, updated.Standby = owner, standby
+	updated.Owner, updated.Standby, updated.SecondStandby = owner, standbys.First, standbys.Second
 	p.countRoles(&updated, 1)
 	p.planned[id] = &updated
 }
 
 // IsResponsive reports whether the named node is neither suspected nor failed.
 func (p *Planner) IsResponsive(name string) bool { return p.getCondition(name) < Suspected }
+
+// HasFailed reports whether the condition of the named node is Failed.
+func (p *Planner) HasFailed(name string) bool { return p.getCondition(name) == Failed }
 
 // CanOwn reports whether the named node is eligible for task and has the capacity for it.
 func (p *Planner) CanOwn(name string, task *controlstate.Task) bool {
@@ -107,13 +123,37 @@ func (p *Planner) hasCapacity(node *controlstate.Node, task *controlstate.Task, 
 	return reserved.fitsNode(node, stage)
 }
 
+// hasMemoryBesideStandbys is hasCapacity for a node that also keeps the instances of its standbys. Unlike hasCapacity,
+// it only guides choices: a task without an owner is worse than an overcommitted node.
+func (p *Planner) hasMemoryBesideStandbys(node *controlstate.Node, task *controlstate.Task, stage *furrowv1.StageSpec) bool {
+	if stage.GetMemoryBytes() == 0 {
+		return true
+	}
+	name, load, planned := node.Member.Name, p.getLoad(node.Member.Name), p.Task(task.ID)
+	reserved := reservation{memoryBytes: load.reserved.memoryBytes + load.standbyReserved.memoryBytes}
+	if isCounted := planned.Owner.Name == name || planned.Standby == name && hasStandbyInstance(task, stage); !isCounted {
+		reserved = reserved.addMemory(stage, 1)
+	}
+	return reserved.fitsNode(node, stage)
+}
+
 func (p *Planner) countRoles(task *controlstate.Task, delta int) {
 	if !task.Owner.IsZero() {
 		p.getLoad(task.Owner.Name).countOwnedTask(task, FindStage(p.state, task.ID), delta)
 		p.getOwnerCounts(task.ID.Pipeline())[task.Owner.Name] += delta
 	}
 	if task.Standby != "" {
-		p.getLoad(task.Standby).standby += delta * task.Load()
+		p.getLoad(task.Standby).countStandbyTask(task, FindStage(p.state, task.ID), delta)
+	}
+	if task.SecondStandby != "" {
+		p.getLoad(task.SecondStandby).secondStandby += delta * task.Load()
+	}
+}
+
+func (l *nodeLoad) countStandbyTask(task *controlstate.Task, stage *furrowv1.StageSpec, delta int) {
+	l.standby += delta * task.Load()
+	if hasStandbyInstance(task, stage) {
+		l.standbyReserved = l.standbyReserved.addMemory(stage, delta)
 	}
 }
 
@@ -140,7 +180,10 @@ func sumLoads(tasks []*controlstate.Task) (sum int) {
 func (p *Planner) getLoad(name string) *nodeLoad {
 	load := p.loads[name]
 	if load == nil {
-		load = &nodeLoad{owned: getVoterLoad(p.state, name), standby: sumLoads(p.state.TasksWithStandby(name))}
+		load = &nodeLoad{owned: getVoterLoad(p.state, name), secondStandby: sumLoads(p.state.TasksWithSecondStandby(name))}
+		for _, task := range p.state.TasksWithStandby(name) {
+			load.countStandbyTask(task, FindStage(p.state, task.ID), 1)
+		}
 		for _, task := range p.state.TasksOwnedBy(name) {
 			load.countOwnedTask(task, FindStage(p.state, task.ID), 1)
 		}

@@ -35,6 +35,16 @@ func (r reservation) addTasks(stage *furrowv1.StageSpec, count int) reservation 
 	}
 }
 
+// addMemory is addTasks for memory alone.
+func (r reservation) addMemory(stage *furrowv1.StageSpec, count int) reservation {
+	return reservation{cpu: r.cpu, memoryBytes: r.addTasks(stage, count).memoryBytes}
+}
+
+// hasStandbyInstance reports whether the standby of task runs its code before a failover.
+func hasStandbyInstance(task *controlstate.Task, stage *furrowv1.StageSpec) bool {
+	return stage.GetStandby() || task.GetRecovery().NeedsHotStandby
+}
+
 // fitsNode checks the resources that stage reserves. A node that reports no capacity has no limit.
 func (r reservation) fitsNode(node *controlstate.Node, stage *furrowv1.StageSpec) bool {
 	return (stage.GetCpu() == 0 || node.CPU == 0 || r.cpu <= node.CPU+cpuTolerance) &&

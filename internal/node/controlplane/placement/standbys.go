@@ -4,12 +4,13 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // The costs of a standby.
 const (
 	costStandbyOwnsPipelineTask = 4 * controlstate.MinLoad
-	costStandbyConsumerZone     = 10 * controlstate.MinLoad
+	costStandbyFollowerZone     = 10 * controlstate.MinLoad
 	costStandbyIsConsumer       = 30 * controlstate.MinLoad
 	costStandbyOwnerZone        = 200 * controlstate.MinLoad
 	costStandbyNoCapacity       = 400 * controlstate.MinLoad
@@ -22,11 +23,11 @@ const (
 // ChooseStandby returns the name of the best standby for task, or "" if only its owner is eligible. The task's
 // planned owner must have a record.
 func (p *Planner) ChooseStandby(task *controlstate.Task) string {
-	return p.ChooseStandbyAmong(task, func(string) bool { return true })
+	return p.ChooseStandbyAmong(task, "", func(string) bool { return true })
 }
 
-// ChooseStandbyAmong is ChooseStandby among the allowed nodes.
-func (p *Planner) ChooseStandbyAmong(task *controlstate.Task, isAllowed func(name string) bool) string {
+// ChooseStandbyAmong is ChooseStandby among the allowed nodes. partner is the task's other standby, or "".
+func (p *Planner) ChooseStandbyAmong(task *controlstate.Task, partner string, isAllowed func(name string) bool) string {
 	owner, _ := p.state.Node(task.Owner.Name)
 	stage, ownerCounts := FindStage(p.state, task.ID), p.getOwnerCounts(task.ID.Pipeline())
 	sameOwnerLoads := p.getStandbyLoads(owner.Member.Name)
@@ -34,24 +35,28 @@ func (p *Planner) ChooseStandbyAmong(task *controlstate.Task, isAllowed func(nam
 	if consumers := listConsumers(p.state, task.ID); len(consumers) > 0 {
 		consumer = p.Task(consumers[0]).Owner.Name
 	}
-	consumerZones := p.listZones(consumer)
+	otherZones := p.listZones(consumer, partner)
 
 	rateNode := func(node *controlstate.Node) (rating, bool) {
 		name := node.Member.Name
 		load := p.getLoad(name)
 		return rating{
-			conflict: costIf(!p.hasCapacity(node, task, stage), costStandbyNoCapacity) +
+			conflict: costIf(!p.hasStandbyCapacity(node, task, stage), costStandbyNoCapacity) +
 				costIf(node.Zone == owner.Zone, costStandbyOwnerZone) +
 				costIf(name == consumer, costStandbyIsConsumer) +
-				costIf(slices.Contains(consumerZones, node.Zone), costStandbyConsumerZone) +
+				costIf(slices.Contains(otherZones, node.Zone), costStandbyFollowerZone) +
 				costIf(ownerCounts[name] > 0, costStandbyOwnsPipelineTask),
-			load: load.owned + load.standby + sameOwnerLoadFactor*sameOwnerLoads[name] + load.newStandbyCount*costStandbyPerCopy,
-		}, node != owner && isAllowed(name)
+			load: load.owned + load.standby + load.secondStandby + sameOwnerLoadFactor*sameOwnerLoads[name] + load.newStandbyCount*costStandbyPerCopy,
+		}, node != owner && name != partner && isAllowed(name)
 	}
 	if node := p.runSearch(search{task: task, role: "standby", rateNode: rateNode}); node != nil {
 		return node.Member.Name
 	}
 	return ""
+}
+
+func (p *Planner) hasStandbyCapacity(node *controlstate.Node, task *controlstate.Task, stage *furrowv1.StageSpec) bool {
+	return p.hasCapacity(node, task, stage) && (!hasStandbyInstance(task, stage) || p.hasMemoryBesideStandbys(node, task, stage))
 }
 
 // StandbyGrade orders the standbys of a task by how much of a failover they can take. Only a higher grade is worth
@@ -76,7 +81,7 @@ func (p *Planner) GradeStandby(task *controlstate.Task, name string) StandbyGrad
 	switch {
 	case !found || name == task.Owner.Name || !isEligible(node, stage):
 		return StandbyIneligible
-	case !p.hasCapacity(node, task, stage):
+	case !p.hasStandbyCapacity(node, task, stage):
 		return StandbyFull
 	case slices.Contains(p.listZones(task.Owner.Name), node.Zone) && spansSeveralZones(p.state.Nodes()):
 		return StandbySameZone

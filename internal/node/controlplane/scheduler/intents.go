@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"slices"
+
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
@@ -9,8 +11,9 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-// Intents let a standby work while it waits for its assignment. At the suspicion it learns which node will be its own
-// standby, and obtains a session with it. At the verdict it starts to take over the log, while consensus is still running.
+// Intents let the next owner work while it waits for its assignment. At the suspicion it learns which nodes will be its
+// standbys, and obtains sessions with them. If it is not the standby, which is then suspected too, it also starts to
+// prepare. At the verdict it starts to take over the log, while consensus is still running.
 
 // WatchProposedAssignments adds a listener for the failovers to this node that a voter has just proposed. It gets the
 // record that the task will have if the proposal succeeds.
@@ -18,18 +21,38 @@ func (s *Scheduler) WatchProposedAssignments(listener func(expected *controlstat
 	s.assignmentListeners = append(s.assignmentListeners, listener)
 }
 
-// handleSuspicion plans the failover in advance. Planning is deterministic, so the verdict normally gives the same plan.
+// WatchCandidacies adds a listener for the tasks that will probably fail over to this node, although it is not their standby.
+func (s *Scheduler) WatchCandidacies(listener func(record *controlstate.Task)) {
+	s.candidacyListeners = append(s.candidacyListeners, listener)
+}
+
+// handleSuspicion plans in advance the failover of suspect, and again those of the suspected owners whose standby it is.
 func (s *Scheduler) handleSuspicion(suspect string, health detector.Health) {
 	v := s.view
-	node, found := v.state.Node(suspect)
-	if health != detector.Suspected || !found || !v.canAct() || v.rankSelf(suspect) != 0 {
+	if health != detector.Suspected || !v.canAct() {
 		return
 	}
-	failover := newPlan(v.state, func(name string) placement.Condition {
-		if name == suspect {
-			return placement.Failed
+	owners := []string{suspect}
+	for _, task := range v.state.TasksWithStandby(suspect) {
+		if name := task.Owner.Name; v.detector.Health(name) == detector.Suspected && !slices.Contains(owners, name) {
+			owners = append(owners, name)
 		}
-		return v.getCondition(name)
+	}
+	for _, name := range owners {
+		if node, found := v.state.Node(name); found && v.rankSelf(name) == 0 {
+			s.announceFailover(node)
+		}
+	}
+}
+
+// announceFailover assumes that all suspected nodes fail. Planning is deterministic, so the verdict then normally gives the same plan.
+func (s *Scheduler) announceFailover(node *controlstate.Node) {
+	v := s.view
+	failover := newPlan(v.state, func(name string) placement.Condition {
+		if condition := v.getCondition(name); condition != placement.Suspected {
+			return condition
+		}
+		return placement.Failed
 	}, s.proposer.isPending)
 	failover.markDown(node)
 	v.sendIntents(failover.computeSteps(), false)
@@ -37,9 +60,10 @@ func (s *Scheduler) handleSuspicion(suspect string, health detector.Health) {
 
 func (v *view) sendIntents(steps []step, isProposed bool) {
 	for _, planned := range steps {
-		if assign, isAssign := planned.operation.(controlstate.Assign); isAssign && planned.isFailover && assign.Owner.Name == planned.task.Standby {
-			v.env.Network.Send(assign.Owner.Name, platform.ServiceScheduler, platform.ClassUrgent,
-				&schedulerpb.Intent{Task: uint64(assign.Task), Epoch: assign.Epoch, Standby: assign.Standby, IsProposed: isProposed})
+		if assign, isAssign := planned.operation.(controlstate.Assign); isAssign && planned.isFailover {
+			v.env.Network.Send(assign.Owner.Name, platform.ServiceScheduler, platform.ClassUrgent, &schedulerpb.Intent{
+				Task: uint64(assign.Task), Epoch: assign.Epoch, Standby: assign.Standby, SecondStandby: assign.SecondStandby, IsProposed: isProposed,
+			})
 		}
 	}
 }
@@ -47,17 +71,25 @@ func (v *view) sendIntents(steps []step, isProposed bool) {
 func (s *Scheduler) handleIntent(_ ident.Member, intent *schedulerpb.Intent) {
 	env := s.view.env
 	record, found := s.view.state.Task(ident.TaskID(intent.Task))
-	if !found || record.Epoch != intent.Epoch || record.Standby != env.Self.Name {
+	if !found || record.Epoch != intent.Epoch || record.Owner.Name == env.Self.Name {
 		return
 	}
-	if intent.Standby != "" {
-		env.Network.EnsureSession(intent.Standby)
+	for _, name := range [...]string{intent.Standby, intent.SecondStandby} {
+		if name != "" {
+			env.Network.EnsureSession(name)
+		}
+	}
+	if record.Standby != env.Self.Name {
+		for _, listener := range s.candidacyListeners {
+			listener(record)
+		}
 	}
 	if !intent.IsProposed {
 		return
 	}
 	expected := *record
-	expected.Owner, expected.Epoch, expected.Standby = env.Self, s.view.state.ComputeNextEpoch(record.Epoch), intent.Standby
+	expected.Owner, expected.Epoch = env.Self, s.view.state.ComputeNextEpoch(record.Epoch)
+	expected.Standby, expected.SecondStandby = intent.Standby, intent.SecondStandby
 	for _, listener := range s.assignmentListeners {
 		listener(&expected)
 	}

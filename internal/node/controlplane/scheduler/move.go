@@ -6,6 +6,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/placement"
 )
 
 const (
@@ -21,8 +22,8 @@ type StandbyCheck func(node string, task ident.TaskID, done func(isReady bool))
 type move struct {
 	task   ident.TaskID
 	target string
-	// If the target is not ready by deadline, an optional move ends. Any other proceeds, and the new owner reads what it
-	// lacks from the other replicas, which only prolongs the interruption.
+	// If the target is not ready by deadline, an optional move ends, and so does one that needs a large copy. Any other
+	// proceeds, and the new owner reads what it lacks from the other replicas, which only prolongs the interruption.
 	deadline   time.Duration
 	isOptional bool
 }
@@ -42,7 +43,13 @@ func (m *mover) startMove(planned move, done func(error)) {
 	case !m.state.IsLive(task.Owner):
 		m.finishMove(task, target, done)
 	default:
-		change := controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: planned.target, MoveID: max(1, m.env.Random.Uint32())}
+		standbys := placement.GetStandbys(task)
+		if standbys.First != planned.target && m.newPlanner().NeedsSecondStandby(task) {
+			standbys.Second = standbys.First // It stays prepared, during the move and after it.
+		}
+		standbys.First = planned.target
+		change := newSetStandby(task, standbys)
+		change.MoveID = max(1, m.env.Random.Uint32())
 		m.submitOperation(change, func(err error) {
 			if err != nil {
 				done(err)
@@ -69,6 +76,8 @@ func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error))
 			m.env.Clock.AfterFunc(readinessPollInterval, func() { m.pollTarget(planned, expectedEpoch, done) })
 		case planned.isOptional:
 			done(errcode.New(errcode.Unavailable, "move task %s: node %q did not become ready", task.ID, planned.target))
+		case m.newPlanner().NeedsLargeCopy(task, planned.target):
+			done(errcode.New(errcode.Unavailable, "move task %s: node %q is still copying its state; repeat the move later", task.ID, planned.target))
 		default:
 			m.finishMove(task, target, done)
 		}

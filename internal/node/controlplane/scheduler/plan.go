@@ -52,7 +52,7 @@ func (p *plan) removeNode(node *controlstate.Node) {
 func (p *plan) reviewNodes(names ...string) {
 	for _, name := range names {
 		p.reviewTasks(p.state.TasksOwnedBy(name))
-		p.reviewTasks(p.state.TasksWithStandby(name))
+		p.reviewTasks(p.state.TasksWithEitherStandby(name))
 	}
 }
 
@@ -80,16 +80,15 @@ func (p *plan) computeSteps() []step {
 		}
 		// Without another eligible node the task stays assigned, and resumes when its owner returns.
 		if owner := p.planner.ChooseOwner(task); owner != nil {
-			p.planner.SetRoles(task.ID, owner.Member, "")
+			p.planner.SetOwner(task.ID, owner.Member)
 		}
 	}
 	steps := slices.Clone(p.nodeSteps)
 	for _, task := range p.tasks {
 		if owner := p.planner.Task(task.ID).Owner; owner != task.Owner {
 			steps = append(steps, p.assignTask(task, owner))
-		} else if standby := p.reviewStandby(task); standby != task.Standby {
-			p.planner.SetRoles(task.ID, task.Owner, standby)
-			steps = append(steps, step{operation: controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: standby}, task: task})
+		} else if change, isNeeded := p.reviewStandbys(task); isNeeded {
+			steps = append(steps, step{operation: change, task: task})
 		}
 	}
 	return steps
@@ -102,29 +101,34 @@ func (p *plan) hasRunningOwner(task *controlstate.Task) bool {
 
 func (p *plan) assignTask(task *controlstate.Task, owner ident.Member) step {
 	isFailover := !task.Owner.IsZero() && !p.hasRunningOwner(task)
-	p.planner.SetRoles(task.ID, owner, "")
-	standby := task.Standby // It holds the log, so any other costs a repair.
-	if planned := p.planner.Task(task.ID); !p.planner.CanKeepStandby(planned, standby) {
-		standby = p.planner.ChooseStandby(planned)
-	}
-	p.planner.SetRoles(task.ID, owner, standby)
-	operation := controlstate.Assign{Task: task.ID, Epoch: task.Epoch, Owner: owner, Standby: standby}
+	p.planner.SetOwner(task.ID, owner)
+	standbys := p.planner.ChooseStandbys(task, p.planner.HasFailed, false)
+	p.planner.SetRoles(task.ID, owner, standbys)
+	operation := controlstate.Assign{Task: task.ID, Epoch: task.Epoch, Owner: owner, Standby: standbys.First, SecondStandby: standbys.Second}
 	return step{operation: operation, task: task, isFailover: isFailover}
 }
 
-// reviewStandby returns the standby that a task which keeps its owner should have.
-func (p *plan) reviewStandby(task *controlstate.Task) string {
-	grade := placement.StandbyIneligible
-	if task.Standby != p.failedNode {
-		grade = p.planner.GradeStandby(task, task.Standby)
+// reviewStandbys plans the standbys of a task that keeps its owner. It leaves that to the failover of an owner whose
+// verdict is imminent, which may already have announced its choice.
+func (p *plan) reviewStandbys(task *controlstate.Task) (change controlstate.SetStandby, isNeeded bool) {
+	if !p.hasRunningOwner(task) || p.planner.HasFailed(task.Owner.Name) {
+		return change, false
 	}
-	if grade == placement.StandbyIndependent || !p.hasRunningOwner(task) ||
-		grade == placement.StandbySameZone && p.mayBeMoving != nil && p.mayBeMoving(task.ID) {
-		return task.Standby
+	isMoving := p.mayBeMoving != nil && p.mayBeMoving(task.ID)
+	standbys := p.planner.ChooseStandbys(task, func(name string) bool { return name == p.failedNode }, isMoving)
+	change = newSetStandby(task, standbys)
+	if isMoving && standbys.First == task.Standby {
+		change.MoveID = task.MoveID
 	}
-	replacement := p.planner.ChooseStandby(task)
-	if grade == placement.StandbyIneligible || p.planner.GradeStandby(task, replacement) > grade {
-		return replacement
+	// The second standby stays hot for as long as the record names a move.
+	endsMove := task.GetRecovery().NeedsHotStandby && change.MoveID != task.MoveID
+	if standbys == placement.GetStandbys(task) && !endsMove {
+		return change, false
 	}
-	return task.Standby
+	p.planner.SetRoles(task.ID, task.Owner, standbys)
+	return change, true
+}
+
+func newSetStandby(task *controlstate.Task, standbys placement.Standbys) controlstate.SetStandby {
+	return controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: standbys.First, SecondStandby: standbys.Second}
 }

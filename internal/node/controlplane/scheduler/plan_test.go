@@ -150,9 +150,9 @@ func TestRepairsOfOneFailureSpreadBeyondAnEmptyNode(t *testing.T) {
 	}
 	fleet.waitUntil(time.Second, fleet.areAllTasksProtected)
 	state, failed := fleet.state, fleet.getNode("n005")
-	roleCount := len(state.TasksOwnedBy("n005")) + len(state.TasksWithStandby("n005"))
+	roleCount := len(state.TasksOwnedBy("n005")) + len(state.TasksWithEitherStandby("n005"))
 	state.Apply(controlstate.Join{Node: controlstate.Node{Member: ident.Member{Name: "empty"}, Zone: "other"}})
 	state.Apply(computeOperations(state, "n005", func(p *plan) { p.markDown(failed) })...)
-	require.NotEmpty(t, state.TasksWithStandby("empty"))
-	require.LessOrEqual(t, len(state.TasksWithStandby("empty")), roleCount/3)
+	require.NotEmpty(t, state.TasksWithEitherStandby("empty"))
+	require.LessOrEqual(t, len(state.TasksWithEitherStandby("empty")), roleCount/3)
 }

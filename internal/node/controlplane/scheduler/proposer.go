@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/placement"
 )
 
 const (
@@ -62,7 +63,7 @@ func (p *proposer) startPlan() *plan {
 	for _, id := range slices.Sorted(maps.Keys(p.pendingTasks)) {
 		assign, isAssign := p.pendingTasks[id].operation.(controlstate.Assign)
 		if task, found := p.state.Task(id); isAssign && found && p.isPending(task) && p.reservesCapacity(id) {
-			started.planner.SetRoles(id, assign.Owner, assign.Standby)
+			started.planner.SetRoles(id, assign.Owner, placement.Standbys{First: assign.Standby, Second: assign.SecondStandby})
 		}
 	}
 	return started

@@ -16,8 +16,8 @@ const (
 	// The cluster is quiet when no node has joined for quietJoinWindow, and none has failed for quietFailureWindow.
 	quietJoinWindow    = 20 * time.Second
 	quietFailureWindow = time.Minute
-	// A move leaves a task without a started standby for its startup time, twice. Such a task therefore moves only when
-	// no node has joined or failed for startedStandbyQuietWindow.
+	// A move leaves a task without a started standby for its startup time, or for a long replay. Such a task therefore
+	// moves only when no node has joined or failed for startedStandbyQuietWindow.
 	startedStandbyQuietWindow = 10 * time.Minute
 
 	// maxSourceCount bounds the nodes that one round inspects, and maxCandidateCount the tasks of each.
@@ -72,7 +72,7 @@ func (r *rebalancer) startRound() {
 	for _, id := range slices.Sorted(maps.Keys(r.balancingTargets)) {
 		_, hasTask := r.state.Task(id)
 		if target, hasTarget := r.state.Node(r.balancingTargets[id]); hasTask && hasTarget {
-			planner.SetRoles(id, target.Member, "")
+			planner.SetOwner(id, target.Member)
 		}
 	}
 	r.startShedding(planner, nodes)
@@ -156,7 +156,9 @@ func (r *rebalancer) chooseSources(planner *placement.Planner, nodes []*controls
 
 func (r *rebalancer) selectMovable(tasks []*controlstate.Task) []*controlstate.Task {
 	return slices.DeleteFunc(slices.Clone(tasks), func(task *controlstate.Task) bool {
-		return placement.FindStage(r.state, task.ID).GetStandby() && r.history.hasChangeWithin(startedStandbyQuietWindow)
+		recovery := task.GetRecovery()
+		hasCostlyStandby := placement.FindStage(r.state, task.ID).GetStandby() || recovery.HasLargeState && recovery.NeedsHotStandby
+		return hasCostlyStandby && r.history.hasChangeWithin(startedStandbyQuietWindow)
 	})
 }
 
@@ -187,7 +189,7 @@ func planRebalancingMove(planner *placement.Planner, tasks []*controlstate.Task,
 			continue
 		}
 		if target := planner.ChooseLessLoadedOwner(task, computeMaxTargetLoad(load, task)); target != nil {
-			planner.SetRoles(task.ID, target.Member, "")
+			planner.SetOwner(task.ID, target.Member)
 			return move{task: task.ID, target: target.Member.Name}, true
 		}
 	}

@@ -51,7 +51,7 @@ type Scheduler struct {
 	dueNodes     *delayQueue[string]
 	duePipelines *delayQueue[ident.PipelineID]
 
-	assignmentListeners []func(*controlstate.Task)
+	assignmentListeners, candidacyListeners []func(*controlstate.Task)
 }
 
 // New starts the scheduler.
@@ -151,8 +151,12 @@ func (s *Scheduler) handleChange(change controlstate.Change) {
 		if task, found := state.Task(id); found && !task.Owner.IsZero() {
 			if !state.IsLive(task.Owner) || state.IsDegraded(task.Owner.Name) {
 				s.scheduleNode(task.Owner.Name)
-			} else if standby, found := state.Node(task.Standby); found && standby.Status != controlstate.NodeUp {
-				s.scheduleNode(task.Standby)
+				continue
+			}
+			for _, name := range [...]string{task.Standby, task.SecondStandby} {
+				if standby, found := state.Node(name); found && standby.Status != controlstate.NodeUp {
+					s.scheduleNode(name)
+				}
 			}
 		}
 	}

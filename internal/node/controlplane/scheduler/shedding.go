@@ -76,7 +76,7 @@ func (p *sheddingPlan) planOwner(task *controlstate.Task, isAllowed func(name st
 	if node == nil {
 		return ""
 	}
-	p.planner.SetRoles(task.ID, node.Member, "")
+	p.planner.SetOwner(task.ID, node.Member)
 	p.moves = append(p.moves, move{task: task.ID, target: node.Member.Name})
 	return node.Member.Name
 }
@@ -85,10 +85,14 @@ func (p *sheddingPlan) planStandby(task *controlstate.Task, isAllowed func(name 
 	if !p.planner.CanOwn(task.Owner.Name, task) {
 		return "" // The standby is about to take over.
 	}
-	if target = p.planner.ChooseStandbyAmong(task, isAllowed); !p.planner.CanKeepStandby(task, target) {
+	if task.GetRecovery().HasLargeState {
+		return "" // The copy would cost more than the standby's role does in minutes.
+	}
+	if target = p.planner.ChooseStandbyAmong(task, task.SecondStandby, isAllowed); !p.planner.CanKeepStandby(task, target) {
 		return ""
 	}
-	p.planner.SetRoles(task.ID, task.Owner, target)
-	p.standbyChanges = append(p.standbyChanges, controlstate.SetStandby{Task: task.ID, Epoch: task.Epoch, Standby: target})
+	standbys := placement.Standbys{First: target, Second: task.SecondStandby}
+	p.planner.SetRoles(task.ID, task.Owner, standbys)
+	p.standbyChanges = append(p.standbyChanges, newSetStandby(task, standbys))
 	return target
 }

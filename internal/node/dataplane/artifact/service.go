@@ -131,7 +131,7 @@ func (s *Service) reconcileArtifacts() {
 		}
 	}
 	s.isNeeded = map[string]bool{}
-	for _, task := range slices.Concat(state.TasksOwnedBy(s.env.Self.Name), state.TasksWithStandby(s.env.Self.Name)) {
+	for _, task := range slices.Concat(state.TasksOwnedBy(s.env.Self.Name), state.TasksWithEitherStandby(s.env.Self.Name)) {
 		for _, hash := range listTaskHashes(state, task) {
 			s.isNeeded[hash] = true
 		}

@@ -200,7 +200,8 @@ func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderRe
 	chosen := slices.Clone(current)
 	for _, candidate := range preferred {
 		position := slices.IndexFunc(chosen, func(f *follower) bool {
-			return !isPreferred(f) && (!keepsCompleteCopies || s.content.lacksClosedEntries(f) && s.env.Clock.Now() < repairStartTime+repairTimeout)
+			mayAbandonRepair := s.env.Clock.Now() < repairStartTime+repairTimeout || s.content.shouldAbandonRepair(f, candidate)
+			return !isPreferred(f) && (!keepsCompleteCopies || s.content.lacksClosedEntries(f) && mayAbandonRepair)
 		})
 		switch {
 		case position < 0 || findByName(chosen, candidate.Name) != nil:

@@ -48,7 +48,9 @@ func (r *epochRenewer) proposeRenewals() {
 		if !found || record.Epoch != r.fencedEpochs[task] || record.Owner != r.env.Self {
 			delete(r.fencedEpochs, task)
 		} else if len(renewals) < maxTasksPerProposal {
-			renewals = append(renewals, controlstate.Assign{Task: task, Epoch: record.Epoch, Owner: record.Owner, Standby: record.Standby})
+			renewals = append(renewals, controlstate.Assign{
+				Task: task, Epoch: record.Epoch, Owner: record.Owner, Standby: record.Standby, SecondStandby: record.SecondStandby,
+			})
 		}
 	}
 	if len(renewals) == 0 {

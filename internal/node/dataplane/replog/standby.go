@@ -92,7 +92,7 @@ func (s *Service) ReadLocalCommitted(task ident.TaskID, index uint64) (Entry, bo
 // checkSessions keeps handshakes off the failover path of the tasks for which this node is the standby, and off the
 // follower replacements of those that it owns.
 func (s *Service) checkSessions() {
-	standbyTasks := s.control.State().TasksWithStandby(s.env.Self.Name)
+	standbyTasks := s.control.State().TasksWithEitherStandby(s.env.Self.Name)
 	for _, task := range standbyTasks {
 		s.prepareSessions(task)
 	}

@@ -17,10 +17,12 @@ func (s *Service) OpenTentatively(expected *controlstate.Task) {
 		return
 	}
 	log := s.Open(expected, nil)
-	if standby, found := s.control.State().Node(expected.Standby); found && !log.isFenced {
-		candidate := log.addFollower(standby.Member)
-		candidate.urgentBytes = recoveryUrgentBytes
-		log.followers = append(log.followers, candidate)
+	for _, name := range [...]string{expected.Standby, expected.SecondStandby} {
+		if standby, found := s.control.State().Node(name); found && !log.isFenced {
+			candidate := log.addFollower(standby.Member)
+			candidate.urgentBytes = recoveryUrgentBytes
+			log.followers = append(log.followers, candidate)
+		}
 	}
 }
 

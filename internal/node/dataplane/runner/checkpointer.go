@@ -129,13 +129,13 @@ func (c *checkpointer) isDue(replay backlog) bool {
 }
 
 // checkNewStandby reports whether a new standby becomes hot sooner from a fresh snapshot than by fetching and replaying
-// backlogBytes of steps and inputs.
+// backlogBytes of steps and inputs. One that has the last checkpoint already does not.
 func (c *checkpointer) checkNewStandby(backlogBytes int64) bool {
 	if !needsHotStandby(c.checkpointBytes) {
 		return false
 	}
 	if standby := c.getStandby(); standby != c.standby {
-		c.standby, c.isStandbyWaiting = standby, standby != "" && backlogBytes >= c.checkpointBytes
+		c.standby, c.isStandbyWaiting = standby, standby != "" && backlogBytes >= c.checkpointBytes && !c.task.log.HasReplica(standby, c.task.log.FirstIndex())
 	}
 	return c.isStandbyWaiting
 }

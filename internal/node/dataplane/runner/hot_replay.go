@@ -117,7 +117,7 @@ func (*hotReplay) logEvent(string, ...any) {}
 
 func (h *hotReplay) restartReplay() {
 	h.standby.stopHotReplay()
-	h.standby.checkpointIndex = 0
+	h.standby.minStartIndex = 0
 }
 
 // abandonReplay leaves the standby cold until it has a later checkpoint than the one from which this replay started.

@@ -85,15 +85,24 @@ func TestFailedHotReplayResumesFromTheNextCheckpoint(t *testing.T) {
 	require.Equal(t, 1, events["standby is hot"])
 }
 
-func TestNewStandbyStartsFromAFreshSnapshot(t *testing.T) {
-	f := startHotChain(t)
-	f.publish(60, 4000)
-	f.requireResults()
-	f.snapshotCount = 0
-	f.World.Host(f.GetTask(f.middle).Standby).Crash()
-	f.World.RunFor(5 * time.Second)
-	f.publish(1, 0)
-	f.requireResults()
-	require.Positive(t, f.snapshotCount)
-	f.waitUntilStandbyIsReady()
+func TestOnlyANewStandbyWithoutTheLogStartsFromAFreshSnapshot(t *testing.T) {
+	for _, hasLog := range []bool{false, true} {
+		f := startHotChain(t)
+		f.publish(60, 4000)
+		f.requireResults()
+		f.snapshotCount = 0
+		lost := f.GetTask(f.middle).Standby
+		f.World.Host(lost).Crash()
+		f.waitUntil("the owner knows the new standby", func() bool {
+			record, _ := f.Node(f.GetTask(f.middle).Owner.Name).Control.State().Task(f.middle)
+			return record.Standby != lost
+		})
+		if hasLog {
+			f.World.RunFor(5 * time.Second)
+		}
+		f.publish(1, 0)
+		f.requireResults()
+		require.Equal(t, hasLog, f.snapshotCount == 0)
+		f.waitUntilStandbyIsReady()
+	}
 }

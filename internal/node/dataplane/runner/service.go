@@ -52,6 +52,7 @@ type Service struct {
 	// tasks keeps a fenced task until its record changes, so that no epoch is started twice.
 	tasks    map[ident.TaskID]*ownedTask
 	standbys *standbySet
+	reporter *recoveryReporter
 }
 
 // New starts the Service.
@@ -63,6 +64,7 @@ func New(env platform.Env, control Control, detector Detector, logs *replog.Serv
 	s.releaser = newCodeReleaser(env.Clock, control)
 	s.proxy = proxy.New(env, proxy.Config{Control: control, Replicas: logs, Service: platform.ServiceDelivery, OnMessage: s.handleMessage})
 	s.standbys = newStandbySet(s.dependencies, detector)
+	s.reporter = newRecoveryReporter(env.Clock, control, s.listOpenTasks)
 	control.Watch(s.handleChange)
 	env.Network.OnReconnect(s.probeNode)
 	return s
@@ -82,6 +84,9 @@ func (s *Service) IsStandbyReady(id ident.TaskID) bool {
 	existing := s.standbys.standbys[id]
 	return existing != nil && existing.isReady()
 }
+
+// PrepareTakeover makes this node act as the standby of a task whose owner and standby are both suspected.
+func (s *Service) PrepareTakeover(record *controlstate.Task) { s.standbys.addCandidate(record) }
 
 func (s *Service) listOpenTasks() []*ownedTask {
 	var tasks []*ownedTask
@@ -130,6 +135,7 @@ func (s *Service) reconcileTask(id ident.TaskID) {
 	if found && record.Owner == s.env.Self {
 		pipeline, _ := s.control.State().Pipeline(id.Pipeline())
 		s.tasks[id] = startTask(s.dependencies, record, pipeline, s.standbys.promoteStandby(id))
+		s.reporter.scheduleReport()
 	}
 }
 

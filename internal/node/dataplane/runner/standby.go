@@ -2,6 +2,7 @@ package runner
 
 import (
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -34,8 +35,11 @@ type standby struct {
 	cancelLoad       func()
 	// hot is nil unless the standby replays continuously.
 	hot *hotReplay
-	// checkpointIndex is the last checkpoint that was found small, or from which a hotReplay has started.
-	checkpointIndex uint64
+	// smallCheckpointIndex is the last checkpoint that was found small. minStartIndex follows the one from which a hotReplay has started.
+	smallCheckpointIndex, minStartIndex uint64
+	// A candidate is no standby in the task's record. It prepares to succeed the owner of candidateEpoch, until candidateDeadline.
+	candidateEpoch    uint64
+	candidateDeadline time.Duration
 	// hasEnded means that this node has become the owner, or that another one is the standby.
 	hasEnded bool
 }
@@ -103,25 +107,29 @@ func (s *standby) setTakeoverLikely(isLikely bool) {
 	}
 }
 
-// followCheckpoints reports whether the standby needs to become hot. If mayStart, it does.
+// followCheckpoints reports whether the standby needs to become hot. If mayStart, it does. The owner reports a large
+// snapshot when it starts to write it, so the replay can start from an earlier checkpoint, or from the start of the log.
 func (s *standby) followCheckpoints(mayStart bool) (needsStart bool) {
 	if s.isTakeoverLikely || s.hot != nil {
 		return false
 	}
 	index := s.replica.FindCheckpointIndex()
-	if index == s.checkpointIndex {
+	record, found := s.control.State().Task(s.id)
+	needsStart = found && record.GetRecovery().NeedsHotStandby
+	if index < s.minStartIndex || !needsStart && index == s.smallCheckpointIndex {
 		return false
 	}
-	checkpoint, found := s.replica.ReadCheckpoint(index)
-	if first, _ := s.logs.LocalCommitted(s.id); !found || first > index {
+	if first, last := s.logs.LocalCommitted(s.id); first > last || first > max(1, index) {
 		return false
 	}
-	needsStart = !checkpoint.HasStep && needsHotStandby(int64(checkpoint.SnapshotBytes))
-	if needsStart && !mayStart {
-		return true
+	if !needsStart {
+		checkpoint, found := s.replica.ReadCheckpoint(index)
+		if needsStart = found && !checkpoint.HasStep && needsHotStandby(int64(checkpoint.SnapshotBytes)); found && !needsStart {
+			s.smallCheckpointIndex = index
+		}
 	}
-	if s.checkpointIndex = index; needsStart {
-		s.hot = startHotReplay(s)
+	if needsStart && mayStart {
+		s.minStartIndex, s.hot = index+1, startHotReplay(s)
 	}
 	return needsStart
 }

@@ -41,6 +41,24 @@ func newStandbySet(shared *dependencies, failures Detector) *standbySet {
 	return s
 }
 
+// addCandidate starts a standby that ends within two ticks, unless the task's record names this node by then.
+func (s *standbySet) addCandidate(record *controlstate.Task) {
+	candidate := s.standbys[record.ID]
+	if candidate == nil {
+		candidate = newStandby(s.dependencies, record.ID)
+		candidate.wasStandby = false // Its replica may be outdated.
+		s.standbys[record.ID] = candidate
+		s.tickAlarm.FireWithin(standbyTickInterval)
+	}
+	candidate.candidateEpoch, candidate.candidateDeadline = record.Epoch, s.env.Clock.Now()+standbyTickInterval
+	candidate.setTakeoverLikely(true)
+}
+
+func (s *standbySet) isCandidateFor(record *controlstate.Task) bool {
+	existing := s.standbys[record.ID]
+	return existing != nil && existing.candidateEpoch == record.Epoch && s.env.Clock.Now() < existing.candidateDeadline
+}
+
 // promoteStandby removes the standby of a task that this node now owns, and returns what it has prepared.
 func (s *standbySet) promoteStandby(id ident.TaskID) preparation {
 	promoted := s.standbys[id]
@@ -80,7 +98,9 @@ func (s *standbySet) reconcileStandby(id ident.TaskID) {
 	case existing == nil && isStandby:
 		s.standbys[id] = newStandby(s.dependencies, id)
 		s.tickAlarm.FireWithin(standbyTickInterval)
-	case existing != nil && !isStandby:
+	case existing != nil && isStandby:
+		existing.wasStandby = true
+	case existing != nil && (!found || !s.isCandidateFor(record)):
 		existing.stopHotReplay()
 		existing.closeInbox()
 		existing.closeInstance()
@@ -90,8 +110,10 @@ func (s *standbySet) reconcileStandby(id ident.TaskID) {
 	}
 }
 
+// isStandbyOf includes a standby that the target of a move has displaced. It succeeds that target again.
 func (s *standbySet) isStandbyOf(record *controlstate.Task) bool {
-	return record.Standby == s.env.Self.Name && record.Owner != s.env.Self
+	isDisplaced := record.SecondStandby == s.env.Self.Name && record.MoveID != 0 && s.standbys[record.ID] != nil
+	return (record.Standby == s.env.Self.Name || isDisplaced) && record.Owner != s.env.Self
 }
 
 func (s *standbySet) checkOwners() {
@@ -115,6 +137,9 @@ func (s *standbySet) checkOwner(existing *standby) {
 func (s *standbySet) handleTick() {
 	s.tickCount++
 	for _, existing := range s.listStandbys() {
+		if s.reconcileStandby(existing.id); existing.hasEnded {
+			continue
+		}
 		existing.keyed.followLog(s.env.Clock, existing.replica)
 		if needsStart := existing.followCheckpoints(false); needsStart {
 			s.downlink.queueCatchUp(existing)

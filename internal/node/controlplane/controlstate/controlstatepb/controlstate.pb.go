@@ -151,6 +151,7 @@ type Operation struct {
 	//	*Operation_RevokeToken
 	//	*Operation_SetMinRevision
 	//	*Operation_SetDegraded
+	//	*Operation_SetRecovery
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -346,6 +347,15 @@ func (x *Operation) GetSetDegraded() *SetDegraded {
 	return nil
 }
 
+func (x *Operation) GetSetRecovery() *SetRecovery {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetRecovery); ok {
+			return x.SetRecovery
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -418,6 +428,10 @@ type Operation_SetDegraded struct {
 	SetDegraded *SetDegraded `protobuf:"bytes,30,opt,name=set_degraded,json=setDegraded,proto3,oneof"`
 }
 
+type Operation_SetRecovery struct {
+	SetRecovery *SetRecovery `protobuf:"bytes,40,opt,name=set_recovery,json=setRecovery,proto3,oneof"`
+}
+
 func (*Operation_Join) isOperation_Kind() {}
 
 func (*Operation_MarkDown) isOperation_Kind() {}
@@ -451,6 +465,8 @@ func (*Operation_RevokeToken) isOperation_Kind() {}
 func (*Operation_SetMinRevision) isOperation_Kind() {}
 
 func (*Operation_SetDegraded) isOperation_Kind() {}
+
+func (*Operation_SetRecovery) isOperation_Kind() {}
 
 // Admission names one join of one member.
 type Admission struct {
@@ -514,6 +530,7 @@ type Assignment struct {
 	Standby string                 `protobuf:"bytes,4,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Not 0 if the standby is the target of a planned move.
 	MoveId        uint32 `protobuf:"varint,5,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	SecondStandby string `protobuf:"bytes,6,opt,name=second_standby,json=secondStandby,proto3" json:"second_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +600,143 @@ func (x *Assignment) GetMoveId() uint32 {
 	return 0
 }
 
+func (x *Assignment) GetSecondStandby() string {
+	if x != nil {
+		return x.SecondStandby
+	}
+	return ""
+}
+
+// Recovery is the encoding of controlstate.Recovery.
+type Recovery struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	NeedsHotStandby  bool                   `protobuf:"varint,1,opt,name=needs_hot_standby,json=needsHotStandby,proto3" json:"needs_hot_standby,omitempty"`
+	HasLargeState    bool                   `protobuf:"varint,2,opt,name=has_large_state,json=hasLargeState,proto3" json:"has_large_state,omitempty"`
+	CompleteReplicas []*identpb.Member      `protobuf:"bytes,3,rep,name=complete_replicas,json=completeReplicas,proto3" json:"complete_replicas,omitempty"`
+	FormerReplicas   []*identpb.Member      `protobuf:"bytes,4,rep,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Recovery) GetNeedsHotStandby() bool {
+	if x != nil {
+		return x.NeedsHotStandby
+	}
+	return false
+}
+
+func (x *Recovery) GetHasLargeState() bool {
+	if x != nil {
+		return x.HasLargeState
+	}
+	return false
+}
+
+func (x *Recovery) GetCompleteReplicas() []*identpb.Member {
+	if x != nil {
+		return x.CompleteReplicas
+	}
+	return nil
+}
+
+func (x *Recovery) GetFormerReplicas() []*identpb.Member {
+	if x != nil {
+		return x.FormerReplicas
+	}
+	return nil
+}
+
+// SetRecovery is the encoding of controlstate.SetRecovery.
+type SetRecovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Recovery      *Recovery              `protobuf:"bytes,3,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRecovery) Reset() {
+	*x = SetRecovery{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRecovery) ProtoMessage() {}
+
+func (x *SetRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRecovery.ProtoReflect.Descriptor instead.
+func (*SetRecovery) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetRecovery) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *SetRecovery) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SetRecovery) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 // SetDegraded is the encoding of controlstate.SetDegraded.
 type SetDegraded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -595,7 +749,7 @@ type SetDegraded struct {
 
 func (x *SetDegraded) Reset() {
 	*x = SetDegraded{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +761,7 @@ func (x *SetDegraded) String() string {
 func (*SetDegraded) ProtoMessage() {}
 
 func (x *SetDegraded) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +774,7 @@ func (x *SetDegraded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDegraded.ProtoReflect.Descriptor instead.
 func (*SetDegraded) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetDegraded) GetMember() *identpb.Member {
@@ -656,7 +810,7 @@ type SetLoad struct {
 
 func (x *SetLoad) Reset() {
 	*x = SetLoad{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +822,7 @@ func (x *SetLoad) String() string {
 func (*SetLoad) ProtoMessage() {}
 
 func (x *SetLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +835,7 @@ func (x *SetLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLoad.ProtoReflect.Descriptor instead.
 func (*SetLoad) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetLoad) GetTask() uint64 {
@@ -717,7 +871,7 @@ type SetMinRevision struct {
 
 func (x *SetMinRevision) Reset() {
 	*x = SetMinRevision{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +883,7 @@ func (x *SetMinRevision) String() string {
 func (*SetMinRevision) ProtoMessage() {}
 
 func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +896,7 @@ func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinRevision.ProtoReflect.Descriptor instead.
 func (*SetMinRevision) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetMinRevision) GetTask() uint64 {
@@ -777,7 +931,7 @@ type SetWitnesses struct {
 
 func (x *SetWitnesses) Reset() {
 	*x = SetWitnesses{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +943,7 @@ func (x *SetWitnesses) String() string {
 func (*SetWitnesses) ProtoMessage() {}
 
 func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +956,7 @@ func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses.ProtoReflect.Descriptor instead.
 func (*SetWitnesses) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetWitnesses) GetTasks() []*SetWitnesses_Change {
@@ -841,7 +995,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +1007,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +1020,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Node) GetMember() *identpb.Member {
@@ -969,7 +1123,7 @@ type Pipeline struct {
 
 func (x *Pipeline) Reset() {
 	*x = Pipeline{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1135,7 @@ func (x *Pipeline) String() string {
 func (*Pipeline) ProtoMessage() {}
 
 func (x *Pipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1148,7 @@ func (x *Pipeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
 func (*Pipeline) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pipeline) GetId() uint64 {
@@ -1059,7 +1213,7 @@ type StageCode struct {
 
 func (x *StageCode) Reset() {
 	*x = StageCode{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1225,7 @@ func (x *StageCode) String() string {
 func (*StageCode) ProtoMessage() {}
 
 func (x *StageCode) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1238,7 @@ func (x *StageCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageCode.ProtoReflect.Descriptor instead.
 func (*StageCode) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageCode) GetStageIndex() uint32 {
@@ -1127,7 +1281,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1293,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1306,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TaskList) GetMembers() []*identpb.Member {
@@ -1188,7 +1342,7 @@ type ExecutedRequests struct {
 
 func (x *ExecutedRequests) Reset() {
 	*x = ExecutedRequests{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1354,7 @@ func (x *ExecutedRequests) String() string {
 func (*ExecutedRequests) ProtoMessage() {}
 
 func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1367,7 @@ func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedRequests.ProtoReflect.Descriptor instead.
 func (*ExecutedRequests) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExecutedRequests) GetIds() []uint64 {
@@ -1254,7 +1408,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1420,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1433,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Snapshot) GetClusterId() uint64 {
@@ -1384,7 +1538,7 @@ type SetWitnesses_Change struct {
 
 func (x *SetWitnesses_Change) Reset() {
 	*x = SetWitnesses_Change{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1550,7 @@ func (x *SetWitnesses_Change) String() string {
 func (*SetWitnesses_Change) ProtoMessage() {}
 
 func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1563,7 @@ func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses_Change.ProtoReflect.Descriptor instead.
 func (*SetWitnesses_Change) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *SetWitnesses_Change) GetTask() uint64 {
@@ -1442,7 +1596,7 @@ type TaskList_WitnessSet struct {
 
 func (x *TaskList_WitnessSet) Reset() {
 	*x = TaskList_WitnessSet{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1608,7 @@ func (x *TaskList_WitnessSet) String() string {
 func (*TaskList_WitnessSet) ProtoMessage() {}
 
 func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1621,7 @@ func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_WitnessSet.ProtoReflect.Descriptor instead.
 func (*TaskList_WitnessSet) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *TaskList_WitnessSet) GetMemberIndexes() []uint32 {
@@ -1488,6 +1642,8 @@ type TaskList_Task struct {
 	Version           uint64                 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	KibPerSecond      uint32                 `protobuf:"varint,8,opt,name=kib_per_second,json=kibPerSecond,proto3" json:"kib_per_second,omitempty"`
 	MoveId            uint32                 `protobuf:"varint,9,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	SecondStandby     string                 `protobuf:"bytes,10,opt,name=second_standby,json=secondStandby,proto3" json:"second_standby,omitempty"`
+	Recovery          *Recovery              `protobuf:"bytes,11,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	MinRevision       uint64                 `protobuf:"varint,15,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1495,7 +1651,7 @@ type TaskList_Task struct {
 
 func (x *TaskList_Task) Reset() {
 	*x = TaskList_Task{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1663,7 @@ func (x *TaskList_Task) String() string {
 func (*TaskList_Task) ProtoMessage() {}
 
 func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1676,7 @@ func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_Task.ProtoReflect.Descriptor instead.
 func (*TaskList_Task) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12, 1}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14, 1}
 }
 
 func (x *TaskList_Task) GetId() uint64 {
@@ -1586,6 +1742,20 @@ func (x *TaskList_Task) GetMoveId() uint32 {
 	return 0
 }
 
+func (x *TaskList_Task) GetSecondStandby() string {
+	if x != nil {
+		return x.SecondStandby
+	}
+	return ""
+}
+
+func (x *TaskList_Task) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 func (x *TaskList_Task) GetMinRevision() uint64 {
 	if x != nil {
 		return x.MinRevision
@@ -1605,7 +1775,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\x93\b\n" +
+	"operations\"\xdd\b\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -1626,19 +1796,30 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\rset_witnesses\x18\r \x01(\v2$.furrow.controlstate.v1.SetWitnessesH\x00R\fsetWitnesses\x12#\n" +
 	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12R\n" +
 	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevision\x12H\n" +
-	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegradedB\x06\n" +
+	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegraded\x12H\n" +
+	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecoveryB\x06\n" +
 	"\x04kind\"[\n" +
 	"\tAdmission\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +
-	"join_count\x18\x02 \x01(\x04R\tjoinCount\"\x98\x01\n" +
+	"join_count\x18\x02 \x01(\x04R\tjoinCount\"\xbf\x01\n" +
 	"\n" +
 	"Assignment\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05owner\x18\x03 \x01(\v2\x17.furrow.ident.v1.MemberR\x05owner\x12\x18\n" +
 	"\astandby\x18\x04 \x01(\tR\astandby\x12\x17\n" +
-	"\amove_id\x18\x05 \x01(\rR\x06moveId\"y\n" +
+	"\amove_id\x18\x05 \x01(\rR\x06moveId\x12%\n" +
+	"\x0esecond_standby\x18\x06 \x01(\tR\rsecondStandby\"\xe6\x01\n" +
+	"\bRecovery\x12*\n" +
+	"\x11needs_hot_standby\x18\x01 \x01(\bR\x0fneedsHotStandby\x12&\n" +
+	"\x0fhas_large_state\x18\x02 \x01(\bR\rhasLargeState\x12D\n" +
+	"\x11complete_replicas\x18\x03 \x03(\v2\x17.furrow.ident.v1.MemberR\x10completeReplicas\x12@\n" +
+	"\x0fformer_replicas\x18\x04 \x03(\v2\x17.furrow.ident.v1.MemberR\x0eformerReplicas\"u\n" +
+	"\vSetRecovery\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12<\n" +
+	"\brecovery\x18\x03 \x01(\v2 .furrow.controlstate.v1.RecoveryR\brecovery\"y\n" +
 	"\vSetDegraded\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -1695,14 +1876,14 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"stageIndex\x12%\n" +
 	"\x0efirst_revision\x18\x02 \x01(\x04R\rfirstRevision\x12#\n" +
 	"\rlast_revision\x18\x03 \x01(\x04R\flastRevision\x12*\n" +
-	"\x05stage\x18\x04 \x01(\v2\x14.furrow.v1.StageSpecR\x05stage\"\xc0\x04\n" +
+	"\x05stage\x18\x04 \x01(\v2\x14.furrow.v1.StageSpecR\x05stage\"\xa5\x05\n" +
 	"\bTaskList\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.furrow.ident.v1.MemberR\amembers\x12N\n" +
 	"\fwitness_sets\x18\x02 \x03(\v2+.furrow.controlstate.v1.TaskList.WitnessSetR\vwitnessSets\x12;\n" +
 	"\x05tasks\x18\x03 \x03(\v2%.furrow.controlstate.v1.TaskList.TaskR\x05tasks\x1a3\n" +
 	"\n" +
 	"WitnessSet\x12%\n" +
-	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\x1a\xbe\x02\n" +
+	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\x1a\xa3\x03\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vowner_index\x18\x02 \x01(\rR\n" +
@@ -1713,7 +1894,10 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x11witness_set_index\x18\x06 \x01(\rR\x0fwitnessSetIndex\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12$\n" +
 	"\x0ekib_per_second\x18\b \x01(\rR\fkibPerSecond\x12\x17\n" +
-	"\amove_id\x18\t \x01(\rR\x06moveId\x12!\n" +
+	"\amove_id\x18\t \x01(\rR\x06moveId\x12%\n" +
+	"\x0esecond_standby\x18\n" +
+	" \x01(\tR\rsecondStandby\x12<\n" +
+	"\brecovery\x18\v \x01(\v2 .furrow.controlstate.v1.RecoveryR\brecovery\x12!\n" +
 	"\fmin_revision\x18\x0f \x01(\x04R\vminRevision\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
@@ -1747,71 +1931,78 @@ func file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_controlstate_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: furrow.controlstate.v1.Batch
 	(*Request)(nil),             // 1: furrow.controlstate.v1.Request
 	(*Operation)(nil),           // 2: furrow.controlstate.v1.Operation
 	(*Admission)(nil),           // 3: furrow.controlstate.v1.Admission
 	(*Assignment)(nil),          // 4: furrow.controlstate.v1.Assignment
-	(*SetDegraded)(nil),         // 5: furrow.controlstate.v1.SetDegraded
-	(*SetLoad)(nil),             // 6: furrow.controlstate.v1.SetLoad
-	(*SetMinRevision)(nil),      // 7: furrow.controlstate.v1.SetMinRevision
-	(*SetWitnesses)(nil),        // 8: furrow.controlstate.v1.SetWitnesses
-	(*Node)(nil),                // 9: furrow.controlstate.v1.Node
-	(*Pipeline)(nil),            // 10: furrow.controlstate.v1.Pipeline
-	(*StageCode)(nil),           // 11: furrow.controlstate.v1.StageCode
-	(*TaskList)(nil),            // 12: furrow.controlstate.v1.TaskList
-	(*ExecutedRequests)(nil),    // 13: furrow.controlstate.v1.ExecutedRequests
-	(*Snapshot)(nil),            // 14: furrow.controlstate.v1.Snapshot
-	(*SetWitnesses_Change)(nil), // 15: furrow.controlstate.v1.SetWitnesses.Change
-	nil,                         // 16: furrow.controlstate.v1.Node.LabelsEntry
-	(*TaskList_WitnessSet)(nil), // 17: furrow.controlstate.v1.TaskList.WitnessSet
-	(*TaskList_Task)(nil),       // 18: furrow.controlstate.v1.TaskList.Task
-	(*identpb.Member)(nil),      // 19: furrow.ident.v1.Member
-	(*v1.PipelineSpec)(nil),     // 20: furrow.v1.PipelineSpec
-	(*v1.StageSpec)(nil),        // 21: furrow.v1.StageSpec
+	(*Recovery)(nil),            // 5: furrow.controlstate.v1.Recovery
+	(*SetRecovery)(nil),         // 6: furrow.controlstate.v1.SetRecovery
+	(*SetDegraded)(nil),         // 7: furrow.controlstate.v1.SetDegraded
+	(*SetLoad)(nil),             // 8: furrow.controlstate.v1.SetLoad
+	(*SetMinRevision)(nil),      // 9: furrow.controlstate.v1.SetMinRevision
+	(*SetWitnesses)(nil),        // 10: furrow.controlstate.v1.SetWitnesses
+	(*Node)(nil),                // 11: furrow.controlstate.v1.Node
+	(*Pipeline)(nil),            // 12: furrow.controlstate.v1.Pipeline
+	(*StageCode)(nil),           // 13: furrow.controlstate.v1.StageCode
+	(*TaskList)(nil),            // 14: furrow.controlstate.v1.TaskList
+	(*ExecutedRequests)(nil),    // 15: furrow.controlstate.v1.ExecutedRequests
+	(*Snapshot)(nil),            // 16: furrow.controlstate.v1.Snapshot
+	(*SetWitnesses_Change)(nil), // 17: furrow.controlstate.v1.SetWitnesses.Change
+	nil,                         // 18: furrow.controlstate.v1.Node.LabelsEntry
+	(*TaskList_WitnessSet)(nil), // 19: furrow.controlstate.v1.TaskList.WitnessSet
+	(*TaskList_Task)(nil),       // 20: furrow.controlstate.v1.TaskList.Task
+	(*identpb.Member)(nil),      // 21: furrow.ident.v1.Member
+	(*v1.PipelineSpec)(nil),     // 22: furrow.v1.PipelineSpec
+	(*v1.StageSpec)(nil),        // 23: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
 	2,  // 1: furrow.controlstate.v1.Request.operations:type_name -> furrow.controlstate.v1.Operation
-	9,  // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
+	11, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
 	3,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
-	19, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
+	21, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
 	3,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
-	10, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	10, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	10, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
+	12, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	12, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	12, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
 	4,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
-	6,  // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
+	8,  // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
 	4,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
-	8,  // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
-	7,  // 13: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
-	5,  // 14: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
-	19, // 15: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	19, // 16: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	19, // 17: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
-	15, // 18: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	19, // 19: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	19, // 20: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	16, // 21: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	20, // 22: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	11, // 23: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	21, // 24: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	19, // 25: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	17, // 26: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	18, // 27: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	19, // 28: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	9,  // 29: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	10, // 30: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	12, // 31: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	13, // 32: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	13, // 33: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	10, // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
+	9,  // 13: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
+	7,  // 14: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
+	6,  // 15: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
+	21, // 16: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	21, // 17: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	21, // 18: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
+	21, // 19: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
+	5,  // 20: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
+	21, // 21: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	17, // 22: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	21, // 23: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	21, // 24: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	18, // 25: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	22, // 26: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	13, // 27: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	23, // 28: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	21, // 29: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	19, // 30: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	20, // 31: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	21, // 32: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	11, // 33: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	12, // 34: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	14, // 35: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	15, // 36: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	15, // 37: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	5,  // 38: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -1837,6 +2028,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_RevokeToken)(nil),
 		(*Operation_SetMinRevision)(nil),
 		(*Operation_SetDegraded)(nil),
+		(*Operation_SetRecovery)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1844,7 +2036,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_controlstate_proto_rawDesc), len(file_furrow_controlstate_v1_controlstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Intent tells a standby that a voter plans to assign a task to it.
+// Intent tells a node that a voter plans to assign a task to it.
 type Intent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Task  uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -30,7 +30,8 @@ type Intent struct {
 	// The standby that the task would get.
 	Standby string `protobuf:"bytes,3,opt,name=standby,proto3" json:"standby,omitempty"`
 	// False while the owner is only suspected.
-	IsProposed    bool `protobuf:"varint,4,opt,name=is_proposed,json=isProposed,proto3" json:"is_proposed,omitempty"`
+	IsProposed    bool   `protobuf:"varint,4,opt,name=is_proposed,json=isProposed,proto3" json:"is_proposed,omitempty"`
+	SecondStandby string `protobuf:"bytes,5,opt,name=second_standby,json=secondStandby,proto3" json:"second_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,17 +94,25 @@ func (x *Intent) GetIsProposed() bool {
 	return false
 }
 
+func (x *Intent) GetSecondStandby() string {
+	if x != nil {
+		return x.SecondStandby
+	}
+	return ""
+}
+
 var File_furrow_scheduler_v1_scheduler_proto protoreflect.FileDescriptor
 
 const file_furrow_scheduler_v1_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"#furrow/scheduler/v1/scheduler.proto\x12\x13furrow.scheduler.v1\"m\n" +
+	"#furrow/scheduler/v1/scheduler.proto\x12\x13furrow.scheduler.v1\"\x94\x01\n" +
 	"\x06Intent\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\astandby\x18\x03 \x01(\tR\astandby\x12\x1f\n" +
 	"\vis_proposed\x18\x04 \x01(\bR\n" +
-	"isProposedBHZFfurrow.example/furrow/internal/node/controlplane/scheduler/schedulerpbb\x06proto3"
+	"isProposed\x12%\n" +
+	"\x0esecond_standby\x18\x05 \x01(\tR\rsecondStandbyBHZFfurrow.example/furrow/internal/node/controlplane/scheduler/schedulerpbb\x06proto3"
 
 var (
 	file_furrow_scheduler_v1_scheduler_proto_rawDescOnce sync.Once

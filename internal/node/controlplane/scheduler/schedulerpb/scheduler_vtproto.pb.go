@@ -49,6 +49,13 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SecondStandby) > 0 {
+		i -= len(m.SecondStandby)
+		copy(dAtA[i:], m.SecondStandby)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SecondStandby)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.IsProposed {
 		i--
 		if m.IsProposed {
@@ -98,6 +105,10 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if m.IsProposed {
 		n += 2
+	}
+	l = len(m.SecondStandby)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -213,6 +224,38 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsProposed = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecondStandby", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SecondStandby = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

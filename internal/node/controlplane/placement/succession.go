@@ -1,0 +1,69 @@
+package placement
+
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+)
+
+// secondStandbyProtocolVersion is the first version whose task records have a second standby.
+const secondStandbyProtocolVersion = 2
+
+// ChooseStandbys returns the standbys that a task should have with its planned owner, which must have a record. If
+// isMoving, the first standby is the target of a move.
+//
+// A node that holds the log costs no repair and can take over at once. So the second standby succeeds the first, and a
+// node without the log enters last.
+func (p *Planner) ChooseStandbys(recorded *controlstate.Task, isLost func(name string) bool, isMoving bool) Standbys {
+	task := p.Task(recorded.ID)
+	holders := p.sortByReplica(task, []string{recorded.Standby, recorded.SecondStandby})
+	if isMoving || p.rankReplica(task, recorded.Standby) != rankIncomplete {
+		holders = slices.Insert(holders, 0, recorded.Standby) // It may be hot.
+	}
+	holders = slices.DeleteFunc(holders, func(name string) bool { return isLost(name) || p.GradeStandby(task, name) == StandbyIneligible })
+
+	var chosen Standbys
+	if isMoving && len(holders) > 0 && holders[0] == recorded.Standby && p.GradeStandby(task, recorded.Standby) >= StandbySameZone {
+		chosen.First = recorded.Standby
+	} else {
+		chosen.First = p.chooseFirstStandby(task, holders)
+	}
+	if chosen.First != "" && p.NeedsSecondStandby(task) {
+		holders = slices.DeleteFunc(holders, func(name string) bool { return name == chosen.First })
+		chosen.Second = p.chooseSecondStandby(task, chosen.First, holders, task.Owner != recorded.Owner)
+	}
+	return chosen
+}
+
+// NeedsSecondStandby is false if the second follower of task should be its consumer's owner, which saves a copy of each
+// output. That is not worth a copy of large state whenever the consumer moves.
+func (p *Planner) NeedsSecondStandby(task *controlstate.Task) bool {
+	return p.state.ProtocolVersion() >= secondStandbyProtocolVersion &&
+		(task.GetRecovery().HasLargeState || len(p.state.DownstreamTasks(task.ID)) == 0)
+}
+
+// chooseFirstStandby returns the first of holders with the highest grade, unless another node has a higher one.
+func (p *Planner) chooseFirstStandby(task *controlstate.Task, holders []string) string {
+	best, bestGrade := "", StandbyIneligible
+	for _, name := range holders {
+		if grade := p.GradeStandby(task, name); grade > bestGrade {
+			best, bestGrade = name, grade
+		}
+	}
+	if bestGrade < StandbyIndependent {
+		if other := p.ChooseStandby(task); p.GradeStandby(task, other) > bestGrade {
+			return other
+		}
+	}
+	return best
+}
+
+// chooseSecondStandby returns the first of holders. Small state is worth a copy to another zone than the new owner's.
+func (p *Planner) chooseSecondStandby(task *controlstate.Task, first string, holders []string, hasNewOwner bool) string {
+	for _, name := range holders {
+		if !hasNewOwner || task.GetRecovery().HasLargeState || p.GradeStandby(task, name) != StandbySameZone {
+			return name
+		}
+	}
+	return p.ChooseStandbyAmong(task, first, func(string) bool { return true })
+}

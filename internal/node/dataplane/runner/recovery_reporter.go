@@ -1,0 +1,75 @@
+package runner
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// largeStateBytes is the state whose log, about four times as large, takes over a second to copy at 20 Mbit/s.
+	largeStateBytes         = 1 << 20
+	recoveryReportInterval  = time.Second
+	recoveryReportTimeout   = 3 * time.Second
+	recoveryProtocolVersion = 2
+)
+
+// recoveryReporter keeps the controlstate.Recovery of this node's tasks current. Only a task with large state causes
+// more than one command in its life.
+type recoveryReporter struct {
+	control     Control
+	listTasks   func() []*ownedTask
+	alarm       *platform.Alarm
+	isProposing bool
+}
+
+func newRecoveryReporter(clock platform.Clock, control Control, listTasks func() []*ownedTask) *recoveryReporter {
+	r := &recoveryReporter{control: control, listTasks: listTasks}
+	r.alarm = platform.NewAlarm(clock, r.proposeChanges)
+	return r
+}
+
+func (r *recoveryReporter) scheduleReport() { r.alarm.FireWithin(recoveryReportInterval) }
+
+func (r *recoveryReporter) proposeChanges() {
+	state := r.control.State()
+	var operations []controlstate.Operation
+	for _, task := range r.listTasks() {
+		r.scheduleReport()
+		record, found := state.Task(task.id)
+		if !found || !task.isLogOpen || task.writer == nil {
+			continue
+		}
+		if report := task.describeRecovery(record.GetRecovery()); !report.Equal(record.GetRecovery()) {
+			operations = append(operations, controlstate.SetRecovery{Task: task.id, Epoch: task.epoch, Recovery: report})
+		}
+	}
+	if len(operations) > 0 && !r.isProposing && state.ProtocolVersion() >= recoveryProtocolVersion {
+		r.isProposing = true
+		r.control.Propose(0, operations, recoveryReportTimeout, func([]error, error) { r.isProposing = false })
+	}
+}
+
+// describeRecovery keeps each flag of recorded until the state has shrunk to half of its threshold.
+func (t *ownedTask) describeRecovery(recorded controlstate.Recovery) controlstate.Recovery {
+	addHysteresis := func(byteCount int64, isSet bool) int64 {
+		if isSet {
+			return 2 * byteCount
+		}
+		return byteCount
+	}
+	snapshotBytes := t.checkpointer.checkpointBytes
+	replaysSteps := recorded.NeedsHotStandby
+	if running := t.supervisor.instance; running != nil && running.isReady {
+		replaysSteps = !running.traits.IsStateless && !t.getStage().CheckpointEveryStep
+	}
+	report := controlstate.Recovery{
+		NeedsHotStandby: replaysSteps && needsHotStandby(addHysteresis(snapshotBytes, recorded.NeedsHotStandby)),
+		HasLargeState:   addHysteresis(snapshotBytes+t.keyed.CountLiveBytes(), recorded.HasLargeState) >= largeStateBytes,
+	}
+	if report.HasLargeState {
+		report.CompleteReplicas, report.FormerReplicas = t.log.ListHolders()
+	}
+	return report
+}
