@@ -19,7 +19,7 @@ const (
 	SpaceReplica
 	// SpaceEntries holds immutable log entries. It is the only space whose intact records outlive a corrupt disk.
 	SpaceEntries
-	// SpaceCache holds copies that can be fetched again.
+	// SpaceCache holds data that can be derived again.
 	SpaceCache
 	SpaceDiskMark
 	SpaceArtifact

@@ -2,11 +2,13 @@ package simulator
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/bits"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/task"
 )
 
@@ -23,6 +25,12 @@ func (w *workload) newKeyedTask(config task.Config) (task.Task, error) {
 			return traced.Process(ctx, message)
 		}
 		stateBefore := hashEntries(entries)
+		if stateBytes == hotStateBytes { // The long names of a few steps make the directory exceed its memory.
+			for range 4 {
+				name := fmt.Sprintf("%d%*s", ctx.Rand().IntN(64), task.MaxKeyBytes-2, "")
+				entries.Put(name, binary.BigEndian.AppendUint64(nil, ctx.Rand().Uint64()))
+			}
+		}
 		for range 2 {
 			// Higher names are exponentially rarer, so that compaction has to copy them.
 			name := strconv.Itoa(bits.TrailingZeros64(ctx.Rand().Uint64()))
@@ -45,4 +53,11 @@ func hashEntries(entries task.Entries) (hash uint64) {
 		hash = (hash*1_000_003+xxhash.Sum64String(name))*1_000_003 + xxhash.Sum64(value)
 	}
 	return hash
+}
+
+// countStoredDirectories shows that keyed state has been large enough to have its directory on disk.
+func (t *trial) countStoredDirectories() {
+	for _, host := range t.cluster.World.Hosts() {
+		t.counts["directories on disk"] += len(host.SyncedDisk().ListStreams(platform.SpaceCache))
+	}
 }

@@ -131,6 +131,7 @@ func (t *trial) checkRecovery(voterCount int) error {
 			err = t.cluster.WaitUntil(checkRecovered)
 		}
 	}
+	t.countStoredDirectories()
 	t.checkResults()
 	t.checkHistory(err == nil)
 	if err != nil {

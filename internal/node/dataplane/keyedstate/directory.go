@@ -1,7 +1,7 @@
 // Package keyedstate uses a task's replicated log as the store of its keyed state.
 //
 // A value stays in the record that wrote it, so the log's replication, fencing and repair apply to it unchanged. A
-// Directory in memory maps each entry to that record. Compaction appends the oldest live values again, so that the
+// Directory, mostly on disk, maps each entry to that record. Compaction appends the oldest live values again, so that the
 // log can be trimmed. Every write names its key, so that the state can be divided by key without running task code.
 package keyedstate
 
@@ -16,9 +16,12 @@ const (
 	maxRecordWrites = 32
 )
 
-// Directory locates the entries of one task. The zero value is empty.
+// Directory locates the entries of one task. PageCache.NewDirectory creates one.
 type Directory struct {
-	table     table
+	// OnDamage runs when a page on disk proves to be lost, possibly within a method. Only Load may be used afterwards.
+	OnDamage func()
+
+	index     index
 	liveBytes int64
 	// staged holds the writes, appended in stagedEpoch, whose step has yet to follow.
 	staged      []stagedWrite
@@ -34,11 +37,20 @@ type stagedWrite struct {
 	location location
 }
 
+// Close makes d empty, and deletes its pages.
+func (d *Directory) Close() {
+	d.index.clear()
+	*d = Directory{OnDamage: d.OnDamage, index: d.index}
+}
+
+// IsDamaged reports whether d has lost a page, so that the results of its methods are invalid.
+func (d *Directory) IsDamaged() bool { return d.index.isDamaged }
+
 // CountLiveBytes returns the encoded size of all entries.
 func (d *Directory) CountLiveBytes() int64 { return d.liveBytes }
 
 // ListNames returns the sorted names of the entries under key.
-func (d *Directory) ListNames(key string) []string { return d.table.listSuffixes(encodeID(key, "")) }
+func (d *Directory) ListNames(key string) []string { return d.index.listSuffixes(encodeID(key, "")) }
 
 // ApplyRecord must receive, in log order, every record that has writes or a step.
 func (d *Directory) ApplyRecord(record steplog.Record) {
@@ -56,7 +68,7 @@ func (d *Directory) ApplyRecord(record steplog.Record) {
 		return
 	}
 	for _, write := range d.staged {
-		previous := d.table.swapLocation(write.id, write.location)
+		previous := d.index.swapLocation(write.id, write.location)
 		d.liveBytes += int64(write.location.byteCount) - int64(previous.byteCount)
 	}
 	d.staged = nil
@@ -66,7 +78,7 @@ func (d *Directory) ApplyRecord(record steplog.Record) {
 func (d *Directory) ListLiveWrites(records []steplog.Record) (live []*steplogpb.KeyedWrite) {
 	for _, record := range records {
 		for _, write := range record.KeyedWrites {
-			if d.table.getLocation(encodeID(write.Key, write.Name)).recordIndex == record.Index {
+			if d.index.getLocation(encodeID(write.Key, write.Name)).recordIndex == record.Index {
 				live = append(live, write)
 			}
 		}

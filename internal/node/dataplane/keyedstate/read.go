@@ -13,12 +13,13 @@ const loadBatchBytes = 512 << 10
 // Load extends d to the log's entry at lastIndex, where startIndex is steplog.State.KeyedStartIndex. All that d has
 // loaded before must be committed. After an error or cancel, another call continues. done never runs within this call.
 func (d *Directory) Load(clock platform.Clock, log steplog.Reader, startIndex, lastIndex uint64, done func(error)) (cancel func()) {
-	if d.nextIndex < startIndex { // The skipped records may have deleted entries.
-		*d = Directory{nextIndex: startIndex}
-	}
 	var alarm *platform.Alarm
 	isCanceled := false
 	alarm = platform.NewAlarm(clock, func() {
+		if d.nextIndex < startIndex || d.IsDamaged() { // Skipped records may have deleted entries.
+			d.Close()
+			d.nextIndex = startIndex
+		}
 		if startIndex == 0 || d.nextIndex > lastIndex {
 			done(nil)
 			return
@@ -31,6 +32,12 @@ func (d *Directory) Load(clock platform.Clock, log steplog.Reader, startIndex, l
 			decodedCount, err := decodeEntries(&d.decoder, d.nextIndex, entries, d.ApplyRecord)
 			if d.nextIndex += decodedCount; err != nil {
 				done(err)
+			} else if d.nextIndex <= lastIndex && len(d.index.stored) > 0 { // Pages must not be written faster than the disk takes them.
+				d.index.cache.store.Sync(func() {
+					if !isCanceled {
+						alarm.Reset(0)
+					}
+				})
 			} else {
 				alarm.Reset(0)
 			}
@@ -45,19 +52,23 @@ func (d *Directory) Load(clock platform.Clock, log steplog.Reader, startIndex, l
 
 // MeasureEntry returns the encoded size of an entry, or 0 if it does not exist.
 func (d *Directory) MeasureEntry(key, name string) int {
-	return int(d.table.getLocation(encodeID(key, name)).byteCount)
+	return int(d.index.getLocation(encodeID(key, name)).byteCount)
 }
 
-// ReadValue passes done the value of an entry, or nil if it does not exist. done may run within this call.
+// ReadValue passes done the value of an entry, or nil if it does not exist. done may run within this call. It
+// does not run if d is damaged.
 func (d *Directory) ReadValue(log steplog.Reader, key, name string, done func([]byte, error)) {
 	id := encodeID(key, name)
-	index := d.table.getLocation(id).recordIndex
+	index := d.index.getLocation(id).recordIndex
+	if d.IsDamaged() {
+		return
+	}
 	if index == 0 {
 		done(nil, nil)
 		return
 	}
 	ReadRecords(log, index, 1, func(records []steplog.Record, err error) {
-		if err != nil && d.table.getLocation(id).recordIndex != index { // Compaction has moved it during the read.
+		if err != nil && (d.index.getLocation(id).recordIndex != index || d.IsDamaged()) { // Compaction has moved it during the read.
 			d.ReadValue(log, key, name, done)
 			return
 		}

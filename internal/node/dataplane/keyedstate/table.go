@@ -7,7 +7,7 @@ import (
 	"sort"
 )
 
-// maxPageBytes is the size above which a page is split. A lookup scans one page.
+// maxPageBytes is the size above which a page in memory is split. A lookup scans one page.
 const maxPageBytes = 1 << 10
 
 // location describes the last write of an entry. The zero value means that the entry does not exist.
@@ -16,9 +16,12 @@ type location struct {
 	recordIndex, byteCount uint64
 }
 
-// table is a sorted map from ids to locations. Its rows are packed into pages, so that one costs about 7 bytes more
+// table is a sorted map in memory from ids to locations. Its rows are packed into pages, so that one costs about 7 bytes more
 // than its id, and no pointer. No page is empty.
-type table struct{ pages [][]byte }
+type table struct {
+	pages     [][]byte
+	byteCount int
+}
 
 // encodeID makes the entries of one key adjacent, and sorts them by name.
 func encodeID[Text string | []byte](key, name Text) []byte {
@@ -39,44 +42,51 @@ func decodeRow(data []byte) (id []byte, value location, rowBytes int) {
 	return data[idStart:idEnd], location{recordIndex, byteCount}, idEnd + indexBytes + countBytes
 }
 
-// findRow returns the byte range of the row of id, or the empty range at which it would be inserted.
-func (t *table) findRow(id []byte) (pageIndex, start, end int, value location) {
-	if len(t.pages) == 0 {
-		return 0, 0, 0, location{}
-	}
-	pageIndex = sort.Search(len(t.pages)-1, func(index int) bool {
-		firstID, _, _ := decodeRow(t.pages[index+1])
-		return bytes.Compare(firstID, id) > 0
-	})
-	for page := t.pages[pageIndex]; start < len(page); {
+// findInPage returns the byte range of the row of id, or the empty range at which it would be inserted.
+func findInPage(page, id []byte) (start, end int, value location) {
+	for start < len(page) {
 		rowID, value, rowBytes := decodeRow(page[start:])
 		if order := bytes.Compare(rowID, id); order == 0 {
-			return pageIndex, start, start + rowBytes, value
+			return start, start + rowBytes, value
 		} else if order > 0 {
 			break
 		}
 		start += rowBytes
 	}
-	return pageIndex, start, start, location{}
+	return start, start, location{}
 }
 
-func (t *table) getLocation(id []byte) location {
-	_, _, _, value := t.findRow(id)
+// findPage returns the index of the page to which id belongs, or 0 if there is no page.
+func (t *table) findPage(id []byte) (pageIndex int) {
+	return sort.Search(max(0, len(t.pages)-1), func(index int) bool {
+		firstID, _, _ := decodeRow(t.pages[index+1])
+		return bytes.Compare(firstID, id) > 0
+	})
+}
+
+func (t *table) getLocation(id []byte) (value location) {
+	if len(t.pages) > 0 {
+		_, _, value = findInPage(t.pages[t.findPage(id)], id)
+	}
 	return value
 }
 
 // swapLocation sets the location of id, or removes its row if value is zero.
 func (t *table) swapLocation(id []byte, value location) (previous location) {
-	pageIndex, start, end, previous := t.findRow(id)
 	var row []byte
 	if value != (location{}) {
 		row = encodeRow(id, value)
 	}
 	if len(t.pages) == 0 {
-		t.pages = splitPage(row)
-	} else if page := t.pages[pageIndex]; len(row) == end-start {
+		t.pages, t.byteCount = splitPage(row, maxPageBytes), len(row)
+		return location{}
+	}
+	pageIndex := t.findPage(id)
+	page := t.pages[pageIndex]
+	start, end, previous := findInPage(page, id)
+	if t.byteCount += len(row) - (end - start); len(row) == end-start {
 		copy(page[start:], row)
-	} else if parts := splitPage(slices.Concat(page[:start], row, page[end:])); len(parts) == 1 {
+	} else if parts := splitPage(slices.Concat(page[:start], row, page[end:]), maxPageBytes); len(parts) == 1 {
 		t.pages[pageIndex] = parts[0]
 	} else {
 		t.pages = slices.Replace(t.pages, pageIndex, pageIndex+1, parts...)
@@ -84,13 +94,19 @@ func (t *table) swapLocation(id []byte, value location) (previous location) {
 	return previous
 }
 
-// splitPage returns the rows of page as zero, one or two pages.
-func splitPage(page []byte) [][]byte {
+func (t *table) removePage(pageIndex int) (page []byte) {
+	page = t.pages[pageIndex]
+	t.pages, t.byteCount = slices.Delete(t.pages, pageIndex, pageIndex+1), t.byteCount-len(page)
+	return page
+}
+
+// splitPage returns the rows of page as zero or one pages, or as two if they exceed maxBytes.
+func splitPage(page []byte, maxBytes int) [][]byte {
 	if len(page) == 0 {
 		return nil
 	}
 	middle := 0
-	for len(page) > maxPageBytes && middle < len(page)/2 {
+	for len(page) > maxBytes && middle < len(page)/2 {
 		_, _, rowBytes := decodeRow(page[middle:])
 		if middle+rowBytes == len(page) {
 			break
@@ -101,21 +117,4 @@ func splitPage(page []byte) [][]byte {
 		return [][]byte{page}
 	}
 	return [][]byte{bytes.Clone(page[:middle]), bytes.Clone(page[middle:])}
-}
-
-// listSuffixes returns the remainders of the ids that start with prefix, in order.
-func (t *table) listSuffixes(prefix []byte) (suffixes []string) {
-	pageIndex, offset, _, _ := t.findRow(prefix)
-	for _, page := range t.pages[pageIndex:] {
-		for offset < len(page) {
-			id, _, rowBytes := decodeRow(page[offset:])
-			suffix, hasPrefix := bytes.CutPrefix(id, prefix)
-			if !hasPrefix {
-				return suffixes
-			}
-			suffixes, offset = append(suffixes, string(suffix)), offset+rowBytes
-		}
-		offset = 0
-	}
-	return suffixes
 }

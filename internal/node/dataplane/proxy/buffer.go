@@ -1,23 +1,6 @@
 package proxy
 
-import (
-	"math"
-
-	"furrow.example/furrow/internal/node/dataplane/steplog"
-	"furrow.example/furrow/internal/platform"
-)
-
-// cacheStreamKind is the first id component of the streams in platform.SpaceCache that hold prefetched inputs.
-const cacheStreamKind = 0x696e707574 // "input"
-
-// DeleteCache deletes the inputs that standbys of disk format 1 have stored.
-func DeleteCache(store platform.Store) {
-	for _, stream := range store.ListStreams(platform.SpaceCache) {
-		if stream.ID[0] == cacheStreamKind {
-			store.Delete(stream, 0, math.MaxUint64)
-		}
-	}
-}
+import "furrow.example/furrow/internal/node/dataplane/steplog"
 
 // messageBuffer is a queue of consecutive messages.
 type messageBuffer struct{ messages []steplog.Message }

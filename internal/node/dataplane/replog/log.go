@@ -186,6 +186,9 @@ func (l *Log) Close() {
 	}
 }
 
+// EndEpoch treats the log as fenced. Unless another node takes over, this one is assigned a new epoch.
+func (l *Log) EndEpoch() { l.markFenced() }
+
 // scheduleAdvance makes advanceProtocol run in this loop iteration.
 func (l *Log) scheduleAdvance() {
 	if !l.isScheduled && l.phase != phaseClosed {

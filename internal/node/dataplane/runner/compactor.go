@@ -72,6 +72,9 @@ func (c *compactor) advanceCompaction() {
 func (c *compactor) copyLiveValues(records []steplog.Record) {
 	task := c.task
 	live, nextIndex := task.keyed.ListLiveWrites(records), records[len(records)-1].LastIndex+1
+	if task.keyed.IsDamaged() {
+		return
+	}
 	content := &steplogpb.Record{KeyedStartIndex: nextIndex}
 	if !task.checkpointer.admitBytes(int64(content.SizeVT()) + measureKeyedWrites(live)) {
 		if task.throttle.isBlocked { // A smaller copy may fit.

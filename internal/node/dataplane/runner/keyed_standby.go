@@ -9,7 +9,7 @@ import (
 // directoryLoader keeps a standby's directory of keyed state close to the end of its replica of the log, so that a
 // takeover reads only the last records, whatever the size of the state.
 type directoryLoader struct {
-	directory keyedstate.Directory
+	directory *keyedstate.Directory
 	// hasKeyedState describes the checkpoint at checkpointIndex.
 	checkpointIndex uint64
 	hasKeyedState   bool
@@ -39,13 +39,10 @@ func (l *directoryLoader) followLog(clock platform.Clock, replica steplog.LocalR
 	return !l.hasKeyedState || l.isLoaded
 }
 
-// stopLoading returns what has been loaded. l may be nil.
+// stopLoading returns what has been loaded, which the caller must close.
 func (l *directoryLoader) stopLoading() *keyedstate.Directory {
-	if l == nil {
-		return &keyedstate.Directory{}
-	}
 	if l.cancelLoad != nil {
 		l.cancelLoad()
 	}
-	return &l.directory
+	return l.directory
 }

@@ -10,18 +10,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/task"
 )
 
-// newKeyedTask is like numberingTask. Each of its first 100 steps also writes an entry of entry_bytes, and each later
+// newKeyedTask is like numberingTask. Each of its first steps also writes an entry of entry_bytes, and each later
 // step requires one of those.
 func (f *fixture) newKeyedTask(config task.Config) (task.Task, error) {
 	entryBytes, _ := strconv.Atoi(config.Settings["entry_bytes"])
+	nameBytes, _ := strconv.Atoi(config.Settings["name_bytes"])
+	entryCount := uint64(100 + nameBytes/20) // With long names, the directory exceeds its memory.
 	return task.KeyedFunc(func(ctx task.Context, entries task.Entries, message task.Message) error {
 		stored, _ := entries.Get("count")
 		count, _ := strconv.ParseUint(string(stored), 10, 64)
 		entries.Put("count", fmt.Append(nil, count+1))
-		if name := fmt.Sprint(count % 100); count < 100 {
+		if name := fmt.Sprintf("%d%*s", count%entryCount, nameBytes, ""); count < entryCount {
 			entries.Put(name, make([]byte, entryBytes))
 		} else if value, found := entries.Get(name); !found || len(value) != entryBytes {
 			return fmt.Errorf("entry %s has %d bytes, expected %d", name, len(value), entryBytes)
@@ -40,6 +44,31 @@ func TestKeyedStateSurvivesFailoversWithoutReplay(t *testing.T) {
 		f.publish(100, 0)
 		f.requireResults()
 		require.Zero(t, f.replayCount)
+	}
+}
+
+func TestDamagedDirectoryIsRebuiltFromTheLog(t *testing.T) {
+	for _, scrubDelay := range []time.Duration{0, time.Hour} {
+		f := startChain(t, 1, "handler: keyed, config: {name_bytes: 4000}")
+		f.publish(300, 0)
+		f.requireResults()
+		f.World.RunFor(3 * time.Second)
+		record := *f.GetTask(f.middle)
+		for _, host := range []*sim.Host{f.getOwner(f.middle), f.World.Host(record.Standby)} {
+			host.Env().Store.Sync(func() {})
+			f.World.RunFor(time.Second)
+			streams := host.SyncedDisk().ListStreams(platform.SpaceCache)
+			require.Len(t, streams, 1)
+			for _, index := range host.SyncedDisk().ListIndexes(streams[0]) {
+				host.DamageRecord(streams[0], index, scrubDelay)
+			}
+		}
+		f.publish(300, 0)
+		f.requireResults()
+		require.Equal(t, record.Epoch+1, f.GetTask(f.middle).Epoch)
+		f.failOver(f.middle)
+		f.publish(300, 0)
+		f.requireResults()
 	}
 }
 

@@ -47,7 +47,7 @@ type standby struct {
 func newStandby(shared *dependencies, id ident.TaskID) *standby {
 	return &standby{
 		dependencies: shared,
-		preparation:  preparation{wasStandby: true, keyed: &directoryLoader{}},
+		preparation:  preparation{wasStandby: true, keyed: &directoryLoader{directory: shared.pages.NewDirectory()}},
 		id:           id,
 		replica:      steplog.LocalReplica{Replicas: shared.logs, Task: id},
 		cancelLoad:   func() {},

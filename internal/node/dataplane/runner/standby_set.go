@@ -7,7 +7,6 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
-	"furrow.example/furrow/internal/node/dataplane/proxy"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -30,7 +29,6 @@ type standbySet struct {
 func newStandbySet(shared *dependencies, failures Detector) *standbySet {
 	s := &standbySet{dependencies: shared, detector: failures, standbys: map[ident.TaskID]*standby{}}
 	s.tickAlarm = platform.NewAlarm(s.env.Clock, s.handleTick)
-	proxy.DeleteCache(s.env.Store)
 	failures.Watch(func(string, detector.Health) { s.checkOwners() })
 	// A restarted node may still be named in its stored control state.
 	var stored controlstate.Change
@@ -104,7 +102,7 @@ func (s *standbySet) reconcileStandby(id ident.TaskID) {
 		existing.stopHotReplay()
 		existing.closeInbox()
 		existing.closeInstance()
-		existing.keyed.stopLoading()
+		existing.keyed.stopLoading().Close()
 		existing.hasEnded = true
 		delete(s.standbys, id)
 	}

@@ -54,7 +54,9 @@ func startTask(shared *dependencies, record *controlstate.Task, pipeline *contro
 	t := &ownedTask{dependencies: shared, id: record.ID, epoch: record.Epoch, pipeline: pipeline, inbox: prepared.inbox}
 	t.logEvent("task acquired", "pipeline", pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
 	t.minRevision = record.MinRevision
-	t.directory = prepared.keyed.stopLoading()
+	if t.directory = t.pages.NewDirectory(); prepared.keyed != nil {
+		t.directory = prepared.keyed.stopLoading()
+	}
 	t.acquisitionTime = t.env.Clock.Now()
 	t.advanceAlarm = platform.NewAlarm(t.env.Clock, t.advanceTask)
 	t.log = t.logs.Open(record, t)
@@ -149,6 +151,7 @@ func (t *ownedTask) finishRecovery(history *steplog.History, err error) {
 	}
 	t.writer = steplog.NewWriter(t.log, t.epoch, history, t.deliverRecord)
 	t.keyed = &keyedStore{Directory: t.directory, log: t.log, writer: t.writer, onDataLoss: t.reportDataLoss}
+	t.directory.OnDamage = t.handleDirectoryDamage
 	t.compactor = &compactor{task: t}
 	t.checkpointer = newCheckpointer(t, history.CheckpointBytes)
 	t.timerClock = newTimerClock(t)
@@ -231,6 +234,13 @@ func (t *ownedTask) reportDataLoss(err error) {
 	t.supervisor.haltTask(StateDataUnavailable, err.Error())
 }
 
+// handleDirectoryDamage discards the running steps. The next epoch builds another directory from the log.
+func (t *ownedTask) handleDirectoryDamage() {
+	t.logEvent("keyed directory damaged")
+	t.supervisor.haltTask(StateRecovering, "the directory of keyed state is damaged on disk, and will be rebuilt")
+	t.log.EndEpoch()
+}
+
 func (t *ownedTask) close() {
 	if t.isClosed {
 		return
@@ -246,6 +256,7 @@ func (t *ownedTask) close() {
 	t.inbox.Close()
 	t.outbox.Close()
 	t.log.Close()
+	t.directory.Close()
 }
 
 func (t *ownedTask) getStage() *furrowv1.StageSpec { return t.pipeline.Spec.Stages[t.id.StageIndex()] }
