@@ -55,6 +55,11 @@ The scrub drops a file's cached pages with `fadvise` and rereads it. `O_DIRECT` 
 an idle node's process grows with each pass. A pass ends by compacting beyond the damaged file, because a running node can name
 every damaged record from its index, and a start cannot when the next marker is damaged too.
 
+The pause between passes was first a constant 20 s. A detection time fixes the cost, because every byte must be read once within it:
+an idle node with a WAL of 3 MiB read 11 GiB a day, and dropped its own cached pages each time. The pause now doubles to 10 minutes,
+which makes that 0.4 GiB (both computed). The price is that latent damage counts as a loss for up to 10 minutes instead of 20 s; it matters
+only if the two other replicas fail within that time. Skipping deleted records was rejected, because a start must parse them too.
+
 ## Checks
 
 Damaged records on running nodes are a fault of the whole-node trials (seeds 1,000 to 2,199 passed, with 554 such faults) and of

@@ -45,7 +45,7 @@ func TestScrubFindsDamageBehindTheCacheAndRemovesItsFile(t *testing.T) {
 	original, _ := store.Get(entryStream, 240)
 	path := disk.damageRecord(store, entryStream, 240)
 
-	store.scrubFor(scrubPause + 1500*time.Millisecond)
+	store.scrubFor(minScrubPause + 1500*time.Millisecond)
 	require.LessOrEqual(t, store.Stats().ScrubbedBytes, int64(2*scrubBytesPerSecond))
 	require.Empty(t, *reported)
 	store.scrubFor(1500 * time.Millisecond)
@@ -72,9 +72,29 @@ func TestScrubOfAnIntactStoreWritesNothing(t *testing.T) {
 	disk := vfs.NewMemory(1 << 30)
 	writeThreeSegments(t, disk)
 	store := openHarness(t, disk)
-	store.scrubFor(3 * scrubPause)
+	store.scrubFor(4 * minScrubPause)
 	require.Greater(t, store.Stats().ScrubbedBytes, int64(5<<20))
 	require.EqualValues(t, 1, store.Stats().CommitCount)
+}
+
+func TestScrubBacksOffUntilItFindsDamage(t *testing.T) {
+	disk := newFaultyFS()
+	store := writeThreeSegments(t, disk)
+	reported := store.watchEntries()
+	store.scrubFor(2 * minScrubPause)
+	passBytes := store.Stats().ScrubbedBytes
+	passTime := time.Duration(passBytes) * time.Second / scrubBytesPerSecond
+	store.scrubFor(4 * maxScrubPause)
+	require.Equal(t, 7*passBytes, store.Stats().ScrubbedBytes)
+
+	disk.damageRecord(store, entryStream, 240)
+	for deadline := store.world.Now() + maxScrubPause + passTime; len(*reported) == 0; store.scrubFor(time.Second) {
+		require.Less(t, store.world.Now(), deadline)
+	}
+	store.scrubFor(2 * passTime)
+	disk.damageRecord(store, entryStream, 100)
+	store.scrubFor(minScrubPause + 2*passTime)
+	require.Equal(t, []uint64{240, 100}, *reported)
 }
 
 func TestScrubContainsDamageThatAStartCouldNotAttribute(t *testing.T) {
@@ -82,7 +102,7 @@ func TestScrubContainsDamageThatAStartCouldNotAttribute(t *testing.T) {
 	store := writeThreeSegments(t, disk)
 	expected, reported := store.readContent(), store.watchEntries()
 	disk.files[store.segments[1].file.path].damageMedium(0, make([]byte, 30*pageBytes))
-	store.scrubFor(2 * scrubPause)
+	store.scrubFor(2 * minScrubPause)
 
 	reopened := openHarness(t, disk)
 	require.Equal(t, store.Disk(), reopened.Disk())
@@ -97,7 +117,7 @@ func TestDamagedVoteEndsTheStoreAndItsDiskID(t *testing.T) {
 	disk := newFaultyFS()
 	store := writeThreeSegments(t, disk)
 	disk.damageRecord(store, voteStream, 0)
-	store.scrubFor(2 * scrubPause)
+	store.scrubFor(2 * minScrubPause)
 
 	require.ErrorIs(t, store.Run(t.Context()), ErrStateDamaged)
 	require.ErrorIs(t, RunUntilDamaged(func() error {

@@ -12,8 +12,10 @@ import (
 const (
 	// scrubBytesPerSecond is a few percent of what an SD card can read.
 	scrubBytesPerSecond = 1 << 20
-	// scrubPause separates two passes.
-	scrubPause = 20 * time.Second
+	// The pause between two passes doubles up to maxScrubPause. It is minScrubPause after a start, which may follow a
+	// power cut, and after any damage, which tends to recur.
+	minScrubPause = 20 * time.Second
+	maxScrubPause = 10 * time.Minute
 )
 
 // scrubber reads all segments from the medium in turn, so that damage is found while other nodes still have a copy. It
@@ -21,6 +23,7 @@ const (
 type scrubber struct {
 	store *Store
 	alarm *platform.Alarm
+	pause time.Duration
 	// remaining holds the segments that this pass has not verified.
 	remaining []*segment
 	toReader  chan scrubRequest
@@ -33,14 +36,14 @@ type scrubRequest struct {
 }
 
 func startScrubber(store *Store) *scrubber {
-	s := &scrubber{store: store, toReader: make(chan scrubRequest, 1)}
+	s := &scrubber{store: store, pause: minScrubPause, toReader: make(chan scrubRequest, 1)}
 	s.alarm = platform.NewAlarm(store.options.Clock, s.continuePass)
-	store.options.Clock.AfterFunc(scrubPause, s.startPass)
+	store.options.Clock.AfterFunc(s.pause, s.startPass)
 	return s
 }
 
 func (s *scrubber) startPass() {
-	s.remaining = slices.Clone(s.store.segments)
+	s.remaining, s.pause = slices.Clone(s.store.segments), min(2*s.pause, maxScrubPause)
 	s.continuePass()
 }
 
@@ -53,13 +56,14 @@ func (s *scrubber) continuePass() {
 		store.Sync(func() { s.toReader <- request })
 	case slices.ContainsFunc(store.segments, func(current *segment) bool { return current.isDamaged }):
 		oldest := store.segments[0]
+		s.pause = minScrubPause
 		if len(store.segments) == 1 {
 			store.startSegment(oldest)
 		}
 		store.releaseOldestSegment()
 		store.Sync(func() { s.continueAfterBytes(oldest.usedBytes) })
 	default:
-		store.options.Clock.AfterFunc(scrubPause, s.startPass)
+		store.options.Clock.AfterFunc(s.pause, s.startPass)
 	}
 }
 

@@ -3,7 +3,7 @@
 // The log is the only copy of the data: a value is written once and found through an index in memory. All writes
 // that arrive during one fsync share the next. The log is a sequence of segments in prewritten, recycled files;
 // compaction copies the live records of the oldest segment to the end of the log and recycles its file.
-// A scrub rereads the segments continuously, and a damaged record is reported to the owner of its space.
+// A scrub rereads the segments periodically, and a damaged record is reported to the owner of its space.
 package wal
 
 import (
