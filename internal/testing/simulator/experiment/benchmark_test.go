@@ -47,12 +47,15 @@ func runExperiment(t testing.TB, definition *scenario.Scenario, inject func(*exp
 
 // runBenchmark reports figures in virtual time, which are the same in each iteration. Only ns/op is real time.
 func runBenchmark(b *testing.B, name, path string, inject func(*experiment.Experiment)) {
+	runDefinitionBenchmark(b, name, *loadScenario(b, path), inject)
+}
+
+func runDefinitionBenchmark(b *testing.B, name string, definition scenario.Scenario, inject func(*experiment.Experiment)) {
 	b.Run(name, func(b *testing.B) {
-		definition := loadScenario(b, path)
 		definition.Seed += *seedOffset
 		var result experiment.Result
 		for b.Loop() {
-			result = runExperiment(b, definition, inject)
+			result = runExperiment(b, &definition, inject)
 		}
 		b.ReportMetric(result.Latency.P50, "p50-ms")
 		b.ReportMetric(result.Latency.P99, "p99-ms")

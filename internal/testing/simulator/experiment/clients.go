@@ -25,11 +25,14 @@ type producer struct {
 	experiment *Experiment
 	generator  *workload.Generator
 	partitions []*publisher
+	// startDelay is the time from the start of warmup to that of the load.
+	startDelay time.Duration
 	timer      platform.Timer
 }
 
-func (e *Experiment) startProducer(id checker.EndpointID, delay time.Duration) *producer {
+func (e *Experiment) startProducer(id checker.EndpointID) *producer {
 	endpoint, p := e.Plan.Topology.Endpoints[id], &producer{experiment: e, generator: e.Plan.NewGenerator(id)}
+	p.startDelay = e.World.DrawDuration(e.scenario.Warmup / 3)
 	for _, target := range e.Plan.Topology.ListTasks(endpoint.Pipeline, endpoint.Stage) {
 		partition := &publisher{name: fmt.Sprintf("producer-%d-%d", id, target)}
 		partition.stream = stream{
@@ -38,7 +41,9 @@ func (e *Experiment) startProducer(id checker.EndpointID, delay time.Duration) *
 		partition.start(partition.name)
 		p.partitions = append(p.partitions, partition)
 	}
-	p.timer = e.World.After(delay, p.scheduleMessage)
+	for _, key := range e.Plan.ListFillKeys(id) {
+		p.publish(p.generator.DrawFill(key, e.World.Now()))
+	}
 	return p
 }
 

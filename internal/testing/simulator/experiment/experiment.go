@@ -41,6 +41,8 @@ type Experiment struct {
 	meter       meter
 	// loadFactor multiplies the rates of all producers.
 	loadFactor float64
+	// isFilling is set while messages fill the keyed state, before warmup.
+	isFilling bool
 	// baselineCPU holds the CPU time per second of each node in the last third of warmup.
 	baselineCPU map[string]float64
 }
@@ -59,6 +61,9 @@ func Start(definition *scenario.Scenario) (*Experiment, error) {
 		return nil, err
 	}
 	if err := e.submitPipelines(); err != nil {
+		return nil, err
+	}
+	if err := e.startClients(); err != nil {
 		return nil, err
 	}
 	e.runWarmup()
@@ -128,15 +133,33 @@ func (e *Experiment) submitPipelines() error {
 	return e.WaitUntilHealthy()
 }
 
+// startClients returns when the keyed state is filled.
+func (e *Experiment) startClients() error {
+	world := e.World
+	e.meter = meter{world: world, outages: map[checker.EndpointID]outage{}, falseFailoverTimes: map[string]time.Duration{}}
+	for index, endpoint := range e.Plan.Topology.Endpoints {
+		if id := checker.EndpointID(index); endpoint.IsProducer {
+			e.producers[id] = e.startProducer(id)
+		} else if len(e.Plan.Topology.ListReaders(endpoint.Pipeline, endpoint.Stage)) == 0 {
+			e.consumers[id] = e.startConsumer(id)
+		}
+	}
+	for e.isFilling = true; e.meter.undeliveredCount > 0; {
+		if previousCount := e.meter.undeliveredCount; !world.RunUntil(simulator.SettleTimeout, func() bool { return e.meter.undeliveredCount < previousCount }) {
+			return fmt.Errorf("fill keyed state: %d messages are undelivered", previousCount)
+		}
+	}
+	e.isFilling, e.meter.latencies = false, measure.Histogram{}
+	return nil
+}
+
 func (e *Experiment) runWarmup() {
 	world := e.World
 	warmup := measure.Period{Start: world.Now(), End: world.Now() + e.scenario.Warmup}
-	e.meter = meter{world: world, warmup: warmup, outages: map[checker.EndpointID]outage{}, falseFailoverTimes: map[string]time.Duration{}}
-	for index, endpoint := range e.Plan.Topology.Endpoints {
-		if id := checker.EndpointID(index); endpoint.IsProducer {
-			e.producers[id] = e.startProducer(id, world.DrawDuration(e.scenario.Warmup/3))
-		} else if len(e.Plan.Topology.ListReaders(endpoint.Pipeline, endpoint.Stage)) == 0 {
-			e.consumers[id] = e.startConsumer(id)
+	e.meter.warmup = warmup
+	for index := range e.Plan.Topology.Endpoints {
+		if p := e.producers[checker.EndpointID(index)]; p != nil {
+			p.timer = world.After(p.startDelay, p.scheduleMessage)
 		}
 	}
 	for _, host := range world.Hosts() {

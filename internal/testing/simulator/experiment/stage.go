@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/checker"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
+	"furrow.example/furrow/internal/testing/testbed/workload"
 	"furrow.example/furrow/task"
 )
 
@@ -47,6 +48,9 @@ func (e *Experiment) newStageTask(config task.Config) (task.Task, error) {
 	for stageIndex := 0; ; stageIndex++ {
 		if first, _ := e.Plan.FindTask(config.Pipeline, stageIndex, 0); e.Plan.GetStage(first).Name == config.Stage {
 			id, _ := e.Plan.FindTask(config.Pipeline, stageIndex, config.Partition)
+			if layout := e.Plan.GetKeyedLayout(id); layout.EntryBytes > 0 {
+				return (&stageTask{experiment: e, id: id}).withKeyedState(layout), nil
+			}
 			return &stageTask{experiment: e, id: id, state: make([]byte, max(1, e.Plan.GetStage(id).StateSize))}, nil
 		}
 	}
@@ -55,13 +59,24 @@ func (e *Experiment) newStageTask(config task.Config) (task.Task, error) {
 func (t *stageTask) Process(ctx task.Context, message task.Message) error {
 	e, input, size := t.experiment, decodeHeader(message.Payload), len(message.Payload)
 	e.meter.observeOutput(input)
-	if outputSize := e.Plan.GetStage(t.id).OutputSize; outputSize != (scenario.RandomSize{}) {
+	if outputSize := e.Plan.GetStage(t.id).OutputSize; outputSize != (scenario.RandomSize{}) && !e.isFilling {
 		size = max(headerBytes, int(outputSize.Draw(e.World.Random)))
 	}
 	payload := make([]byte, size)
 	header{scheduledAt: input.scheduledAt, epoch: ctx.Epoch(), sender: t.id}.encodeInto(payload)
 	ctx.Emit(message.Key, payload)
 	return nil
+}
+
+func (t *stageTask) withKeyedState(layout workload.KeyedLayout) task.KeyedFunc {
+	return func(ctx task.Context, entries task.Entries, message task.Message) error {
+		if t.experiment.isFilling {
+			layout.FillEntries(entries, message.Key)
+		} else {
+			layout.RewriteEntry(entries, message.Key, ctx.Rand().Uint64())
+		}
+		return t.Process(ctx, message)
+	}
 }
 
 func (t *stageTask) Snapshot(w io.Writer) error {
