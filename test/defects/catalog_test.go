@@ -18,6 +18,20 @@ var catalog = []defect{
 		check:    check{"internal/testing/simulator", randomTrials, "P2: step .* did not start from the state"},
 	},
 	{
+		name:     "P2 keep the old location of keyed state in a page on disk",
+		file:     "internal/node/dataplane/keyedstate/index.go",
+		original: "x.cache.store.Put(x.stream, replaced.number, rows)",
+		mutated:  "",
+		check:    check{"internal/testing/simulator", randomTrials, "did not start from the state|the keyed state in log entry"},
+	},
+	{
+		name:     "P2 omit the adopted tail from keyed state",
+		file:     "internal/node/dataplane/runner/task.go",
+		original: "history.State.KeyedStartIndex(), history.LastIndex, func",
+		mutated:  "history.State.KeyedStartIndex(), t.log.CommitIndex(), func",
+		check:    check{"internal/testing/simulator", randomTrials, "P2: step .* did not start from the state"},
+	},
+	{
 		name:     "P1 acknowledge on two replicas",
 		file:     "internal/node/dataplane/replog/replication.go",
 		original: "range l.followers {\n\t\tindex = min(index, l.findEnd(f.held))",

@@ -25,7 +25,7 @@ func (w *workload) newKeyedTask(config task.Config) (task.Task, error) {
 			return traced.Process(ctx, message)
 		}
 		stateBefore := hashEntries(entries)
-		if stateBytes == hotStateBytes { // The long names of a few steps make the directory exceed its memory.
+		if stateBytes == hotStateBytes && !w.hasSmallDisks() { // A few steps with long names make the directory exceed its memory.
 			for range 4 {
 				name := fmt.Sprintf("%d%*s", ctx.Rand().IntN(64), task.MaxKeyBytes-2, "")
 				entries.Put(name, binary.BigEndian.AppendUint64(nil, ctx.Rand().Uint64()))

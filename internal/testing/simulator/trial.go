@@ -70,7 +70,8 @@ func RunTrial(seed uint64) (result TrialResult) {
 func (t *trial) run(seed uint64) (err error) {
 	random := rand.New(rand.NewPCG(seed, 1))
 	getTime := func() time.Duration { return t.cluster.World.Now() }
-	handlers := (&workload{history: t.history, getTime: getTime, liveInstances: map[instanceKey]*tracedTask{}}).newRegistry()
+	hasSmallDisks := func() bool { return t.hasSmallDisks }
+	handlers := (&workload{history: t.history, getTime: getTime, hasSmallDisks: hasSmallDisks, liveInstances: map[instanceKey]*tracedTask{}}).newRegistry()
 	nodeCount := drawElement(random, 3, 4, 5, 7, 9, 9, 10, 13)
 	if random.IntN(100) == 0 {
 		nodeCount = fifteenVoterNodeCount

@@ -68,7 +68,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			"fault at: voters changed", "fault at: checkpoint started", "fault at: log trimmed", "fault at: witness change started",
 			"operator: drain", "operator: pause", "operator: update", "retired code launched", "explicit error: no quorum", "fault: damaged records", "replica restored",
 			"fault: stale quorum", "fault: slow processors", "epaxos: FoundAccepted", "epaxos: Validations", "epaxos: RestartActivations",
-			"fault: shutdown with partial return", "fault: stale founder", "standby is hot", "hot standby promoted",
+			"fault: shutdown with partial return", "fault: stale founder", "standby is hot", "hot standby promoted", "directories on disk",
 		} {
 			require.Positive(t, totals[name], name)
 		}

@@ -55,7 +55,8 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 // workload provides handlers that record their steps in a history.
 type workload struct {
 	*history
-	getTime func() time.Duration
+	getTime       func() time.Duration
+	hasSmallDisks func() bool
 	// liveInstances holds, for each task, epoch and version of its config, the instance that has run steps outside replay.
 	liveInstances map[instanceKey]*tracedTask
 }

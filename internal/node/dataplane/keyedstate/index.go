@@ -170,8 +170,9 @@ func (x *index) writePages(lowerBound string, rows []byte) []storedPage {
 // findShortestBound returns the shortest prefix of the first id of upper that exceeds every id of lower.
 func findShortestBound(lower, upper []byte) string {
 	var lastID []byte
-	for rowBytes := 0; len(lower) > 0; lower = lower[rowBytes:] {
-		lastID, _, rowBytes = decodeRow(lower)
+	for len(lower) > 0 {
+		id, _, rowBytes := decodeRow(lower)
+		lastID, lower = id, lower[rowBytes:]
 	}
 	firstID, _, _ := decodeRow(upper)
 	length := 0
