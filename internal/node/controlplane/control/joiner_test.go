@@ -37,6 +37,18 @@ func TestChangedAddressesAreRecordedAndKeepADrain(t *testing.T) {
 	c.mustPropose("n5", newCreation(1))
 }
 
+func TestAddressChangeKeepsADrainThatTheNodeHasNotSeen(t *testing.T) {
+	c := startCluster(t, 1, 7, 5)
+	c.Isolate("n6")
+	c.mustPropose("n0", controlstate.Drain{Member: c.services["n6"].env.Self})
+	c.services["n6"].SetAddresses(c.addresses["n6"], "n6-new-api")
+	c.Heal()
+	c.RunFor(5 * time.Second)
+	c.waitForConvergence()
+	require.Equal(t, "n6-new-api", c.getRecord("n6").APIAddress)
+	require.Equal(t, controlstate.NodeDraining, c.getRecord("n6").Status)
+}
+
 func TestProcessStopsJoiningWhenTheOneThatItReplacedRejoins(t *testing.T) {
 	c := startCluster(t, 1, 4, 3)
 	original := c.getRecord("n3")

@@ -7,6 +7,7 @@ import (
 )
 
 // Join creates or replaces the record of a node. The node becomes Up, unless Node.Status is NodeDraining or NodeDegraded.
+// A live member that joins again, to change its address, keeps its status: it may not have seen the latest one.
 // A non-zero Node.JoinCount must be the next join count, so that a delayed Join cannot displace a later incarnation.
 type Join struct{ Node Node }
 
@@ -29,7 +30,9 @@ func (o Join) apply(state *State) verdict {
 	case node.JoinCount != 0 && node.JoinCount != previous.JoinCount+1:
 		return nodeRejoined
 	}
-	if node.Status != NodeDraining && node.Status != NodeDegraded {
+	if state.ProtocolVersion() > FirstProtocolVersion && state.IsLive(node.Member) {
+		node.Status = previous.Status
+	} else if node.Status != NodeDraining && node.Status != NodeDegraded {
 		node.Status = NodeUp
 	}
 	node.JoinCount, node.Version = previous.JoinCount+1, previous.Version
