@@ -24,7 +24,17 @@ Virtual time from the return of power, three seeds each. The quorum resumes afte
 | Returning nodes | Delivery resumes after |
 | --- | --- |
 | 3 of 4, 4 of 5, 6 of 9 | 20 to 21 s |
-| 3 of 5, 5 of 9 | 133 to 135 s: too few observers answer for the logs, which wait for the removal of the absent nodes |
+| 3 of 5, 5 of 9, while logs needed a majority of a disk's observers | 133 to 135 s |
+| 3 of 5, 5 of 9, without the absent observers | 20 to 21.5 s |
+
+With 3 of 5, two of a disk's four observers answer, which is no majority. The logs then waited 2 minutes for the removal of
+the absent nodes, and afterwards trusted the same disks on the same evidence. Two absent observers are already two losses, so
+a log now accepts the reports of all the others. A single report of a newer mark still stops it. Voters keep the stricter
+rule, because without a quorum nobody is Down. A log whose three replicas are all absent waits, as it must.
+
+Two restarted voters of three still wait. All that they can see is identical in two histories: a shutdown, and two disks
+that were copied while the cluster had three nodes and are restored in a partition of the grown cluster. The second is two
+losses, and so within the promises. Their marks may be only on each other and on the third. Two nodes also cannot acknowledge a message.
 
 ## Choosing voters
 

@@ -40,9 +40,9 @@ func TestIntactMajorityResumesAfterAShutdown(t *testing.T) {
 				quorumDelay := c.World.Now() - returnTime
 				require.Less(t, quorumDelay, 15*time.Second)
 
-				// A task whose disks too few observers can confirm waits for the removal of the absent nodes.
 				c.publish(1, 0)
-				c.World.RunUntil(2*time.Minute, func() bool { return len(c.consumer.Results) == len(c.published) })
+				require.True(t, c.World.RunUntil(20*time.Second, func() bool { return len(c.consumer.Results) == len(c.published) }),
+					"delivery must not wait for the removal of the absent nodes")
 				c.requireDelivery()
 				t.Logf("quorum after %v, delivery after %v", quorumDelay, c.World.Now()-returnTime)
 

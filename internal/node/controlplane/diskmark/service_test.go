@@ -2,6 +2,7 @@ package diskmark
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,6 +65,31 @@ func TestIntactDiskNeedsAMajorityOfObservers(t *testing.T) {
 			host.Start()
 		}
 		require.Equal(t, expected, c.verifySubject(first), "%d wiped observers", absentCount)
+	}
+}
+
+func TestAbsentObserversAreNotAwaited(t *testing.T) {
+	for name, test := range map[string]struct {
+		stopped, absent []string
+		isRolledBack    bool
+		expected        Verdict
+	}{
+		"all others report":    {[]string{"n2", "n3", "n4", "n5"}, []string{"n2", "n3", "n4", "n5"}, false, Intact},
+		"one reports a mark":   {[]string{"n2", "n3", "n4", "n5"}, []string{"n2", "n3", "n4", "n5"}, true, RolledBack},
+		"one is merely silent": {[]string{"n3", "n4", "n5"}, []string{"n4", "n5"}, false, Unknown},
+	} {
+		c := startCluster()
+		first, image := c.subject.Env().Self, c.subject.CopyDisk()
+		if c.write(); test.isRolledBack {
+			c.subject.RestoreDisk(image)
+		}
+		c.restartAll()
+		for _, stopped := range test.stopped {
+			c.Host(stopped).Crash()
+		}
+		require.NotEqual(t, Intact, c.verifySubject(first), name)
+		isAbsent := func(observer ident.Member) bool { return slices.Contains(test.absent, observer.Name) }
+		require.Equal(t, test.expected, c.services["n1"].VerifyDiskWithout(first, c.subject.Env().Self, isAbsent), name)
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	queryInterval = 100 * time.Millisecond
 	// auditLifetime is how long the reports about a node are kept after their last use.
 	auditLifetime = time.Minute
+	// toleratedLossCount is the number of simultaneous losses that the promises cover.
+	toleratedLossCount = 2
 )
 
 // Verdict says whether a disk holds what earlier incarnations wrote to it.
@@ -23,7 +25,7 @@ type Verdict uint8
 const (
 	// Unknown means that too few nodes have answered so far.
 	Unknown Verdict = iota
-	// Intact means that the disk has every mark that a majority of its observers has.
+	// Intact means that the disk has every mark that a majority of its observers has; but see VerifyDiskWithout.
 	Intact
 	// RolledBack means that the disk lacks a mark that it once had.
 	RolledBack
@@ -50,6 +52,12 @@ func newVerifier(env platform.Env) *verifier { return &verifier{env: env, audits
 // VerifyDisk returns whether the disk of current holds what earlier, an incarnation on the same disk, and all
 // incarnations since have written. It asks the nodes that have not answered, so callers repeat it while it is Unknown.
 func (v *verifier) VerifyDisk(earlier, current ident.Member) Verdict {
+	return v.VerifyDiskWithout(earlier, current, func(ident.Member) bool { return false })
+}
+
+// VerifyDiskWithout is VerifyDisk for a caller that counts absent nodes as losses. If toleratedLossCount observers are
+// absent, a rollback would exceed the promises, and the reports of all others suffice, provided that there is one.
+func (v *verifier) VerifyDiskWithout(earlier, current ident.Member, isAbsent func(observer ident.Member) bool) Verdict {
 	now := v.env.Clock.Now()
 	running := v.audits[current.Disk]
 	if running == nil || running.subject != current {
@@ -60,7 +68,7 @@ func (v *verifier) VerifyDisk(earlier, current ident.Member) Verdict {
 	} else if now-running.queryTime >= queryInterval {
 		v.sendQueries(running)
 	}
-	return running.computeVerdict(earlier.Incarnation)
+	return running.computeVerdict(earlier.Incarnation, isAbsent)
 }
 
 func (v *verifier) sendQueries(a *audit) {
@@ -90,7 +98,7 @@ func (v *verifier) handleReport(from ident.Member, report *diskmarkpb.Report) {
 	}
 }
 
-func (a *audit) computeVerdict(firstIncarnation uint64) Verdict {
+func (a *audit) computeVerdict(firstIncarnation uint64, isAbsent func(ident.Member) bool) Verdict {
 	own, hasReported := a.histories[a.subject.Disk]
 	if !hasReported {
 		return Unknown
@@ -107,16 +115,19 @@ func (a *audit) computeVerdict(firstIncarnation uint64) Verdict {
 	}
 	verdict := Intact
 	for _, mark := range own[start : len(own)-1] {
-		reportCount := 0
+		reportCount, absentCount := 0, 0
 		for _, observer := range mark.GetObservers() {
 			if observed, found := a.histories[observer.GetDisk()]; found {
 				reportCount++
 				if hasLaterMark(observed, own, start) {
 					return RolledBack
 				}
+			} else if isAbsent(ident.DecodeMember(observer)) {
+				absentCount++
 			}
 		}
-		if reportCount <= len(mark.GetObservers())/2 {
+		areOthersAbsent := reportCount > 0 && absentCount >= toleratedLossCount && reportCount+absentCount == len(mark.GetObservers())
+		if reportCount <= len(mark.GetObservers())/2 && !areOthersAbsent {
 			verdict = Unknown
 		}
 	}

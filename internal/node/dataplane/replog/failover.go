@@ -188,7 +188,7 @@ func (l *Log) canTrustRestarted() bool {
 		switch reply := l.failover.replies[position]; {
 		case reply != nil && l.isDamaged(reply):
 		case reply != nil:
-			verdict := l.marks.VerifyDisk(named, reply.member)
+			verdict := l.verifyDisk(request, named, reply.member)
 			hasIntact, hasUnverified = hasIntact || verdict == diskmark.Intact, hasUnverified || verdict == diskmark.Unknown
 		case !l.isAbsent(request, named):
 			return false

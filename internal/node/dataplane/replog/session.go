@@ -5,6 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/diskmark"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -77,6 +78,11 @@ func (s *session) isLost(request *retry, member ident.Member) bool {
 // place of its reply.
 func (s *session) isAbsent(request *retry, member ident.Member) bool {
 	return s.isLost(request, member) || request.isOverdue() && s.peers.isDownFor(member.Name, absenceTimeout)
+}
+
+// verifyDisk does not wait for the observers that are absent to request.
+func (s *session) verifyDisk(request *retry, earlier, current ident.Member) diskmark.Verdict {
+	return s.marks.VerifyDiskWithout(earlier, current, func(observer ident.Member) bool { return s.isAbsent(request, observer) })
 }
 
 func (s *session) logEvent(event string, attributes ...any) {

@@ -163,7 +163,7 @@ func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {
 		IsLost:   func(member ident.Member) bool { return c.isLost(&round.request, member) },
 		IsAbsent: func(member ident.Member) bool { return c.isAbsent(&round.request, member) },
 		IsIntact: func(earlier, current ident.Member) bool {
-			return c.marks.VerifyDisk(earlier, current) == diskmark.Intact
+			return c.verifyDisk(&round.request, earlier, current) == diskmark.Intact
 		},
 		// A view that shows a higher epoch has fenced this Log.
 		IsAdmitted: c.peers.isAdmitted,
