@@ -23,6 +23,19 @@ messages that the task has queued. For one that is still in the network, an appe
 only before its first acknowledgement in that partition; later, a foreign position means a second live process. `stored_count`
 can thus miss messages that were in flight, which is why a repeatable input should be repeated, not skipped by that count.
 
+## Requests without a hash
+
+JSON clients, and the Python client of `53e6b59`, send no `previousHash`. Other messages under the sequence numbers of the
+latest request then passed as its retry.
+
+| Option | Outcome |
+| --- | --- |
+| Refuse every overlap | Breaks the documented retry, and so every failover of those clients. |
+| Remember the request's start in the gateway or the task's memory | Lost in the failovers that cause retries. |
+| **Read the position first, and log it with the request's messages** | Chosen. Such a request takes one more commit, and about 14 bytes per message. Others pay nothing. |
+
+While a node of protocol version 1 is a member, a request that it handled has no logged start, so its overlap is still accepted.
+
 ## Binding to a pipeline
 
 Clients resolve a name once, with a linearizable read, and then send the id. A node keeps one such read per pipeline in
@@ -31,6 +44,12 @@ partition must still publish, so it gets a warning, and `NOT_FOUND` later if the
 
 Skipping the read on a node that is not `IsConnected` was wrong: that is only a hint, and `publish` printed the warning on a
 healthy cluster of three that had just started. The hint now only shortens the timeout.
+
+A nonzero exit status for that warning was rejected: the messages are stored, and a script that retries would store them twice.
+
+The id was the hash of the request id, so that a retry of any age found its pipeline. After 2,048 later submissions and a
+deletion, the same request id thus created the same id again. Now 20 bits come from the request id, and 26 are random. Storing
+the request id in the record would keep all 46 random, but would not work until the last node is upgraded.
 
 ## Fetch
 

@@ -21,6 +21,10 @@ import (
 func TestAPI(t *testing.T) {
 	startCluster(t, 4).runSubtests(map[string]func(*testing.T, *cluster){
 		"JSON":                testJSONRequests,
+		"retry without hash":  testPublishWithoutPreviousHash,
+		"deleted pipeline":    testRequestsOfDeletedPipeline,
+		"reused request id":   testReusedRequestID,
+		"Python enqueue":      testPythonEnqueue,
 		"gRPC and health":     testReflectionAndHealth,
 		"tokens and roles":    testTokensAndRoles,
 		"other cluster":       testOtherCluster,

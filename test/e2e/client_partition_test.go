@@ -90,6 +90,13 @@ func TestClientsOfPipelineRecreatedDuringPartition(t *testing.T) {
 	for index, using := range clientInterfaces {
 		producers = append(producers, newFixture(using, minority...).startProducer(anonymousMode, newMessage(using), index+1))
 	}
+	// A run that ends within the partition cannot learn of the deletion, and reports that.
+	c.runCommand("line\n", "publish", "survey", "--address", minority[0], "--config", c.writeFile("minority.yaml", c.readFile("client.yaml")+"\ndisable_discovery: true\n"))
+	assert.Contains(t, c.lastOutput, "no quorum confirmed that pipeline survey still exists")
+	unconfirmed, err := producers[slices.IndexFunc(clientInterfaces, func(using clientInterface) bool { return using.name == "Python" })].(pythonDriver).callMethod("get_unconfirmed", nil)
+	require.NoError(t, err)
+	assert.Equal(t, "True", unconfirmed[0].ID)
+
 	require.Positive(t, c.network.SetBlockedLinks(nil), "number of dropped packets")
 	for _, address := range minority {
 		c.waitUntil(address+" has the new pipeline", func() bool {

@@ -21,6 +21,20 @@ func NewPipelineID(random uint64) PipelineID {
 	return PipelineID(max(1, random>>(stageBits+partitionBits)))
 }
 
+// requestTagShift leaves 20 bits of an id to the request that submitted the pipeline, and 26 to chance.
+const requestTagShift = 26
+
+// NewSubmittedPipelineID returns an id for which IsSubmittedBy(requestID) holds. It also depends on random, because a
+// request id can be used again after its pipeline was deleted.
+func NewSubmittedPipelineID(requestID, random uint64) PipelineID {
+	return max(1, NewPipelineID(requestID)^PipelineID(random%(1<<requestTagShift)))
+}
+
+// IsSubmittedBy reports whether requestID may have created the pipeline. It holds for 1 in 2^20 other requests.
+func (p PipelineID) IsSubmittedBy(requestID uint64) bool {
+	return p>>requestTagShift == NewPipelineID(requestID)>>requestTagShift
+}
+
 // TaskID identifies one partition of one stage of one pipeline.
 type TaskID uint64
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ func (s *server) SubmitPipeline(
 		return respondToMutation[furrowv1.Pipeline](nil, err)
 	}
 	requestID := hashRequestID("submit", request.Msg.GetRequestId())
-	id := ident.NewPipelineID(requestID)
+	id := ident.NewSubmittedPipelineID(requestID, rand.Uint64())
 	result := s.submitOperation(ctx, requestID, controlstate.CreatePipeline{ID: id, Spec: definition})
 	if result != nil && errcode.Of(result) != errcode.AlreadyExists {
 		return nil, result
@@ -41,14 +42,14 @@ func (s *server) SubmitPipeline(
 
 	// The control state forgets request ids, but the pipeline's id identifies a retry of any age.
 	var pipeline *controlstate.Pipeline
-	if err := s.loop.Call(ctx, func() { pipeline, _ = s.node.Control.State().Pipeline(id) }); err != nil {
+	if err := s.loop.Call(ctx, func() { pipeline, _ = s.node.Control.State().PipelineByName(definition.GetName()) }); err != nil {
 		return nil, err
 	}
 	switch {
-	case pipeline == nil:
+	case pipeline == nil || !pipeline.ID.IsSubmittedBy(requestID):
 		return nil, cmp.Or(result, errcode.New(errcode.Conflict,
-			"request_id %.200q created a pipeline that has since been deleted", request.Msg.GetRequestId()))
-	case pipeline.Spec.GetName() != definition.GetName(), pipeline.Revision == 1 && !proto.Equal(pipeline.Spec, definition):
+			"request_id %.200q created a pipeline that has another name, or has since been deleted", request.Msg.GetRequestId()))
+	case pipeline.Revision == 1 && !proto.Equal(pipeline.Spec, definition):
 		return nil, errcode.New(errcode.Conflict,
 			"request_id %.200q created pipeline %q from another definition", request.Msg.GetRequestId(), pipeline.Spec.GetName())
 	}

@@ -76,10 +76,21 @@ func (s *server) Publish(
 func (s *server) publishBatch(
 	ctx context.Context, id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, batch []gateway.Message,
 ) (gateway.ProducerPosition, error) {
+	var start *gateway.ProducerPosition
+	var err error
 	if firstSequence == 1 {
 		previousHash = new(uint64(0))
+	} else if previousHash == nil {
+		if start, err = s.findRequestStart(ctx, id, producer, firstSequence); err != nil {
+			return gateway.ProducerPosition{}, err
+		} else if start != nil {
+			previousHash = &start.Hash
+		}
 	}
 	stored, err := awaitResult(ctx, s, func(done func(gateway.ProducerPosition, error)) func() {
+		if start != nil {
+			return s.node.Gateway.PublishAfter(id, producer, *start, batch, done)
+		}
 		return s.node.Gateway.Publish(id, producer, firstSequence, previousHash, batch, done)
 	})
 	if err == nil && stored.Sequence == 0 { // The owner runs protocol version 1.
@@ -96,6 +107,27 @@ func (s *server) publishBatch(
 			lastSequence, producer, id.Partition())
 	}
 	return stored, err
+}
+
+// findRequestStart returns the position before firstSequence, for a request without previous_hash. It returns nil for a
+// possible retry of a request that a node of protocol version 1 has handled.
+func (s *server) findRequestStart(ctx context.Context, id ident.TaskID, producer string, firstSequence uint64) (*gateway.ProducerPosition, error) {
+	stored, err := s.getProducerPosition(ctx, id, producer)
+	switch {
+	case err != nil:
+		return nil, err
+	case stored.Sequence < firstSequence: // The task itself reports a gap, which may be a loss of data.
+		return &gateway.ProducerPosition{Sequence: firstSequence - 1, Hash: stored.Hash}, nil
+	case stored.RequestStart != nil && stored.RequestStart.Sequence == firstSequence-1:
+		return stored.RequestStart, nil
+	}
+	return readState(ctx, s, func(state *controlstate.State) (*gateway.ProducerPosition, error) {
+		if state.ProtocolVersion() == controlstate.FirstProtocolVersion {
+			return nil, nil
+		}
+		return nil, errcode.New(errcode.ProducerMismatch, "producer %q has %d messages stored in partition %d, so first_sequence %d "+
+			"cannot be verified without previous_hash; continue from the position that GetProducer returns", producer, stored.Sequence, id.Partition(), firstSequence)
+	})
 }
 
 func (s *server) getProducerPosition(ctx context.Context, id ident.TaskID, producer string) (gateway.ProducerPosition, error) {

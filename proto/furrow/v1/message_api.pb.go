@@ -190,8 +190,8 @@ type PublishRequest struct {
 	Producer string `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
 	// The number of messages[0] among the producer's messages to that partition, counted from 1.
 	FirstSequence uint64 `protobuf:"varint,5,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
-	// The hash of the position that precedes messages[0], from GetProducer or the previous response. With it, a request
-	// whose sequence numbers are stored with other messages always fails with PRODUCER_MISMATCH.
+	// The hash of the position that precedes messages[0], from GetProducer or the previous response. Without it, the
+	// request takes another commit, and only the producer's latest request can be repeated.
 	PreviousHash *uint64 `protobuf:"fixed64,6,opt,name=previous_hash,json=previousHash,proto3,oneof" json:"previous_hash,omitempty"`
 	// If not zero, the request applies only to the pipeline with this id, and fails with NOT_FOUND once that is deleted.
 	PipelineId    uint64 `protobuf:"varint,7,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`

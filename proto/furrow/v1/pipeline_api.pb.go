@@ -115,7 +115,7 @@ type SubmitPipelineRequest struct {
 	Spec *PipelineSpec `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	// The text of a pipeline file.
 	Yaml string `protobuf:"bytes,2,opt,name=yaml,proto3" json:"yaml,omitempty"`
-	// Any unique string. It determines the pipeline's id, so a repeated request creates no second pipeline.
+	// Any unique string. While the pipeline exists, a repeated request returns it and creates no second one.
 	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

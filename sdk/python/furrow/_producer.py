@@ -64,7 +64,10 @@ class Producer:
         self._connection = connection
         self._is_named, self._is_appending = bool(name), append
         self._pipeline, self._name = pipeline, name or secrets.token_hex(16)
-        self._pipeline_id = connection.confirm_pipeline(pipeline)["id"]
+        bound = connection.confirm_pipeline(pipeline)
+        self._pipeline_id = bound["id"]
+        # No quorum confirmed the pipeline at the start of this run or, once it has ended, at its end.
+        self.is_unconfirmed = bool(bound.get("isUnconfirmed"))
         self._target = {"pipeline": pipeline, "pipelineId": self._pipeline_id, "stage": stage, "producer": self._name}
         self._partitions = [
             _Partition(index, stored, repeated=_Position() if stored.sequence and not append else None)
@@ -188,8 +191,8 @@ class Producer:
         if not self.stored_count:
             return
         with self._explain_deletion():
-            is_confirmed = self._confirm_pipeline()
-        if not is_confirmed:
+            self.is_unconfirmed = not self._confirm_pipeline()
+        if self.is_unconfirmed:
             logging.getLogger("furrow").warning(
                 "no quorum confirmed that pipeline %r still exists; if it was deleted, the messages are discarded",
                 self._pipeline,

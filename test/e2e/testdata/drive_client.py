@@ -36,6 +36,9 @@ class Driver:
     def close_producer(self, _):
         self.producer_block.close()
 
+    def get_unconfirmed(self, _):
+        return [{"id": str(self.producer.is_unconfirmed)}]
+
     def fetch_results(self, count):
         return [encode_result(result) for result in self.consumer.fetch(count, wait_seconds=1)]
 

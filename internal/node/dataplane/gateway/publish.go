@@ -6,6 +6,7 @@ import (
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/task"
 )
 
@@ -24,6 +25,8 @@ type ProducerPosition struct {
 	Sequence uint64
 	// Hash is the running hash of package producerhash.
 	Hash uint64
+	// RequestStart is the position before the request of that message, if that was sent with PublishAfter.
+	RequestStart *ProducerPosition
 }
 
 type producerKey struct {
@@ -43,6 +46,21 @@ type producerKey struct {
 func (g *Gateway) Publish(
 	id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, messages []Message, done func(ProducerPosition, error),
 ) (cancel func()) {
+	return g.publishMessages(id, producer, firstSequence, previousHash, nil, messages, done)
+}
+
+// PublishAfter is Publish for a client that does not know its hash. The task stores start as RequestStart, so that a
+// retry can be verified through any gateway, and after a failover.
+func (g *Gateway) PublishAfter(
+	id ident.TaskID, producer string, start ProducerPosition, messages []Message, done func(ProducerPosition, error),
+) (cancel func()) {
+	return g.publishMessages(id, producer, start.Sequence+1, &start.Hash, &steplogpb.Producer{Sequence: start.Sequence, Hash: start.Hash}, messages, done)
+}
+
+func (g *Gateway) publishMessages(
+	id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, requestStart *steplogpb.Producer,
+	messages []Message, done func(ProducerPosition, error),
+) (cancel func()) {
 	if err := g.checkPublish(producer, firstSequence, messages); err != nil {
 		return g.failLater(err, func(err error) { done(ProducerPosition{}, err) })
 	}
@@ -60,6 +78,7 @@ func (g *Gateway) Publish(
 	}
 	publishes := splitMessages(producer, firstSequence, previousHash, messages)
 	for index, publish := range publishes {
+		publish.RequestStart = requestStart
 		content := &proxypb.Request{Operation: &proxypb.Request_Publish{Publish: publish}}
 		requests = append(requests, queue.add(content, func(reply *proxypb.Reply, err error) {
 			if err != nil {
@@ -131,7 +150,11 @@ func (g *Gateway) GetProducerPosition(id ident.TaskID, producer string, done fun
 }
 
 func decodePosition(reply *proxypb.Reply) ProducerPosition {
-	return ProducerPosition{Sequence: reply.GetProducer().GetSequence(), Hash: reply.GetProducer().GetHash()}
+	position := ProducerPosition{Sequence: reply.GetProducer().GetSequence(), Hash: reply.GetProducer().GetHash()}
+	if start := reply.GetProducer().GetRequestStart(); start != nil {
+		position.RequestStart = &ProducerPosition{Sequence: start.Sequence, Hash: start.Hash}
+	}
+	return position
 }
 
 // ForgetProducer declares that a producer has finished. The task evicts its position after many more have finished.

@@ -46,7 +46,7 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 	duplicateCount := min(last.GetSequence()+1-publish.FirstSequence, uint64(len(publish.Messages)))
 	for _, message := range publish.Messages[duplicateCount:] {
 		hash := producerhash.Extend(last.GetHash(), string(message.Key), message.Payload)
-		last = &steplogpb.Producer{Name: publish.Producer, Sequence: last.GetSequence() + 1, Hash: hash}
+		last = &steplogpb.Producer{Name: publish.Producer, Sequence: last.GetSequence() + 1, Hash: hash, RequestStart: publish.RequestStart}
 		queued := &queuedMessage{published: &steplogpb.Published{Producer: last, Key: message.Key, Payload: message.Payload}}
 		q.messages = append(q.messages, queued)
 		q.newest[publish.Producer] = queued
@@ -77,7 +77,7 @@ func (q *publishQueue) reportLoggedPosition(c *call, producer string) {
 }
 
 func newPositionReply(producer *steplogpb.Producer) *proxypb.Reply {
-	return &proxypb.Reply{Producer: &steplogpb.Producer{Sequence: producer.GetSequence(), Hash: producer.GetHash()}}
+	return &proxypb.Reply{Producer: &steplogpb.Producer{Sequence: producer.GetSequence(), Hash: producer.GetHash(), RequestStart: producer.GetRequestStart()}}
 }
 
 // checkContinuity reports whether publish agrees with the producer's last accepted message. If not, it answers c.

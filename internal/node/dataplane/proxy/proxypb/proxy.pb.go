@@ -987,8 +987,10 @@ type Publish struct {
 	IsOldest bool `protobuf:"varint,5,opt,name=is_oldest,json=isOldest,proto3" json:"is_oldest,omitempty"`
 	// The highest sequence number for which the gateway has seen an acknowledgement.
 	AcknowledgedSequence uint64 `protobuf:"varint,6,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Stored as Producer.request_start.
+	RequestStart  *steplogpb.Producer `protobuf:"bytes,7,opt,name=request_start,json=requestStart,proto3" json:"request_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -1061,6 +1063,13 @@ func (x *Publish) GetAcknowledgedSequence() uint64 {
 		return x.AcknowledgedSequence
 	}
 	return 0
+}
+
+func (x *Publish) GetRequestStart() *steplogpb.Producer {
+	if x != nil {
+		return x.RequestStart
+	}
+	return nil
 }
 
 // Message is a published message.
@@ -1331,14 +1340,15 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"openCursor\x12:\n" +
 	"\n" +
 	"set_cursor\x18\x06 \x01(\v2\x19.furrow.steplog.v1.CursorH\x00R\tsetCursorB\v\n" +
-	"\toperation\"\x90\x02\n" +
+	"\toperation\"\xd2\x02\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12(\n" +
 	"\rprevious_hash\x18\x03 \x01(\x06H\x00R\fpreviousHash\x88\x01\x01\x124\n" +
 	"\bmessages\x18\x04 \x03(\v2\x18.furrow.proxy.v1.MessageR\bmessages\x12\x1b\n" +
 	"\tis_oldest\x18\x05 \x01(\bR\bisOldest\x123\n" +
-	"\x15acknowledged_sequence\x18\x06 \x01(\x04R\x14acknowledgedSequenceB\x10\n" +
+	"\x15acknowledged_sequence\x18\x06 \x01(\x04R\x14acknowledgedSequence\x12@\n" +
+	"\rrequest_start\x18\a \x01(\v2\x1b.furrow.steplog.v1.ProducerR\frequestStartB\x10\n" +
 	"\x0e_previous_hash\"5\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
@@ -1419,15 +1429,16 @@ var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	13, // 15: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
 	17, // 16: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
 	12, // 17: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
-	1,  // 18: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	16, // 19: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	18, // 20: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	15, // 21: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 18: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
+	1,  // 19: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	16, // 20: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	18, // 21: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	15, // 22: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }

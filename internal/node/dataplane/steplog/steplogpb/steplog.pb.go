@@ -688,7 +688,9 @@ type Producer struct {
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Hash     uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The producer has finished, and its position may be evicted.
-	IsForgotten   bool `protobuf:"varint,4,opt,name=is_forgotten,json=isForgotten,proto3" json:"is_forgotten,omitempty"`
+	IsForgotten bool `protobuf:"varint,4,opt,name=is_forgotten,json=isForgotten,proto3" json:"is_forgotten,omitempty"`
+	// The sequence and hash that preceded the message's request, if its client sent no hash. They verify a retry.
+	RequestStart  *Producer `protobuf:"bytes,5,opt,name=request_start,json=requestStart,proto3" json:"request_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +751,13 @@ func (x *Producer) GetIsForgotten() bool {
 		return x.IsForgotten
 	}
 	return false
+}
+
+func (x *Producer) GetRequestStart() *Producer {
+	if x != nil {
+		return x.RequestStart
+	}
+	return nil
 }
 
 // Published is a message from a client. Its key and payload are logged only if the step needs replay.
@@ -1724,12 +1733,13 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x05input\"T\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
-	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\"q\n" +
+	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\"\xb3\x01\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12!\n" +
-	"\fis_forgotten\x18\x04 \x01(\bR\visForgotten\"\x97\x01\n" +
+	"\fis_forgotten\x18\x04 \x01(\bR\visForgotten\x12@\n" +
+	"\rrequest_start\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\frequestStart\"\x97\x01\n" +
 	"\tPublished\x127\n" +
 	"\bproducer\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -1858,25 +1868,26 @@ var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	10, // 12: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
 	12, // 13: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
 	4,  // 14: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
-	7,  // 15: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	11, // 16: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	4,  // 17: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	20, // 18: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	4,  // 19: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	4,  // 20: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	6,  // 21: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	18, // 22: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	7,  // 23: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	13, // 24: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	14, // 25: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	18, // 26: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	15, // 27: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	19, // 28: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	7,  // 15: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
+	7,  // 16: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	11, // 17: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	4,  // 18: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	20, // 19: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	4,  // 20: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	4,  // 21: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	6,  // 22: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	18, // 23: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	7,  // 24: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	13, // 25: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	14, // 26: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	18, // 27: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	15, // 28: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	19, // 29: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
