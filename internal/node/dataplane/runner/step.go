@@ -77,9 +77,7 @@ func newStepEncoder(id ident.TaskID, pipeline *furrowv1.PipelineSpec, instance *
 
 // encodeResult completes step, which has only its input. It omits what only a replay would read, if there is none.
 func (e stepEncoder) encodeResult(step *steplogpb.Step, call executor.Step, result executor.Result) {
-	for _, output := range result.Outputs {
-		step.Outputs = append(step.Outputs, &steplogpb.Output{Key: []byte(output.Key), Payload: output.Payload, Routes: e.listRoutes(output)})
-	}
+	step.Outputs = e.encodeOutputs(result.Outputs)
 	for _, change := range result.Timers {
 		if e.instance.traits.IsKeyed {
 			change.Name = encodeTimerName(call.Message.Key, change.Name)
@@ -114,16 +112,36 @@ func encodeDeadLetter(step *steplogpb.Step, message task.Message) {
 	step.Outputs = []*steplogpb.Output{{Key: []byte(message.Key), Payload: message.Payload, Routes: routes}}
 }
 
-func (e stepEncoder) listRoutes(output executor.Output) []*steplogpb.Route {
-	if len(e.readers) == 0 {
-		return []*steplogpb.Route{{Edge: uint32(steplog.ResultEdge)}}
+// encodeOutputs allocates all outputs with their first routes at once: a step may have task.MaxStepEffects of them.
+func (e stepEncoder) encodeOutputs(outputs []executor.Output) []*steplogpb.Output {
+	storage := make([]struct {
+		output     steplogpb.Output
+		firstRoute steplogpb.Route
+		routes     [1]*steplogpb.Route
+	}, len(outputs))
+	encoded := make([]*steplogpb.Output, len(outputs))
+	for index, output := range outputs {
+		slot := &storage[index]
+		slot.output.Key, slot.output.Payload, slot.output.Routes = []byte(output.Key), output.Payload, slot.routes[:0]
+		route := &slot.firstRoute
+		e.visitEdges(output, func(edge steplog.Edge) {
+			if len(slot.output.Routes) > 0 {
+				route = &steplogpb.Route{}
+			}
+			route.Edge, slot.output.Routes = uint32(edge), append(slot.output.Routes, route)
+		})
+		encoded[index] = &slot.output
 	}
-	var routes []*steplogpb.Route
+	return encoded
+}
+
+func (e stepEncoder) visitEdges(output executor.Output, visit func(steplog.Edge)) {
+	if len(e.readers) == 0 {
+		visit(steplog.ResultEdge)
+	}
 	for _, stageIndex := range e.readers {
 		if stage := e.stages[stageIndex]; output.Stage == "" || output.Stage == stage.Name {
-			consumer := ident.NewTaskID(e.pipelineID, stageIndex, task.SelectPartition(output.Key, int(stage.Parallelism)))
-			routes = append(routes, &steplogpb.Route{Edge: uint32(steplog.EdgeTo(consumer))})
+			visit(steplog.EdgeTo(ident.NewTaskID(e.pipelineID, stageIndex, task.SelectPartition(output.Key, int(stage.Parallelism)))))
 		}
 	}
-	return routes
 }

@@ -12,10 +12,16 @@ import (
 )
 
 // A large record is never copied in one callback. Protobuf merges the occurrences of a message field, so its encoding
-// repeats Record.step for each output and recorded value. A reader decodes each occurrence when its last byte arrives.
+// repeats Record.step for each large output and recorded value. A reader decodes each occurrence when its last byte arrives.
 
 // fragmentBytes is the size above which a record is fragmented. It leaves room for the fields of Entry and Fragment.
 const fragmentBytes = replog.MaxEntryBytes - 64
+
+// One occurrence of Record.step holds up to maxRunOutputCount outputs of up to maxSmallOutputBytes.
+const (
+	maxRunOutputCount   = 256
+	maxSmallOutputBytes = 128
+)
 
 // Field numbers of steplog.proto.
 const (
@@ -42,9 +48,7 @@ func newFragmenter(content *steplogpb.Record) *fragmenter {
 		outputs, values := step.Outputs, step.RecordedValues
 		step.Outputs, step.RecordedValues = nil, nil
 		defer func() { step.Outputs, step.RecordedValues = outputs, values }()
-		for _, output := range outputs {
-			f.addField(encodeWithout(output, &output.Payload), output.Payload, outputPayloadField, stepOutputField, recordStepField)
-		}
+		f.addOutputs(outputs)
 		for _, value := range values {
 			f.addField(encodeWithout(value, &value.Value), value.Value, recordedValueField, stepRecordedValueField, recordStepField)
 		}
@@ -56,6 +60,22 @@ func newFragmenter(content *steplogpb.Record) *fragmenter {
 	}
 	f.addBuffer(encodeWithout(content, snapshot))
 	return f
+}
+
+// addOutputs copies each run of small outputs into one buffer, because an allocation per output would take longer.
+func (f *fragmenter) addOutputs(outputs []*steplogpb.Output) {
+	for len(outputs) > 0 {
+		count := 0
+		for count < min(len(outputs), maxRunOutputCount) && len(outputs[count].Key)+len(outputs[count].Payload) <= maxSmallOutputBytes {
+			count++
+		}
+		if count > 0 {
+			f.addBuffer(platform.Encode(&steplogpb.Record{Step: &steplogpb.Step{Outputs: outputs[:count]}}))
+		} else {
+			f.addField(encodeWithout(outputs[0], &outputs[0].Payload), outputs[0].Payload, outputPayloadField, stepOutputField, recordStepField)
+		}
+		outputs = outputs[max(1, count):]
+	}
 }
 
 // encodeWithout encodes message as if field, which it contains, were empty.

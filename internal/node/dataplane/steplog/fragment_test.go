@@ -51,6 +51,22 @@ func TestLargeRecordIsAppendedAsEarlierEntriesCommit(t *testing.T) {
 	require.Equal(t, "last", records[1].ForgottenProducer)
 }
 
+func TestSmallOutputsAreFragmentedInRuns(t *testing.T) {
+	expected, actual := newLargeRecord(), &steplogpb.Record{}
+	for index := range 100_000 {
+		expected.Step.Outputs = append(expected.Step.Outputs, &steplogpb.Output{Payload: []byte{byte(index)}})
+	}
+	fragments := newFragmenter(expected)
+	require.Less(t, len(fragments.buffers), 2000)
+	var remainder []byte
+	for fragments.remainingBytes > 0 {
+		var err error
+		remainder, err = mergeCompleteFields(actual, append(remainder, fragments.takeFragment().Data...))
+		require.NoError(t, err)
+	}
+	require.True(t, proto.Equal(expected, actual))
+}
+
 // Nodes of protocol version 1 concatenate the fragments before they decode them.
 func TestConcatenatedFragmentsAreOneRecord(t *testing.T) {
 	expected, actual := newLargeRecord(), &steplogpb.Record{}
