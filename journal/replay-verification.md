@@ -72,7 +72,8 @@ replay that happens to repeat the log ends the series, and is right.
 
 The price is the failover of a large state whose task emits a timestamp of its own, or uses `record`: a replay from the
 checkpoint and two passes over the state, where the hot standby had sufficed. `record` is included because a replay gets
-the logged value even if it has popped another element, so that the effects prove nothing.
+the logged value even if it has popped another element, so that the effects prove nothing. In Python, one inspection takes
+1.5 s of CPU for a dict of a million strings, and 0.07 s for 100 MiB of bytes. The whole failover was not timed.
 
 Python processes must differ in the low bits of their addresses. I expected address space randomization to leave those
 equal, but 40 processes split 20 to 20 on a set of two objects. With it switched off, all 30 agreed. A stateful instance
