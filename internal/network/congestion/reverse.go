@@ -8,7 +8,11 @@ const maxClockDriftDivisor = 10_000
 // maxCountedReverseDelay keeps a long queue of acknowledgements from doubling the jitter of the packets.
 const maxCountedReverseDelay = 25 * time.Millisecond
 
-var timestampOrigin = time.Now()
+// timestampOrigin is a whole millisecond, so that runs in virtual time round their timestamps alike.
+var timestampOrigin = func() time.Time {
+	now := time.Now()
+	return now.Add(-time.Duration(now.Nanosecond()) % time.Millisecond) // Truncate would drop the monotonic reading.
+}()
 
 // Timestamp is a monotonic time in milliseconds. It wraps around, and its origin differs between processes.
 type Timestamp uint16

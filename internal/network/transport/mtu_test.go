@@ -3,12 +3,14 @@ package transport
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/network/pathmtu"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/nettest"
 	"furrow.example/furrow/internal/testing/testbed/radio"
@@ -95,16 +97,28 @@ func TestHandshakeOutlastsSendErrors(t *testing.T) {
 }
 
 func TestLargestHeartbeatFitsTheSmallestMTUDespiteTheLargestAck(t *testing.T) {
-	runOnPath(t, cleanLink, func(t *testing.T, path *nettest.Path, a, b *testNode) {
-		path.SetMTU(1280)
-		a.streamMessages(t, b, time.Second)
-		a.updatePeer("b", func(p *peer) {
-			p.received = receivedPackets{arrivalTime: time.Now()}
-			for index := range uint64(maxAckIntervals) {
-				const step = maxCounter / (2 * maxAckIntervals)
-				p.received.numbers.add(interval{(2*index + 1) * step, (2*index + 2) * step})
-			}
-		})
-		a.deliverMessage(t, b, platform.ClassHeartbeat, platform.MaxHeartbeatBytes)
+	// Path counts an IPv4 header, so this MTU admits the packets that fit 1,280 bytes with an IPv6 header.
+	const mtu = 1280 - (pathmtu.IPv6HeaderBytes - pathmtu.IPv4HeaderBytes)
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		var network radio.MemoryNetwork
+		path := &nettest.Path{}
+		cluster.listen = func(link *radio.Radio, port uint16) net.PacketConn {
+			return path.Wrap(link.Wrap(network.Listen(netip.AddrPortFrom(netip.IPv6Loopback(), port))))
+		}
+		a, b := cluster.startPair()
+		a.deliverMessage(t, b, platform.ClassData, 100)
+		path.SetMTU(mtu)
+		// The ack grows through the size at which it no longer fits.
+		for lastIndex := range uint64(maxAckIntervals) {
+			a.updatePeer("b", func(p *peer) {
+				p.nextPacketNumber = max(p.nextPacketNumber, maxCounter-1000)
+				p.received = receivedPackets{arrivalTime: time.Now().Add(-1000 * time.Hour), ackDeadline: time.Now().Add(time.Hour)}
+				for index := range lastIndex + 1 {
+					const step = maxCounter / (2 * maxAckIntervals)
+					p.received.numbers.add(interval{(2*index + 1) * step, (2*index + 2) * step})
+				}
+			})
+			a.deliverMessage(t, b, platform.ClassHeartbeat, platform.MaxHeartbeatBytes)
+		}
 	})
 }

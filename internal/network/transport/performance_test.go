@@ -28,20 +28,34 @@ func TestHeartbeatsAndSmallMessagesPassSaturatedLinks(t *testing.T) {
 		"15 inbound degraded":  {degradedLink, 15, true, 0.7},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runInVirtualTime(t, test.link, func(t *testing.T, cluster *testCluster) {
-				flows := cluster.startStar(test.flowCount, test.isInbound)
-				t.Log("first 3 s:", saturateFlows(flows, 3*time.Second))
-				result := saturateFlows(flows, 10*time.Second)
-				t.Log("next 10 s:", result)
-				require.Greater(t, result.megabitsPerSecond*1e6, test.minUtilization*float64(test.link.BitsPerSecond))
-				require.Less(t, result.amplification, 1.1+3*test.link.Loss)
-				require.Less(t, result.heartbeatLoss, 0.06+2*test.link.Loss)
-				pathDelay := test.link.RoundTripTime/2 + test.link.Jitter
-				require.Less(t, result.heartbeats.computeQuantile(0.5), pathDelay+radio.MaxQueueDelay*3/4)
-				require.Less(t, result.small.computeQuantile(0.5), 2*pathDelay+radio.MaxQueueDelay)
-			})
+			result := measureSaturatedStar(t, test.link, test.flowCount, test.isInbound, 10*time.Second)
+			require.Greater(t, result.megabitsPerSecond*1e6, test.minUtilization*float64(test.link.BitsPerSecond))
+			require.Less(t, result.amplification, 1.1+3*test.link.Loss)
+			require.Less(t, result.heartbeatLoss, 0.06+2*test.link.Loss)
+			pathDelay := test.link.RoundTripTime/2 + test.link.Jitter
+			require.Less(t, result.heartbeats.computeQuantile(0.5), pathDelay+radio.MaxQueueDelay*3/4)
+			require.Less(t, result.small.computeQuantile(0.5), 2*pathDelay+radio.MaxQueueDelay)
 		})
 	}
+}
+
+// measureSaturatedStar returns the same result in every run. It measures for duration, after a warmup of 3 s.
+func measureSaturatedStar(t *testing.T, link radio.Conditions, flowCount int, isInbound bool, duration time.Duration) (result saturationResult) {
+	runInVirtualTime(t, link, func(t *testing.T, cluster *testCluster) {
+		events := newSequencer(cluster)
+		flows := cluster.startStar(flowCount, isInbound)
+		for index, f := range flows { // Every second handshake has passed a full queue.
+			events.connectFlow(f, link.RoundTripTime+link.Jitter+time.Duration(index%2)*radio.MaxQueueDelay)
+		}
+		t.Log("warmup:", runSaturation(flows, 3*time.Second, events.runFor))
+		result = runSaturation(flows, duration, events.runFor)
+		t.Log("result:", result)
+	})
+	return result
+}
+
+func TestSaturatedStarIsReproducible(t *testing.T) {
+	require.Equal(t, measureSaturatedStar(t, degradedLink, 4, true, time.Second), measureSaturatedStar(t, degradedLink, 4, true, time.Second))
 }
 
 func TestThroughputRecoversWhenThePathGetsLonger(t *testing.T) {

@@ -89,7 +89,11 @@ type saturationResult struct {
 }
 
 // saturateFlows keeps a bulk backlog on each flow for duration, beside ten heartbeats and two small messages a second.
-func saturateFlows(flows []flow, duration time.Duration) (result saturationResult) {
+func saturateFlows(flows []flow, duration time.Duration) saturationResult {
+	return runSaturation(flows, duration, time.Sleep)
+}
+
+func runSaturation(flows []flow, duration time.Duration, sleep func(time.Duration)) (result saturationResult) {
 	const step = 10 * time.Millisecond
 	initialBytes := map[*testNode]uint64{}
 	for _, f := range flows {
@@ -111,7 +115,7 @@ func saturateFlows(flows []flow, duration time.Duration) (result saturationResul
 				f.from.sendMessage(to, platform.ClassData, 4096)
 			}
 		}
-		time.Sleep(step)
+		sleep(step)
 	}
 
 	var payloadBytes, sentBytes float64
