@@ -15,10 +15,11 @@ import (
 )
 
 // checkThreeCopies looks for a message that was just acknowledged, or for an output that replaces it, in synced data.
-// It skips messages that may have been trimmed, and runs in which a disk has lost data.
+// It skips messages that may have been trimmed, and runs in which a disk was lost or rolled back. A damaged entry
+// may have held the message, so it counts as a copy.
 func (t *trial) checkThreeCopies(message gateway.Message) {
 	published := t.findStep(message.Payload)
-	lossCount := t.counts["fault: stale disk"] + t.counts["fault: stale quorum"] + t.counts["fault: lost disk"] + t.counts["fault: damaged records"]
+	lossCount := t.counts["fault: stale disk"] + t.counts["fault: stale quorum"] + t.counts["fault: lost disk"]
 	if lossCount > 0 || t.accepted[published.task][published] != nil ||
 		len(spec.ListReaders(t.pipeline.Spec, published.task.StageIndex())) == 0 {
 		return
@@ -31,13 +32,20 @@ func (t *trial) checkThreeCopies(message gateway.Message) {
 	}
 	copyCount := 0
 	for _, host := range t.cluster.World.Hosts() {
-		if containsAnyMarker(host.SyncedDisk(), markers) {
+		if containsAnyMarker(host.SyncedDisk(), markers) || hasDamagedEntry(host.SyncedDisk()) {
 			copyCount++
 		}
 	}
 	if t.counts["checked acknowledgement"]++; copyCount < 3 {
 		t.reportViolation("P1: message %v was acknowledged with %d synced copies", published, copyCount)
 	}
+}
+
+func hasDamagedEntry(disk *sim.DiskImage) bool {
+	for range disk.ListDamagedRecords(platform.SpaceEntries) {
+		return true
+	}
+	return false
 }
 
 func containsAnyMarker(disk *sim.DiskImage, markers [][]byte) bool {
