@@ -288,3 +288,48 @@ fault is drawn about 7% less often, and the six planted defects that depend on r
 At `6bbcbf8`, the author ran the unchanged audit with seeds 1005 and 1006, and all ten runs passed, as did 3,000 simulator seeds.
 `soak`, `small_disks`, `degraded_radio` and the generated scenarios 1101-1120 had no violation. Seeds 1105, 1110, 1115 and 1120 ended with stopped tasks and an explicit error:
 they destroy three replicas or five of nine voters at once, which is beyond the promises.
+
+# Eighth check: tests changed between `53e6b59` and `1d704c3`
+
+A model that wrote none of these changes read each one, and planted a defect where the reading left a doubt.
+
+| Change | Needed? | Judgement |
+| --- | --- | --- |
+| `TestTwoRolledBackVoters…`: 12 seeds, two waits | Yes. Without the waits 6 of 12 seeds fail, in the documented residual case: five losses, in the second that marks miss. | Weaker than its first form, which asserted more than is promised. The idle wait **left the bound of one second untested**. `TestMarksOfBusyVoters…` now has no idle time and waits 1.1 s, which passed in 12 of 12 seeds. |
+| `TestOverloadThatHasEnded…`: drops degradation messages | Yes. With them, none of 60 seeds has an owner that is still overloaded and keeps its task. | As strict: it fails when the round-trip time includes the queue delay again. **No test had the default configuration**, in which all 60 seeds repair in time. `TestHandoverOfAnOverloadedOwner…` runs three. |
+| `TestRepairLeavesAFullFollower…` | Yes: repairs stop at 87.5% instead of 82%. | As strict. Full disks are 0.5 points above the limit instead of 1, and the target stays at 70%. |
+| `TestLargestHeartbeatFits…` | Yes: at an MTU of 1,280 a heartbeat drops an ack that does not fit. | **Weaker**: it had lost IPv6, the largest packet number and the largest ack delay, and passed with a size check that was 20 bytes off. It has them again, tries each number of ack intervals, and fails with that defect. |
+| `cli/lines_test.go` | No: a new input had replaced an old one. | **Had lost the empty CRLF line.** Both inputs are there. |
+| `TestFailingMessageStopsOnlyItsTask` | Yes: the message's id moved into the text that only some roles see. | As strict: it matches the same id, attempt count and cause. |
+| `runBacklogs` | No: a refactoring. | **Weaker**: it read the computed share instead of the log's window, and its three tests passed with a doubled window. Restored; they fail with it. |
+| `TestStandbysOfANodeCatchUpInTurn` | Yes: hot standbys replaced the disk cache. | As strict: it counts hot standbys instead of cache streams. |
+| `TestDamagedCachedInputIsFetchedAgain`, deleted | Yes: the cache is gone. | Nothing is left to test. |
+| `TestReplayNeedsNoDelivery…` | Yes: a hot standby runs task code before its assignment. | **Weaker**: it allowed any step there. It now allows only a replay. |
+| `TestNewRevisionKeepsStateWithoutReplay`: half the state | Partly: a hot standby replays the steps of the new code. | **Had lost large state.** It runs with both sizes, and no step of the old code may be replayed. |
+| `TestFaultCase10…`, `15…`: unchanged | | Their 300 kB of state now gets a hot standby, so **they no longer replayed only after a failover**. Both also run with a cold standby. |
+| Random trials: keyed stages, timers, hot standbys, damage, outages | Yes: new features. | The checks of state are stricter, and old faults about as frequent: 100 seeds had 37 stale disks, 104 lost disks and 32 stale quorums, against 40, 90 and 33. Stateless stages are half as frequent. **Any damaged record ended the count of synced copies**, which checked 807 acknowledgements instead of 1,125. A damaged entry now counts as a copy: 1,110 are checked, and 300 seeds passed. |
+
+## The test of saturated links
+
+`TestHeartbeatsAndSmallMessagesPassSaturatedLinks` ran in virtual time with fixed radio seeds, but had three sources of chance:
+
+1. The runtime orders the timers of one instant at random, and with `-race` also the goroutines. A `sequencer` now runs the
+   packets, flushes and timers of all transports in a fixed order.
+2. QUIC handshakes have their own goroutines and random numbers. The test installs the sessions instead. Every second one
+   starts with the round-trip time of a full queue, so that a bad first measurement stays covered.
+3. Ack timestamps were rounded to milliseconds from the real time at which the process started. We missed this at first: `-count 4` gave
+   four equal results, and only a second binary gave others. The origin is now a whole millisecond.
+
+The links, loads, durations and limits are unchanged. Fourteen processes, two of them with `-race`, printed the same results.
+A fixed window of 512 KiB fails the same five of seven cases in the old and the new test, and bulk data before small messages
+fails both. Other tests of the package still have the first two sources.
+
+## As a user
+
+On five nodes, a named producer stored 100 messages and ended without closing. It then published fewer, as many and more other messages,
+repeated its input, and appended. That ran through Python (`publish`, `publish_all`, `enqueue`), Go and the CLI with one and four
+partitions, and the mismatches and appends also through JSON. Every confirmed message was stored once, and all other calls got `PRODUCER_MISMATCH`.
+
+23. **A lagging Go consumer received whole windows of one partition.** With 10,000 small results in each of four partitions, its first 3,000
+    came from two, and those of `furrow consume` from one. Python and JSON got 750 from each. `Receive` now serves the partitions
+    round-robin, and the Go consumer got 733 to 773 from each.

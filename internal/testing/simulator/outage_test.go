@@ -56,17 +56,24 @@ func TestIntactMajorityResumesAfterAShutdown(t *testing.T) {
 
 // Five of nine voters delete the pipeline. After a shutdown three of them stay off, and the other two are rolled back.
 func TestTwoRolledBackVotersWaitForTheAbsentIntactOne(t *testing.T) {
-	forEachSeededChain(t, 12, 24, requireRolledBackVotersWait)
+	forEachSeededChain(t, 12, 24, func(c *chain) {
+		c.World.RunFor(3 * time.Second) // After an idle second, a write gets its disk mark at once.
+		requireRolledBackVotersWait(c, 200*time.Millisecond)
+	})
 }
 
-func requireRolledBackVotersWait(c *chain) {
+func TestMarksOfBusyVotersMissOnlyTheLastSecond(t *testing.T) {
+	forEachSeededChain(t, 4, 24, func(c *chain) { requireRolledBackVotersWait(c, 1100*time.Millisecond) })
+}
+
+// markDelay is the time from the deletion to the shutdown, within which a disk mark must reach an observer.
+func requireRolledBackVotersWait(c *chain, markDelay time.Duration) {
 	t := c.t
-	c.World.RunFor(3 * time.Second) // After an idle second, a write gets its disk mark at once.
 	voters := listNames(c.DrawActiveNode().Control.State().Voters())
 	restoreDisks := c.copyDisks(voters[:2]...)
 	c.crashNodes(voters[5:]...)
 	require.NoError(t, c.Execute(c.Node(voters[0]), controlstate.DeletePipeline{ID: c.pipeline.ID}))
-	c.World.RunFor(200 * time.Millisecond) // A rollback is detectable only once that mark has reached an observer.
+	c.World.RunFor(markDelay)
 	c.crashNodes(c.listNodes()...)
 	restoreDisks()
 	c.startNodes(excludeNames(c.listNodes(), voters[2:5]...)...)
