@@ -3,6 +3,7 @@ package cropsurvey
 import (
 	"cmp"
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -24,24 +25,47 @@ type Plot struct {
 	YieldGrams int64 `json:"yield_g"`
 }
 
-func aggregatePlants(ctx task.Context, totals *map[Cell]Plot, message task.Message) error {
+// sumPlots keeps one entry per plot under the key of the field, so a step reads and replicates only the plots of its tile.
+func sumPlots(ctx task.Context, entries task.Entries, message task.Message) error {
 	var detection Detection
 	if err := json.Unmarshal(message.Payload, &detection); err != nil {
 		return err
 	}
-	if *totals == nil {
-		*totals = map[Cell]Plot{}
+	census := countPlants(detection)
+	for index := range census.Plots {
+		plot := &census.Plots[index]
+		name := fmt.Sprintf("%d,%d", plot.Row, plot.Column)
+		if stored, found := entries.Get(name); found {
+			var previous Plot
+			if err := json.Unmarshal(stored, &previous); err != nil {
+				return err
+			}
+			plot.addPlants(previous)
+		}
+		encoded, err := json.Marshal(plot)
+		if err != nil {
+			return err
+		}
+		entries.Put(name, encoded)
 	}
-	changed := map[Cell]Plot{}
+	return emitJSON(ctx, detection.Name, census)
+}
+
+// countPlants returns the plots of one tile, with only the plants of that tile.
+func countPlants(detection Detection) Census {
+	plots := map[Cell]Plot{}
 	for _, plant := range detection.Plants {
 		cell := Cell{Row: int(plant.SouthMillimeters / plotMillimeters), Column: int(plant.EastMillimeters / plotMillimeters)}
-		plot := (*totals)[cell]
-		plot.Cell = cell
-		plot.PlantCount++
-		plot.CanopySquareMillimeters += plant.CanopySquareMillimeters
-		(*totals)[cell], changed[cell] = plot, plot
+		plot := Plot{Cell: cell, PlantCount: 1, CanopySquareMillimeters: plant.CanopySquareMillimeters}
+		plot.addPlants(plots[cell])
+		plots[cell] = plot
 	}
-	return emitJSON(ctx, message.Key, Census{Source: detection.Source, Plots: sortPlots(changed)})
+	return Census{Source: detection.Source, Plots: sortPlots(plots)}
+}
+
+func (p *Plot) addPlants(other Plot) {
+	p.PlantCount += other.PlantCount
+	p.CanopySquareMillimeters += other.CanopySquareMillimeters
 }
 
 func sortPlots(plots map[Cell]Plot) []Plot {

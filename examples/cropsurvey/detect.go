@@ -26,8 +26,12 @@ type Plant struct {
 	CanopySquareMillimeters int64 `json:"canopy_mm2"`
 }
 
-func detectPlants(ctx task.Context, message task.Message) error {
-	tile, err := decodeTile(message.Payload)
+func findPlants(ctx task.Context, message task.Message) error {
+	return emitDetection(ctx, fieldKey, message.Payload)
+}
+
+func emitDetection(ctx task.Context, key string, encodedTile []byte) error {
+	tile, err := decodeTile(encodedTile)
 	if err != nil {
 		return err
 	}
@@ -48,7 +52,7 @@ func detectPlants(ctx task.Context, message task.Message) error {
 			CanopySquareMillimeters: tileMillimeters * tileMillimeters * found.pixelCount / (width * height),
 		})
 	}
-	return emitJSON(ctx, message.Key, detection)
+	return emitJSON(ctx, key, detection)
 }
 
 // classifyPixels reports for each pixel whether it is vegetation.

@@ -11,7 +11,7 @@ stages:
     parallelism: 3
   - name: aggregate
     inputs: [detect]
-    handler: cropsurvey.aggregate
+    handler: cropsurvey.sum_plots
   - name: yield_map
     inputs: [aggregate]
     handler: cropsurvey.yield_map

@@ -5,11 +5,11 @@ stages:
     config: {columns: 24}  # tiles per flight line, for images whose name gives no position
   - name: detect
     inputs: [ingest]
-    handler: cropsurvey.detect
+    handler: cropsurvey.find_plants
     parallelism: 3
   - name: aggregate
     inputs: [detect]
-    handler: cropsurvey.aggregate
+    handler: cropsurvey.sum_plots
   - name: yield_map
     inputs: [aggregate]
     handler: cropsurvey.yield_map

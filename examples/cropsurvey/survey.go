@@ -25,15 +25,20 @@ const (
 	tileMillimeters = 2000
 	// plotMillimeters is the side of one cell of the map. Plots cross the borders of tiles.
 	plotMillimeters = 800
+	// fieldKey is the key of every Detection. Tiles that share a plot must share a key, and thus its state.
+	fieldKey = "field"
 )
 
-// Handlers returns the handlers that the pipeline file names.
+// Handlers returns the handlers that the pipeline file names, and those of compatibility.go.
 func Handlers() task.Registry {
 	return task.Registry{
-		"cropsurvey.ingest":    newIngestTask,
-		"cropsurvey.detect":    task.Stateless(detectPlants),
-		"cropsurvey.aggregate": task.Stateful(aggregatePlants),
-		"cropsurvey.yield_map": task.Stateful(estimateYield),
+		"cropsurvey.ingest":      newIngestTask,
+		"cropsurvey.find_plants": task.Stateless(findPlants),
+		"cropsurvey.sum_plots":   task.KeyedEntries(sumPlots),
+		"cropsurvey.yield_map":   task.Stateful(estimateYield),
+
+		"cropsurvey.detect":    task.Stateless(findPlantsByImage),
+		"cropsurvey.aggregate": task.Stateful(sumPlotsInMemory),
 	}
 }
 

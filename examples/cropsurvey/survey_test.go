@@ -57,6 +57,15 @@ func TestMapIgnoresOrderButShowsDuplicates(t *testing.T) {
 	require.False(t, expected.Equal(computeMap(images)))
 }
 
+func TestReleasedHandlersGiveTheSameMap(t *testing.T) {
+	images := GenerateField(2, 2)
+	expected, err := ComputeLocally(images, nil)
+	require.NoError(t, err)
+	actual, err := runHandlers(images, nil, "ingest", "detect", "aggregate", "yield_map")
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
 func TestIngestNamesACorruptImage(t *testing.T) {
 	ingest, err := tasktest.Start(newIngestTask, task.Config{})
 	require.NoError(t, err)

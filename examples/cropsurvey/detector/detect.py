@@ -9,6 +9,8 @@ import furrow
 EXCESS_GREEN_PERCENT = 15
 MIN_PLANT_PIXELS = 6
 TILE_MILLIMETERS = 2000
+# The next stage keeps the plots of all tiles under this key.
+FIELD_KEY = "field"
 
 Point = tuple[int, int]
 
@@ -46,7 +48,7 @@ def detect_plants(context: furrow.Context, message: furrow.Message) -> None:
         for component in remove_components(find_vegetation(pixels, width))
         if len(component) >= MIN_PLANT_PIXELS
     ]
-    context.emit(message.key, json.dumps({"name": tile["name"], "error": tile.get("error", ""), "plants": plants}))
+    context.emit(FIELD_KEY, json.dumps({"name": tile["name"], "error": tile.get("error", ""), "plants": plants}))
 
 
 if __name__ == "__main__":

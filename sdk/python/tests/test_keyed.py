@@ -10,6 +10,10 @@ def group(context, state, message):
         context.emit(message.key, f"{state.value} {dict(state)}")
         state.clear()
         return
+    if message.payload == b"cancel":
+        del state["x"], state.value
+        context.cancel_timer("flush")
+        return
     state.value += 1
     state.setdefault(message.payload.decode(), []).append(state.value)
     context.set_timer("flush", 1)
@@ -24,6 +28,14 @@ class KeyedStateTest(unittest.TestCase):
                 driver.fail_over()
             outputs = [output[:2] for output in driver.advance_time(1)]
             self.assertEqual(outputs, [("a", b"3 {'x': [2], 'y': [1, 3]}"), ("b", b"1 {'x': [1]}")])
+
+    def test_deletions_affect_only_their_key(self):
+        driver = Driver(group)
+        for key, payload in ["ax", "ay", "bx", ("a", "cancel")]:
+            driver.process(payload, key=key)
+        self.assertEqual([output[:2] for output in driver.advance_time(1)], [("b", b"1 {'x': [1]}")])
+        state = driver.get_keyed_state("a")
+        self.assertEqual((state.value, dict(state)), (0, {"y": [2]}))
 
     def test_failed_step_writes_nothing(self):
         driver = Driver(group)
