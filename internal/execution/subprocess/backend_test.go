@@ -151,7 +151,7 @@ func TestInterruptEndsHangingHandler(t *testing.T) {
 func TestExitWhileIdleIsNotAttributedToAStep(t *testing.T) {
 	runInEachLanguage(t, func(t *testing.T, startBackend func() *backend) {
 		b := startBackend()
-		require.NoError(t, syscall.Kill(b.process.memory.pid, syscall.SIGKILL))
+		require.NoError(t, syscall.Kill(b.process.memory.process.PID, syscall.SIGKILL))
 		<-b.process.exited
 		_, err := processSteps(b, newStep("a"))
 		require.ErrorIs(t, err, executor.ErrEndedWhileIdle)

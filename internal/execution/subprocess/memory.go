@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"furrow.example/furrow/internal/execution/guard"
 )
 
 const memorySampleInterval = 50 * time.Millisecond
@@ -11,7 +13,7 @@ const memorySampleInterval = 50 * time.Millisecond
 // memoryMonitor kills a process whose resident memory exceeds a limit. It samples during requests and once after
 // them, so an idle task has no timer. An rlimit would count the address space that Go, BLAS and CUDA only reserve.
 type memoryMonitor struct {
-	pid int
+	process *guard.Process
 	// limitBytes is 0 if there is no limit.
 	limitBytes uint64
 	kill       func(cause error)
@@ -32,7 +34,7 @@ func (m *memoryMonitor) scheduleSample() {
 }
 
 func (m *memoryMonitor) takeSample() {
-	if usedBytes := measureResidentBytes(m.pid, m.limitBytes); usedBytes > m.limitBytes {
+	if usedBytes := measureResidentBytes(m.process.ListPIDs(), m.limitBytes); usedBytes > m.limitBytes {
 		m.kill(fmt.Errorf("task process exceeded its memory limit: %d MiB resident, resources.memory is %d MiB", usedBytes>>20, m.limitBytes>>20))
 		return
 	}

@@ -3,18 +3,16 @@ package subprocess
 import (
 	"fmt"
 	"os"
-	"path/filepath"
-	"strconv"
 	"strings"
 )
 
-// measureResidentBytes sums a process and its descendants. If that exceeds limitBytes, it counts shared pages once,
+// measureResidentBytes sums the processes of pids. If that exceeds limitBytes, it counts shared pages once,
 // which takes a walk of their page tables.
-func measureResidentBytes(pid int, limitBytes uint64) uint64 {
-	if totalBytes := sumProcessTree(pid, readResidentBytes); totalBytes <= limitBytes {
+func measureResidentBytes(pids []int, limitBytes uint64) uint64 {
+	if totalBytes := sumProcesses(pids, readResidentBytes); totalBytes <= limitBytes {
 		return totalBytes
 	}
-	return sumProcessTree(pid, readProportionalBytes)
+	return sumProcesses(pids, readProportionalBytes)
 }
 
 // readResidentBytes returns 0 for a process that has exited.
@@ -36,16 +34,9 @@ func readProportionalBytes(pid int) uint64 {
 	return kibibytes << 10
 }
 
-func sumProcessTree(pid int, readBytes func(pid int) uint64) uint64 {
-	totalBytes := readBytes(pid)
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
-	for _, path := range paths {
-		children, _ := os.ReadFile(path)
-		for field := range strings.FieldsSeq(string(children)) {
-			if child, err := strconv.Atoi(field); err == nil {
-				totalBytes += sumProcessTree(child, readBytes)
-			}
-		}
+func sumProcesses(pids []int, readBytes func(pid int) uint64) (totalBytes uint64) {
+	for _, pid := range pids {
+		totalBytes += readBytes(pid)
 	}
 	return totalBytes
 }

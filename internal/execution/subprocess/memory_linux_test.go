@@ -15,8 +15,8 @@ furrow.stateless(lambda context, message: None).run()`)
 	_, err := b.Start()
 	require.NoError(t, err)
 	monitor := b.process.memory
-	require.Greater(t, sumProcessTree(monitor.pid, readResidentBytes), monitor.limitBytes)
-	usedBytes := measureResidentBytes(monitor.pid, monitor.limitBytes)
+	require.Greater(t, sumProcesses(monitor.process.ListPIDs(), readResidentBytes), monitor.limitBytes)
+	usedBytes := measureResidentBytes(monitor.process.ListPIDs(), monitor.limitBytes)
 	require.Greater(t, usedBytes, uint64(60<<20))
 	require.Less(t, usedBytes, monitor.limitBytes)
 }

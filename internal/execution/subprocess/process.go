@@ -11,13 +11,12 @@ import (
 	"os/exec"
 	"syscall"
 	"time"
+
+	"furrow.example/furrow/internal/execution/guard"
 )
 
 const (
-	// guardScript leads the process group of a task. Only the node holds the other end of its standard input, so the
-	// read returns when the node closes that or ends in any way, SIGKILL included.
-	guardScript = `trap '' HUP INT TERM; read -r line; kill -s KILL 0`
-	// exitTimeout bounds the time between the exit of a process and the end of its socket or pipes, in either order.
+	// exitTimeout bounds the time between the exit of a process and the end of its socket, in either order.
 	exitTimeout     = time.Second
 	readBufferBytes = 32 << 10
 )
@@ -31,7 +30,7 @@ type processOptions struct {
 	stdout, stderr io.WriteCloser
 }
 
-// process is a running command with the process group that holds its descendants.
+// process is a running command with its descendants.
 type process struct {
 	socket net.Conn
 	reader *bufio.Reader
@@ -42,7 +41,7 @@ type process struct {
 	exitError error
 }
 
-// startProcess starts a command whose process group is killed when ctx ends or the command exits.
+// startProcess starts a command that is killed when ctx ends. Its descendants end with it.
 func startProcess(ctx context.Context, options processOptions) (*process, error) {
 	markInheritedDescriptors()
 	socket, taskSocket, err := openSocketPair()
@@ -55,32 +54,28 @@ func startProcess(ctx context.Context, options processOptions) (*process, error)
 	summary := &crashSummary{}
 	command := exec.CommandContext(ctx, options.arguments[0], options.arguments[1:]...)
 	command.Dir, command.Env, command.ExtraFiles = options.directory, options.environment, []*os.File{taskSocket}
-	command.Stderr, command.WaitDelay = summary, exitTimeout
+	command.Stderr = summary
 	if options.stdout != nil {
 		command.Stdout, command.Stderr = options.stdout, io.MultiWriter(summary, options.stderr)
 	}
-	group, err := startGuard(ctx)
-	if err == nil {
-		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: group}
-		err = options.startCommand(command)
-	}
+	guarded, err := guard.Start(command, options.startCommand)
 	if err != nil {
 		kill(err)
 		return nil, errors.Join(err, socket.Close())
 	}
-	raiseOOMScore(command.Process.Pid)
+	raiseOOMScore(guarded.PID)
 
 	p := &process{
 		socket: socket, reader: bufio.NewReaderSize(socket, readBufferBytes), kill: kill, exited: make(chan struct{}),
-		memory: &memoryMonitor{pid: command.Process.Pid, limitBytes: options.memoryLimit, kill: kill},
+		memory: &memoryMonitor{process: guarded, limitBytes: options.memoryLimit, kill: kill},
 	}
 	go func() {
-		_ = command.Wait() // ProcessState describes the exit.
-		kill(fmt.Errorf("task process ended (%v)%s", command.ProcessState, summary.formatSuffix()))
+		cause := guarded.Wait()
+		kill(fmt.Errorf("task process ended (%s)%s", cause.Error(), summary.formatSuffix()))
 		if options.stdout != nil {
 			_, _ = options.stdout.Close(), options.stderr.Close()
 		}
-		// A descendant that has left the process group may still hold the socket.
+		// A process that the guard could not end may still hold the socket.
 		_ = socket.SetDeadline(time.Now().Add(exitTimeout))
 		p.exitError = context.Cause(ctx)
 		close(p.exited)
@@ -94,24 +89,6 @@ func (p *process) explainDisconnection() error {
 	defer timer.Stop()
 	<-p.exited
 	return p.exitError
-}
-
-// startGuard creates a process group that is killed when ctx or this process ends.
-func startGuard(ctx context.Context) (group int, err error) {
-	guard := exec.Command("/bin/sh", "-c", guardScript, "furrow-task-guard")
-	guard.Env, guard.SysProcAttr = []string{}, &syscall.SysProcAttr{Setpgid: true}
-	if _, err := guard.StdinPipe(); err != nil {
-		return 0, err
-	}
-	if err := guard.Start(); err != nil {
-		return 0, err
-	}
-	group = guard.Process.Pid
-	context.AfterFunc(ctx, func() {
-		_ = syscall.Kill(-group, syscall.SIGKILL) // The id cannot be reused before Wait.
-		_ = guard.Wait()
-	})
-	return group, nil
 }
 
 func openSocketPair() (nodeSocket net.Conn, taskSocket *os.File, err error) {
