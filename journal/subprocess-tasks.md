@@ -3,7 +3,7 @@
 | Problem | Choice | Rejected |
 | --- | --- | --- |
 | Which message of a batch crashed the process? | The task writes each result before the next step. That costs one system call per message. | Repeating the batch one message at a time: it repeats external effects, and misses a crash that does not recur. |
-| End all descendants when the node gets SIGKILL. | A shell leads the process group, reads a pipe from the node, and kills the group at end of file. | `PR_SET_PDEATHSIG` reaches only the direct child, and macOS lacks it. |
+| End all descendants, also when the node gets SIGKILL. | A [guard process](#descendants-and-shared-memory) reads a pipe from the node, and acts at end of file. | `PR_SET_PDEATHSIG` reaches only the direct child, and macOS lacks it. |
 | Memory limit | Sample resident memory during requests, and raise `oom_score_adj`. A task can exceed the limit for 50 ms, or while it is idle. | An rlimit counts reserved address space. A cgroup needs delegation. |
 | Encoding | Length-prefixed fields | Protobuf is not in Python's standard library, and JSON needs base64. |
 | Python state across an update | Pickle the fields of a dict or dataclass, and apply them to a new initial state. | A pickled object loses the defaults of new fields, and fails when its class is renamed. |
@@ -11,6 +11,21 @@
 
 A process that died while idle would have used an attempt of the next message, and with `max_attempts: 1` made it a
 dead letter. A failed write of a batch now restarts the instance without using an attempt.
+
+## Descendants and shared memory
+
+The first guard was a shell that killed its process group. Three instances of a task that ran `timeout` and created a
+`SharedMemory` left three processes and three segments: `timeout` leads a group of its own, and SIGKILL also ended Python's
+resource tracker, which would have removed the segment.
+
+| Option | Assessment |
+| --- | --- |
+| PID, IPC and mount namespaces with a private `/dev/shm` | Complete, but absent where only Landlock is allowed, and forbidden by our systemd unit. It would cut tasks off from a camera daemon's shared memory. |
+| A cgroup | Needs delegation. |
+| Find descendants by a variable in `/proc/*/environ` | Misses children with a new environment, and daemons that overwrite theirs. |
+| The node's binary as the task's parent and subreaper, with SIGTERM before SIGKILL | Chosen. It needs no privilege. A segment that no tracker knows remains, like any file. |
+
+Only the last was built. After it, the same case leaves nothing. The memory limit now also counts orphans.
 
 ## Failover on the emulated radio
 
