@@ -149,9 +149,9 @@ var catalog = []defect{
 	},
 	{
 		name:     "P5 replace a follower only after consensus has marked it Down",
-		file:     "internal/node/dataplane/replog/followers.go",
-		original: "{ return f.hasTimedOut() || l.isGone(f) }",
-		mutated:  "{ return !l.service.control.State().IsLive(f.member) }",
+		file:     "internal/node/dataplane/replog/follower_selector.go",
+		original: "return f.hasTimedOut() || s.hasFailedOrRestarted(f)\n",
+		mutated:  "return !s.control.State().IsLive(f.member)\n",
 		check:    check{"internal/testing/simulator", "TestRunningTasksReplaceFollowersWithoutAQuorum", "timeout before all results arrive"},
 	},
 	{

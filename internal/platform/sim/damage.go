@@ -71,6 +71,7 @@ func (s *store) Get(stream platform.Stream, index uint64) (value []byte, found b
 	if value, found = s.DiskImage.Get(stream, index); !found {
 		s.reportDamage(recordID{stream, index}, 0)
 	}
+	s.process.host.DiskReadBytes += int64(len(value))
 	return value, found
 }
 

@@ -120,6 +120,7 @@ func (s *store) Put(stream platform.Stream, index uint64, value []byte) {
 	if len(value) > platform.MaxValueBytes {
 		panic(fmt.Sprintf("put record: value of %d bytes exceeds MaxValueBytes", len(value)))
 	}
+	s.process.host.DiskWrittenBytes += int64(len(value))
 	s.write(func(disk *DiskImage) { disk.put(stream, index, value) })
 }
 

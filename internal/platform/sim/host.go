@@ -18,6 +18,8 @@ type Host struct {
 	Name string
 	// DiskCapacity is the CapacityBytes that the store reports.
 	DiskCapacity int64
+	// DiskReadBytes and DiskWrittenBytes count the values that the host has read and written.
+	DiskReadBytes, DiskWrittenBytes int64
 	// SyncDelay is the duration of one fsync.
 	SyncDelay time.Duration
 	// MessageTime is the CPU time of sending or receiving one message, and KibibyteTime is added for each KiB of it.

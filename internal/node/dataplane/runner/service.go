@@ -16,7 +16,6 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
-	"furrow.example/furrow/internal/node/dataplane/keyedstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/replog"
@@ -45,7 +44,8 @@ type dependencies struct {
 	proxy    *proxy.Proxy
 	downlink *downlinkScheduler
 	releaser *codeReleaser
-	pages    *keyedstate.PageCache
+
+	directories *directorySet
 }
 
 // Service runs every task whose owner is this incarnation of this node.
@@ -63,7 +63,7 @@ func New(env platform.Env, control Control, detector Detector, logs *replog.Serv
 		dependencies: &dependencies{env: env, control: control, logs: logs, launcher: launcher, downlink: newDownlinkScheduler(env, logs.GetRecoveryBudget())},
 		tasks:        map[ident.TaskID]*ownedTask{},
 	}
-	s.pages = keyedstate.NewPageCache(env.Store)
+	s.directories = newDirectorySet(s.dependencies)
 	s.releaser = newCodeReleaser(env.Clock, control)
 	s.proxy = proxy.New(env, proxy.Config{Control: control, Replicas: logs, Service: platform.ServiceDelivery, OnMessage: s.handleMessage})
 	s.standbys = newStandbySet(s.dependencies, detector)

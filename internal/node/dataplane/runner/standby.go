@@ -18,7 +18,6 @@ type preparation struct {
 	wasStandby bool
 	instance   *instance
 	inbox      *proxy.Inbox
-	keyed      *directoryLoader
 	// replayer drives instance, if the standby was hot.
 	replayer *replayer
 }
@@ -47,7 +46,7 @@ type standby struct {
 func newStandby(shared *dependencies, id ident.TaskID) *standby {
 	return &standby{
 		dependencies: shared,
-		preparation:  preparation{wasStandby: true, keyed: &directoryLoader{directory: shared.pages.NewDirectory()}},
+		preparation:  preparation{wasStandby: true},
 		id:           id,
 		replica:      steplog.LocalReplica{Replicas: shared.logs, Task: id},
 		cancelLoad:   func() {},
@@ -91,6 +90,7 @@ func (s *standby) setTakeoverLikely(isLikely bool) {
 	if isLikely {
 		s.downlink.addTakeover(func() bool { return s.isTakeoverLikely && !s.hasEnded })
 		s.logs.Prepare(s.id)
+		s.directories.followLog(s.id)
 		s.ensureSessions()
 	}
 	switch {
@@ -157,7 +157,7 @@ func (s *standby) detachReplayer() *replayer {
 func (s *standby) isReady() bool {
 	first, _ := s.logs.LocalCommitted(s.id)
 	hasLog := s.logs.IsReplicaCurrent(s.id) && first <= max(1, s.replica.FindCheckpointIndex())
-	if !hasLog || !s.keyed.followLog(s.env.Clock, s.replica) || s.instance != nil && !s.instance.isReady {
+	if !hasLog || !s.directories.followLog(s.id) || s.instance != nil && !s.instance.isReady {
 		return false
 	}
 	needsStart := s.followCheckpoints(false)

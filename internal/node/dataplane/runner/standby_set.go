@@ -32,7 +32,7 @@ func newStandbySet(shared *dependencies, failures Detector) *standbySet {
 	failures.Watch(func(string, detector.Health) { s.checkOwners() })
 	// A restarted node may still be named in its stored control state.
 	var stored controlstate.Change
-	for _, record := range s.control.State().TasksWithStandby(s.env.Self.Name) {
+	for _, record := range s.control.State().TasksWithEitherStandby(s.env.Self.Name) {
 		stored.Tasks = append(stored.Tasks, record.ID)
 	}
 	s.handleChange(stored)
@@ -92,17 +92,18 @@ func (s *standbySet) handleChange(change controlstate.Change) {
 
 func (s *standbySet) reconcileStandby(id ident.TaskID) {
 	record, found := s.control.State().Task(id)
+	if found && s.directories.isNeeded(record) {
+		s.tickAlarm.FireWithin(standbyTickInterval)
+	}
 	switch existing, isStandby := s.standbys[id], found && s.isStandbyOf(record); {
 	case existing == nil && isStandby:
 		s.standbys[id] = newStandby(s.dependencies, id)
-		s.tickAlarm.FireWithin(standbyTickInterval)
 	case existing != nil && isStandby:
 		existing.wasStandby = true
 	case existing != nil && (!found || !s.isCandidateFor(record)):
 		existing.stopHotReplay()
 		existing.closeInbox()
 		existing.closeInstance()
-		existing.keyed.stopLoading().Close()
 		existing.hasEnded = true
 		delete(s.standbys, id)
 	}
@@ -138,7 +139,6 @@ func (s *standbySet) handleTick() {
 		if s.reconcileStandby(existing.id); existing.hasEnded {
 			continue
 		}
-		existing.keyed.followLog(s.env.Clock, existing.replica)
 		if needsStart := existing.followCheckpoints(false); needsStart {
 			s.downlink.queueCatchUp(existing)
 		}
@@ -146,7 +146,7 @@ func (s *standbySet) handleTick() {
 			s.renew(existing)
 		}
 	}
-	if len(s.standbys) > 0 {
+	if s.directories.followLogs() || len(s.standbys) > 0 {
 		s.tickAlarm.Reset(standbyTickInterval)
 	}
 }

@@ -54,9 +54,7 @@ func startTask(shared *dependencies, record *controlstate.Task, pipeline *contro
 	t := &ownedTask{dependencies: shared, id: record.ID, epoch: record.Epoch, pipeline: pipeline, inbox: prepared.inbox}
 	t.logEvent("task acquired", "pipeline", pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
 	t.minRevision = record.MinRevision
-	if t.directory = t.pages.NewDirectory(); prepared.keyed != nil {
-		t.directory = prepared.keyed.stopLoading()
-	}
+	t.directory = t.directories.takeDirectory(t.id)
 	t.acquisitionTime = t.env.Clock.Now()
 	t.advanceAlarm = platform.NewAlarm(t.env.Clock, t.advanceTask)
 	t.log = t.logs.Open(record, t)

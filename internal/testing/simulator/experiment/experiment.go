@@ -174,7 +174,7 @@ func (e *Experiment) runWarmup() {
 	for _, host := range world.Hosts() {
 		e.baselineCPU[host.Name] = float64(host.CPUTime()-initialCPUTimes[host.Name]) / float64(max(1, baseline.End-baseline.Start))
 	}
-	e.meter.warmupBytes = world.Traffic().WireByteCount
+	e.meter.warmupBytes, e.meter.warmupDiskBytes = world.Traffic().WireByteCount, e.meter.countDiskBytes()
 	e.OnRecord(e.meter.observeRecord)
 }
 

@@ -32,6 +32,8 @@ type Result struct {
 	UndeliveredCount int
 	// SentBytes is the traffic of all nodes and clients, with headers and retransmissions.
 	SentBytes int64
+	// DiskBytes is the size of the values that all nodes have written, without the headers and the padding of a WAL.
+	DiskBytes int64
 	// Goodput holds the number of results in each second.
 	Goodput []int
 	// Faults is in the order of their start.
@@ -57,6 +59,7 @@ type outage struct {
 type meter struct {
 	world                *sim.World
 	warmup               measure.Period
+	warmupDiskBytes      int64
 	warmupBytes          int64
 	faults               []*fault
 	outages              map[checker.EndpointID]outage
@@ -117,6 +120,13 @@ func (m *meter) hasFaultSince(name string, instant time.Duration) bool {
 	})
 }
 
+func (m *meter) countDiskBytes() (byteCount int64) {
+	for _, host := range m.world.Hosts() {
+		byteCount += host.DiskWrittenBytes
+	}
+	return byteCount
+}
+
 func (m *meter) summarize() Result {
 	for _, unfinished := range m.outages {
 		m.failovers.Add(m.world.Now() - unfinished.start)
@@ -124,7 +134,7 @@ func (m *meter) summarize() Result {
 	result := Result{
 		Latency: m.latencies.Summarize(), Failover: m.failovers.Summarize(), FalseFailoverCount: m.falseFailoverCount,
 		MoveCount: m.moveCount, UndeliveredCount: m.undeliveredCount, SentBytes: m.world.Traffic().WireByteCount - m.warmupBytes,
-		DegradedNodes: m.degradedNodes,
+		DegradedNodes: m.degradedNodes, DiskBytes: m.countDiskBytes() - m.warmupDiskBytes,
 	}
 	for start := m.warmup.End; start < m.world.Now(); start += time.Second {
 		result.Goodput = append(result.Goodput, int(m.goodput.ComputeRate(measure.Period{Start: start, End: start + time.Second})))
