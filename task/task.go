@@ -73,7 +73,8 @@ type Task interface {
 	Process(ctx Context, message Message) error
 	// Snapshot writes the task's state.
 	Snapshot(w io.Writer) error
-	// Restore replaces the task's state with one that Snapshot wrote.
+	// Restore replaces the task's state with one that Snapshot wrote. r streams it from the log. If a read fails, the
+	// instance is discarded.
 	Restore(r io.Reader) error
 }
 

@@ -2,6 +2,7 @@
 package tasktest
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"maps"
@@ -88,10 +89,11 @@ func (d *Driver) FailOver() error {
 	if actual, err := d.backend.ComputeChecksum(); err != nil || actual != expected {
 		return cmp.Or(err, errors.New("the replay reached another state: state must depend only on messages and the context"))
 	}
-	if d.snapshot, err = d.backend.Snapshot(); err != nil {
+	var snapshot bytes.Buffer
+	if _, err := d.backend.Snapshot(&snapshot); err != nil {
 		return err
 	}
-	d.hasSnapshot, d.loggedSteps = true, nil
+	d.hasSnapshot, d.snapshot, d.loggedSteps = true, snapshot.Bytes(), nil
 	return d.replayLog()
 }
 
@@ -99,7 +101,7 @@ func (d *Driver) replayLog() error {
 	d.backend.Close()
 	traits, err := d.startInstance()
 	if err == nil && d.hasSnapshot {
-		err = d.backend.Restore(d.snapshot)
+		err = d.backend.Restore(bytes.NewReader(d.snapshot), len(d.snapshot))
 	}
 	if err != nil || traits.IsStateless {
 		return err

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"fmt"
+	"io"
 	"maps"
 
 	"furrow.example/furrow/errcode"
@@ -14,11 +15,12 @@ import (
 // Backend is task code behind blocking calls. One goroutine calls Start first and Close last.
 type Backend interface {
 	Start() (Traits, error)
-	Restore(snapshot []byte) error
+	Restore(snapshot io.Reader, size int) error
 	// Process runs steps in order and reports the result of each as soon as it is known. It stops at the first error,
 	// its own or that of report.
 	Process(steps []Step, report func(Result) error) error
-	Snapshot() ([]byte, error)
+	// Snapshot writes the task's state. If needsRestore, the next call must be Restore with that snapshot.
+	Snapshot(w io.Writer) (needsRestore bool, err error)
 	// ComputeChecksum returns a checksum of the task's state, or 0 if it exceeds 1 MiB. The report of a batch's last step may call it.
 	ComputeChecksum() (uint32, error)
 	InspectState() (Inspection, error)

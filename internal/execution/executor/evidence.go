@@ -1,8 +1,10 @@
 package executor
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
+	"io"
 	"time"
 )
 
@@ -39,6 +41,7 @@ type Evidence struct {
 type evidenceBackend struct {
 	Backend
 	now                  func() time.Time
+	snapshotDirectory    string
 	traits               Traits
 	nextChecksumTime     time.Time
 	lastChecksumDuration time.Duration
@@ -50,9 +53,18 @@ func (b *evidenceBackend) Start() (_ Traits, err error) {
 	return b.traits, err
 }
 
-func (b *evidenceBackend) Snapshot() ([]byte, error) {
-	b.snapshotCount++
-	return b.Backend.Snapshot()
+// takeSnapshot returns a buffer that the caller must close, or an error.
+func (b *evidenceBackend) takeSnapshot() (*SnapshotBuffer, error) {
+	buffer := &SnapshotBuffer{directory: b.snapshotDirectory}
+	needsRestore, err := b.Snapshot(buffer)
+	if err = cmp.Or(buffer.sizeError, err); err == nil && needsRestore {
+		err = b.Restore(io.NewSectionReader(buffer, 0, int64(buffer.Size())), buffer.Size())
+	}
+	if err != nil {
+		buffer.Close()
+		return nil, err
+	}
+	return buffer, nil
 }
 
 // Process divides steps wherever a snapshot or the state checksum lies between two of them.
@@ -87,9 +99,11 @@ func (b *evidenceBackend) selectChecksumIndex(steps []Step) int {
 
 func (b *evidenceBackend) processRange(steps []Step, needsChecksum bool, report func(Result) error) error {
 	for range steps[0].Logged.SnapshotCount {
-		if _, err := b.Backend.Snapshot(); err != nil {
+		buffer, err := b.takeSnapshot()
+		if err != nil {
 			return err
 		}
+		buffer.Close()
 	}
 	remainingCount := len(steps)
 	return b.Backend.Process(steps, func(result Result) (err error) {

@@ -40,12 +40,12 @@ type Traits struct {
 // the event loop. After an error the instance's state is undefined, and only Close may be called.
 type Instance interface {
 	// Restore replaces the task's state with snapshot.
-	Restore(snapshot []byte, done func(error))
+	Restore(snapshot StoredSnapshot, done func(error))
 	// Process runs steps in order. If one fails, panics, ends the task's process or exceeds the stage's timeout,
 	// results has the steps before it, and err describes the failure.
 	Process(steps []Step, done func(results []Result, err error))
-	// Snapshot returns the task's state.
-	Snapshot(done func(snapshot []byte, err error))
+	// Snapshot passes done the task's state, which done must close unless there is an error.
+	Snapshot(done func(snapshot *SnapshotBuffer, err error))
 	// InspectState reads the whole state, which takes about as long as a snapshot.
 	InspectState(done func(Inspection, error))
 	// Close ends the instance. No callback runs afterwards.

@@ -22,7 +22,7 @@ func processSteps(t *testing.T, handler task.Func, steps ...executor.Step) (resu
 	}}
 	callbacks := make(chan func(), 2)
 	launcher := executor.NewLauncher(func(callback func()) { callbacks <- callback },
-		executor.NewInProcessFactory(task.Registry{"tested": task.Stateless(handler)}))
+		executor.NewInProcessFactory(task.Registry{"tested": task.Stateless(handler)}), "")
 	instance := launcher.Launch(ident.NewTaskID(1, 0, 0), pipeline, func(traits executor.Traits, err error) {
 		require.NoError(t, err)
 		require.True(t, traits.IsStateless)

@@ -1,7 +1,6 @@
 package executor
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"math"
@@ -61,9 +60,9 @@ func (b *inProcessBackend) Start() (traits Traits, err error) {
 	return traits, nil
 }
 
-func (b *inProcessBackend) Restore(snapshot []byte) (err error) {
+func (b *inProcessBackend) Restore(snapshot io.Reader, _ int) (err error) {
 	defer recoverPanic(&err)
-	return b.task.Restore(bytes.NewReader(snapshot))
+	return b.task.Restore(snapshot)
 }
 
 func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err error) {
@@ -99,13 +98,9 @@ func (b *inProcessBackend) callHandler(ctx *stepContext) error {
 	return nil
 }
 
-func (b *inProcessBackend) Snapshot() (snapshot []byte, err error) {
+func (b *inProcessBackend) Snapshot(w io.Writer) (needsRestore bool, err error) {
 	defer recoverPanic(&err)
-	var writer snapshotWriter
-	if err := b.task.Snapshot(&writer); err != nil {
-		return nil, err
-	}
-	return writer.snapshot, writer.err
+	return false, b.task.Snapshot(w)
 }
 
 func (b *inProcessBackend) ComputeChecksum() (uint32, error) {
@@ -133,19 +128,4 @@ func (b *inProcessBackend) Close() {
 	if closer, ok := b.task.(io.Closer); ok {
 		_ = closer.Close() // The instance has no further effect, so nobody could act on the error.
 	}
-}
-
-// snapshotWriter refuses to grow beyond task.MaxSnapshotBytes, even if the task ignores write errors.
-type snapshotWriter struct {
-	snapshot []byte
-	err      error
-}
-
-func (w *snapshotWriter) Write(data []byte) (int, error) {
-	if len(data) > task.MaxSnapshotBytes-len(w.snapshot) {
-		w.err = newSizeError("snapshot", len(w.snapshot)+len(data), task.MaxSnapshotBytes)
-		return 0, w.err
-	}
-	w.snapshot = append(w.snapshot, data...)
-	return len(data), nil
 }

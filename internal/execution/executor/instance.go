@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -20,25 +21,29 @@ type dispatcher interface {
 	// runWithLoopCaller lets call, within runInOrder, wait for the event loop until closed is closed.
 	runWithLoopCaller(closed <-chan struct{}, call func(loopCaller))
 	// startWatchdog calls expire when the handler timeout passes without a restart or stop.
-	startWatchdog(expire func(error)) (restart, stop func())
+	startWatchdog(expire func(error)) watchdog
 	// getTime measures the duration of calls.
 	getTime() time.Time
 }
 
+type watchdog struct{ restart, stop func() }
+
 // instance adapts a blocking Backend to the event loop.
 type instance struct {
 	dispatcher dispatcher
-	backend    Backend
+	backend    *evidenceBackend
 	checker    resultChecker
 	isClosed   atomic.Bool
 	closed     chan struct{}
+	// undelivered is the last snapshot, until its callback runs.
+	undelivered atomic.Pointer[SnapshotBuffer]
 }
 
-func startInstance(dispatcher dispatcher, backend Backend, checker resultChecker, ready func(Traits, error)) *instance {
-	backend = &evidenceBackend{Backend: backend, now: dispatcher.getTime}
-	started := &instance{dispatcher: dispatcher, backend: backend, checker: checker, closed: make(chan struct{})}
+func startInstance(dispatcher dispatcher, backend Backend, checker resultChecker, snapshotDirectory string, ready func(Traits, error)) *instance {
+	started := &instance{dispatcher: dispatcher, checker: checker, closed: make(chan struct{})}
+	started.backend = &evidenceBackend{Backend: backend, now: dispatcher.getTime, snapshotDirectory: snapshotDirectory}
 	started.enqueueCall(func() {
-		traits, err := backend.Start()
+		traits, err := started.backend.Start()
 		started.postCallback(func() { ready(traits, err) })
 	})
 	return started
@@ -55,37 +60,66 @@ func (i *instance) skipIfClosed(function func()) func() {
 	}
 }
 
-func (i *instance) Restore(snapshot []byte, done func(error)) {
-	enqueueWithTimeout(i,
-		func() ([]byte, error) { return nil, i.backend.Restore(snapshot) },
-		func(_ []byte, err error) { done(err) },
-	)
+func (i *instance) Restore(snapshot StoredSnapshot, done func(error)) {
+	i.enqueueCall(func() {
+		i.dispatcher.runWithLoopCaller(i.closed, func(callOnLoop loopCaller) {
+			i.callWithTimeout(done, func(timeout watchdog) error {
+				reader := &snapshotReader{
+					loop: loopClient{callOnLoop, timeout}, readChunks: snapshot.ReadChunks,
+					chunks: [][]byte{snapshot.FirstChunk}, remainingBytes: snapshot.Size,
+				}
+				err := i.backend.Restore(reader, snapshot.Size)
+				return cmp.Or(reader.err, err)
+			})
+		})
+	})
 }
 
-func (i *instance) Snapshot(done func([]byte, error)) {
-	enqueueWithTimeout(i, i.backend.Snapshot, done)
+func (i *instance) Snapshot(done func(*SnapshotBuffer, error)) {
+	enqueueWithTimeout(i, func() (*SnapshotBuffer, error) {
+		i.backend.snapshotCount++
+		buffer, err := i.backend.takeSnapshot()
+		i.undelivered.Store(buffer)
+		return buffer, err
+	}, func(buffer *SnapshotBuffer, err error) {
+		i.undelivered.CompareAndSwap(buffer, nil)
+		done(buffer, err)
+	})
 }
 
 func (i *instance) InspectState(done func(Inspection, error)) {
 	enqueueWithTimeout(i, i.backend.InspectState, done)
 }
 
-// enqueueWithTimeout calls done once: with the result of call, or with an error when the handler timeout passes first.
 func enqueueWithTimeout[Value any](i *instance, call func() (Value, error), done func(Value, error)) {
 	i.enqueueCall(func() {
-		var isFinished atomic.Bool
-		_, stopWatchdog := i.dispatcher.startWatchdog(func(err error) {
-			if !isFinished.Swap(true) {
-				var zero Value
-				i.postCallback(func() { done(zero, err) })
-				i.backend.Interrupt()
+		var result, zero Value
+		i.callWithTimeout(func(err error) {
+			if err != nil { // After a timeout, call may still be running.
+				done(zero, err)
+			} else {
+				done(result, nil)
 			}
+		}, func(watchdog) (err error) {
+			result, err = call()
+			return err
 		})
-		defer stopWatchdog()
-		if result, err := call(); !isFinished.Swap(true) {
-			i.postCallback(func() { done(result, err) })
+	})
+}
+
+// callWithTimeout calls done once: with the result of call, or with an error when the handler timeout passes first.
+func (i *instance) callWithTimeout(done func(error), call func(watchdog) error) {
+	var isFinished atomic.Bool
+	timeout := i.dispatcher.startWatchdog(func(err error) {
+		if !isFinished.Swap(true) {
+			i.postCallback(func() { done(err) })
+			i.backend.Interrupt()
 		}
 	})
+	defer timeout.stop()
+	if err := call(timeout); !isFinished.Swap(true) {
+		i.postCallback(func() { done(err) })
+	}
 }
 
 func (i *instance) Process(steps []Step, done func([]Result, error)) {
@@ -108,15 +142,15 @@ func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([
 		}
 		return isFirst
 	}
-	restartWatchdog, stopWatchdog := i.dispatcher.startWatchdog(func(err error) {
+	timeout := i.dispatcher.startWatchdog(func(err error) {
 		if finish(err) {
 			i.backend.Interrupt()
 		}
 	})
-	defer stopWatchdog()
+	defer timeout.stop()
 	var entries EntryOverlay
 	if callOnLoop != nil {
-		entries.base = &storeReader{store: steps[0].Store, callOnLoop: callOnLoop, restartWatchdog: restartWatchdog, stopWatchdog: stopWatchdog}
+		entries.base = &storeReader{store: steps[0].Store, loop: loopClient{callOnLoop, timeout}}
 		for index := range steps {
 			steps[index].Entries = &entries
 		}
@@ -124,7 +158,7 @@ func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([
 	var batchBytes int64
 	reportedCount := 0
 	finish(i.backend.Process(steps, func(result Result) error {
-		restartWatchdog()
+		timeout.restart()
 		if steps[0].IsReplay && result.Evidence.EffectsChecksum != 0 {
 			result = summarizeResult(result)
 		} else if err := i.checker.checkResult(result); err != nil {
@@ -153,7 +187,10 @@ func (i *instance) Close() {
 	if !i.isClosed.Swap(true) {
 		close(i.closed)
 		i.backend.Interrupt()
-		i.dispatcher.runInOrder(i.backend.Close)
+		i.dispatcher.runInOrder(func() {
+			i.backend.Close()
+			i.undelivered.Load().Close()
+		})
 	}
 }
 

@@ -23,7 +23,7 @@ type simulatedLauncher struct {
 }
 
 func (l *simulatedLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(Traits, error)) Instance {
-	return startInstance(l, l.newBackend(id, pipeline), newResultChecker(id, pipeline), ready)
+	return startInstance(l, l.newBackend(id, pipeline), newResultChecker(id, pipeline), "", ready)
 }
 
 func (l *simulatedLauncher) runInOrder(call func()) { l.clock.AfterFunc(0, call) }
@@ -33,6 +33,6 @@ func (l *simulatedLauncher) runOnLoop(callback func()) {
 
 func (l *simulatedLauncher) getTime() time.Time { return time.Unix(0, int64(l.clock.Now())) }
 
-func (*simulatedLauncher) startWatchdog(func(error)) (restart, stop func()) {
-	return func() {}, func() {}
+func (*simulatedLauncher) startWatchdog(func(error)) watchdog {
+	return watchdog{func() {}, func() {}}
 }

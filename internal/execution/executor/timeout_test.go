@@ -2,6 +2,7 @@ package executor_test
 
 import (
 	"errors"
+	"io"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,12 +21,12 @@ type blockingBackend struct {
 	once        sync.Once
 }
 
-func (*blockingBackend) Start() (executor.Traits, error) { return executor.Traits{}, nil }
-func (*blockingBackend) Close()                          {}
-func (b *blockingBackend) Interrupt()                    { b.once.Do(func() { close(b.interrupted) }) }
-func (b *blockingBackend) Snapshot() ([]byte, error)     { return nil, b.Restore(nil) }
+func (*blockingBackend) Start() (executor.Traits, error)    { return executor.Traits{}, nil }
+func (*blockingBackend) Close()                             {}
+func (b *blockingBackend) Interrupt()                       { b.once.Do(func() { close(b.interrupted) }) }
+func (b *blockingBackend) Snapshot(io.Writer) (bool, error) { return false, b.Restore(nil, 0) }
 
-func (b *blockingBackend) Restore([]byte) error {
+func (b *blockingBackend) Restore(io.Reader, int) error {
 	<-b.interrupted
 	return errors.New("interrupted")
 }
@@ -33,15 +34,15 @@ func (b *blockingBackend) Restore([]byte) error {
 func TestTimeoutInterruptsSnapshotAndRestore(t *testing.T) {
 	for name, call := range map[string]func(executor.Instance, func(error)){
 		"Snapshot": func(instance executor.Instance, done func(error)) {
-			instance.Snapshot(func(_ []byte, err error) { done(err) })
+			instance.Snapshot(func(_ *executor.SnapshotBuffer, err error) { done(err) })
 		},
-		"Restore": func(instance executor.Instance, done func(error)) { instance.Restore(nil, done) },
+		"Restore": func(instance executor.Instance, done func(error)) { instance.Restore(executor.StoredSnapshot{}, done) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			backend := &blockingBackend{interrupted: make(chan struct{})}
 			callbacks := make(chan func(), 3)
 			launcher := executor.NewLauncher(func(callback func()) { callbacks <- callback },
-				func(ident.TaskID, *furrowv1.PipelineSpec) executor.Backend { return backend })
+				func(ident.TaskID, *furrowv1.PipelineSpec) executor.Backend { return backend }, "")
 			pipeline := &furrowv1.PipelineSpec{Stages: []*furrowv1.StageSpec{{Name: "a", TimeoutMs: 1000}}}
 			instance := launcher.Launch(ident.NewTaskID(1, 0, 0), pipeline, func(executor.Traits, error) {})
 			defer instance.Close()

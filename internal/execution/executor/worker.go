@@ -10,18 +10,24 @@ import (
 )
 
 // NewLauncher returns a Launcher that runs each backend on its own goroutine. post queues a function on the event loop.
-func NewLauncher(post func(func()), newBackend BackendFactory) Launcher {
-	return &workerLauncher{post: post, newBackend: newBackend}
+// snapshotDirectory holds large snapshots until they are logged. If it is empty, they stay in memory.
+func NewLauncher(post func(func()), newBackend BackendFactory, snapshotDirectory string) Launcher {
+	return &workerLauncher{post: post, newBackend: newBackend, snapshotDirectory: snapshotDirectory}
 }
 
 type workerLauncher struct {
-	post       func(func())
-	newBackend BackendFactory
+	post              func(func())
+	newBackend        BackendFactory
+	snapshotDirectory string
 }
 
 func (l *workerLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(Traits, error)) Instance {
-	timeout := time.Duration(pipeline.Stages[id.StageIndex()].TimeoutMs) * time.Millisecond
-	return startInstance(&worker{post: l.post, timeout: timeout}, l.newBackend(id, pipeline), newResultChecker(id, pipeline), ready)
+	stage, directory := pipeline.Stages[id.StageIndex()], l.snapshotDirectory
+	if stage.CheckpointEveryStep { // Such a snapshot is one record of the log.
+		directory = ""
+	}
+	timeout := time.Duration(stage.TimeoutMs) * time.Millisecond
+	return startInstance(&worker{post: l.post, timeout: timeout}, l.newBackend(id, pipeline), newResultChecker(id, pipeline), directory, ready)
 }
 
 // worker is a dispatcher with a goroutine that exists only while calls are queued.
@@ -63,10 +69,10 @@ func (w *worker) drainCalls() {
 	}
 }
 
-func (w *worker) startWatchdog(expire func(error)) (restart, stop func()) {
+func (w *worker) startWatchdog(expire func(error)) watchdog {
 	if w.timeout == 0 {
-		return func() {}, func() {}
+		return watchdog{func() {}, func() {}}
 	}
 	timer := time.AfterFunc(w.timeout, func() { expire(fmt.Errorf("handler exceeded its timeout of %v", w.timeout)) })
-	return func() { timer.Reset(w.timeout) }, func() { timer.Stop() }
+	return watchdog{restart: func() { timer.Reset(w.timeout) }, stop: func() { timer.Stop() }}
 }

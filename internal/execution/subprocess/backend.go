@@ -106,13 +106,6 @@ func (b *backend) prepareDirectory() (string, error) {
 	return b.config.PrepareArtifact(b.ctx, b.stage.Artifact)
 }
 
-func (b *backend) Restore(snapshot []byte) error {
-	_, err := b.sendRequest(frameRestore, snapshot, frameRestored)
-	return err
-}
-
-func (b *backend) Snapshot() ([]byte, error) { return b.sendRequest(frameSnapshot, nil, frameState) }
-
 // ComputeChecksum asks only a task that has named its runtime. The caller is Process, which samples the memory.
 func (b *backend) ComputeChecksum() (uint32, error) {
 	if b.traits.Runtime == "" {
@@ -182,16 +175,21 @@ func (b *backend) exchangeFrames(requestType byte, body []byte, replyType byte) 
 func (b *backend) readReply(expectedType byte) ([]byte, error) {
 	frameType, body, err := readFrame(b.process.reader)
 	switch {
-	case errors.Is(err, errProtocol):
-		return nil, err
 	case err != nil:
-		return nil, b.process.explainDisconnection()
+		return nil, b.explainReadError(err)
 	case frameType == frameError:
 		return nil, errors.New(string(body))
 	case frameType != expectedType:
 		return nil, fmt.Errorf("%w: received frame type %q; expected %q", errProtocol, frameType, expectedType)
 	}
 	return body, nil
+}
+
+func (b *backend) explainReadError(err error) error {
+	if errors.Is(err, errProtocol) {
+		return err
+	}
+	return b.process.explainDisconnection()
 }
 
 func (b *backend) Interrupt() { b.cancel() }

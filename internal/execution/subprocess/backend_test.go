@@ -101,6 +101,16 @@ func processSteps(b *backend, steps ...executor.Step) (results []executor.Result
 	return results, err
 }
 
+func takeSnapshot(t *testing.T, b *backend) []byte {
+	var snapshot bytes.Buffer
+	needsRestore, err := b.Snapshot(&snapshot)
+	require.NoError(t, err)
+	if needsRestore {
+		require.NoError(t, b.Restore(bytes.NewReader(snapshot.Bytes()), snapshot.Len()))
+	}
+	return snapshot.Bytes()
+}
+
 func newStep(key string) executor.Step { return executor.Step{Message: task.Message{Key: key}} }
 
 func TestReplayFromSnapshotRepeatsEffects(t *testing.T) {
@@ -109,8 +119,7 @@ func TestReplayFromSnapshotRepeatsEffects(t *testing.T) {
 		results, err := processSteps(first, newStep("\xff"))
 		require.NoError(t, err)
 		require.Equal(t, "\xff", results[0].Outputs[0].Key)
-		snapshot, err := first.Snapshot()
-		require.NoError(t, err)
+		snapshot := takeSnapshot(t, first)
 
 		step := executor.Step{Message: task.Message{Key: "effects", Payload: []byte("wet")}, Time: time.Unix(99, 0), Epoch: 7}
 		results, err = processSteps(first, step)
@@ -118,7 +127,7 @@ func TestReplayFromSnapshotRepeatsEffects(t *testing.T) {
 		require.Equal(t, []executor.Output{{Stage: "next", Payload: []byte("wet 99 7 maize")}, {Key: "effects", Payload: []byte("2")}}, results[0].Outputs)
 		require.Equal(t, []executor.TimerChange{{Name: "window", Delay: 1500 * time.Millisecond}, {Name: "old", IsCanceled: true}}, results[0].Timers)
 
-		require.NoError(t, second.Restore(snapshot))
+		require.NoError(t, second.Restore(bytes.NewReader(snapshot), len(snapshot)))
 		step.IsReplay, step.Records, step.Message.Payload = true, results[0].Records, []byte("dry")
 		replayed, err := processSteps(second, step)
 		require.NoError(t, err)

@@ -29,7 +29,6 @@ const (
 	frameProcess       = 'P'
 	frameResult        = 'p'
 	frameSnapshot      = 'C'
-	frameState         = 'c'
 	frameRestore       = 'R'
 	frameRestored      = 'r'
 	frameChecksum      = 'H'
@@ -41,26 +40,39 @@ const (
 
 var errProtocol = errors.New("subprocess protocol violation")
 
+func encodeHeader(frameType byte, size int) []byte {
+	return binary.LittleEndian.AppendUint32([]byte{frameType}, uint32(size))
+}
+
 func writeFrame(writer io.Writer, frameType byte, body []byte) error {
-	frame := make(encoder, 0, frameHeaderBytes+len(body))
-	frame = append(frame, frameType)
-	frame.writeBytes(body)
-	_, err := writer.Write(frame)
+	_, err := writer.Write(append(encodeHeader(frameType, len(body)), body...))
 	return err
 }
 
-func readFrame(reader io.Reader) (frameType byte, body []byte, err error) {
+func readHeader(reader io.Reader) (frameType byte, size int, err error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return 0, nil, err
+		return 0, 0, err
 	}
-	size := binary.LittleEndian.Uint32(header[1:])
-	if size > maxFrameBytes {
-		return 0, nil, fmt.Errorf("%w: frame %q of %d bytes exceeds the limit of %d", errProtocol, header[0], size, maxFrameBytes)
+	length := binary.LittleEndian.Uint32(header[1:])
+	if length > maxFrameBytes {
+		return 0, 0, fmt.Errorf("%w: frame %q of %d bytes exceeds the limit of %d", errProtocol, header[0], length, maxFrameBytes)
 	}
-	body = make([]byte, size)
-	_, err = io.ReadFull(reader, body)
-	return header[0], body, err
+	return header[0], int(length), nil
+}
+
+func readBody(reader io.Reader, size int) ([]byte, error) {
+	body := make([]byte, size)
+	_, err := io.ReadFull(reader, body)
+	return body, err
+}
+
+func readFrame(reader io.Reader) (frameType byte, body []byte, err error) {
+	frameType, size, err := readHeader(reader)
+	if err == nil {
+		body, err = readBody(reader, size)
+	}
+	return frameType, body, err
 }
 
 // encoder is the body of a frame under construction.

@@ -24,12 +24,12 @@ func Serve(factory task.Factory) error {
 	s := server{socket: os.NewFile(uintptr(descriptor), "node socket"), factory: factory}
 	s.reader = bufio.NewReader(s.socket)
 	for {
-		frameType, body, err := readFrame(s.reader)
+		frameType, size, err := readHeader(s.reader)
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if err == nil {
-			err = s.handleRequest(frameType, body)
+			err = s.handleRequest(frameType, size)
 		}
 		if err != nil {
 			return errors.Join(err, writeFrame(s.socket, frameError, []byte(err.Error())))
@@ -45,7 +45,14 @@ type server struct {
 	isKeyed bool
 }
 
-func (s *server) handleRequest(frameType byte, body []byte) error {
+func (s *server) handleRequest(frameType byte, size int) error {
+	if frameType == frameRestore {
+		return s.restoreSnapshot(size)
+	}
+	body, err := readBody(s.reader, size)
+	if err != nil {
+		return err
+	}
 	switch frameType {
 	case frameStart:
 		config, err := decodeStart(body)
@@ -71,8 +78,7 @@ func (s *server) handleRequest(frameType byte, body []byte) error {
 			return writeFrame(s.socket, frameResult, reply)
 		})
 	case frameSnapshot:
-		snapshot, err := s.backend.Snapshot()
-		return s.replyUnlessFailed(frameState, snapshot, err)
+		return s.sendSnapshot()
 	case frameInspect:
 		inspection, err := s.backend.InspectState()
 		var reply encoder
@@ -81,8 +87,6 @@ func (s *server) handleRequest(frameType byte, body []byte) error {
 	case frameChecksum:
 		checksum, err := s.backend.ComputeChecksum()
 		return s.replyUnlessFailed(frameChecksumValue, binary.LittleEndian.AppendUint32(nil, checksum), err)
-	case frameRestore:
-		return s.replyUnlessFailed(frameRestored, nil, s.backend.Restore(body))
 	}
 	return fmt.Errorf("%w: unknown frame type %q", errProtocol, frameType)
 }

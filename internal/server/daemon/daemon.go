@@ -201,6 +201,7 @@ func (d *Daemon) startNode() (err error) {
 		return err
 	}
 	subprocesses.PrepareArtifact, subprocesses.StartCommand = artifacts.PrepareDirectory, d.startTaskCommand
+	backends := subprocess.NewFactory(subprocesses, executor.NewInProcessFactory(config.Handlers))
 	d.Node = node.New(env, node.Config{
 		Control: control.Config{JoinAddresses: config.Join, Node: controlstate.Node{
 			Member:      self,
@@ -214,7 +215,7 @@ func (d *Daemon) startNode() (err error) {
 			DiskLimit:   config.DiskLimit,
 			Handlers:    slices.Sorted(maps.Keys(config.Handlers)),
 		}},
-		Launcher: d.trackInstances(executor.NewLauncher(d.Loop.Post, subprocess.NewFactory(subprocesses, executor.NewInProcessFactory(config.Handlers)))),
+		Launcher: d.trackInstances(executor.NewLauncher(d.Loop.Post, backends, subprocesses.Directory)),
 	})
 	d.Node.Query.ReadLogs = taskLogs.ReadLogs
 	return nil

@@ -2,12 +2,11 @@
 
 import copyreg
 import dataclasses
-import io
 import pickle
 import types
 from collections.abc import Callable
 from contextvars import ContextVar
-from typing import Any
+from typing import IO, Any, Protocol
 
 from furrow._callbacks import reject_generator_function, run_callback
 from furrow._checksum import PICKLE_PROTOCOL, compute_checksum
@@ -19,6 +18,10 @@ _IMMUTABLE_TYPES = (int, float, complex, str, bytes, tuple, frozenset, type(None
 # Bounds the work for a value with many references to one object, which the checksum reads once per reference.
 _MAX_INSPECTED_BYTES = 1 << 31
 _restored_state: ContextVar[Any] = ContextVar("restored_state")
+
+
+class SnapshotSink(Protocol):
+    def write(self, data: bytes, /) -> object: ...
 
 
 class Definition:
@@ -68,16 +71,12 @@ class Instance:
         effects.is_final = True
         return effects
 
-    def take_snapshot(self) -> bytes:
-        """Save the state and continue from the saved copy, as a successor would: unpickling reorders sets."""
-        pickler = pickle.Pickler(buffer := io.BytesIO(), PICKLE_PROTOCOL)
+    def write_snapshot(self, stream: SnapshotSink) -> None:
+        """The caller must then restore the snapshot, so that it continues as a successor would: that reorders sets."""
+        pickler = pickle.Pickler(stream, PICKLE_PROTOCOL)
         if dataclasses.is_dataclass(self.state):
             pickler.dispatch_table = {**copyreg.dispatch_table, type(self.state): self._reduce_dataclass}
         pickler.dump(self._get_saved_value())
-        del pickler  # Its memo retains the old state.
-        snapshot = buffer.getvalue()
-        self.restore_snapshot(snapshot)
-        return snapshot
 
     def _reduce_dataclass(self, value: Any) -> Any:
         """A reference from a field back to the state must not become a second state."""
@@ -98,10 +97,10 @@ class Instance:
             return {name: getattr(self.state, name) for name in names}
         return dict(self.state) if _is_plain_dict(self.state) else self.state
 
-    def restore_snapshot(self, snapshot: bytes) -> None:
+    def restore_snapshot(self, stream: IO[bytes]) -> None:
         self.state = None  # Frees the old state before the new one is allocated.
         token = _restored_state.set(state := self._create_state())
-        saved = pickle.loads(snapshot)
+        saved = pickle.load(stream)
         _restored_state.reset(token)
         if isinstance(saved, dict) and dataclasses.is_dataclass(state):
             for name, value in saved.items():

@@ -1,11 +1,14 @@
 """The task's side of docs/subprocess-protocol.md."""
 
+import io
 import os
+import pickle
 import socket
 import struct
 import sys
 import traceback
 from collections import deque
+from typing import Any
 
 from furrow._checksum import describe_runtime
 from furrow._context import Config, Effects, Message, Record, Step
@@ -84,6 +87,30 @@ def _encode_effects(effects: Effects, is_keyed: bool) -> list[bytes]:
     return parts
 
 
+class _BodyReader(io.RawIOBase):
+    """The body of one frame, which is never in memory as a whole."""
+
+    def __init__(self, source: io.BufferedReader, size: int) -> None:
+        self._source = source
+        self._remaining_bytes = size
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        count = self._source.readinto(memoryview(buffer)[: self._remaining_bytes])
+        self._remaining_bytes -= count
+        return count
+
+
+class _SnapshotWriter:
+    def __init__(self, server: "_Server") -> None:
+        self._server = server
+
+    def write(self, data: bytes) -> None:
+        self._server.write_frame(b"d", pickle.PickleBuffer(data).raw())
+
+
 class _Server:
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
@@ -92,21 +119,24 @@ class _Server:
         self._later_steps: deque[Step] = deque()
         self._prefetched_values: dict[str, bytes | None] = {}
 
-    def _read_frame(self) -> tuple[bytes, bytes]:
+    def _read_header(self) -> tuple[bytes, int]:
         header = self._reader.read(_HEADER.size)
         if not header:
             sys.exit(0)
         frame_type, size = _HEADER.unpack(header)
-        return frame_type, self._reader.read(size)
+        return frame_type, size
 
-    def write_frame(self, frame_type: bytes, *body_parts: bytes) -> None:
+    def _read_body(self) -> _Decoder:
+        return _Decoder(self._reader.read(self._read_header()[1]))
+
+    def write_frame(self, frame_type: bytes, *body_parts: bytes | memoryview) -> None:
         self._writer.write(_HEADER.pack(frame_type, sum(map(len, body_parts))))
         self._writer.writelines(body_parts)  # Joining them would double the memory of a large step.
         self._writer.flush()
 
     def _request_values(self, keys: list[str], name: str) -> dict[str, bytes | None]:
         self.write_frame(b"g", _UINT32.pack(len(keys)), *(_encode_string(key) + _encode_string(name) for key in keys))
-        reply = _Decoder(self._read_frame()[1])
+        reply = self._read_body()
         return {key: reply.read_entry_value() for key in keys[: reply.read_uint32()]}
 
     def read_value(self, key: str, name: str) -> bytes | None:
@@ -120,7 +150,7 @@ class _Server:
 
     def list_names(self, key: str) -> list[str]:
         self.write_frame(b"l", _encode_string(key))
-        reply = _Decoder(self._read_frame()[1])
+        reply = self._read_body()
         return [reply.read_string() for _ in range(reply.read_uint32())]
 
     def _run_batch(self, instance: Instance, request: _Decoder) -> None:
@@ -134,19 +164,28 @@ class _Server:
             del effects  # Frees the outputs before the next step runs.
         self._prefetched_values.clear()
 
+    def _restore_snapshot(self, instance: Instance, size: int) -> None:
+        stream = io.BufferedReader(_BodyReader(self._reader, size))
+        try:
+            instance.restore_snapshot(stream)
+        finally:
+            while stream.read(io.DEFAULT_BUFFER_SIZE):  # The node reads a reply only after it has written the request.
+                pass
+        self.write_frame(b"r")
+
     def answer_requests(self, definition: Definition) -> None:
-        instance = Instance(definition, _Decoder(self._read_frame()[1]).read_config(), self)
+        instance = Instance(definition, self._read_body().read_config(), self)
         traits = _TRAITS.pack(_VERSION, instance.is_stateless, instance.has_start)
         self.write_frame(b"s", traits + _encode_string(describe_runtime()) + bytes([instance.is_keyed]))
         while True:
-            frame_type, body = self._read_frame()
+            frame_type, size = self._read_header()
             if frame_type == b"P":
-                self._run_batch(instance, _Decoder(body))
+                self._run_batch(instance, _Decoder(self._reader.read(size)))
             elif frame_type == b"C":
-                self.write_frame(b"c", instance.take_snapshot())
+                instance.write_snapshot(_SnapshotWriter(self))
+                self.write_frame(b"k")
             elif frame_type == b"R":
-                instance.restore_snapshot(body)
-                self.write_frame(b"r", b"")
+                self._restore_snapshot(instance, size)
             elif frame_type == b"O":
                 self.write_frame(b"o", struct.pack("<?I", *instance.inspect_state()))
             elif frame_type == b"H":

@@ -1,5 +1,6 @@
 """Run a task without a cluster, for unit tests."""
 
+import io
 import random
 from typing import Any
 
@@ -25,8 +26,8 @@ class Driver:
         self._config = config or Config()
         self._entries = _MemoryEntries()
         self._instance = Instance(task, self._config, self._entries)
-        self._snapshot = self._instance.take_snapshot()
         self._logged_steps: list[tuple[Step, Effects]] = []
+        self.take_checkpoint()
         self._deadlines_ns = {("", START_TIMER): 0} if self._instance.has_start else {}
         self._time_ns = 0
         self._step_count = 0
@@ -58,7 +59,9 @@ class Driver:
 
     def take_checkpoint(self) -> None:
         """Take a snapshot and keep the instance. A later fail_over replays only the steps after it."""
-        self._snapshot, self._logged_steps = self._instance.take_snapshot(), []
+        self._instance.write_snapshot(stream := io.BytesIO())
+        self._snapshot, self._logged_steps = stream.getvalue(), []
+        self._instance.restore_snapshot(io.BytesIO(self._snapshot))
 
     def fail_over(self) -> None:
         """Recover in a new instance by replay, and then once more from a snapshot of the result.
@@ -80,7 +83,7 @@ class Driver:
     def _replay_log(self) -> bool:
         """Return whether the effects show that the replay is equivalent to the first run."""
         self._instance = Instance(self._task, self._config, self._entries)
-        self._instance.restore_snapshot(self._snapshot)
+        self._instance.restore_snapshot(io.BytesIO(self._snapshot))
         is_equivalent = True
         for step, logged in self._logged_steps:
             is_equivalent &= vars(self._call_instance(step)) == vars(logged) and not logged.records

@@ -68,7 +68,7 @@ type checkpointer struct {
 	// These describe the checkpoint whose chunks are being appended.
 	index  uint64
 	inputs steplog.InputPositions
-	unsent []byte
+	unsent unsentSnapshot
 	// A chunk may follow when the previous one, at lastChunkIndex, has committed, or when it is covered by
 	// chunkCredit. Steps earn that credit, so a checkpoint ends before the next one is due at any message rate.
 	lastChunkIndex uint64
@@ -96,10 +96,10 @@ func (c *checkpointer) admitBytes(remainingBytes int64) bool {
 	return isReserved
 }
 
-func (c *checkpointer) hasUnsentChunks() bool { return len(c.unsent) > 0 }
+func (c *checkpointer) hasUnsentChunks() bool { return c.unsent.remainingBytes > 0 }
 
 func (c *checkpointer) hasReservation() bool {
-	return c.hasUnsentChunks() && int64(len(c.unsent)) <= c.task.log.CountReservedBytes()
+	return c.hasUnsentChunks() && int64(c.unsent.remainingBytes) <= c.task.log.CountReservedBytes()
 }
 
 // isDue reports whether a checkpoint would save more than it costs.
@@ -148,23 +148,20 @@ func (c *checkpointer) getStandby() string {
 }
 
 // startCheckpoint appends the first record of a checkpoint. With a step, that record holds the whole snapshot.
-func (c *checkpointer) startCheckpoint(step *steplogpb.Step, snapshot []byte, source *instance) steplog.Record {
-	firstChunk := snapshot
-	if step == nil {
-		firstChunk = snapshot[:min(len(snapshot), chunkBytes)]
-	}
+func (c *checkpointer) startCheckpoint(step *steplogpb.Step, taken snapshot, source *instance) steplog.Record {
+	snapshotBytes := len(taken.firstChunk) + taken.rest.remainingBytes
 	checkpoint := &steplogpb.Checkpoint{
-		HasSnapshot: !source.traits.IsStateless, SnapshotBytes: uint64(len(snapshot)), Data: firstChunk, Revision: source.revision,
+		HasSnapshot: !source.traits.IsStateless, SnapshotBytes: uint64(snapshotBytes), Data: taken.firstChunk, Revision: source.revision,
 	}
 	record := c.task.writer.Append(c.task.timerClock.addElapsedTime(&steplogpb.Record{Step: step, Checkpoint: checkpoint}))
 
 	c.task.env.Logger.Debug("checkpoint started", "task", c.task.id, "index", record.Index)
 	c.uncommittedCount++
 	c.standby = c.getStandby()
-	c.isStandbyWaiting = c.isStandbyWaiting || !needsHotStandby(c.checkpointBytes) && needsHotStandby(int64(len(snapshot)))
-	c.index, c.inputs, c.unsent = record.Index, c.task.writer.State().CopyInputs(), snapshot[len(firstChunk):]
+	c.isStandbyWaiting = c.isStandbyWaiting || !needsHotStandby(c.checkpointBytes) && needsHotStandby(int64(snapshotBytes))
+	c.index, c.inputs, c.unsent = record.Index, c.task.writer.State().CopyInputs(), taken.rest
 	c.lastChunkIndex, c.chunkCredit = record.LastIndex, 0
-	c.checkpointBytes = int64(record.EncodedBytes) + int64(len(c.unsent))
+	c.checkpointBytes = int64(record.EncodedBytes) + int64(c.unsent.remainingBytes)
 	c.finishIfComplete()
 	return record
 }
@@ -175,19 +172,29 @@ func (c *checkpointer) computeAmortizedBytes(stepBytes int) int64 {
 }
 
 func (c *checkpointer) addChunkCredit(stepBytes int) {
-	c.chunkCredit = min(c.chunkCredit+stepBytes, len(c.unsent))
+	c.chunkCredit = min(c.chunkCredit+stepBytes, c.unsent.remainingBytes)
 }
 
 func (c *checkpointer) appendChunks() {
 	log := c.task.log
 	isUrgent := c.hasUnsentChunks() && (log.IsDiskPressured() || c.hasReservation()) // Steps wait for the space that the checkpoint frees.
-	for c.hasUnsentChunks() && (isUrgent || c.isChunkDue()) && c.admitBytes(int64(len(c.unsent))) {
-		size := min(len(c.unsent), chunkBytes)
-		chunk := &steplogpb.SnapshotChunk{CheckpointIndex: c.index, Data: c.unsent[:size]}
+	for c.hasUnsentChunks() && (isUrgent || c.isChunkDue()) && c.admitBytes(int64(c.unsent.remainingBytes)) {
+		data, err := c.unsent.takeChunk(chunkBytes)
+		if err != nil {
+			c.abandonCheckpoint(err)
+			return
+		}
+		chunk := &steplogpb.SnapshotChunk{CheckpointIndex: c.index, Data: data}
 		c.lastChunkIndex = c.task.writer.Append(&steplogpb.Record{SnapshotChunk: chunk}).LastIndex
-		c.unsent, c.chunkCredit = c.unsent[size:], max(0, c.chunkCredit-size)
+		c.chunkCredit = max(0, c.chunkCredit-len(data))
 		c.finishIfComplete()
 	}
+}
+
+// abandonCheckpoint leaves it incomplete, as a failover does. The next instance starts from the previous one.
+func (c *checkpointer) abandonCheckpoint(err error) {
+	c.uncommittedCount--
+	c.task.supervisor.stopAndBackOff(1, StateRecovering, "a checkpoint failed, and will be repeated: "+err.Error())
 }
 
 func (c *checkpointer) isChunkDue() bool {
@@ -200,7 +207,7 @@ func (c *checkpointer) finishIfComplete() {
 	if c.hasUnsentChunks() {
 		return
 	}
-	c.unsent, c.isStandbyWaiting = nil, false
+	c.isStandbyWaiting = false
 	c.task.releaseAfterCommit(c.index, c.inputs)
 	c.task.writer.AfterCommit(func() { c.uncommittedCount-- })
 }

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"errors"
+	"math"
 	"strings"
 	"time"
 
@@ -73,7 +74,7 @@ func (p *processor) advanceProcessing() {
 	switch {
 	case task.checkpointer.canStart() && (requiresCheckpoint || task.checkpointer.isDue(p.backlog)) &&
 		task.checkpointer.admitBytes(task.checkpointer.checkpointBytes):
-		p.takeSnapshot(func(snapshot []byte) { p.appendCheckpoint(nil, snapshot) })
+		p.takeSnapshot(chunkBytes, func(taken snapshot) { p.appendCheckpoint(nil, taken) })
 	case requiresCheckpoint:
 	case isOutdated:
 		task.supervisor.stop()
@@ -122,8 +123,8 @@ func (p *processor) startBatch(limit batchLimit) {
 			batch[index].writes = encodeKeyedWrites(steps[index].Message.Key, result.Writes)
 		}
 		if needsSnapshot && err == nil {
-			p.takeSnapshot(func(snapshot []byte) {
-				p.appendWhenAdmitted(batch, len(snapshot), func() { p.appendCheckpoint(batch[0].step, snapshot) })
+			p.takeSnapshot(math.MaxInt, func(taken snapshot) {
+				p.appendWhenAdmitted(batch, len(taken.firstChunk), func() { p.appendCheckpoint(batch[0].step, taken) })
 			})
 			return
 		}
@@ -196,25 +197,29 @@ func (p *processor) appendFailure(pending *pendingStep, err error) {
 }
 
 // takeSnapshot passes the instance's state to done, unless that fails.
-func (p *processor) takeSnapshot(done func(snapshot []byte)) {
+func (p *processor) takeSnapshot(maxFirstBytes int, done func(snapshot)) {
 	if p.instance.traits.IsStateless {
-		done(nil)
+		done(snapshot{})
 		return
 	}
 	p.isBusy, p.callStartTime = true, p.task.env.Clock.Now()
-	p.instance.Snapshot(func(snapshot []byte, err error) {
+	p.instance.Snapshot(func(buffer *executor.SnapshotBuffer, err error) {
 		p.isBusy = false
+		var taken snapshot
+		if err == nil {
+			taken, err = splitSnapshot(buffer, maxFirstBytes)
+		}
 		if err != nil {
 			p.task.supervisor.handleInstanceError("take a snapshot", err)
 			return
 		}
-		done(snapshot)
+		done(taken)
 	})
 }
 
-// appendCheckpoint starts a checkpoint. If step is not nil, snapshot follows it, and both commit together.
-func (p *processor) appendCheckpoint(step *steplogpb.Step, snapshot []byte) {
-	record := p.task.checkpointer.startCheckpoint(step, snapshot, p.instance)
+// appendCheckpoint starts a checkpoint. If step is not nil, the snapshot follows it, and both commit together.
+func (p *processor) appendCheckpoint(step *steplogpb.Step, taken snapshot) {
+	record := p.task.checkpointer.startCheckpoint(step, taken, p.instance)
 	if step != nil {
 		p.inputs.markLogged(record)
 	}

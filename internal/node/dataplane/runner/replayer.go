@@ -105,7 +105,8 @@ func (r *replayer) isBehindCheckpoint() bool {
 func (r *replayer) repeatSnapshot() {
 	r.isBusy = true
 	r.history.TrailingSnapshotCount--
-	r.instance.Snapshot(func(_ []byte, err error) {
+	r.instance.Snapshot(func(buffer *executor.SnapshotBuffer, err error) {
+		buffer.Close()
 		r.isBusy = false
 		r.host.scheduleAdvance()
 		if err != nil {
@@ -138,13 +139,15 @@ func (r *replayer) inspectState() {
 }
 
 func (r *replayer) restoreSnapshot() {
-	snapshot := r.history.Snapshot
-	if r.history.IsContinuous() {
-		r.history.Snapshot = nil
-	}
+	reader := r.history.NewSnapshotReader()
+	snapshot := executor.StoredSnapshot{Size: int(r.history.SnapshotBytes), FirstChunk: r.history.FirstChunk, ReadChunks: reader.ReadChunks}
 	r.isBusy = true
 	r.instance.Restore(snapshot, func(err error) {
 		r.isBusy = false
+		if reader.Err() != nil { // The log has a later checkpoint, or loading it again reports the loss.
+			r.host.restartReplay()
+			return
+		}
 		if err != nil {
 			r.host.handleInstanceError("restore the checkpoint", err)
 			return

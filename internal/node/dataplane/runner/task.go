@@ -249,6 +249,7 @@ func (t *ownedTask) close() {
 	t.throttle.stop()
 	if t.timerClock != nil {
 		t.timerClock.alarm.Stop()
+		t.checkpointer.unsent.discard()
 	}
 	t.supervisor.stop()
 	t.inbox.Close()

@@ -7,7 +7,6 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog"
-	"furrow.example/furrow/task"
 )
 
 // History is what recovery needs from a log: its last complete checkpoint and the steps that followed.
@@ -18,7 +17,9 @@ type History struct {
 	CheckpointBytes int64
 	// HasSnapshot is false without a checkpoint, and for that of a stateless task.
 	HasSnapshot bool
-	Snapshot    []byte
+	// FirstChunk is the start of the snapshot, which has SnapshotBytes. NewSnapshotReader reads the rest from the log.
+	FirstChunk    []byte
+	SnapshotBytes uint64
 	// Steps holds the steps that need replay after the snapshot, without the payloads of their outputs.
 	Steps []Record
 	// StepRevisions holds the distinct pipeline revisions of Steps, in log order.
@@ -33,9 +34,12 @@ type History struct {
 	LastIndex uint64
 
 	// replayStart holds the position before the first input of Steps, for each upstream task that has one.
-	replayStart          InputPositions
-	hasCheckpoint        bool
-	snapshotBytes        uint64
+	replayStart   InputPositions
+	hasCheckpoint bool
+	// log is the reader of the last load. snapshotRecord holds FirstChunk, and foundSnapshotBytes counts it and the later chunks.
+	log                  Reader
+	snapshotRecord       struct{ index, lastIndex uint64 }
+	foundSnapshotBytes   uint64
 	bytesSinceCheckpoint int64
 	decoder              Decoder
 	// laterCheckpointCount is the number of incomplete checkpoints that have started after CheckpointIndex.
@@ -79,15 +83,13 @@ func (h *History) addEntry(entry replog.Entry) error {
 		// A step in this record precedes the snapshot, so it is applied below and never replayed.
 		h.hasCheckpoint = true
 		h.State = decodeState(record.Checkpoint.State)
-		h.HasSnapshot, h.Snapshot = record.Checkpoint.HasSnapshot, record.Checkpoint.Data
+		h.HasSnapshot, h.FirstChunk = record.Checkpoint.HasSnapshot, record.Checkpoint.Data
 		h.MaxRevision = record.Checkpoint.Revision
-		h.snapshotBytes = record.Checkpoint.SnapshotBytes
+		h.SnapshotBytes, h.foundSnapshotBytes = record.Checkpoint.SnapshotBytes, uint64(len(h.FirstChunk))
+		h.snapshotRecord.index, h.snapshotRecord.lastIndex = record.Index, record.LastIndex
 		h.CheckpointBytes = int64(record.EncodedBytes)
 	case h.hasCheckpoint && record.SnapshotChunk.GetCheckpointIndex() == h.CheckpointIndex:
-		if size := min(h.snapshotBytes, task.MaxSnapshotBytes); uint64(cap(h.Snapshot)) < size {
-			h.Snapshot = append(make([]byte, 0, size), h.Snapshot...) // Growing it later would copy all of it in one callback.
-		}
-		h.Snapshot = append(h.Snapshot, record.SnapshotChunk.Data...)
+		h.foundSnapshotBytes += uint64(len(record.SnapshotChunk.Data))
 		h.CheckpointBytes += int64(record.EncodedBytes)
 	default:
 		h.bytesSinceCheckpoint += int64(record.EncodedBytes)
@@ -144,8 +146,8 @@ func (h *History) checkComplete() error {
 	if h.CheckpointIndex != 0 && !h.hasCheckpoint {
 		return newFormatError(h.CheckpointIndex, "it does not start a checkpoint")
 	}
-	if uint64(len(h.Snapshot)) != h.snapshotBytes {
-		return newFormatError(h.CheckpointIndex, fmt.Sprintf("its snapshot has %d bytes, expected %d", len(h.Snapshot), h.snapshotBytes))
+	if h.foundSnapshotBytes != h.SnapshotBytes {
+		return newFormatError(h.CheckpointIndex, fmt.Sprintf("its snapshot has %d bytes, expected %d", h.foundSnapshotBytes, h.SnapshotBytes))
 	}
 	return nil
 }

@@ -133,7 +133,14 @@ func (m *logModel) FailOver(t *rapid.T) {
 	history, err := m.log.loadHistory()
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(expected.state, platform.Encode(history.State.encode())), "state")
-	require.True(t, bytes.Equal(expected.snapshot, history.Snapshot), "snapshot")
+	snapshot := bytes.Clone(history.FirstChunk)
+	for reader := history.NewSnapshotReader(); uint64(len(snapshot)) < history.SnapshotBytes; {
+		reader.ReadChunks(func(chunks [][]byte, err error) {
+			require.NoError(t, err)
+			snapshot = append(snapshot, bytes.Join(chunks, nil)...)
+		})
+	}
+	require.True(t, bytes.Equal(expected.snapshot, snapshot), "snapshot")
 	require.Len(t, history.Steps, len(expected.stepIndexes))
 	for index, step := range history.Steps {
 		require.Equal(t, expected.stepIndexes[index], step.Index)

@@ -99,6 +99,7 @@ func (l *loader) chooseStart(last []replog.Entry) error {
 	} else {
 		l.history = newHistory(checkpointIndex)
 	}
+	l.history.log = l.log
 	return err
 }
 

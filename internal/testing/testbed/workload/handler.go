@@ -146,8 +146,11 @@ func (t *stageTask) Restore(r io.Reader) error {
 	headerErr := binary.Read(r, binary.LittleEndian, &restored)
 	_, stateErr := io.ReadFull(r, t.bulkState)
 	excessBytes, excessErr := io.Copy(io.Discard, r)
+	if excessErr != nil { // The node has ended the transfer, and discards this instance.
+		return excessErr
+	}
 	t.progress = restored.Progress
-	isDamaged := headerErr != nil || stateErr != nil || excessErr != nil || excessBytes > 0 ||
+	isDamaged := headerErr != nil || stateErr != nil || excessBytes > 0 ||
 		restored.Checksum != t.computeChecksum()
 	t.recorder.Record(&checker.Restored{Task: t.id, Instance: t.instance, Step: t.progress.Position.Step, IsDamaged: isDamaged})
 	if isDamaged {

@@ -1,0 +1,36 @@
+package runner
+
+import "furrow.example/furrow/internal/execution/executor"
+
+// unsentSnapshot is the part of a snapshot that the log has yet to receive. The zero value is empty.
+type unsentSnapshot struct {
+	buffer         *executor.SnapshotBuffer
+	remainingBytes int
+}
+
+// snapshot is a task's state, divided into the data of a checkpoint's first record and the rest.
+type snapshot struct {
+	firstChunk []byte
+	rest       unsentSnapshot
+}
+
+// splitSnapshot takes over buffer.
+func splitSnapshot(buffer *executor.SnapshotBuffer, maxFirstBytes int) (split snapshot, err error) {
+	split.rest = unsentSnapshot{buffer: buffer, remainingBytes: buffer.Size()}
+	split.firstChunk, err = split.rest.takeChunk(maxFirstBytes)
+	return split, err
+}
+
+// takeChunk leaves s empty after an error.
+func (s *unsentSnapshot) takeChunk(maxBytes int) ([]byte, error) {
+	chunk, err := s.buffer.ReadRange(s.buffer.Size()-s.remainingBytes, min(s.remainingBytes, maxBytes))
+	if s.remainingBytes -= len(chunk); s.remainingBytes == 0 || err != nil {
+		s.discard()
+	}
+	return chunk, err
+}
+
+func (s *unsentSnapshot) discard() {
+	s.buffer.Close()
+	*s = unsentSnapshot{}
+}
