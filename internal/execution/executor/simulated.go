@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"os"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -13,6 +14,7 @@ import (
 const simulatedCallTime = 200 * time.Microsecond
 
 // NewSimulatedLauncher returns a deterministic Launcher that runs the handlers of registry on the event loop itself.
+// The real file of a large SnapshotBuffer takes no virtual time.
 func NewSimulatedLauncher(clock platform.Clock, registry task.Registry) Launcher {
 	return &simulatedLauncher{clock: clock, newBackend: NewInProcessFactory(registry)}
 }
@@ -23,7 +25,7 @@ type simulatedLauncher struct {
 }
 
 func (l *simulatedLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(Traits, error)) Instance {
-	return startInstance(l, l.newBackend(id, pipeline), newResultChecker(id, pipeline), "", ready)
+	return startInstance(l, l.newBackend(id, pipeline), newResultChecker(id, pipeline), os.TempDir(), ready)
 }
 
 func (l *simulatedLauncher) runInOrder(call func()) { l.clock.AfterFunc(0, call) }

@@ -194,7 +194,9 @@ func (c *checkpointer) appendChunks() {
 // abandonCheckpoint leaves it incomplete, as a failover does. The next instance starts from the previous one.
 func (c *checkpointer) abandonCheckpoint(err error) {
 	c.uncommittedCount--
-	c.task.supervisor.stopAndBackOff(1, StateRecovering, "a checkpoint failed, and will be repeated: "+err.Error())
+	if supervisor := c.task.supervisor; !supervisor.isHalted {
+		supervisor.stopAndBackOff(1, StateRecovering, "a checkpoint failed, and will be repeated: "+err.Error())
+	}
 }
 
 func (c *checkpointer) isChunkDue() bool {
