@@ -42,6 +42,8 @@ type taskInstances struct {
 	// newest is the highest rank, and newestSince the time at which that instance became active.
 	newest      instanceRank
 	newestSince time.Duration
+	// newestEpoch is the latest epoch of that instance, which can grow while it runs.
+	newestEpoch uint64
 	// checkpointStep is the step of the newest checkpoint that is known to have committed. A commit cannot be seen
 	// from outside, but an instance has one checkpoint in progress at a time, so its next snapshot implies it.
 	checkpointStep uint64
@@ -88,6 +90,9 @@ func (t *instanceTable) observeStep(node string, event *Stepped) instanceRank {
 	} else if !current.isActive() {
 		t.activate(node, current, event)
 	}
+	if task := &t.tasks[event.Task]; !event.IsReplay && current.rank == task.newest {
+		task.newestEpoch = max(task.newestEpoch, event.Epoch)
+	}
 	return current.rank
 }
 
@@ -98,7 +103,7 @@ func (t *instanceTable) activate(node string, current *instance, event *Stepped)
 	if current.rank.isBefore(task.newest) {
 		return // A fenced instance. Its outputs must not be accepted.
 	}
-	if task.activeCount > 1 && event.Epoch == task.newest.epoch && t.lastFaultTime[node] <= task.newestSince {
+	if task.activeCount > 1 && (event.Epoch == task.newest.epoch || event.Epoch == task.newestEpoch) && t.lastFaultTime[node] <= task.newestSince {
 		t.report(LocalRecovery, "%v was restarted on node %s within epoch %d, without a fault on that node",
 			event.Task, node, event.Epoch)
 	}

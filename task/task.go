@@ -60,7 +60,8 @@ type Context interface {
 	Rand() *rand.Rand
 	// Record returns the result of compute and logs it. In replay it returns the logged result instead.
 	Record(compute func() ([]byte, error)) ([]byte, error)
-	// Epoch is a fencing token: it is greater in each later instance of the task. In replay it is the logged value.
+	// Epoch is a fencing token: it is greater in each later instance of the task, and may also grow while an instance
+	// runs. In replay it is the logged value.
 	Epoch() uint64
 	// IsReplay reports whether the step has been logged before, so that its outputs are discarded.
 	IsReplay() bool

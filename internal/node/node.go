@@ -59,7 +59,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Query = query.New(relayedEnv, n.Runner)
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
-	n.Scheduler.WatchProposedAssignments(n.Logs.OpenTentatively)
+	n.Scheduler.WatchIntents(n.Logs.ClaimLog)
 	n.Scheduler.WatchCandidacies(n.Runner.PrepareTakeover)
 	return n
 }

@@ -115,14 +115,14 @@ var catalog = []defect{
 	{
 		name:     "P4 skip the replica fence",
 		file:     "internal/node/dataplane/replog/replica/replica.go",
-		original: "if version.Epoch < r.fenceEpoch {",
-		mutated:  "if false {",
+		original: "return epoch < r.fenceEpoch",
+		mutated:  "return false",
 		check:    check{"internal/node/dataplane/replog", "TestFaultCase12FenceIsLostOrDelayedWhileOldOwnerAppends", "epoch"},
 	},
 	{
 		name:     "P4 skip the witness fence",
 		file:     "internal/node/dataplane/replog/witness/store.go",
-		original: "if epoch < record.FenceEpoch {",
+		original: "if ballot < record.FenceEpoch {",
 		mutated:  "if false {",
 		check:    check{"internal/node/dataplane/replog", "TestWitnessFenceStopsOwnerThatReplacesFencedFollowers", "epoch|Not equal"},
 	},
@@ -134,11 +134,11 @@ var catalog = []defect{
 		check:    check{"internal/node/dataplane/replog", "TestReplacedOwnerCannotCommitThroughWitnessesThatLostTheFence", "Not equal"},
 	},
 	{
-		name:     "P4 count a tentative fence on a witness that has restarted",
+		name:     "P4 count a claim on a witness that has restarted",
 		file:     "internal/node/dataplane/replog/witnesses.go",
 		original: "c.fence.replies.DiscardEnded(c.peers.hasRestarted)",
 		mutated:  "",
-		check:    check{"internal/node/dataplane/replog", "TestTentativeFenceIsRepeatedOnWitnessesThatRestartBeforeTheAssignment", "no-loss"},
+		check:    check{"internal/node/dataplane/replog", "TestClaimIsRepeatedOnWitnessesThatRestartBeforeTheAssignment", "no-loss"},
 	},
 	{
 		name:     "P5 report NO_QUORUM for a proposed submission",

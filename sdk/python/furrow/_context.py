@@ -82,8 +82,8 @@ class ReplayError(BaseException):
 class Context:
     """A handler's access to the runtime. Its effects commit together, and not at all if the handler raises.
 
-    epoch is a fencing token that is greater in each later instance of the task. is_replay means that the step is
-    already logged, so its outputs are discarded.
+    epoch is a fencing token that never decreases, and is greater in each later instance of the task. is_replay means
+    that the step is already logged, so its outputs are discarded.
     """
 
     def __init__(self, config: Config, step: Step, effects: Effects, is_stateless: bool) -> None:

@@ -25,7 +25,8 @@ func listOperations() []Operation {
 			CreatePipeline{id, newSpec("p", 2)}, CreatePipeline{id, newSpec("q", 2)}, UpdatePipeline{id, 1, newSpec("p", 2)},
 			UpdatePipeline{id, 1, newSpecWithCode("b")}, UpdatePipeline{id, 2, newSpecWithCode("c")}, SetMinRevision{task, 1, 2},
 			SetPaused{id, true}, DeletePipeline{id}, ReadPipeline{id},
-			Assign{task, 0, upMember, "b", "c"}, Assign{task, 1, downMember, "a", ""}, SetStandby{task, 1, "c", "b", 5}, SetLoad{task, 1, 50},
+			Assign{task, 0, upMember, "b", "c", false}, Assign{task, 1, downMember, "a", "", false}, Assign{task, 1, upMember, "b", "", true},
+			SetStandby{task, 1, "c", "b", 5}, SetLoad{task, 1, 50},
 			SetRecovery{task, 1, Recovery{true, true, []ident.Member{upMember}, []ident.Member{downMember}}}, SetRecovery{task, 1, Recovery{}},
 			setWitness(task, 1, 3, downMember))
 	}

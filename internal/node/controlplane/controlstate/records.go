@@ -99,6 +99,8 @@ type Task struct {
 	KiBPerSecond uint32
 	// MoveID identifies the planned move that chose Standby. It is 0 if none did.
 	MoveID uint32
+	// HasClaims means that Epoch and the witness generation follow BallotRange. It is never reset.
+	HasClaims bool
 	// MinRevision is the lowest revision of the pipeline whose code may run or replay a step of this task.
 	MinRevision uint64
 	// Version counts the changes of this record.

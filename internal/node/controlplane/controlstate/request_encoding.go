@@ -86,6 +86,7 @@ func decodeAssignment(encoded *controlstatepb.Assignment) Assign {
 		Owner:         ident.DecodeMember(encoded.GetOwner()),
 		Standby:       encoded.GetStandby(),
 		SecondStandby: encoded.GetSecondStandby(),
+		EnablesClaims: encoded.GetEnablesClaims(),
 	}
 }
 
@@ -156,6 +157,7 @@ func (o ReadPipeline) encode() *controlstatepb.Operation {
 func (o Assign) encode() *controlstatepb.Operation {
 	assignment := &controlstatepb.Assignment{
 		Task: uint64(o.Task), Epoch: o.Epoch, Owner: o.Owner.Encode(), Standby: o.Standby, SecondStandby: o.SecondStandby,
+		EnablesClaims: o.EnablesClaims,
 	}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_Assign{Assign: assignment}}
 }

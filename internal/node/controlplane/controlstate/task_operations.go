@@ -17,6 +17,8 @@ type Assign struct {
 	Standby string
 	// SecondStandby must be "" below protocol version 2.
 	SecondStandby string
+	// EnablesClaims sets Task.HasClaims. It needs ClaimProtocolVersion.
+	EnablesClaims bool
 }
 
 func (o Assign) String() string {
@@ -27,16 +29,9 @@ func (o Assign) addKeys(keys *ConflictKeys) { keys.addTask(o.Task) }
 func (o Assign) apply(state *State) verdict {
 	task, result := state.matchTask(o.Task, o.Epoch)
 	if result == succeeded {
-		task.Owner, task.Standby, task.SecondStandby, task.MoveID = o.Owner, o.Standby, o.SecondStandby, 0
-		task.Epoch = state.ComputeNextEpoch(task.Epoch)
-		state.storeTask(task)
+		state.storeTask(*state.PredictAssignment(&task, o))
 	}
 	return result
-}
-
-// ComputeNextEpoch returns the epoch that an Assign gives a task whose epoch is taskEpoch.
-func (s *State) ComputeNextEpoch(taskEpoch uint64) uint64 {
-	return max(taskEpoch, s.taskEpochFloor, TruncateToGeneration(s.configEpoch)) + 1
 }
 
 // SetStandby changes both standbys of a task whose epoch is Epoch.

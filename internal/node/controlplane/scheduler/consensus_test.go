@@ -114,7 +114,7 @@ func TestTasksAreReassignedAfterPowerCutOfAllNodes(t *testing.T) {
 		duration := c.waitUntilConverged(10 * time.Second)
 		assignCount := 0
 		for _, task := range c.controls["n000"].State().TasksOfPipeline(1) {
-			assignCount += int(task.Epoch) - 1
+			assignCount += int(task.Epoch/controlstate.BallotRange) - 1
 		}
 		t.Logf("seed %d: %d assignments within %v", seed, assignCount, duration)
 		require.InDelta(t, 15, assignCount, 3)

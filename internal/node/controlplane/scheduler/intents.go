@@ -12,13 +12,13 @@ import (
 )
 
 // Intents let the next owner work while it waits for its assignment. At the suspicion it learns which nodes will be its
-// standbys, and obtains sessions with them. If it is not the standby, which is then suspected too, it also starts to
-// prepare. At the verdict it starts to take over the log, while consensus is still running.
+// standbys, and claims the log. If it is not the standby, which is then suspected too, it also starts to prepare. At the
+// verdict it takes over, while consensus is still running.
 
-// WatchProposedAssignments adds a listener for the failovers to this node that a voter has just proposed. It gets the
-// record that the task will have if the proposal succeeds.
-func (s *Scheduler) WatchProposedAssignments(listener func(expected *controlstate.Task)) {
-	s.assignmentListeners = append(s.assignmentListeners, listener)
+// WatchIntents adds a listener for the failovers to this node that a voter has planned or, if isProposed, has just
+// proposed. It gets the task's record, and the one that the task will have if the failover commits.
+func (s *Scheduler) WatchIntents(listener func(record, expected *controlstate.Task, isProposed bool)) {
+	s.intentListeners = append(s.intentListeners, listener)
 }
 
 // WatchCandidacies adds a listener for the tasks that will probably fail over to this node, although it is not their standby.
@@ -84,13 +84,8 @@ func (s *Scheduler) handleIntent(_ ident.Member, intent *schedulerpb.Intent) {
 			listener(record)
 		}
 	}
-	if !intent.IsProposed {
-		return
-	}
-	expected := *record
-	expected.Owner, expected.Epoch = env.Self, s.view.state.ComputeNextEpoch(record.Epoch)
-	expected.Standby, expected.SecondStandby = intent.Standby, intent.SecondStandby
-	for _, listener := range s.assignmentListeners {
-		listener(&expected)
+	expected := s.view.state.PredictAssignment(record, controlstate.Assign{Owner: env.Self, Standby: intent.Standby, SecondStandby: intent.SecondStandby})
+	for _, listener := range s.intentListeners {
+		listener(record, expected, intent.IsProposed)
 	}
 }

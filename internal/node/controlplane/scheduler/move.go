@@ -88,7 +88,7 @@ func (m *mover) finishMove(task *controlstate.Task, target *controlstate.Node, d
 	assignment := newPlan(m.state, m.getCondition, nil).assignTask(task, target.Member)
 	m.submitOperation(assignment.operation, func(err error) {
 		if err == nil {
-			m.logAssignment(task, target.Member.Name, true)
+			m.logAssignment(task, assignment.operation.(controlstate.Assign), true)
 		}
 		done(err)
 	})

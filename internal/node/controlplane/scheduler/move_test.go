@@ -42,7 +42,7 @@ func TestRebalancingFillsNewNodesGraduallyAndEnds(t *testing.T) {
 	}
 	countMoves := func() (count int) {
 		for _, task := range fleet.listTasks() {
-			count += int(task.Epoch) - 1
+			count += int(task.Epoch/controlstate.BallotRange) - 1
 		}
 		return count
 	}

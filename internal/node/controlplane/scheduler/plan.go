@@ -105,6 +105,7 @@ func (p *plan) assignTask(task *controlstate.Task, owner ident.Member) step {
 	standbys := p.planner.ChooseStandbys(task, p.planner.HasFailed, false)
 	p.planner.SetRoles(task.ID, owner, standbys)
 	operation := controlstate.Assign{Task: task.ID, Epoch: task.Epoch, Owner: owner, Standby: standbys.First, SecondStandby: standbys.Second}
+	operation.EnablesClaims = p.state.ProtocolVersion() >= controlstate.ClaimProtocolVersion
 	return step{operation: operation, task: task, isFailover: isFailover}
 }
 

@@ -101,7 +101,7 @@ func (p *proposer) finishSteps(steps []step, results []error, err error) {
 			p.pendingFailoverCount--
 		}
 		if assign, isAssign := step.operation.(controlstate.Assign); isAssign && err == nil && results[index] == nil {
-			p.logAssignment(step.task, assign.Owner.Name, !step.isFailover)
+			p.logAssignment(step.task, assign, !step.isFailover)
 		}
 	}
 	if err != nil && !p.isQuorumInDoubt {

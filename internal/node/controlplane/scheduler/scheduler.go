@@ -51,7 +51,8 @@ type Scheduler struct {
 	dueNodes     *delayQueue[string]
 	duePipelines *delayQueue[ident.PipelineID]
 
-	assignmentListeners, candidacyListeners []func(*controlstate.Task)
+	intentListeners    []func(record, expected *controlstate.Task, isProposed bool)
+	candidacyListeners []func(*controlstate.Task)
 }
 
 // New starts the scheduler.

@@ -94,7 +94,7 @@ func TestTaskWithOneEligibleNodeWaitsForIt(t *testing.T) {
 	fleet.waitUntil(5*time.Second, func() bool { return len(fleet.state.Nodes()) == 5 })
 	fleet.Host("n005").Start()
 	fleet.waitUntil(time.Second, func() bool { return fleet.state.IsLive(fleet.getTask(id).Owner) })
-	require.Equal(t, placed.Epoch+1, fleet.getTask(id).Epoch)
+	require.Equal(t, placed.Epoch+controlstate.BallotRange, fleet.getTask(id).Epoch)
 }
 
 func TestTasksWaitForHandlerAndCapacity(t *testing.T) {
@@ -275,6 +275,6 @@ func TestTaskIsAssignedOnceWhenItsStandbyFailsWithItsOwner(t *testing.T) {
 		fleet.Disconnect(task.Owner.Name, task.Standby)
 		fleet.RunFor(2 * time.Second)
 		require.True(t, fleet.areAllTasksProtected())
-		require.Equal(t, task.Epoch+1, fleet.getTask(task.ID).Epoch, "seed %d", seed)
+		require.Equal(t, task.Epoch+controlstate.BallotRange, fleet.getTask(task.ID).Epoch, "seed %d", seed)
 	}
 }

@@ -107,8 +107,8 @@ func (v *view) isVerdictImminent(name string) bool {
 func (v *view) newPlanner() *placement.Planner { return placement.NewPlanner(v.state, v.getCondition) }
 
 // logAssignment writes the trace event of an Assign that has executed. Its task was previous before.
-func (v *view) logAssignment(previous *controlstate.Task, owner string, isPlanned bool) {
+func (v *view) logAssignment(previous *controlstate.Task, assign controlstate.Assign, isPlanned bool) {
 	v.env.Logger.Info("task assigned",
-		"task", previous.ID.String(), "epoch", v.state.ComputeNextEpoch(previous.Epoch),
-		"node", owner, "previous", previous.Owner.Name, "planned", isPlanned)
+		"task", previous.ID.String(), "epoch", v.state.PredictAssignment(previous, assign).Epoch,
+		"node", assign.Owner.Name, "previous", previous.Owner.Name, "planned", isPlanned)
 }

@@ -119,9 +119,9 @@ func (f *feed) verifyWithoutRead() (needsRead bool) {
 	after, end := f.after, f.edge.end
 	isExact := after.Epoch != 0
 	switch {
-	case after.Epoch >= f.outbox.epoch:
+	case after.Epoch >= f.outbox.log.Epoch():
 		// A position beyond the end came from a later owner. The subscriber will find that owner.
-		f.isVerified = after.Epoch == f.outbox.epoch && after.Sequence <= end.Sequence
+		f.isVerified = after.Epoch == f.outbox.log.Epoch() && after.Sequence <= end.Sequence
 	case after.Sequence > end.Sequence,
 		isExact && after.Index > end.Index,
 		isExact && after.Sequence == end.Sequence && after != end:

@@ -13,6 +13,7 @@ import (
 // Log is the part of replog.Log that an Outbox uses.
 type Log interface {
 	steplog.Reader
+	Epoch() uint64
 	FirstIndex() uint64
 	CommitIndex() uint64
 	HasReplica(node string, index uint64) bool
@@ -26,6 +27,7 @@ type Log interface {
 type Outbox struct {
 	proxy *Proxy
 	task  ident.TaskID
+	// epoch is that of the assignment. The log may create its entries in a lower one.
 	epoch uint64
 	log   Log
 	// onDataLoss runs when a subscriber has received a message that the log lacks.

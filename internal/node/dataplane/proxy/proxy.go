@@ -91,6 +91,13 @@ func (p *Proxy) Announce(task ident.TaskID, node string, service platform.Servic
 	})
 }
 
+// RecordTakeover makes this node the location of task from epoch on, ahead of its own control state.
+func (p *Proxy) RecordTakeover(task ident.TaskID, epoch uint64) {
+	p.announced[task] = Location{Node: p.env.Self.Name, Epoch: epoch}
+	p.followTask(task)
+	p.Announce(task, p.env.Self.Name, platform.ServiceGateway)
+}
+
 // SendToOwner addresses envelope to task at location, and sends it unless the task is unplaced.
 func (p *Proxy) SendToOwner(task ident.TaskID, location Location, class platform.Class, envelope *proxypb.Envelope) {
 	if location.Node != "" {
@@ -133,6 +140,13 @@ func (p *Proxy) handleChange(change controlstate.Change) {
 			delete(p.announced, task)
 		}
 		p.followTask(task)
+	}
+	// A node that has announced its takeover may fail before any assignment has committed.
+	for _, task := range slices.Sorted(maps.Keys(p.announced)) {
+		if node := p.announced[task].Node; node != p.env.Self.Name && slices.Contains(change.Nodes, node) {
+			delete(p.announced, task)
+			p.followTask(task)
+		}
 	}
 	// Owners drop the subscriptions of a silent node that was declared failed. Its next join changes its record.
 	if slices.Contains(change.Nodes, p.env.Self.Name) {

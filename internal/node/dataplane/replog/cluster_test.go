@@ -40,6 +40,8 @@ type cluster struct {
 	damagedRuns  map[ident.Member]bool
 	damagedHosts map[string]bool
 	runs         []ident.Member
+	// enablesClaims makes later assignments those of protocol version 2.
+	enablesClaims bool
 }
 
 type testNode struct {
@@ -142,6 +144,7 @@ func (c *cluster) addNode() string {
 				}
 			}
 		})
+		node.service.WatchTakeovers(func(expected *controlstate.Task) { c.histories[expected.ID.Partition()].openOnce(node, expected) })
 		c.nodes[name], c.runs = node, append(c.runs, env.Self)
 	}).Start()
 	return name

@@ -100,7 +100,7 @@ func (c *collector) releaseManifests() {
 		case !found:
 			c.mayHoldUnknownPipeline = true
 		case !slices.ContainsFunc(task.Witnesses.Members, isSelf):
-			c.witnesses.Release(id, task.Witnesses.Generation)
+			c.witnesses.Release(id, task.Witnesses.Generation, task.GetWitnessBallot())
 		}
 	}
 }
@@ -115,18 +115,24 @@ func (c *collector) contactOwners(isFullSweep bool) {
 			c.mayHoldUnknownPipeline = true
 		case !c.control.State().IsLive(task.Owner):
 		case isFullSweep || !c.appearsCurrent(task):
-			inquiry := &replogpb.Message_Inquiry{Inquiry: &replogpb.Inquiry{}}
-			c.outbox.queueMessage(task.Owner.Name, platform.ClassData, &replogpb.Message{Task: uint64(id), Body: inquiry})
+			c.sendInquiry(task, c.replicas.GetOrCreate(id).Accepted().Epoch)
 		case isFilling:
 			c.outbox.sendUsage(task.Owner.Name)
 		}
 	}
 }
 
-// appearsCurrent reports whether the current owner of task has made this incarnation a replica.
+func (c *collector) sendInquiry(task *controlstate.Task, highestBallot uint64) {
+	inquiry := &replogpb.Message_Inquiry{Inquiry: &replogpb.Inquiry{HighestBallot: highestBallot}}
+	c.outbox.queueMessage(task.Owner.Name, platform.ClassData, &replogpb.Message{Task: uint64(task.ID), Body: inquiry})
+}
+
+// appearsCurrent reports whether the current owner of task has made this incarnation a replica, and has outbid every
+// claim that this node has seen.
 func (c *collector) appearsCurrent(task *controlstate.Task) bool {
-	known, _ := c.replicas.GetOrCreate(task.ID).KnownManifest()
-	return known != nil && known.Version.Epoch >= task.Epoch
+	local := c.replicas.GetOrCreate(task.ID)
+	known, _ := local.KnownManifest()
+	return known != nil && known.Version.Epoch >= max(task.Epoch, local.Accepted().Epoch)
 }
 
 // confirmDeletions asks consensus about each stored pipeline that the view lacks: the view may be behind.

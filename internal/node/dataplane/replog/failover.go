@@ -33,20 +33,24 @@ type fencedReplica struct {
 	held, damaged manifest.Extents
 }
 
-// startFailover runs after the local replica has been fenced.
+// startFailover registers the Log. Unless that is a claim, the local replica has been fenced.
 //
 // If this node is a replica of the last segment that it knows, it assumes that manifest and copies the tail to
 // candidates while it fences the witnesses. The assumption decides only what is sent early: entries are stored by
 // content, and every later step judges what the candidates hold by the manifest that the witnesses report.
 func (l *Log) startFailover() {
-	l.needsSync = true
-	if !l.witnesses.hasMembers() {
-		l.failover.isCreation = true
+	l.service.logs[l.task] = l
+	l.local.Accept(l.nextVersion())
+	if l.failover.isCreation = !l.witnesses.hasMembers(); l.failover.isCreation {
 		l.layout = manifest.NewEmpty()
-		return
 	}
+	l.assumeKnownManifest()
+}
+
+func (l *Log) assumeKnownManifest() {
+	l.needsSync = true
 	known, commitIndex := l.local.KnownManifest()
-	if known == nil {
+	if known == nil || l.failover.isCreation {
 		return
 	}
 	if replicas := known.LastSegment().Replicas; slices.Contains(replicas[:], l.env.Self) {
@@ -61,7 +65,7 @@ func (l *Log) assumeManifest(assumed *manifest.Manifest, commitIndex uint64) {
 }
 
 func (l *Log) advanceFailover() {
-	if l.phase == phaseFencing && !l.isTentative() {
+	if l.phase == phaseFencing && !l.isPreparing() {
 		l.finishFencing()
 	}
 	if l.phase == phaseAdopting {
@@ -80,10 +84,10 @@ func (l *Log) finishFencing() {
 		l.adoptEntries()
 		return
 	}
-	highest := l.witnesses.finishFence()
-	if highest == nil {
+	if l.witnesses.fence != nil && !l.witnesses.finishFence() {
 		return
 	}
+	highest := l.witnesses.latest
 	l.logEvent("log fenced")
 	l.phase = phaseAdopting
 	l.assumeManifest(highest, l.local.Holdings().CommitIndex)
@@ -202,7 +206,7 @@ func (l *Log) canTrustRestarted() bool {
 func (l *Log) adoptEntries() {
 	l.phase = phaseCopying
 	l.failover.adoptedIndex = l.lastIndex
-	// The tentative failover of another node in this epoch may have written entries to the local replica.
+	// The claim of another node may have written entries to the local replica.
 	l.needsSync = l.needsSync || !slices.Equal(l.synced, l.localExtents())
 	clear(l.failover.replies[:])
 	l.fetcher.cancelAll()
@@ -227,10 +231,11 @@ func (l *Log) finishCopying() {
 }
 
 func (l *Log) finishPublishing() {
-	if !l.witnesses.isLatestDurable() {
+	// A manifest that was written again for a higher ballot names the same segment.
+	if !l.witnesses.isAssigned || l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
 		return
 	}
-	l.phase, l.isSalvaging = phaseOpen, false
+	l.phase, l.isSalvaging, l.selector.suspect = phaseOpen, false, ""
 	l.commitIndex = l.failover.adoptedIndex
 	l.logEvent("log opened")
 	l.service.reviewAlarm.FireWithin(reviewDelay)

@@ -149,7 +149,7 @@ func TestEpochCannotBeOpenedTwice(t *testing.T) {
 	require.False(t, second.isAdopted)
 }
 
-func TestFailoverSyncsEntriesFromTentativeFailoverOfAnotherNode(t *testing.T) {
+func TestFailoverSyncsEntriesFromTheClaimOfAnotherNode(t *testing.T) {
 	c, h := startWithUnknownTail(t)
 	name := c.listOtherNodes(h.findOwner().listReplicas()...)[0]
 	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool { return message.GetReadReply() == nil })

@@ -40,6 +40,8 @@ type followerSelector struct {
 	addFollower func(candidate ident.Member) *follower
 
 	review reviewState
+	// suspect is the previous owner until a claimant has opened the log. Only some nodes are told of its suspicion.
+	suspect string
 }
 
 // isReviewDue reports whether choosePlannedFollowers should run.
@@ -81,7 +83,27 @@ func (s *followerSelector) isUnavailable(f *follower) bool {
 
 // needsReplacement includes a degraded follower, whose copy counts for as long as no other node can replace it.
 func (s *followerSelector) needsReplacement(f *follower) bool {
-	return s.isUnavailable(f) || s.isDegraded(f.member.Name)
+	return s.isUnavailable(f) || s.isDegraded(f.member.Name) || s.blocksSuccessor(f)
+}
+
+// blocksSuccessor reports whether f is suspected, owns a task that reads this log, and holds up entries. If f has failed,
+// they are the first inputs of its successor, which would otherwise get them one round after the verdict.
+func (s *followerSelector) blocksSuccessor(f *follower) bool {
+	if s.detector.Health(f.member.Name) != detector.Suspected || s.content.findEnd(f.held) >= s.content.lastIndex {
+		return false
+	}
+	state := s.control.State()
+	return slices.ContainsFunc(state.DownstreamTasks(s.task), func(id ident.TaskID) bool {
+		reader, found := state.Task(id)
+		return found && reader.Owner == f.member
+	})
+}
+
+// noteRecovery takes back a follower whose suspicion has ended, before the repair to its replacement starts.
+func (s *followerSelector) noteRecovery(name string) {
+	if s.content.layout != nil && s.content.layout.NamesNode(name) && len(s.content.layout.Segments) > 1 {
+		s.requestReview()
+	}
 }
 
 func (s *followerSelector) isDegraded(name string) bool { return s.control.State().IsDegraded(name) }
@@ -221,7 +243,7 @@ func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderRe
 // isDeprioritized reports whether the named node should become a follower only if no other can.
 func (s *followerSelector) isDeprioritized(name string) bool {
 	observed, oldest := s.peers.get(name), s.env.Clock.Now()-observationLifetime
-	return s.detector.Health(name) != detector.Alive ||
+	return s.detector.Health(name) != detector.Alive || name == s.suspect ||
 		observed.timeoutTime > max(oldest, observed.answerTime) ||
 		observed.usageTime > oldest && !s.disks.fitsCopy(observed.usage, flowcontrol.PurposeRepair)
 }

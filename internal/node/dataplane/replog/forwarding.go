@@ -70,6 +70,7 @@ func (l *Log) rewindForwardedWrites() {
 func (s *server) forwardWrite(origin request, write *replogpb.Write) {
 	forwarded := &replogpb.Write{
 		Owner:         origin.from,
+		Ballot:        write.Ballot,
 		Counter:       write.Counter,
 		Incarnation:   write.ForwardTo.Incarnation,
 		Class:         write.Class,

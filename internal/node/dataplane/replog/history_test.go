@@ -31,7 +31,18 @@ func (h *history) getRecord() *controlstate.Task {
 }
 
 func (h *history) assign(owner, standby string) {
-	h.apply(controlstate.Assign{Task: h.task, Epoch: h.getRecord().Epoch, Owner: h.nodes[owner].env.Self, Standby: standby})
+	h.apply(controlstate.Assign{Task: h.task, Epoch: h.getRecord().Epoch, Owner: h.nodes[owner].env.Self, Standby: standby, EnablesClaims: h.enablesClaims})
+}
+
+// claimOn passes the named node an intent about the record in its own view, which may be outdated.
+func (h *history) claimOn(claimant, standby string, isProposed bool) {
+	node := h.nodes[claimant]
+	node.env.Clock.AfterFunc(0, func() {
+		if record, found := node.control.State().Task(h.task); found && record.Owner.Name != claimant {
+			expected := node.control.State().PredictAssignment(record, controlstate.Assign{Owner: node.env.Self, Standby: standby})
+			node.service.ClaimLog(record, expected, isProposed)
+		}
+	})
 }
 
 // startOn assigns the task and returns its owner as soon as that has called Open.
@@ -51,7 +62,7 @@ func (h *history) openOn(owner, standby string) *testOwner {
 }
 
 func (h *history) openOnce(node *testNode, record *controlstate.Task) {
-	if !slices.ContainsFunc(h.owners, func(owner *testOwner) bool { return owner.log.epoch == record.Epoch }) {
+	if !slices.ContainsFunc(h.owners, func(owner *testOwner) bool { return owner.isNamedBy(record) }) {
 		owner := &testOwner{history: h, startTime: h.Now()}
 		owner.log = node.service.Open(record, owner)
 		h.owners = append(h.owners, owner)
@@ -62,16 +73,29 @@ func (h *history) openOnce(node *testNode, record *controlstate.Task) {
 func (h *history) findOwner() *testOwner {
 	record := h.getRecord()
 	for _, owner := range slices.Backward(h.owners) {
-		if record != nil && owner.log.epoch == record.Epoch {
+		if record != nil && owner.isNamedBy(record) {
 			return owner
 		}
 	}
 	return nil
 }
 
+// recordAppend checks that an epoch has one writer.
+func (h *history) recordAppend(owner *testOwner) {
+	owner.token = owner.log.Ballot()
+	for _, other := range h.owners {
+		if other != owner && other.token != 0 && other.log.epoch == owner.log.epoch {
+			h.t.Fatalf("one-writer: %v and %v append to task %v in epoch %d", other.log.env.Self, owner.log.env.Self, h.task, owner.log.epoch)
+		}
+	}
+}
+
 // recordCommit checks agreement, epoch-order, three-copies and no-loss for the entries of owner from firstIndex.
 func (h *history) recordCommit(owner *testOwner, firstIndex uint64) {
 	require.LessOrEqual(h.t, owner.log.FirstIndex(), h.firstIndex, "the first index exceeds every trim")
+	if record := h.getRecord(); record != nil && record.Epoch <= owner.log.assignedEpoch && !owner.isNamedBy(record) {
+		h.t.Fatalf("assignment: %v committed in task %v without epoch %d", owner.log.env.Self, h.task, owner.log.assignedEpoch)
+	}
 	for index := max(firstIndex, owner.log.FirstIndex()); index <= owner.commitIndex; index++ {
 		epoch, _ := owner.log.layout.FindRun(index)
 		if index <= uint64(len(h.epochs)) {

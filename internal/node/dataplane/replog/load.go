@@ -46,7 +46,7 @@ func startLoadReporter(env platform.Env, control Control, listLogs func() []*Log
 		for _, log := range listLogs() {
 			log.finishLoadInterval()
 			if load := log.getLoad(); flowcontrol.ShouldReportRate(load, log.getRecordedLoad()) {
-				operations = append(operations, controlstate.SetLoad{Task: log.task, Epoch: log.epoch, KiBPerSecond: uint32(load)})
+				operations = append(operations, controlstate.SetLoad{Task: log.task, Epoch: log.assignedEpoch, KiBPerSecond: uint32(load)})
 			}
 		}
 		if len(operations) > 0 && !isProposing {

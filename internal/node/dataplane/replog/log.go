@@ -40,9 +40,11 @@ type Log struct {
 	phase       phase
 	isScheduled bool
 	isFenced    bool
-	// counter is the last one used for a version of this epoch.
+	// counter is the last one used for a version.
 	counter  uint64
 	failover failover
+	// claim is nil if the Log started with its assignment.
+	claim *claim
 
 	// followers has two elements from phasePublishing on. Before that it holds any number of candidates.
 	followers []*follower
@@ -66,16 +68,18 @@ type Log struct {
 	load      loadMeter
 }
 
-func newLog(service *Service, task *controlstate.Task, observer Observer) *Log {
+func newLog(service *Service, task *controlstate.Task, epoch uint64, observer Observer) *Log {
 	l := &Log{
 		session: session{
-			env:      service.env,
-			task:     task.ID,
-			epoch:    task.Epoch,
-			outbox:   service.outbox,
-			peers:    service.peers,
-			detector: service.detector,
-			marks:    service.marks,
+			env:           service.env,
+			task:          task.ID,
+			epoch:         epoch,
+			assignedEpoch: task.Epoch,
+			ballot:        epoch,
+			outbox:        service.outbox,
+			peers:         service.peers,
+			detector:      service.detector,
+			marks:         service.marks,
 		},
 		content:  content{local: service.replicas.GetOrCreate(task.ID), firstIndex: 1},
 		service:  service,
@@ -83,7 +87,7 @@ func newLog(service *Service, task *controlstate.Task, observer Observer) *Log {
 	}
 	l.isSalvaging = isSalvage(task)
 	l.alarm = platform.NewAlarm(l.env.Clock, l.scheduleAdvance)
-	l.witnesses = newWitnessClient(&l.session, task.Witnesses, service.proposer)
+	l.witnesses = newWitnessClient(&l.session, task, service.proposer)
 	l.fetcher = &fetcher{session: &l.session, content: &l.content, disk: service.disk, listSources: l.listSources}
 	l.disks = diskAdmission{session: &l.session, content: &l.content, local: service.disk, followers: &l.followers}
 	l.selector = followerSelector{
@@ -202,8 +206,8 @@ func (l *Log) scheduleAdvance() {
 // it appends, trims or reads is sent by the same call. The observer may close the Log in any of them.
 func (l *Log) advanceProtocol() {
 	for _, step := range [...]func(*Log){
-		(*Log).restoreTail, (*Log).reportFence, (*Log).advanceFailover, (*Log).advanceReservation, (*Log).advanceCommit,
-		(*Log).finishFetches, (*Log).reportCapacity,
+		(*Log).restoreTail, (*Log).advanceBallot, (*Log).reportFence, (*Log).reportTakeover, (*Log).advanceFailover,
+		(*Log).advanceReservation, (*Log).advanceCommit, (*Log).finishFetches, (*Log).reportCapacity,
 	} {
 		if l.phase != phaseClosed {
 			step(l)
@@ -237,20 +241,26 @@ func (l *Log) handleReply(from ident.Member, message *replogpb.Message) {
 		l.witnesses.handleFenceReply(from, body.FenceWitnessReply)
 	case *replogpb.Message_StoreManifestReply:
 		l.witnesses.handleStoreReply(from, body.StoreManifestReply)
-	case *replogpb.Message_Eviction:
-		l.handleEviction(from.Name)
 	case *replogpb.Message_Rejection:
-		l.markFenced()
+		if !l.witnesses.handleRejection(body.Rejection) {
+			l.markFenced()
+		}
 	}
 }
 
 // applyRecord follows a change of the task's record.
 func (l *Log) applyRecord() {
 	switch record, found := l.service.control.State().Task(l.task); {
-	case !found || record.Epoch > l.epoch || record.Epoch == l.epoch && record.Owner != l.env.Self:
+	case found && record.Epoch < l.assignedEpoch:
+	case !found || record.Epoch > l.assignedEpoch || record.Owner != l.env.Self:
 		l.markFenced()
-	case record.Epoch == l.epoch:
+	case l.witnesses.isAssigned:
 		l.witnesses.noteCommitted(record.Witnesses.Generation)
+		l.scheduleAdvance()
+	case !l.isOpenedFor(record):
+		l.markFenced()
+	case !l.isPreparing():
+		l.witnesses.confirmAssignment()
 		l.scheduleAdvance()
 	}
 }
@@ -267,10 +277,12 @@ func (l *Log) reportFence() {
 		return
 	}
 	l.Close()
-	if !l.isTentative() {
-		l.service.renewer.renewIfUnreplaced(l.task, l.epoch)
-		l.observer.OnFenced()
+	if l.isPreparing() {
+		l.reportClaim()
+		return
 	}
+	l.service.renewer.renewIfUnreplaced(l.task, l.assignedEpoch)
+	l.observer.OnFenced()
 }
 
 // noteTrim takes a first index that a replica reports. One above this owner's comes from an earlier owner, which had
@@ -283,7 +295,7 @@ func (l *Log) noteTrim(firstIndex uint64) {
 
 func (l *Log) nextVersion() manifest.Version {
 	l.counter++
-	return manifest.Version{Epoch: l.epoch, Counter: l.counter}
+	return manifest.Version{Epoch: l.ballot, Counter: l.counter}
 }
 
 func (l *Log) isAdopted() bool { return l.phase >= phaseCopying && l.phase != phaseClosed }

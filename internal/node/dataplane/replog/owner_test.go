@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 )
 
 // testOwner uses one Log as a task would, and reports what it observes to the history.
@@ -17,6 +19,8 @@ type testOwner struct {
 	adoptedIndex, commitIndex   uint64
 	startTime, openTime         time.Duration
 	pressureCount               int
+	// token is the ballot at the last append.
+	token uint64
 	// onAdopted and onWritable may be set by a test.
 	onAdopted, onWritable func()
 }
@@ -50,6 +54,10 @@ func (o *testOwner) OnFenced() { o.isFenced = true }
 
 func (o *testOwner) OnDiskPressure() { o.pressureCount++ }
 
+func (o *testOwner) isNamedBy(record *controlstate.Task) bool {
+	return o.log.assignedEpoch == record.Epoch && o.log.env.Self == record.Owner
+}
+
 // isUsable reports whether the test may call the Log.
 func (o *testOwner) isUsable() bool {
 	host := o.history.Host(o.log.env.Self.Name)
@@ -60,6 +68,7 @@ func formatEntryPrefix(epoch, index uint64) []byte { return fmt.Appendf(nil, "%d
 
 func (o *testOwner) appendEntries(entryCount, entryBytes int) {
 	for range entryCount {
+		o.history.recordAppend(o)
 		prefix := formatEntryPrefix(o.log.epoch, o.log.LastIndex()+1)
 		o.log.Append(append(prefix, make([]byte, max(0, entryBytes-len(prefix)))...))
 	}

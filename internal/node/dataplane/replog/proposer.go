@@ -93,7 +93,7 @@ func buildSetWitnesses(logs []*Log) []controlstate.Operation {
 		if position < 0 {
 			position, groups = len(groups), append(groups, controlstate.SetWitnesses{Members: next.Members})
 		}
-		change := controlstate.TaskWitnessChange{Task: log.task, Epoch: log.epoch, Generation: next.Generation}
+		change := controlstate.TaskWitnessChange{Task: log.task, Epoch: log.assignedEpoch, Generation: next.Generation}
 		groups[position].Tasks = append(groups[position].Tasks, change)
 	}
 	operations := make([]controlstate.Operation, len(groups))

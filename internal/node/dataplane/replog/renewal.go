@@ -1,7 +1,6 @@
 package replog
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -10,30 +9,47 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-// renewalDelay is how long a fenced owner waits to learn of its successor, and the pause after a failed renewal.
+// renewalDelay is how long a node waits for an assignment that a voter should have proposed, and the pause after a
+// failed renewal.
 const renewalDelay = 2 * time.Second
 
-// epochRenewer gives a fenced owner a new epoch if the task's record keeps naming it. The fence then came from a
-// tentative failover whose assignment did not commit. That affects all tasks of a node at once, typically while
-// consensus is slow, so they share one proposal at a time.
+// epochRenewer assigns a task to this node when a takeover has stopped its owner and no assignment has followed. Both
+// the claimant and the fenced owner try, since either may be gone. That affects all tasks of a node at once, typically
+// while consensus is slow, so they share one proposal at a time.
 type epochRenewer struct {
 	env     platform.Env
 	control Control
 	alarm   *platform.Alarm
-	// fencedEpochs holds the tasks that were fenced at least renewalDelay ago.
-	fencedEpochs map[ident.TaskID]uint64
-	isProposing  bool
+	// due holds the renewals that were requested at least renewalDelay ago.
+	due         []renewal
+	isProposing bool
+}
+
+// renewal applies while the record of task has epoch.
+type renewal struct {
+	task  ident.TaskID
+	epoch uint64
+	// expected names the standbys of a claimant. If it is nil, the record must name this node as the owner.
+	expected *controlstate.Task
 }
 
 func newEpochRenewer(env platform.Env, control Control) *epochRenewer {
-	r := &epochRenewer{env: env, control: control, fencedEpochs: map[ident.TaskID]uint64{}}
+	r := &epochRenewer{env: env, control: control}
 	r.alarm = platform.NewAlarm(env.Clock, r.proposeRenewals)
 	return r
 }
 
 func (r *epochRenewer) renewIfUnreplaced(task ident.TaskID, epoch uint64) {
+	r.addRenewal(renewal{task: task, epoch: epoch})
+}
+
+func (r *epochRenewer) assignIfUnchanged(epoch uint64, expected *controlstate.Task) {
+	r.addRenewal(renewal{task: expected.ID, epoch: epoch, expected: expected})
+}
+
+func (r *epochRenewer) addRenewal(added renewal) {
 	r.env.Clock.AfterFunc(renewalDelay, func() {
-		r.fencedEpochs[task] = max(r.fencedEpochs[task], epoch)
+		r.due = append(r.due, added)
 		r.alarm.FireWithin(0)
 	})
 }
@@ -42,23 +58,29 @@ func (r *epochRenewer) proposeRenewals() {
 	if r.isProposing {
 		return
 	}
-	var renewals []controlstate.Operation
-	for _, task := range slices.Sorted(maps.Keys(r.fencedEpochs)) {
-		record, found := r.control.State().Task(task)
-		if !found || record.Epoch != r.fencedEpochs[task] || record.Owner != r.env.Self {
-			delete(r.fencedEpochs, task)
-		} else if len(renewals) < maxTasksPerProposal {
-			renewals = append(renewals, controlstate.Assign{
-				Task: task, Epoch: record.Epoch, Owner: record.Owner, Standby: record.Standby, SecondStandby: record.SecondStandby,
+	var operations []controlstate.Operation
+	r.due = slices.DeleteFunc(r.due, func(due renewal) (isObsolete bool) {
+		record, found := r.control.State().Task(due.task)
+		if !found || record.Epoch != due.epoch {
+			return !found || record.Epoch > due.epoch // A claimant can be fenced before its assignment.
+		}
+		roles := due.expected
+		if roles == nil {
+			roles = record
+		}
+		if roles.Owner == r.env.Self && len(operations) < maxTasksPerProposal {
+			operations = append(operations, controlstate.Assign{
+				Task: due.task, Epoch: due.epoch, Owner: roles.Owner, Standby: roles.Standby, SecondStandby: roles.SecondStandby,
 			})
 		}
-	}
-	if len(renewals) == 0 {
+		return roles.Owner != r.env.Self
+	})
+	if len(operations) == 0 {
 		return
 	}
-	r.env.Logger.Info("epoch renewal proposed", "task_count", len(renewals))
+	r.env.Logger.Info("epoch renewal proposed", "task_count", len(operations))
 	r.isProposing = true
-	r.control.Propose(0, renewals, renewalDelay, func(_ []error, err error) {
+	r.control.Propose(0, operations, renewalDelay, func(_ []error, err error) {
 		if r.isProposing = false; err != nil {
 			r.alarm.Reset(renewalDelay)
 		} else {

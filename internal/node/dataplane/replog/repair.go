@@ -198,7 +198,7 @@ func (l *Log) addHolder(name string) {
 func (l *Log) releaseIfUnused(name string) (isUnused bool) {
 	isUnused = l.phase == phaseOpen && l.witnesses.isLatestDurable() && !l.layout.NamesNode(name)
 	if isUnused && l.detector.Health(name) != detector.Failed {
-		release := &replogpb.Release{Counter: l.layout.Version.Counter}
+		release := &replogpb.Release{Ballot: l.encodeBallot(l.layout.Version.Epoch), Counter: l.layout.Version.Counter}
 		l.sendMessage(name, platform.ClassData, &replogpb.Message{Body: &replogpb.Message_Release{Release: release}})
 	}
 	return isUnused

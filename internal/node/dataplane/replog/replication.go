@@ -183,7 +183,8 @@ func (l *Log) sendEmptyWrite(f *follower) { l.sendWrite(f, platform.ClassData, &
 
 // sendWrite adds the state of the log to write, whose entries have byteCount bytes.
 func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write, byteCount int) {
-	write.Counter, write.Incarnation = l.counter, f.member.Incarnation
+	write.Ballot, write.Counter, write.Incarnation = l.encodeBallot(l.ballot), l.counter, f.member.Incarnation
+	write.IsPreparation = l.isPreparing()
 	write.CommitIndex, write.FirstIndex = l.commitIndex, l.firstIndex
 	write.BacklogWeight = uint32(l.getBacklogWeight())
 	l.service.ownedBacklogs.SetWeight(l.task, int64(write.BacklogWeight), l.env.Clock.Now())

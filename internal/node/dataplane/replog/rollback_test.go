@@ -54,13 +54,12 @@ func TestReplacedOwnerCannotCommitThroughWitnessesThatLostTheFence(t *testing.T)
 	second.requireComplete()
 }
 
-func TestTentativeFenceIsRepeatedOnWitnessesThatRestartBeforeTheAssignment(t *testing.T) {
+func TestClaimIsRepeatedOnWitnessesThatRestartBeforeTheAssignment(t *testing.T) {
 	c, first := startWithSeparateWitnesses(t)
+	first = first.history.reopenWithClaims()
 	rollBack := c.copyDisks(oldWitnesses[:2]...)
 	c.hideFailover()
-	expected := *first.history.getRecord()
-	expected.Epoch, expected.Owner, expected.Standby = expected.Epoch+1, c.nodes["n1"].env.Self, "n2"
-	c.nodes["n1"].service.OpenTentatively(&expected)
+	first.history.claimOn("n1", "n2", false)
 	c.RunFor(2 * testRoundTrip)
 	c.Isolate("n1")
 

@@ -37,7 +37,10 @@ type request struct {
 	epoch uint64
 }
 
-// serveRequest handles message and returns true, if it is a request of an owner.
+// resolveBallot returns the value of a ballot field.
+func (r request) resolveBallot(encoded uint64) uint64 { return cmp.Or(encoded, r.epoch) }
+
+// serveRequest handles message and returns true, if it is a request of an owner or a claimant.
 func (s *server) serveRequest(from string, message *replogpb.Message) (isRequest bool) {
 	origin := request{from: from, task: ident.TaskID(message.GetTask()), epoch: message.GetEpoch()}
 	switch body := message.GetBody().(type) {
@@ -49,12 +52,12 @@ func (s *server) serveRequest(from string, message *replogpb.Message) (isRequest
 	case *replogpb.Message_FenceReplica:
 		s.serveFenceReplica(origin)
 	case *replogpb.Message_FenceWitness:
-		s.serveFenceWitness(origin, body.FenceWitness.GetIsSalvage())
+		s.serveFenceWitness(origin, body.FenceWitness)
 	case *replogpb.Message_StoreManifest:
 		s.serveStoreManifest(origin, body.StoreManifest)
 	case *replogpb.Message_Release:
 		if stored, found := s.replicas.Find(origin.task); found {
-			stored.Release(manifest.Version{Epoch: origin.epoch, Counter: body.Release.GetCounter()})
+			stored.Release(manifest.Version{Epoch: origin.resolveBallot(body.Release.GetBallot()), Counter: body.Release.GetCounter()})
 		}
 	case *replogpb.Message_Probe:
 		s.serveProbe(origin, body.Probe.GetReservation())
@@ -79,16 +82,20 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 		return
 	}
 	target := s.replicas.GetOrCreate(origin.task)
-	if !target.Accept(manifest.Version{Epoch: origin.epoch, Counter: write.Counter}) {
-		s.sendRejection(origin)
+	if target.IsFenced(origin.epoch) {
+		s.sendRejection(origin, &replogpb.Rejection{})
 		return
 	}
+	if !write.IsPreparation {
+		target.Fence(origin.epoch)
+	}
+	target.Accept(manifest.Version{Epoch: origin.resolveBallot(write.Ballot), Counter: write.Counter})
 
 	s.followedBacklogs.SetWeight(origin.task, int64(write.BacklogWeight), s.env.Clock.Now())
 	if write.ForwardTo != nil {
 		s.forwardWrite(origin, write)
 	}
-	if sent, isValid := manifest.Decode(write.Manifest); isValid && sent.Version.Epoch == origin.epoch {
+	if sent, isValid := manifest.Decode(write.Manifest); isValid && sent.WriterEpoch() == origin.epoch {
 		target.NoteManifest(sent)
 	}
 	target.NoteCommit(origin.epoch, write.CommitIndex)
@@ -106,7 +113,7 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	}
 
 	reply.Holdings = target.Holdings().Encode()
-	if known, _ := target.KnownManifest(); known != nil && known.Version.Epoch == origin.epoch {
+	if known, _ := target.KnownManifest(); known != nil && known.WriterEpoch() == origin.epoch {
 		reply.ManifestCounter = known.Version.Counter
 	}
 	if class != platform.ClassUrgent {
@@ -159,39 +166,41 @@ func (s *server) serveFenceReplica(origin request) {
 	}
 	target := s.replicas.GetOrCreate(origin.task)
 	if !target.Fence(origin.epoch) {
-		s.sendRejection(origin)
+		s.sendRejection(origin, &replogpb.Rejection{})
 		return
 	}
 	reply := &replogpb.Message_FenceReplicaReply{FenceReplicaReply: target.ReportToFailover().Encode()}
 	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
 
-func (s *server) serveFenceWitness(origin request, isSalvage bool) {
+func (s *server) serveFenceWitness(origin request, request *replogpb.FenceWitness) {
 	if s.rejectIfDeleted(origin) {
 		return
 	}
-	stored, isAccepted := s.witnesses.Fence(origin.task, origin.epoch)
+	ballot := origin.resolveBallot(request.GetBallot())
+	stored, fence, isAccepted := s.witnesses.Fence(origin.task, ballot, request.GetClaimant())
 	if !isAccepted {
-		s.sendRejection(origin)
+		s.sendRejection(origin, &replogpb.Rejection{Ballot: ballot, WitnessFence: fence})
 		return
 	}
-	if local, found := s.replicas.Find(origin.task); found && isSalvage {
+	if local, found := s.replicas.Find(origin.task); found && request.GetIsSalvage() {
 		if known, _ := local.KnownManifest(); known != nil && known.Version.IsAfter(manifest.DecodeVersion(stored.GetVersion())) {
 			stored = known.Encode()
 		}
 	}
-	reply := &replogpb.Message_FenceWitnessReply{FenceWitnessReply: &replogpb.FenceWitnessReply{Manifest: stored}}
+	reply := &replogpb.Message_FenceWitnessReply{FenceWitnessReply: &replogpb.FenceWitnessReply{Ballot: request.GetBallot(), Manifest: stored}}
 	s.replyAfterSync(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
 
 func (s *server) serveStoreManifest(origin request, store *replogpb.StoreManifest) {
 	written, isValid := manifest.Decode(store.GetManifest())
-	isValid = isValid && written.Version.Epoch <= origin.epoch && store.SizeVT() <= MaxEntryBytes
+	ballot := origin.resolveBallot(store.GetBallot())
+	isValid = isValid && written.Version.Epoch <= ballot && store.SizeVT() <= MaxEntryBytes
 	if !isValid || s.rejectIfDeleted(origin) {
 		return
 	}
-	if !s.witnesses.Put(origin.task, origin.epoch, store.Generation, written) {
-		s.sendRejection(origin)
+	if fence := s.witnesses.Put(origin.task, ballot, store.Generation, written); fence > ballot {
+		s.sendRejection(origin, &replogpb.Rejection{Ballot: ballot, WitnessFence: fence})
 		return
 	}
 	reply := &replogpb.Message_StoreManifestReply{
@@ -210,13 +219,13 @@ func (s *server) serveProbe(origin request, reservation *replogpb.Reservation) {
 func (s *server) rejectIfDeleted(origin request) (isRejected bool) {
 	isRejected = s.collector.isDeleted(origin.task.Pipeline())
 	if isRejected {
-		s.sendRejection(origin)
+		s.sendRejection(origin, &replogpb.Rejection{})
 	}
 	return isRejected
 }
 
-func (s *server) sendRejection(origin request) {
-	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Rejection{Rejection: &replogpb.Rejection{}}})
+func (s *server) sendRejection(origin request, rejection *replogpb.Rejection) {
+	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Rejection{Rejection: rejection}})
 }
 
 func (s *server) replyAfterSync(origin request, class platform.Class, reply *replogpb.Message) {

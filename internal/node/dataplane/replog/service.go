@@ -43,6 +43,8 @@ type Service struct {
 	restorer *restorer
 	repairs  repairQueue
 
+	takeoverListeners []func(expected *controlstate.Task)
+
 	logs      map[ident.TaskID]*Log
 	scheduled []*Log
 	// uncommittedBytes is the sum over logs.
@@ -101,21 +103,22 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 	return s
 }
 
-// Open creates or takes over the log of a task that was assigned to this node with task.Epoch. An epoch can be opened
-// once: a second Log of the same epoch, like one of an older epoch, is fenced at once.
+// Open creates or takes over the log of a task that was assigned to this node with task.Epoch, or for which a listener
+// of WatchTakeovers has just run. An epoch can be opened once: a second Log of the same epoch, like one of an older
+// epoch, is fenced at once.
 func (s *Service) Open(task *controlstate.Task, observer Observer) *Log {
-	if log := s.logs[task.ID]; log != nil && log.isTentative() && log.epoch == task.Epoch {
-		log.confirmAssignment(task, observer)
-		return log
+	if claimed := s.logs[task.ID]; claimed != nil && claimed.canTakeOver(task) {
+		claimed.takeOver(observer)
+		return claimed
 	}
-	log := newLog(s, task, observer)
+	log := newLog(s, task, task.Epoch, observer)
 	log.scheduleAdvance()
-	if log.local.Accepted().Epoch >= task.Epoch || !log.local.Accept(log.nextVersion()) {
+	if log.local.Accepted().Epoch >= task.Epoch || !log.local.Fence(task.Epoch) {
 		log.isFenced = true
 		return log
 	}
 	s.fenceOlderLog(task.ID, task.Epoch)
-	s.logs[task.ID] = log
+	log.witnesses.confirmAssignment()
 	log.startFailover()
 	return log
 }
@@ -161,11 +164,20 @@ func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
 		case message.GetInquiry() != nil:
 			if log, found := s.logs[task]; found {
 				log.releaseIfUnused(from.Name)
+				log.witnesses.outbidClaim(message.GetInquiry().GetHighestBallot())
+				log.scheduleAdvance()
+			}
+		case message.GetEviction() != nil:
+			if log, found := s.logs[task]; found && log.assignedEpoch == message.Epoch {
+				log.handleEviction(from.Name)
+				log.scheduleAdvance()
 			}
 		case message.GetReadReply() != nil && message.Epoch == restoreEpoch:
 			s.restorer.handleReply(from.Name, task, message.GetReadReply().GetEntries())
 		case s.server.serveRequest(from.Name, message):
-			s.fenceOlderLog(task, message.Epoch)
+			if log, found := s.logs[task]; found && log.local.IsFenced(log.epoch) {
+				log.markFenced()
+			}
 			if message.Epoch == restoreEpoch && s.logs[task] != nil {
 				s.logs[task].noteDamageReport(from.Name, message.GetRead())
 			}
@@ -201,9 +213,14 @@ func (s *Service) handleControlChange(change controlstate.Change) {
 	s.sessionAlarm.FireWithin(sessionCheckDelay)
 }
 
-func (s *Service) handleHealthChange(_ string, health detector.Health) {
-	if health != detector.Suspected {
-		s.scheduleLogs()
+func (s *Service) handleHealthChange(name string, health detector.Health) {
+	if health == detector.Alive {
+		s.withdrawClaims(name)
+		for _, log := range s.listLogs() {
+			log.selector.noteRecovery(name)
+		}
+	}
+	if s.scheduleLogs(); health != detector.Suspected {
 		s.reviewAlarm.FireWithin(reviewDelay)
 	}
 }

@@ -24,9 +24,12 @@ const (
 
 // session is what the parts of one Log share: its identity, its way to other nodes and its one timer.
 type session struct {
-	env      platform.Env
-	task     ident.TaskID
-	epoch    uint64
+	env  platform.Env
+	task ident.TaskID
+	// epoch is the first ballot, in which the Log creates entries. It is below assignedEpoch if it was claimed.
+	epoch, assignedEpoch uint64
+	// ballot is the highest one that the Log has gained.
+	ballot   uint64
 	outbox   *outbox
 	peers    *peerTable
 	detector Detector
@@ -41,6 +44,14 @@ type session struct {
 func (s *session) sendMessage(to string, class platform.Class, message *replogpb.Message) {
 	message.Task, message.Epoch = uint64(s.task), s.epoch
 	s.outbox.queueMessage(to, class, message)
+}
+
+// encodeBallot is the inverse of request.resolveBallot.
+func (s *session) encodeBallot(ballot uint64) uint64 {
+	if ballot == s.epoch {
+		return 0
+	}
+	return ballot
 }
 
 // hasPassed reports whether deadline has passed. If not, the Log advances again when it does.
@@ -86,7 +97,7 @@ func (s *session) verifyDisk(request *retry, earlier, current ident.Member) disk
 }
 
 func (s *session) logEvent(event string, attributes ...any) {
-	s.env.Logger.Info(event, append([]any{"task", s.task.String(), "epoch", s.epoch}, attributes...)...)
+	s.env.Logger.Info(event, append([]any{"task", s.task.String(), "epoch", s.assignedEpoch}, attributes...)...)
 }
 
 // retry is the schedule of a request that is repeated until it is answered. The zero value is due at once.

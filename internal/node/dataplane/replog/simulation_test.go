@@ -66,6 +66,8 @@ type simulation struct {
 	// releaseTimes says until when messages are withheld.
 	releaseTimes    map[messageSource]time.Duration
 	extraDiskFaults []func(*sim.Host)
+	// extraFaults are enabled in every round.
+	extraFaults []func(*sim.Host)
 }
 
 type messageSource struct {
@@ -74,14 +76,21 @@ type messageSource struct {
 }
 
 func simulateSeed(t *testing.T, seed uint64, extraDiskFaults ...func(*sim.Host)) sim.Traffic {
+	return newSimulation(t, seed, extraDiskFaults).runRounds()
+}
+
+func newSimulation(t *testing.T, seed uint64, extraDiskFaults []func(*sim.Host)) *simulation {
 	nodeCounts := []int{3, 4, 5, 5, 6, 8, 15}
-	s := &simulation{
+	return &simulation{
 		cluster:      newCluster(t, seed, nodeCounts[seed%uint64(len(nodeCounts))], 2),
 		images:       map[string][]sim.DiskImage{},
 		releaseTimes: map[messageSource]time.Duration{},
 
 		extraDiskFaults: extraDiskFaults,
 	}
+}
+
+func (s *simulation) runRounds() sim.Traffic {
 	for _, h := range s.histories {
 		h.assign("n0", "n1")
 	}
@@ -116,7 +125,7 @@ func (s *simulation) runFaults() {
 		}
 		return delay <= 0 && (deliversRejections || message.GetRejection() == nil)
 	})
-	faults := []func(*sim.Host){s.restoreHost, s.restoreHost, s.restoreHost, s.reassignTask}
+	faults := append([]func(*sim.Host){s.restoreHost, s.restoreHost, s.restoreHost, s.reassignTask}, s.extraFaults...)
 	for _, fault := range s.listFaults() {
 		if s.DrawChance(0.5) {
 			faults = append(faults, fault)
@@ -288,6 +297,9 @@ func (s *simulation) endFaults() {
 }
 
 func (s *simulation) requireRecovery() {
+	if s.enablesClaims {
+		s.RunFor(3 * renewalDelay) // A claimant that has stopped the owner requests its own assignment.
+	}
 	for _, h := range s.histories {
 		s.waitUntil(10*time.Second, "the log is open", func() bool { return h.findOwner() != nil && h.findOwner().isOpen })
 		owner := h.findOwner()
@@ -302,6 +314,9 @@ func (s *simulation) requireRecovery() {
 		})
 		owner.waitUntilRepaired(10 * time.Second)
 		require.Empty(s.t, owner.log.Status().Code)
+		for _, other := range h.owners {
+			require.True(s.t, other == owner || other.token < owner.log.Ballot(), "token: %d exceeds the owner's %d", other.token, owner.log.Ballot())
+		}
 	}
 	clear(s.damagedHosts)
 	for _, h := range s.histories {

@@ -46,6 +46,15 @@ func (s *Service) IsReplicaCurrent(task ident.TaskID) bool {
 	return last == commitIndex
 }
 
+// FindWriterEpoch returns the epoch in which the owner that this node last followed creates entries. It returns 0 unless
+// that owner has reached minBallot.
+func (s *Service) FindWriterEpoch(task ident.TaskID, minBallot uint64) uint64 {
+	if known, _ := s.replicas.GetOrCreate(task).KnownManifest(); known != nil && known.Version.Epoch >= minBallot {
+		return known.WriterEpoch()
+	}
+	return 0
+}
+
 // ReadLocal returns the data of the entry that the owner of epoch appended at index, if this node stores it. It does
 // not tell whether that entry is committed.
 func (s *Service) ReadLocal(task ident.TaskID, index, epoch uint64) (data []byte, found bool) {

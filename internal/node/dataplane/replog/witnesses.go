@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"cmp"
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -27,6 +28,17 @@ type witnessClient struct {
 	// latest is the highest manifest that the fence has found, until this owner publishes one.
 	latest  *manifest.Manifest
 	durable manifest.Version
+
+	// hasClaims is Task.HasClaims. claimant tells the claims and bids of this Log from those of others.
+	hasClaims bool
+	claimant  uint64
+	// isAssigned means that the task's record has named this node with assignedEpoch.
+	isAssigned bool
+	// bid is nil unless a claim has passed ballot. rejectingFence is the highest fence that a witness has reported.
+	bid            *bid
+	rejectingFence uint64
+	// isSuperseded means that a bid has found the manifest of a successor.
+	isSuperseded bool
 }
 
 // witnessRound is the progress of one request to one witness set.
@@ -51,20 +63,32 @@ func (r *witnessRound) restart() {
 	r.replies, r.request, r.hasQuorum = witness.NewTally(r.Members), retry{}, false
 }
 
-func newWitnessClient(session *session, committed controlstate.WitnessSet, proposer *witnessProposer) *witnessClient {
-	c := &witnessClient{session: session, proposer: proposer, current: newWitnessRound(committed)}
-	c.lastGeneration = max(committed.Generation, controlstate.TruncateToGeneration(session.epoch))
+func newWitnessClient(session *session, task *controlstate.Task, proposer *witnessProposer) *witnessClient {
+	c := &witnessClient{session: session, proposer: proposer, current: newWitnessRound(task.Witnesses), hasClaims: task.HasClaims}
+	c.lastGeneration = max(task.Witnesses.Generation, controlstate.TruncateToGeneration(task.Epoch))
+	if c.hasClaims {
+		c.claimant = session.env.Random.Uint64() | 1
+		if c.lastGeneration = task.Epoch; !c.hasMembers() {
+			c.lastGeneration-- // No node has claimed in the range of the assignment, so the first set can have it.
+		}
+	}
 	if c.hasMembers() {
-		c.fence = newWitnessRound(committed)
+		c.fence = newWitnessRound(task.Witnesses)
 	}
 	return c
 }
+
+func (c *witnessClient) isClaim() bool { return c.epoch != c.assignedEpoch }
 
 // hasMembers reports whether the log has a committed witness set. No manifest is durable without one.
 func (c *witnessClient) hasMembers() bool { return c.current.Generation > 0 }
 
 func (c *witnessClient) handleFenceReply(from ident.Member, reply *replogpb.FenceWitnessReply) {
 	stored, isValid := manifest.Decode(reply.GetManifest())
+	ballot := cmp.Or(reply.GetBallot(), c.epoch)
+	if c.bid != nil && ballot == c.bid.ballot && (isValid || reply.GetManifest() == nil) {
+		c.handleBidReply(from, stored)
+	}
 	isValid = isValid && stored.Version.Epoch < c.epoch
 	if c.fence == nil || !isValid && reply.GetManifest() != nil || !c.fence.replies.Record(from) && !c.isSalvaging {
 		return
@@ -77,18 +101,23 @@ func (c *witnessClient) handleFenceReply(from ident.Member, reply *replogpb.Fenc
 	}
 }
 
-// finishFence returns the highest manifest of a fenced quorum, or nil while there is none.
-func (c *witnessClient) finishFence() *manifest.Manifest {
-	// A tentative fence precedes the assignment. A witness may have lost it in between, and then counted for a write.
+// isFenceComplete reports whether latest is the highest manifest of a fenced quorum.
+func (c *witnessClient) isFenceComplete() bool {
+	// A claim precedes the assignment. A witness may have lost it in between, and then counted for a write.
 	c.fence.replies.DiscardEnded(c.peers.hasRestarted)
-	switch {
-	case c.latest == nil,
-		c.isSalvaging && !c.finishSalvage(),
-		!c.isSalvaging && !c.fence.replies.HasFenceQuorum(c.newEvidence(c.fence)):
-		return nil
+	if c.isClaim() {
+		return c.latest != nil && c.fence.replies.HasUnconditionalQuorum()
+	}
+	return c.latest != nil && c.fence.replies.HasFenceQuorum(c.newEvidence(c.fence))
+}
+
+// finishFence ends the fence round, and reports whether it could.
+func (c *witnessClient) finishFence() bool {
+	if isComplete := c.isFenceComplete(); c.isSalvaging && (c.latest == nil || !c.finishSalvage()) || !c.isSalvaging && !isComplete {
+		return false
 	}
 	c.fence = nil
-	return c.latest
+	return true
 }
 
 // publishManifest starts to write a manifest of this owner. Replies for earlier ones no longer count.
@@ -103,7 +132,13 @@ func (c *witnessClient) publishManifest(latest *manifest.Manifest) {
 // moveTo starts to replace the witnesses by members, if they differ and a replacement can start. Before the owner has
 // published a manifest, it moves the one that the fence found.
 func (c *witnessClient) moveTo(members []ident.Member) {
-	if c.fence != nil || c.latest == nil || len(members) < witness.MinSetSize {
+	if c.fence != nil || c.latest == nil || len(members) < witness.MinSetSize || !c.isAssigned {
+		return
+	}
+	if c.ballot < c.assignedEpoch { // The previous owner may have outbid the claim, and written a manifest that latest lacks.
+		if c.bid == nil {
+			c.startBid(0)
+		}
 		return
 	}
 	if c.next != nil && (c.next.isProposed || haveSameMembers(c.next.Members, members)) {
@@ -112,8 +147,10 @@ func (c *witnessClient) moveTo(members []ident.Member) {
 	// A set that was never proposed cannot commit, so it can be abandoned. Its generation is not reused, because
 	// acknowledgements count by generation.
 	c.next = nil
-	if !haveSameMembers(c.current.Members, members) {
-		c.lastGeneration++
+	if !haveSameMembers(c.current.Members, members) || c.needsNewRange() {
+		if c.lastGeneration++; c.hasClaims {
+			c.lastGeneration = controlstate.ComputeNextRange(c.lastGeneration - 1)
+		}
 		c.env.Logger.Debug("witness change started", "task", c.task, "generation", c.lastGeneration)
 		c.next = newWitnessRound(controlstate.WitnessSet{Generation: c.lastGeneration, Members: slices.Clone(members)})
 	}
@@ -122,7 +159,7 @@ func (c *witnessClient) moveTo(members []ident.Member) {
 // noteCommitted takes the generation in the task's record of this epoch.
 func (c *witnessClient) noteCommitted(generation uint64) {
 	if c.next != nil && c.next.Generation == generation {
-		c.current, c.next = c.next, nil
+		c.current, c.next, c.bid = c.next, nil, nil
 	}
 }
 
@@ -139,7 +176,9 @@ func (c *witnessClient) handleStoreReply(from ident.Member, reply *replogpb.Stor
 
 // findDurableVersion returns the version of this owner's latest durable manifest.
 func (c *witnessClient) findDurableVersion() manifest.Version {
-	if c.isPublished() && c.hasWriteQuorum(c.current) && (c.next == nil || c.hasWriteQuorum(c.next)) {
+	// A claimant with an outdated witness set could pass a manifest whose ballot precedes the generation.
+	isBallotCurrent := c.isPublished() && (!c.hasClaims || c.latest.Version.Epoch >= c.current.Generation)
+	if isBallotCurrent && c.hasWriteQuorum(c.current) && (c.next == nil || c.hasWriteQuorum(c.next)) {
 		c.durable = c.latest.Version
 	}
 	return c.durable
@@ -150,7 +189,7 @@ func (c *witnessClient) isLatestDurable() bool {
 }
 
 func (c *witnessClient) isPublished() bool {
-	return c.latest != nil && c.latest.Version.Epoch == c.epoch
+	return c.latest != nil && c.latest.Version.Epoch >= c.epoch
 }
 
 func (c *witnessClient) hasWriteQuorum(round *witnessRound) bool {
@@ -172,18 +211,23 @@ func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {
 
 // sendRequests repeats each unfinished round to the members that have not replied or have restarted.
 func (c *witnessClient) sendRequests() {
-	if c.fence != nil && c.startAttempt(&c.fence.request) {
-		request := &replogpb.Message{Body: &replogpb.Message_FenceWitness{FenceWitness: &replogpb.FenceWitness{IsSalvage: c.isSalvaging}}}
+	c.sendBid()
+	if c.fence != nil && (!c.isClaim() || !c.isFenceComplete()) && c.startAttempt(&c.fence.request) {
+		fence := &replogpb.FenceWitness{IsSalvage: c.isSalvaging}
+		if c.isClaim() {
+			fence.Claimant = c.claimant
+		}
+		request := &replogpb.Message{Body: &replogpb.Message_FenceWitness{FenceWitness: fence}}
 		c.sendToRecipients(c.fence, request)
 		if c.isSalvaging {
 			c.askReplicas(request)
 		}
 	}
 	if c.isPublished() && c.hasMembers() {
-		c.sendManifest(c.current)
+		c.sendManifest(c.current, c.ballot)
 	}
 	if c.next != nil {
-		c.sendManifest(c.next)
+		c.sendManifest(c.next, c.getHighestBallot()) // An unfinished bid must not block the way to other witnesses.
 		if c.next.hasQuorum && !c.next.isProposable {
 			c.next.isProposable = true
 			c.proposer.scheduleProposal()
@@ -191,9 +235,9 @@ func (c *witnessClient) sendRequests() {
 	}
 }
 
-func (c *witnessClient) sendManifest(round *witnessRound) {
+func (c *witnessClient) sendManifest(round *witnessRound, ballot uint64) {
 	if !c.hasWriteQuorum(round) && c.startAttempt(&round.request) {
-		store := &replogpb.StoreManifest{Generation: round.Generation, Manifest: c.latest.Encode()}
+		store := &replogpb.StoreManifest{Ballot: c.encodeBallot(ballot), Generation: round.Generation, Manifest: c.latest.Encode()}
 		c.sendToRecipients(round, &replogpb.Message{Body: &replogpb.Message_StoreManifest{StoreManifest: store}})
 	}
 }

@@ -19,8 +19,8 @@ import (
 	"furrow.example/furrow/task"
 )
 
-// After the assignment, one round fences the log and another commits the first output with the manifest.
-func TestFirstOutputCommitsWithinTwoRoundsOfTheAssignment(t *testing.T) {
+// The round that writes the manifest and the first output runs beside consensus.
+func TestFirstOutputCommitsWithinOneRoundOfTheAssignment(t *testing.T) {
 	var durations []time.Duration
 	for seed := range uint64(9) {
 		f := startChain(t, seed, "handler: number, config: {state_bytes: 250000}")
@@ -42,10 +42,10 @@ func TestFirstOutputCommitsWithinTwoRoundsOfTheAssignment(t *testing.T) {
 	}
 	slices.Sort(durations)
 	t.Log("virtual time from assignment to first committed output:", durations)
-	require.Less(t, durations[len(durations)/2], 150*time.Millisecond)
+	require.Less(t, durations[len(durations)/2], 75*time.Millisecond)
 }
 
-func TestReplayNeedsNoDeliveryAfterTheAssignment(t *testing.T) {
+func TestReplayNeedsNoDeliveryAfterTheVerdict(t *testing.T) {
 	// The smaller state is prefetched at the suspicion, and the larger one is replayed continuously.
 	for _, stateBytes := range []int{100_000, 2_000_000} {
 		f := startChain(t, 1, fmt.Sprintf("handler: number, standby: true, config: {state_bytes: %d}", stateBytes))
@@ -53,15 +53,15 @@ func TestReplayNeedsNoDeliveryAfterTheAssignment(t *testing.T) {
 		f.publish(100, stateBytes/60)
 		f.requireResults()
 		f.World.RunFor(10 * time.Second)
-		record := f.GetTask(f.middle)
-		isHot := stateBytes > 1<<20
+		isHot, hasVerdict := stateBytes > 1<<20, false
+		f.OnEvent(func(_, message string) { hasVerdict = hasVerdict || message == "node failed" })
 		require.Equal(t, isHot, f.replayCount > 0)
 
 		f.interceptEnvelopes(func(_ sim.Packet, envelope *proxypb.Envelope) bool {
-			return envelope.GetDelivery() == nil || f.GetTask(f.middle).Epoch == record.Epoch
+			return envelope.GetDelivery() == nil || !hasVerdict
 		})
 		f.onProcess = func(ctx task.Context, _ task.Config, _ task.Message) error {
-			require.True(t, isHot && ctx.IsReplay() || f.GetTask(f.middle).Epoch > record.Epoch, "task code ran before the assignment")
+			require.True(t, isHot && ctx.IsReplay() || hasVerdict, "task code ran before the verdict")
 			return nil
 		}
 		f.failOver(f.middle)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
@@ -65,7 +66,7 @@ func TestDamagedDirectoryIsRebuiltFromTheLog(t *testing.T) {
 		}
 		f.publish(300, 0)
 		f.requireResults()
-		require.Equal(t, record.Epoch+1, f.GetTask(f.middle).Epoch)
+		require.Equal(t, record.GetBaseBallot()+controlstate.BallotRange, f.GetTask(f.middle).Epoch)
 		f.failOver(f.middle)
 		f.publish(300, 0)
 		f.requireResults()

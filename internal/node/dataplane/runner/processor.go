@@ -105,7 +105,7 @@ func (p *processor) startBatch(limit batchLimit) {
 	steps := make([]executor.Step, len(batch))
 	wallTime := time.Unix(0, task.env.Clock.WallTime().UnixNano()).UTC() // As a replay will see it.
 	for index, pending := range batch {
-		steps[index] = executor.Step{Message: pending.message, Time: wallTime, Seed: task.env.Random.Uint64(), Epoch: task.epoch}
+		steps[index] = executor.Step{Message: pending.message, Time: wallTime, Seed: task.env.Random.Uint64(), Epoch: task.log.Ballot()}
 		if p.instance.traits.IsKeyed {
 			steps[index].Store = task.keyed
 		}
@@ -120,6 +120,7 @@ func (p *processor) startBatch(limit batchLimit) {
 		task.scheduleAdvance()
 		for index, result := range results {
 			p.encoder.encodeResult(batch[index].step, steps[index], result)
+			batch[index].step.TokenOffset = steps[index].Epoch - task.log.Epoch()
 			batch[index].writes = encodeKeyedWrites(steps[index].Message.Key, result.Writes)
 		}
 		if needsSnapshot && err == nil {

@@ -69,6 +69,7 @@ func New(env platform.Env, control Control, detector Detector, logs *replog.Serv
 	s.standbys = newStandbySet(s.dependencies, detector)
 	s.reporter = newRecoveryReporter(env.Clock, control, s.listOpenTasks)
 	control.Watch(s.handleChange)
+	logs.WatchTakeovers(s.takeOverTask)
 	env.Network.OnReconnect(s.probeNode)
 	return s
 }
@@ -77,7 +78,9 @@ func New(env platform.Env, control Control, detector Detector, logs *replog.Serv
 func (s *Service) ListStatuses() []TaskStatus {
 	var statuses []TaskStatus
 	for _, task := range s.listOpenTasks() {
-		statuses = append(statuses, task.getStatus())
+		if task.isAssigned {
+			statuses = append(statuses, task.getStatus())
+		}
 	}
 	return statuses
 }
@@ -128,17 +131,37 @@ func (s *Service) probeNode(name string) {
 
 func (s *Service) reconcileTask(id ident.TaskID) {
 	record, found := s.control.State().Task(id)
-	if task := s.tasks[id]; task != nil {
-		if found && record.Epoch == task.epoch {
+	isOwner := found && record.Owner == s.env.Self
+	switch task := s.tasks[id]; {
+	case task != nil && found && record.Epoch < task.epoch:
+		return
+	case task == nil || !isOwner || record.Epoch != task.epoch:
+		if s.removeTask(id); !isOwner {
 			return
 		}
+		s.addTask(record)
+	}
+	s.tasks[id].confirmAssignment()
+	s.reporter.scheduleReport()
+}
+
+// takeOverTask starts a task whose assignment to this node is still in consensus.
+func (s *Service) takeOverTask(expected *controlstate.Task) {
+	if s.tasks[expected.ID] == nil {
+		s.proxy.RecordTakeover(expected.ID, expected.Epoch)
+		s.addTask(expected)
+	}
+}
+
+func (s *Service) addTask(record *controlstate.Task) {
+	pipeline, _ := s.control.State().Pipeline(record.ID.Pipeline())
+	s.tasks[record.ID] = startTask(s.dependencies, record, pipeline, s.standbys.promoteStandby(record.ID))
+}
+
+func (s *Service) removeTask(id ident.TaskID) {
+	if task := s.tasks[id]; task != nil {
 		task.close()
 		delete(s.tasks, id)
-	}
-	if found && record.Owner == s.env.Self {
-		pipeline, _ := s.control.State().Pipeline(id.Pipeline())
-		s.tasks[id] = startTask(s.dependencies, record, pipeline, s.standbys.promoteStandby(id))
-		s.reporter.scheduleReport()
 	}
 }
 

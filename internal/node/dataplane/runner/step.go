@@ -47,7 +47,7 @@ func decodeStep(record steplog.Record, message task.Message) executor.Step {
 		Message:  message,
 		Time:     time.Unix(0, record.Step.UnixNanoseconds).UTC(),
 		Seed:     record.Step.Seed,
-		Epoch:    record.Epoch,
+		Epoch:    record.Epoch + record.Step.TokenOffset,
 		IsReplay: true,
 		Logged:   decodeEvidence(record.Step),
 	}

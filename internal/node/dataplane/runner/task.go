@@ -17,7 +17,8 @@ import (
 // ownedTask is one epoch of one task on this node. It implements replog.Observer.
 type ownedTask struct {
 	*dependencies
-	id       ident.TaskID
+	id ident.TaskID
+	// epoch is that of the assignment. The log may create its entries in a lower one.
 	epoch    uint64
 	pipeline *controlstate.Pipeline
 	// minRevision is the MinRevision of the task's record, or the higher one that this owner is about to propose.
@@ -39,20 +40,22 @@ type ownedTask struct {
 	// localHistory is the history of the entries that this node knew to be committed before the adoption.
 	localHistory *steplog.History
 	// directory is loaded before the writer exists, starting from what a standby has loaded.
-	directory    *keyedstate.Directory
-	cancelLoad   func()
+	directory  *keyedstate.Directory
+	cancelLoad func()
+	// onAssigned, if not nil, continues a recovery that waits for the assignment.
+	onAssigned   func()
 	advanceAlarm *platform.Alarm
 
 	acquisitionTime, recoveryTime time.Duration
 
-	isLogOpen, hasCommittedOutput, isClosed bool
+	// isAssigned is false while the task runs on a claim. It commits nothing until then.
+	isAssigned, isLogOpen, hasCommittedOutput, isClosed bool
 }
 
 // startTask takes over a task. The failover of the log takes at least two round trips, so everything else starts
 // at once and runs beside it: neighbors are contacted, the instance starts, and the local entries are replayed.
 func startTask(shared *dependencies, record *controlstate.Task, pipeline *controlstate.Pipeline, prepared preparation) *ownedTask {
 	t := &ownedTask{dependencies: shared, id: record.ID, epoch: record.Epoch, pipeline: pipeline, inbox: prepared.inbox}
-	t.logEvent("task acquired", "pipeline", pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
 	t.minRevision = record.MinRevision
 	t.directory = t.directories.takeDirectory(t.id)
 	t.acquisitionTime = t.env.Clock.Now()
@@ -62,16 +65,26 @@ func startTask(shared *dependencies, record *controlstate.Task, pipeline *contro
 	if t.inbox == nil {
 		t.inbox = t.proxy.NewInbox(t.id)
 	}
-	t.inbox.Acquire(t.epoch, t.scheduleAdvance)
+	t.inbox.Watch(t.scheduleAdvance)
 	t.requests = newRequestServer(t)
 	t.throttle = newThrottle(t)
 	t.supervisor = newSupervisor(t, prepared)
 	t.announceDownstream()
-	t.loadLocalHistory(prepared.wasStandby)
+	t.loadLocalHistory(prepared.wasStandby, record.GetPreviousBaseBallot())
 	if isTakeover := record.Witnesses.Generation > 0; isTakeover {
 		t.downlink.addTakeover(t.needsDownlink)
 	}
 	return t
+}
+
+// confirmAssignment ends the deliveries to the previous owner, which could have continued until now.
+func (t *ownedTask) confirmAssignment() {
+	if !t.isAssigned && !t.isClosed {
+		t.isAssigned = true
+		t.logEvent("task acquired", "pipeline", t.pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
+		t.inbox.Acquire(t.epoch, t.scheduleAdvance)
+		t.scheduleAdvance()
+	}
 }
 
 // needsDownlink reports whether the task waits for its log or for a backlog of inputs.
@@ -94,7 +107,7 @@ func (t *ownedTask) announceDownstream() {
 	}
 }
 
-func (t *ownedTask) loadLocalHistory(wasStandby bool) {
+func (t *ownedTask) loadLocalHistory(wasStandby bool, previousBallot uint64) {
 	if t.localHistory = t.supervisor.replayer.history; t.localHistory != nil {
 		t.logEvent("hot standby promoted")
 		t.cancelLoad = func() {}
@@ -103,11 +116,11 @@ func (t *ownedTask) loadLocalHistory(wasStandby bool) {
 	}
 	replica := steplog.LocalReplica{Replicas: t.logs, Task: t.id}
 	// Task code must not repeat inputs that its last checkpoint covers, so an outdated copy serves only to prefetch.
-	canReplay := wasStandby && replica.IsCheckpointCurrent(t.epoch-1)
+	canReplay := wasStandby && replica.IsCheckpointCurrent(t.logs.FindWriterEpoch(t.id, previousBallot))
 	t.cancelLoad = steplog.LoadHistory(t.env.Clock, replica, replica.CommitIndex(), nil, func(history *steplog.History, err error) {
 		switch {
 		case err != nil || history.LastIndex == 0: // The local copy is incomplete. The adopted log will not be.
-		case canReplay:
+		case canReplay && history.MaxRevision <= t.pipeline.Revision:
 			t.localHistory = history
 			t.supervisor.provideHistory(history, false)
 		default:
@@ -147,7 +160,11 @@ func (t *ownedTask) finishRecovery(history *steplog.History, err error) {
 		t.reportDataLoss(err)
 		return
 	}
-	t.writer = steplog.NewWriter(t.log, t.epoch, history, t.deliverRecord)
+	if !t.isAssigned && history.MaxRevision > t.pipeline.Revision { // The assignment will follow that update.
+		t.onAssigned = func() { t.finishRecovery(history, nil) }
+		return
+	}
+	t.writer = steplog.NewWriter(t.log, t.log.Epoch(), history, t.deliverRecord)
 	t.keyed = &keyedStore{Directory: t.directory, log: t.log, writer: t.writer, onDataLoss: t.reportDataLoss}
 	t.directory.OnDamage = t.handleDirectoryDamage
 	t.compactor = &compactor{task: t}
@@ -216,6 +233,10 @@ func (t *ownedTask) scheduleAdvance() {
 
 // advanceTask starts whatever work is possible now.
 func (t *ownedTask) advanceTask() {
+	if resume := t.onAssigned; resume != nil && t.isAssigned {
+		t.onAssigned = nil
+		resume()
+	}
 	if t.compactor != nil {
 		t.compactor.advanceCompaction() // It precedes the steps, which would take the whole send window.
 	}

@@ -160,3 +160,13 @@ func BenchmarkScenario(b *testing.B) {
 		runBenchmark(b, name, "../../../../scenarios/"+name+".yaml", func(*experiment.Experiment) {})
 	}
 }
+
+// BenchmarkFailover loses one random node every 4 s, among fades.
+func BenchmarkFailover(b *testing.B) {
+	definition := *loadScenario(b, "../../../../scenarios/double_loss.yaml")
+	definition.Faults = nil
+	for at := time.Second; at < definition.Duration-10*time.Second; at += 4 * time.Second {
+		definition.Faults = append(definition.Faults, scenario.Fault{At: at, Action: scenario.PowerLoss, Select: scenario.Selector{Random: 1}, For: 3 * time.Second})
+	}
+	runDefinitionBenchmark(b, "single", definition, func(*experiment.Experiment) {})
+}

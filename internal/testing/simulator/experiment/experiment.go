@@ -136,7 +136,7 @@ func (e *Experiment) submitPipelines() error {
 // startClients returns when the keyed state is filled.
 func (e *Experiment) startClients() error {
 	world := e.World
-	e.meter = meter{world: world, outages: map[checker.EndpointID]outage{}, falseFailoverTimes: map[string]time.Duration{}}
+	e.meter = meter{world: world, outages: map[checker.EndpointID]outage{}, tokens: map[checker.EndpointID]uint64{}, falseFailoverTimes: map[string]time.Duration{}}
 	for index, endpoint := range e.Plan.Topology.Endpoints {
 		if id := checker.EndpointID(index); endpoint.IsProducer {
 			e.producers[id] = e.startProducer(id)

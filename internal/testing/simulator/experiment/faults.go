@@ -65,7 +65,7 @@ func (e *Experiment) openOutages(nodes []string) {
 	for _, id := range e.Plan.Topology.ListAllTasks() {
 		record := e.GetTask(e.GetTaskID(id))
 		if _, isOpen := e.meter.outages[id]; !isOpen && slices.Contains(nodes, record.Owner.Name) {
-			e.meter.outages[id] = outage{start: e.World.Now(), epoch: record.Epoch}
+			e.meter.outages[id] = outage{start: e.World.Now(), epoch: max(record.Epoch, e.meter.tokens[id])}
 			source := e.producers[e.Plan.FindProbeProducer(id)]
 			source.publish(source.generator.DrawProbe(id, e.World.Now()))
 		}

@@ -64,7 +64,9 @@ type meter struct {
 	faults               []*fault
 	outages              map[checker.EndpointID]outage
 	latencies, failovers measure.Histogram
-	goodput              measure.Goodput
+	// tokens holds the highest Context.Epoch of each task.
+	tokens  map[checker.EndpointID]uint64
+	goodput measure.Goodput
 	// falseFailoverTimes holds the latest false failover of each node.
 	falseFailoverTimes                              map[string]time.Duration
 	undeliveredCount, falseFailoverCount, moveCount int

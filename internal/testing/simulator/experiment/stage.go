@@ -63,6 +63,7 @@ func (t *stageTask) Process(ctx task.Context, message task.Message) error {
 		size = max(headerBytes, int(outputSize.Draw(e.World.Random)))
 	}
 	payload := make([]byte, size)
+	e.meter.tokens[t.id] = max(e.meter.tokens[t.id], ctx.Epoch())
 	header{scheduledAt: input.scheduledAt, epoch: ctx.Epoch(), sender: t.id}.encodeInto(payload)
 	ctx.Emit(message.Key, payload)
 	return nil

@@ -28,15 +28,19 @@ type failoverTracker struct {
 	outages map[checker.EndpointID][]*outage
 	// standbyLostAt is when each task last lost its standby, or had it promoted.
 	standbyLostAt map[checker.EndpointID]time.Duration
-	lastSweep     time.Duration
-	lossCount     int
-	results       failoverResults
+	// tokens holds the highest Context.Epoch with which the owner of each task has run a step.
+	tokens    map[checker.EndpointID]uint64
+	lastSweep time.Duration
+	lossCount int
+	results   failoverResults
 }
 
 // outage is the period from the loss of the instance of a task that had epoch.
 type outage struct {
 	task  checker.EndpointID
 	epoch uint64
+	// token is the highest Context.Epoch of that instance. It starts at or below epoch, and can grow beyond it.
+	token uint64
 	loss  *loss
 	// replacement is the newest owner. It is empty while the task is unplaced.
 	replacement     string
@@ -57,6 +61,7 @@ func newFailoverTracker(shared *run, catchUps *catchUpTracker, publishProbe func
 	return &failoverTracker{
 		run: shared, catchUps: catchUps, publishProbe: publishProbe, results: failoverResults{run: shared},
 		outages: map[checker.EndpointID][]*outage{}, standbyLostAt: map[checker.EndpointID]time.Duration{},
+		tokens: map[checker.EndpointID]uint64{},
 	}
 }
 
@@ -64,7 +69,7 @@ func (t *failoverTracker) observe(record checker.Record) {
 	switch event := record.Event.(type) {
 	case *checker.Stepped:
 		t.observeReceipt(event.Input, t.now-event.Elapsed)
-		t.observeStep(event)
+		t.observeStep(record.Node, event)
 	case *checker.Delivered:
 		t.observeReceipt(event.Message, t.now)
 	case *history.Trace:
@@ -152,6 +157,7 @@ func (t *failoverTracker) markStandbyLost(id checker.EndpointID) {
 
 func (t *failoverTracker) openOutage(id checker.EndpointID, lost *loss) {
 	opened := &outage{task: id, epoch: t.tasks.Get(id).Epoch, loss: lost, resumedAt: never}
+	opened.token = max(opened.epoch, t.tokens[id])
 	opened.catchUp = t.catchUps.holdOpen(lost.cause, t.getPipeline(id), lost.at)
 	standbyLostAt, found := t.standbyLostAt[id]
 	opened.hasLostStandby = found && t.now-standbyLostAt <= t.plan.GetStage(id).StartupTime
@@ -212,9 +218,18 @@ func (t *failoverTracker) observeTrace(trace *history.Trace) {
 	}
 }
 
-func (t *failoverTracker) observeStep(event *checker.Stepped) {
-	if open := t.findOutage(event.Task, event.Epoch); open != nil && len(event.Outputs) > 0 {
-		open.firstNewSequence = cmp.Or(open.firstNewSequence, event.Outputs[0].Sequence)
+func (t *failoverTracker) observeStep(node string, event *checker.Stepped) {
+	task := t.tasks.Get(event.Task)
+	if node == task.Owner {
+		t.tokens[event.Task] = max(t.tokens[event.Task], event.Epoch)
+	}
+	for _, open := range t.outages[event.Task] {
+		if node == open.loss.node && task.Epoch == open.epoch {
+			open.token = max(open.token, event.Epoch)
+		}
+		if node == open.loss.node && !event.IsReplay && event.Epoch <= open.token && len(event.Outputs) > 0 {
+			open.firstNewSequence = cmp.Or(open.firstNewSequence, event.Outputs[0].Sequence)
+		}
 	}
 }
 
@@ -222,9 +237,9 @@ func (t *failoverTracker) observeStep(event *checker.Stepped) {
 // it, so an old log entry that a replacement delivers ends none.
 func (t *failoverTracker) observeReceipt(message checker.Message, receivedAt time.Duration) {
 	for _, open := range slices.Clone(t.outages[message.Sender]) {
-		if message.Epoch > open.epoch {
+		if message.Epoch > open.token {
 			t.closeOutage(open, receivedAt)
-		} else if message.Epoch == open.epoch && open.firstNewSequence != 0 && message.Sequence >= open.firstNewSequence {
+		} else if open.firstNewSequence != 0 && message.Sequence >= open.firstNewSequence {
 			open.needsProbe = open.needsProbe || message.IsProbe
 			t.replaceConsumedProbe(open)
 			if receivedAt >= open.loss.end {

@@ -67,7 +67,7 @@ func (m *Manifest) isValid() bool {
 		lastSegment = segment
 	}
 	return len(m.Runs) > 0 && len(m.Segments) > 0 &&
-		lastRun.Epoch == m.Version.Epoch &&
+		lastRun.Epoch <= m.Version.Epoch &&
 		max(m.Runs[0].FirstIndex, m.Segments[0].FirstIndex) <= m.FirstIndex &&
 		max(m.CommitIndex, lastRun.FirstIndex) < MaxIndex &&
 		max(m.FirstIndex, lastSegment.FirstIndex) <= m.CommitIndex+1

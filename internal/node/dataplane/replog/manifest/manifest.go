@@ -19,7 +19,7 @@ const (
 	MaxIndex uint64 = 1 << 62
 )
 
-// Version orders the manifests and replica sets of one log.
+// Version orders the manifests and replica sets of one log. Epoch is the ballot of their owner at that time.
 type Version struct{ Epoch, Counter uint64 }
 
 // IsAfter reports whether v is newer than other.
@@ -79,6 +79,9 @@ func (m *Manifest) FindSegment(index uint64) (replicas ReplicaSet, lastIndex uin
 	}
 	return ReplicaSet{}, lastIndex
 }
+
+// WriterEpoch returns the creating epoch of the owner that wrote the manifest. Version.Epoch may be higher.
+func (m *Manifest) WriterEpoch() uint64 { return m.Runs[len(m.Runs)-1].Epoch }
 
 // LastSegment returns the only segment in which entries can commit, or the zero Segment if there is none.
 func (m *Manifest) LastSegment() Segment {

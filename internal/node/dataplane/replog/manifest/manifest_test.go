@@ -91,7 +91,7 @@ func TestDecodeChecksInvariants(t *testing.T) {
 		"unsorted segments":    func(m *replogpb.Manifest) { m.Segments[1].FirstIndex = 1 },
 		"uncovered index":      func(m *replogpb.Manifest) { m.Segments = m.Segments[1:] },
 		"uncommitted segment":  func(m *replogpb.Manifest) { m.CommitIndex = 19 },
-		"run of another epoch": func(m *replogpb.Manifest) { m.Version.Epoch = 3 },
+		"run of a later epoch": func(m *replogpb.Manifest) { m.Version.Epoch = m.Runs[len(m.Runs)-1].Epoch - 1 },
 		"index overflow":       func(m *replogpb.Manifest) { m.CommitIndex = MaxIndex },
 	} {
 		encoded := newExample().Encode()

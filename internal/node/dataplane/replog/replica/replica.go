@@ -43,16 +43,15 @@ func (r *Replica) Fence(epoch uint64) bool {
 	return epoch == r.fenceEpoch
 }
 
-// Accept is Fence for a write to the replica set with this version. Older evidence can then no longer release it.
-func (r *Replica) Accept(version manifest.Version) bool {
-	if version.Epoch < r.fenceEpoch {
-		return false
-	}
+// IsFenced reports whether the fence epoch exceeds epoch.
+func (r *Replica) IsFenced(epoch uint64) bool { return epoch < r.fenceEpoch }
+
+// Accept records a write to the replica set with this version. Older evidence can then no longer release the replica.
+func (r *Replica) Accept(version manifest.Version) {
 	if version.IsAfter(r.accepted) {
-		r.fenceEpoch, r.accepted = version.Epoch, version
+		r.accepted = version
 		r.storeRecord()
 	}
-	return true
 }
 
 // Accepted returns the highest version that Accept has accepted.
@@ -113,16 +112,16 @@ func (r *Replica) NoteManifest(sent *manifest.Manifest) {
 	if r.known != nil && !sent.Version.IsAfter(r.known.Version) {
 		return
 	}
-	if r.known == nil || r.known.Version.Epoch != sent.Version.Epoch {
+	if r.known == nil || r.known.WriterEpoch() != sent.WriterEpoch() {
 		r.knownCommitIndex = 0
 	}
 	r.known = sent
-	r.NoteCommit(sent.Version.Epoch, sent.CommitIndex)
+	r.NoteCommit(sent.WriterEpoch(), sent.CommitIndex)
 }
 
 // NoteCommit records that the owner of epoch knows commitIndex to be committed.
 func (r *Replica) NoteCommit(epoch, commitIndex uint64) {
-	if r.known != nil && r.known.Version.Epoch == epoch {
+	if r.known != nil && r.known.WriterEpoch() == epoch {
 		r.knownCommitIndex = max(r.knownCommitIndex, commitIndex)
 	}
 	if commitIndex > r.holdings.CommitIndex {

@@ -26,7 +26,8 @@ func loadReplica(host *sim.Host) *Replica { return Load(host.Env().Store).GetOrC
 func TestReleaseNeedsNewerEvidenceAndKeepsFenceEpoch(t *testing.T) {
 	host := startHost(sim.NewWorld(1))
 	stored := loadReplica(host)
-	require.True(t, stored.Accept(manifest.Version{Epoch: 2, Counter: 5}))
+	require.True(t, stored.Fence(2))
+	stored.Accept(manifest.Version{Epoch: 2, Counter: 5})
 	stored.Put(2, 1, []byte("entry"))
 
 	stored = loadReplica(host)
@@ -36,7 +37,7 @@ func TestReleaseNeedsNewerEvidenceAndKeepsFenceEpoch(t *testing.T) {
 
 	stored = loadReplica(host)
 	require.Empty(t, stored.Holdings().Extents)
-	require.False(t, stored.Accept(manifest.Version{Epoch: 1, Counter: 9}))
+	require.True(t, stored.IsFenced(1))
 	require.False(t, stored.Fence(1))
 }
 
@@ -58,7 +59,7 @@ func TestCrashDuringTrimNeverShortensTheLog(t *testing.T) {
 
 func TestCommitIndexOfLaterEpochDoesNotExtendKnownManifest(t *testing.T) {
 	stored := loadReplica(startHost(sim.NewWorld(1)))
-	stored.NoteManifest(&manifest.Manifest{Version: manifest.Version{Epoch: 1}, CommitIndex: 3})
+	stored.NoteManifest(&manifest.Manifest{Version: manifest.Version{Epoch: 1}, CommitIndex: 3, Runs: []manifest.Run{{FirstIndex: 1, Epoch: 1}}})
 	stored.NoteCommit(2, 8)
 	_, commitIndex := stored.KnownManifest()
 	require.EqualValues(t, 3, commitIndex)

@@ -115,7 +115,8 @@ func (x *Batch) GetFollowedBacklogWeight() int64 {
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Task  uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
-	// The epoch of the owner that sends the request or receives the reply.
+	// The epoch in which the owner that sends the request or receives the reply creates entries. It is also the value of
+	// each ballot field that is 0.
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -438,8 +439,11 @@ func (*Message_Eviction) isMessage_Body() {}
 // Write stores consecutive entries of one creating epoch, possibly none, on a follower.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// With Message.epoch, the version of the replica set for which the owner writes.
+	// The version of the replica set for which the owner writes.
+	Ballot  uint64 `protobuf:"varint,30,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Counter uint64 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
+	// The sender has only claimed the log, so the write must not stop the owner.
+	IsPreparation bool `protobuf:"varint,31,opt,name=is_preparation,json=isPreparation,proto3" json:"is_preparation,omitempty"`
 	// The incarnation with which the follower joined that set. Any other incarnation answers with a ProbeReply.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The platform.Class of this message.
@@ -492,11 +496,25 @@ func (*Write) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *Write) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
 func (x *Write) GetCounter() uint64 {
 	if x != nil {
 		return x.Counter
 	}
 	return 0
+}
+
+func (x *Write) GetIsPreparation() bool {
+	if x != nil {
+		return x.IsPreparation
+	}
+	return false
 }
 
 func (x *Write) GetIncarnation() uint64 {
@@ -827,9 +845,12 @@ func (*FenceReplica) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{6}
 }
 
-// FenceWitness makes a witness reject lower epochs and report its manifest.
+// FenceWitness makes a witness reject lower ballots and report its manifest.
 type FenceWitness struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Ballot uint64                 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	// A random number, if consensus has not given the ballot to the sender. A witness grants it to one claimant only.
+	Claimant uint64 `protobuf:"fixed64,3,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	// The receiver reports the manifest that it was sent as a replica instead, if that is higher.
 	IsSalvage     bool `protobuf:"varint,1,opt,name=is_salvage,json=isSalvage,proto3" json:"is_salvage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -866,6 +887,20 @@ func (*FenceWitness) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{7}
 }
 
+func (x *FenceWitness) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
+func (x *FenceWitness) GetClaimant() uint64 {
+	if x != nil {
+		return x.Claimant
+	}
+	return 0
+}
+
 func (x *FenceWitness) GetIsSalvage() bool {
 	if x != nil {
 		return x.IsSalvage
@@ -875,8 +910,10 @@ func (x *FenceWitness) GetIsSalvage() bool {
 
 // FenceWitnessReply is sent when the fence epoch is fsynced.
 type FenceWitnessReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Manifest      *Manifest              `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// FenceWitness.ballot.
+	Ballot        uint64    `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Manifest      *Manifest `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +948,13 @@ func (*FenceWitnessReply) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{8}
 }
 
+func (x *FenceWitnessReply) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
 func (x *FenceWitnessReply) GetManifest() *Manifest {
 	if x != nil {
 		return x.Manifest
@@ -921,6 +965,7 @@ func (x *FenceWitnessReply) GetManifest() *Manifest {
 // StoreManifest writes a manifest to a member of the witness set with this generation.
 type StoreManifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ballot        uint64                 `protobuf:"varint,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	Manifest      *Manifest              `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -955,6 +1000,13 @@ func (x *StoreManifest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StoreManifest.ProtoReflect.Descriptor instead.
 func (*StoreManifest) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StoreManifest) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
 }
 
 func (x *StoreManifest) GetGeneration() uint64 {
@@ -1024,9 +1076,12 @@ func (x *StoreManifestReply) GetVersion() *Version {
 	return nil
 }
 
-// Rejection tells an owner that its epoch has ended.
+// Rejection tells an owner that its epoch has ended, unless it can outbid witness_fence.
 type Rejection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a witness: the ballot of the request, and the fence that it did not pass.
+	Ballot        uint64 `protobuf:"varint,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	WitnessFence  uint64 `protobuf:"varint,2,opt,name=witness_fence,json=witnessFence,proto3" json:"witness_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1061,9 +1116,25 @@ func (*Rejection) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{11}
 }
 
+func (x *Rejection) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
+func (x *Rejection) GetWitnessFence() uint64 {
+	if x != nil {
+		return x.WitnessFence
+	}
+	return 0
+}
+
 // Inquiry asks the owner for a Release. The owner does not answer if the replica is still needed.
 type Inquiry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest ballot that the sender has seen. If it comes from a claim, the owner outbids it.
+	HighestBallot uint64 `protobuf:"varint,1,opt,name=highest_ballot,json=highestBallot,proto3" json:"highest_ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,9 +1169,17 @@ func (*Inquiry) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{12}
 }
 
-// Release is evidence that the durable manifest (Message.epoch, counter) names the receiver for no segment.
+func (x *Inquiry) GetHighestBallot() uint64 {
+	if x != nil {
+		return x.HighestBallot
+	}
+	return 0
+}
+
+// Release is evidence that the durable manifest (ballot, counter) names the receiver for no segment.
 type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ballot        uint64                 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Counter       uint64                 `protobuf:"varint,1,opt,name=counter,proto3" json:"counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1134,6 +1213,13 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Release) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
 }
 
 func (x *Release) GetCounter() uint64 {
@@ -1681,6 +1767,8 @@ func (x *ReplicaRecord) GetCommitIndex() uint64 {
 type WitnessRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FenceEpoch uint64                 `protobuf:"varint,1,opt,name=fence_epoch,json=fenceEpoch,proto3" json:"fence_epoch,omitempty"`
+	// The FenceWitness.claimant that was granted fence_epoch, or 0.
+	Claimant uint64 `protobuf:"fixed64,4,opt,name=claimant,proto3" json:"claimant,omitempty"`
 	// The highest generation for which it has accepted a manifest.
 	Generation    uint64    `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Manifest      *Manifest `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
@@ -1721,6 +1809,13 @@ func (*WitnessRecord) Descriptor() ([]byte, []int) {
 func (x *WitnessRecord) GetFenceEpoch() uint64 {
 	if x != nil {
 		return x.FenceEpoch
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetClaimant() uint64 {
+	if x != nil {
+		return x.Claimant
 	}
 	return 0
 }
@@ -1880,9 +1975,11 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\vprobe_reply\x18\x11 \x01(\v2\x1c.furrow.replog.v1.ProbeReplyH\x00R\n" +
 	"probeReply\x128\n" +
 	"\beviction\x18\x14 \x01(\v2\x1a.furrow.replog.v1.EvictionH\x00R\bevictionB\x06\n" +
-	"\x04body\"\x98\x03\n" +
-	"\x05Write\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x04R\acounter\x12 \n" +
+	"\x04body\"\xd7\x03\n" +
+	"\x05Write\x12\x16\n" +
+	"\x06ballot\x18\x1e \x01(\x04R\x06ballot\x12\x18\n" +
+	"\acounter\x18\x01 \x01(\x04R\acounter\x12%\n" +
+	"\x0eis_preparation\x18\x1f \x01(\bR\risPreparation\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05class\x18\x03 \x01(\rR\x05class\x123\n" +
 	"\aentries\x18\x04 \x01(\v2\x19.furrow.replog.v1.EntriesR\aentries\x12!\n" +
@@ -1919,13 +2016,17 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x01(\v2\x19.furrow.replog.v1.EntriesR\aentries\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\"\x0e\n" +
-	"\fFenceReplica\"-\n" +
-	"\fFenceWitness\x12\x1d\n" +
+	"\fFenceReplica\"a\n" +
+	"\fFenceWitness\x12\x16\n" +
+	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x1a\n" +
+	"\bclaimant\x18\x03 \x01(\x06R\bclaimant\x12\x1d\n" +
 	"\n" +
-	"is_salvage\x18\x01 \x01(\bR\tisSalvage\"K\n" +
-	"\x11FenceWitnessReply\x126\n" +
-	"\bmanifest\x18\x01 \x01(\v2\x1a.furrow.replog.v1.ManifestR\bmanifest\"g\n" +
-	"\rStoreManifest\x12\x1e\n" +
+	"is_salvage\x18\x01 \x01(\bR\tisSalvage\"c\n" +
+	"\x11FenceWitnessReply\x12\x16\n" +
+	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x126\n" +
+	"\bmanifest\x18\x01 \x01(\v2\x1a.furrow.replog.v1.ManifestR\bmanifest\"\x7f\n" +
+	"\rStoreManifest\x12\x16\n" +
+	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x126\n" +
@@ -1934,10 +2035,14 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x123\n" +
-	"\aversion\x18\x02 \x01(\v2\x19.furrow.replog.v1.VersionR\aversion\"\v\n" +
-	"\tRejection\"\t\n" +
-	"\aInquiry\"#\n" +
-	"\aRelease\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\v2\x19.furrow.replog.v1.VersionR\aversion\"H\n" +
+	"\tRejection\x12\x16\n" +
+	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12#\n" +
+	"\rwitness_fence\x18\x02 \x01(\x04R\fwitnessFence\"0\n" +
+	"\aInquiry\x12%\n" +
+	"\x0ehighest_ballot\x18\x01 \x01(\x04R\rhighestBallot\";\n" +
+	"\aRelease\x12\x16\n" +
+	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\"H\n" +
 	"\x05Probe\x12?\n" +
 	"\vreservation\x18\x01 \x01(\v2\x1d.furrow.replog.v1.ReservationR\vreservation\"]\n" +
@@ -1989,10 +2094,11 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\baccepted\x18\x02 \x01(\v2\x19.furrow.replog.v1.VersionR\baccepted\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\x88\x01\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xa4\x01\n" +
 	"\rWitnessRecord\x12\x1f\n" +
 	"\vfence_epoch\x18\x01 \x01(\x04R\n" +
-	"fenceEpoch\x12\x1e\n" +
+	"fenceEpoch\x12\x1a\n" +
+	"\bclaimant\x18\x04 \x01(\x06R\bclaimant\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x126\n" +

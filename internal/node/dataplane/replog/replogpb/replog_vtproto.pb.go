@@ -484,6 +484,25 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPreparation {
+		i--
+		if m.IsPreparation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Ballot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ballot))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.IsMove {
 		i--
 		if m.IsMove {
@@ -826,6 +845,17 @@ func (m *FenceWitness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Claimant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Claimant))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.Ballot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ballot))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.IsSalvage {
 		i--
 		if m.IsSalvage {
@@ -869,6 +899,11 @@ func (m *FenceWitnessReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ballot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ballot))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Manifest != nil {
 		size, err := m.Manifest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -911,6 +946,11 @@ func (m *StoreManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ballot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ballot))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Manifest != nil {
 		size, err := m.Manifest.MarshalToSizedBufferVT(dAtA[:i])
@@ -1008,6 +1048,16 @@ func (m *Rejection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessFence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessFence))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Ballot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ballot))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1041,6 +1091,11 @@ func (m *Inquiry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestBallot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestBallot))
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1073,6 +1128,11 @@ func (m *Release) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ballot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ballot))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Counter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Counter))
@@ -1702,6 +1762,12 @@ func (m *WitnessRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Claimant != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Claimant))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Manifest != nil {
 		size, err := m.Manifest.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2016,6 +2082,12 @@ func (m *Write) SizeVT() (n int) {
 	if m.IsMove {
 		n += 3
 	}
+	if m.Ballot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ballot))
+	}
+	if m.IsPreparation {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2110,6 +2182,12 @@ func (m *FenceWitness) SizeVT() (n int) {
 	if m.IsSalvage {
 		n += 2
 	}
+	if m.Ballot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ballot))
+	}
+	if m.Claimant != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2123,6 +2201,9 @@ func (m *FenceWitnessReply) SizeVT() (n int) {
 	if m.Manifest != nil {
 		l = m.Manifest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Ballot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ballot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2140,6 +2221,9 @@ func (m *StoreManifest) SizeVT() (n int) {
 	if m.Manifest != nil {
 		l = m.Manifest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Ballot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ballot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2168,6 +2252,12 @@ func (m *Rejection) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Ballot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ballot))
+	}
+	if m.WitnessFence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessFence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2178,6 +2268,9 @@ func (m *Inquiry) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.HighestBallot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestBallot))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2190,6 +2283,9 @@ func (m *Release) SizeVT() (n int) {
 	_ = l
 	if m.Counter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Counter))
+	}
+	if m.Ballot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ballot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2433,6 +2529,9 @@ func (m *WitnessRecord) SizeVT() (n int) {
 	if m.Manifest != nil {
 		l = m.Manifest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Claimant != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3656,6 +3755,45 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMove = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
+			}
+			m.Ballot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ballot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPreparation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPreparation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4214,6 +4352,35 @@ func (m *FenceWitness) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSalvage = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
+			}
+			m.Ballot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ballot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Claimant", wireType)
+			}
+			m.Claimant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Claimant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4301,6 +4468,25 @@ func (m *FenceWitnessReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
+			}
+			m.Ballot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ballot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4407,6 +4593,25 @@ func (m *StoreManifest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
+			}
+			m.Ballot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ballot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4564,6 +4769,44 @@ func (m *Rejection) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Rejection: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
+			}
+			m.Ballot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ballot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessFence", wireType)
+			}
+			m.WitnessFence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessFence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4615,6 +4858,25 @@ func (m *Inquiry) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Inquiry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestBallot", wireType)
+			}
+			m.HighestBallot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestBallot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4681,6 +4943,25 @@ func (m *Release) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Counter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ballot", wireType)
+			}
+			m.Ballot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Ballot |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6135,6 +6416,16 @@ func (m *WitnessRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Claimant", wireType)
+			}
+			m.Claimant = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Claimant = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,40 +32,49 @@ func Load(disk platform.Store) *Store {
 	return store
 }
 
-// Fence raises the fence epoch of task to epoch, and returns the stored manifest, if any. isAccepted is false if the
-// fence epoch is higher.
-func (s *Store) Fence(task ident.TaskID, epoch uint64) (stored *replogpb.Manifest, isAccepted bool) {
+// Fence raises the fence of task to ballot, and returns the stored manifest, if any, and the resulting fence. A ballot
+// that consensus has not assigned comes with a claimant other than 0, and is accepted from the first one only.
+func (s *Store) Fence(task ident.TaskID, ballot, claimant uint64) (stored *replogpb.Manifest, fence uint64, isAccepted bool) {
 	record := s.loadRecord(task)
-	if epoch > record.FenceEpoch {
-		record.FenceEpoch = epoch
+	if ballot > record.FenceEpoch {
+		record.FenceEpoch, record.Claimant = ballot, claimant
 		s.storeRecord(task, record)
 	}
-	return record.Manifest, epoch == record.FenceEpoch
+	return record.Manifest, record.FenceEpoch, ballot == record.FenceEpoch && (claimant == 0 || claimant == record.Claimant)
 }
 
-// Put accepts a manifest that the owner of epoch writes to the witness set with this generation, and keeps the higher
-// of it and the stored one. It returns false if the fence epoch is higher.
-func (s *Store) Put(task ident.TaskID, epoch, generation uint64, written *manifest.Manifest) bool {
+// Put accepts a manifest that is written with ballot to the witness set with this generation, and keeps the higher of
+// it and the stored one. It returns the resulting fence, which exceeds ballot if the manifest was rejected.
+func (s *Store) Put(task ident.TaskID, ballot, generation uint64, written *manifest.Manifest) (fence uint64) {
 	record := s.loadRecord(task)
-	if epoch < record.FenceEpoch {
-		return false
+	if ballot < record.FenceEpoch {
+		return record.FenceEpoch
 	}
-	record.FenceEpoch, record.Generation = epoch, max(record.Generation, generation)
+	raiseFence(record, ballot)
+	record.Generation = max(record.Generation, generation)
 	if written.Version.IsAfter(manifest.DecodeVersion(record.Manifest.GetVersion())) {
 		record.Manifest = written.Encode()
 	}
 	s.storeRecord(task, record)
 	s.tasksWithManifest[task] = struct{}{}
-	return true
+	return ballot
 }
 
 // Release takes evidence that the committed witness set with this generation excludes this node. It deletes the
-// manifest, unless it was written for that generation or a later one. The fence epoch remains.
-func (s *Store) Release(task ident.TaskID, committedGeneration uint64) {
+// manifest, unless it was written for that generation or a later one. The fence rises to minBallot, so that no claimant
+// with an outdated set mistakes this node for a member that has no manifest.
+func (s *Store) Release(task ident.TaskID, committedGeneration, minBallot uint64) {
 	if record := s.loadRecord(task); record.Manifest != nil && committedGeneration > record.Generation {
 		record.Manifest = nil
+		raiseFence(record, minBallot)
 		s.storeRecord(task, record)
 		delete(s.tasksWithManifest, task)
+	}
+}
+
+func raiseFence(record *replogpb.WitnessRecord, ballot uint64) {
+	if ballot > record.FenceEpoch {
+		record.FenceEpoch, record.Claimant = ballot, 0
 	}
 }
 

@@ -107,6 +107,14 @@ func (t *Tally) HasFenceQuorum(evidence Evidence) bool {
 	return t.hasQuorum(t.majoritySize(), max(1, len(t.members)-t.writeQuorumSize()+1), len(t.members)-len(t.missing), evidence)
 }
 
+// HasUnconditionalQuorum reports whether the replies are both quorums without any Evidence. A node that has no
+// assignment needs that, because Evidence.IsAdmitted relies on the order of assignments.
+func (t *Tally) HasUnconditionalQuorum() bool { return t.reachesSize(t.writeQuorumSize()) }
+
+func (t *Tally) reachesSize(size int) bool {
+	return len(t.unrestarted) >= size || len(t.unrestarted)+len(t.restarts) >= size+toleratedLossCount
+}
+
 func (t *Tally) majoritySize() int { return len(t.members)/2 + 1 }
 
 func (t *Tally) writeQuorumSize() int { return max(t.majoritySize(), MinSetSize) }
@@ -114,8 +122,7 @@ func (t *Tally) writeQuorumSize() int { return max(t.majoritySize(), MinSetSize)
 // hasQuorum takes in eligibleCount the number of replies that count once all silent members are lost.
 func (t *Tally) hasQuorum(usualSize, leastSize, eligibleCount int, evidence Evidence) bool {
 	replyCount := len(t.unrestarted) + len(t.restarts)
-	return len(t.unrestarted) >= usualSize ||
-		replyCount >= usualSize+toleratedLossCount ||
+	return t.reachesSize(usualSize) ||
 		eligibleCount >= leastSize && t.AreAllMissing(evidence.IsLost) ||
 		replyCount >= leastSize && t.AreAllMissing(evidence.IsAbsent) && t.countReplies(evidence.IsIntact) >= leastSize
 }

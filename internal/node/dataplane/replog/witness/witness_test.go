@@ -87,20 +87,39 @@ func TestStoreKeepsHighestManifestAndFenceEpoch(t *testing.T) {
 	host := sim.NewWorld(1).AddHost("n0", func(platform.Env) {})
 	host.Start()
 	store := Load(host.Env().Store)
-	require.True(t, store.Put(task, 2, 4, newManifest(2, 7)))
-	require.True(t, store.Put(task, 2, 3, newManifest(2, 6)))
+	require.EqualValues(t, 2, store.Put(task, 2, 4, newManifest(2, 7)))
+	require.EqualValues(t, 2, store.Put(task, 2, 3, newManifest(2, 6)))
 
 	store = Load(host.Env().Store)
-	store.Release(task, 4)
-	stored, isAccepted := store.Fence(task, 3)
+	store.Release(task, 4, 0)
+	stored, _, isAccepted := store.Fence(task, 3, 0)
 	require.True(t, isAccepted)
 	require.EqualValues(t, 7, stored.GetVersion().GetCounter())
 
-	store.Release(task, 5)
+	store.Release(task, 5, 0)
 	require.Empty(t, store.ListTasksWithManifest())
-	require.False(t, store.Put(task, 2, 6, newManifest(2, 8)))
-	_, isAccepted = store.Fence(task, 2)
+	require.EqualValues(t, 3, store.Put(task, 2, 6, newManifest(2, 8)))
+	_, _, isAccepted = store.Fence(task, 2, 0)
 	require.False(t, isAccepted)
+}
+
+func TestStoreGrantsABallotToOneClaimant(t *testing.T) {
+	const task = ident.TaskID(9)
+	host := sim.NewWorld(1).AddHost("n0", func(platform.Env) {})
+	host.Start()
+	isGranted := func(ballot, claimant uint64) bool {
+		_, _, isAccepted := Load(host.Env().Store).Fence(task, ballot, claimant)
+		return isAccepted
+	}
+	require.True(t, isGranted(101, 7))
+	require.True(t, isGranted(101, 7))
+	require.False(t, isGranted(101, 8))
+
+	store := Load(host.Env().Store)
+	store.Put(task, 102, 100, newManifest(102, 1))
+	require.False(t, isGranted(102, 7))
+	store.Release(task, 200, 200)
+	require.False(t, isGranted(103, 7))
 }
 
 func TestWitnessThatRestartsAfterItsReplyCanBeConfirmed(t *testing.T) {

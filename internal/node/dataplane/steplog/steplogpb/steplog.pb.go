@@ -454,8 +454,10 @@ type Step struct {
 	EffectsChecksum uint32 `protobuf:"fixed32,21,opt,name=effects_checksum,json=effectsChecksum,proto3" json:"effects_checksum,omitempty"`
 	StateChecksum   uint32 `protobuf:"fixed32,22,opt,name=state_checksum,json=stateChecksum,proto3" json:"state_checksum,omitempty"`
 	RuntimeChecksum uint32 `protobuf:"fixed32,23,opt,name=runtime_checksum,json=runtimeChecksum,proto3" json:"runtime_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What Context.Epoch was, minus the epoch of the entry.
+	TokenOffset   uint64 `protobuf:"varint,15,opt,name=token_offset,json=tokenOffset,proto3" json:"token_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -602,6 +604,13 @@ func (x *Step) GetStateChecksum() uint32 {
 func (x *Step) GetRuntimeChecksum() uint32 {
 	if x != nil {
 		return x.RuntimeChecksum
+	}
+	return 0
+}
+
+func (x *Step) GetTokenOffset() uint64 {
+	if x != nil {
+		return x.TokenOffset
 	}
 	return 0
 }
@@ -1712,7 +1721,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xcc\x05\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xef\x05\n" +
 	"\x04Step\x126\n" +
 	"\bupstream\x18\x01 \x01(\v2\x18.furrow.steplog.v1.InputH\x00R\bupstream\x12<\n" +
 	"\tpublished\x18\x02 \x01(\v2\x1c.furrow.steplog.v1.PublishedH\x00R\tpublished\x120\n" +
@@ -1729,7 +1738,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0esnapshot_count\x18\x14 \x01(\rR\rsnapshotCount\x12)\n" +
 	"\x10effects_checksum\x18\x15 \x01(\aR\x0feffectsChecksum\x12%\n" +
 	"\x0estate_checksum\x18\x16 \x01(\aR\rstateChecksum\x12)\n" +
-	"\x10runtime_checksum\x18\x17 \x01(\aR\x0fruntimeChecksumB\a\n" +
+	"\x10runtime_checksum\x18\x17 \x01(\aR\x0fruntimeChecksum\x12!\n" +
+	"\ftoken_offset\x18\x0f \x01(\x04R\vtokenOffsetB\a\n" +
 	"\x05input\"T\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +

@@ -469,6 +469,11 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.TokenOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenOffset))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.RetriedMessageId) > 0 {
 		i -= len(m.RetriedMessageId)
 		copy(dAtA[i:], m.RetriedMessageId)
@@ -1755,6 +1760,9 @@ func (m *Step) SizeVT() (n int) {
 	l = len(m.RetriedMessageId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TokenOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TokenOffset))
 	}
 	if m.SnapshotCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotCount))
@@ -3448,6 +3456,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RetriedMessageId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenOffset", wireType)
+			}
+			m.TokenOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotCount", wireType)

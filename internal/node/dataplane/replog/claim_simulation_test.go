@@ -1,0 +1,55 @@
+package replog
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"furrow.example/furrow/internal/platform/sim"
+)
+
+// TestRandomFaultsWithClaims adds competing, outdated and unconfirmed claims to the faults of TestRandomFaults.
+func TestRandomFaultsWithClaims(t *testing.T) {
+	firstSeed := readSetting(t, "FURROW_SIM_FIRST_SEED", 1)
+	for offset := range readSetting(t, "FURROW_SIM_SEEDS", 40) {
+		seed := firstSeed + offset
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(t, seed, []func(*sim.Host){damageRecords})
+			s.extraFaults = []func(*sim.Host){s.claimLog, s.claimLog, s.claimLog, s.freezeView}
+			// In some seeds the cluster is upgraded on the way.
+			s.enablesClaims = s.DrawChance(0.8)
+			s.After(s.DrawDuration(faultRoundDuration), func() { s.enablesClaims = true })
+			s.runRounds()
+		})
+	}
+}
+
+// claimLog plays a voter that suspects an owner. The verdict may follow, and its assignment may commit.
+func (s *simulation) claimLog(host *sim.Host) {
+	h := drawValue(s, s.histories...)
+	if standby := h.getRecord().Standby; standby != "" && s.DrawChance(0.6) {
+		host = s.Host(standby)
+	}
+	if !host.IsRunning() {
+		return
+	}
+	claimant, standby, epoch := host.Name, drawValue(s, s.listOtherNodes(host.Name)...), h.getRecord().Epoch
+	h.claimOn(claimant, standby, false)
+	if s.DrawChance(0.4) {
+		return
+	}
+	s.After(s.DrawDuration(300*time.Millisecond), func() {
+		if !host.IsRunning() {
+			return
+		}
+		h.claimOn(claimant, standby, true)
+		s.After(s.DrawDuration(300*time.Millisecond), func() {
+			if h.getRecord().Epoch == epoch && s.DrawChance(0.6) {
+				h.assign(claimant, standby)
+			}
+		})
+	})
+}
+
+func (s *simulation) freezeView(host *sim.Host) { s.nodes[host.Name].control.SetConnected(false) }

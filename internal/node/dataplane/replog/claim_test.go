@@ -1,0 +1,151 @@
+package replog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
+	"furrow.example/furrow/internal/platform/sim"
+)
+
+// reopenWithClaims assigns the task to its owner again, as protocol version 2 does.
+func (h *history) reopenWithClaims() *testOwner {
+	h.enablesClaims = true
+	owner := h.openOn(h.getRecord().Owner.Name, h.getRecord().Standby)
+	owner.commitEntries(1, 100)
+	owner.waitUntilRepaired(5 * time.Second)
+	return owner
+}
+
+// startWithClaims returns a log on n0 with the standby n1, and a node that is no replica.
+func startWithClaims(t *testing.T) (c *cluster, owner *testOwner, spare string) {
+	c, owner = startLog(t, 12, 10)
+	owner = owner.history.reopenWithClaims()
+	c.RunFor(5 * time.Second)
+	owner.commitEntries(3, 100)
+	return c, owner, c.listOtherNodes(owner.listReplicas()...)[0]
+}
+
+// takeOverOn returns the named claimant once it runs the task.
+func (h *history) takeOverOn(claimant, standby string) *testOwner {
+	ownerCount := len(h.owners)
+	h.claimOn(claimant, standby, true)
+	h.waitUntil(time.Second, "the claimant takes over", func() bool { return len(h.owners) > ownerCount && h.owners[ownerCount].isAdopted })
+	return h.owners[ownerCount]
+}
+
+func TestPreparedTakeoverCommitsOneRoundAfterTheVerdict(t *testing.T) {
+	c, first, spare := startWithClaims(t)
+	c.Host("n0").Crash()
+	first.history.claimOn("n1", spare, false)
+	c.RunFor(2 * testRound)
+
+	verdictTime := c.Now()
+	second := first.history.takeOverOn("n1", spare)
+	second.appendEntries(1, 100)
+	first.history.assign("n1", spare)
+	second.waitUntilCommitted(time.Second)
+	require.Less(t, c.Now()-verdictTime, testRound+testRoundTrip/2)
+	second.requireComplete()
+
+	second.waitUntilRepaired(5 * time.Second)
+	require.GreaterOrEqual(t, second.log.Ballot(), first.history.getRecord().Epoch)
+}
+
+func TestClaimDelaysNoCommitAndIsOutbid(t *testing.T) {
+	c, owner, spare := startWithClaims(t)
+	h, ballot := owner.history, owner.log.Ballot()
+	h.claimOn("n1", spare, false)
+	c.RunFor(2 * testRound)
+	require.NotZero(t, c.countEntries(spare))
+
+	for end := c.Now() + renewalDelay + sweepInterval + time.Second; c.Now() < end; {
+		startTime := c.Now()
+		owner.commitEntries(1, 100)
+		require.LessOrEqual(t, c.Now()-startTime, testRound+testSyncDelay)
+	}
+	require.Greater(t, owner.log.Ballot(), ballot+1)
+	require.Same(t, owner, h.findOwner())
+	require.Zero(t, c.countEntries(spare))
+}
+
+func TestOwnerOutbidsAClaimToReplaceAFollower(t *testing.T) {
+	c, owner, spare := startWithClaims(t)
+	owner.history.claimOn("n1", spare, false)
+	c.RunFor(2 * testRound)
+	c.failNodes("n1")
+
+	owner.commitEntries(1, 100)
+	require.NotContains(t, owner.listReplicas(), "n1")
+	require.Same(t, owner, owner.history.findOwner())
+}
+
+func TestClaimantCommitsOnlyAfterItHasRequestedItsAssignment(t *testing.T) {
+	c, first, spare := startWithClaims(t)
+	second := first.history.takeOverOn("n1", spare)
+	second.appendEntries(1, 100)
+	c.RunFor(renewalDelay / 2)
+	require.False(t, second.isOpen)
+
+	second.waitUntilCommitted(2 * renewalDelay)
+	require.Same(t, second, first.history.findOwner())
+	c.waitUntil(time.Second, "the first owner ends", func() bool { return first.isFenced })
+}
+
+func TestEntriesThatCommitAfterTheClaimAreAdopted(t *testing.T) {
+	c, first, spare := startWithClaims(t)
+	first.history.claimOn("n1", spare, false)
+	c.RunFor(2 * testRound)
+	first.commitEntries(2, 100)
+
+	second := first.history.takeOverOn("n1", spare)
+	first.history.assign("n1", spare)
+	second.commitEntries(1, 100)
+	second.requireComplete()
+}
+
+func TestOneBallotGoesToOneClaimant(t *testing.T) {
+	c, first, _ := startWithClaims(t)
+	others := c.listOtherNodes(first.listReplicas()...)
+	ownerCount := len(first.history.owners)
+	for _, name := range others[:2] {
+		first.history.claimOn(name, others[2], true)
+	}
+	c.RunFor(10 * testRound)
+
+	claimants := slices.DeleteFunc(slices.Clone(first.history.owners[ownerCount:]), func(owner *testOwner) bool { return !owner.isAdopted })
+	require.LessOrEqual(t, len(claimants), 1)
+}
+
+func TestOwnerEndsWhenItsBidFindsATakeover(t *testing.T) {
+	c, first, spare := startWithClaims(t)
+	c.Isolate("n0")
+	c.nodes["n0"].control.SetConnected(false)
+	second := first.history.takeOverOn("n1", spare)
+	c.RunFor(3 * testRound)
+
+	// Only its bid can tell the first owner, which has lost both followers.
+	c.Heal()
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		return packet.To != "n0" || message.GetRejection() == nil || message.GetRejection().WitnessFence != 0
+	})
+	first.log.witnesses.outbidClaim(second.log.Ballot())
+	first.log.scheduleAdvance()
+	c.waitUntil(time.Second, "the first owner ends", func() bool { return first.isFenced })
+}
+
+func TestOwnerOpensANewRangeBeforeItsBallotsRunOut(t *testing.T) {
+	c, owner, spare := startWithClaims(t)
+	for range controlstate.BallotRange {
+		owner.history.claimOn("n1", spare, false)
+		c.RunFor(2 * testRound)
+		require.True(t, c.nodes["n1"].service.logs[owner.history.task].witnesses.isFenceComplete())
+		c.RunFor(renewalDelay + time.Second)
+	}
+	owner.commitEntries(1, 100)
+	require.Same(t, owner, owner.history.findOwner())
+}
