@@ -1,0 +1,138 @@
+package health
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const (
+	sampleInterval = 5 * time.Second
+	// recentDeadLetterAge is how long a dead letter counts after a consumer has acknowledged it.
+	recentDeadLetterAge = time.Minute
+)
+
+// Runner is the part of runner.Service that a Monitor reads.
+type Runner interface {
+	ListStatuses() []runner.TaskStatus
+}
+
+// TaskStatus is the status of a task that this node owns, with its assessment.
+type TaskStatus struct {
+	runner.TaskStatus
+	Health *furrowv1.Health
+	// ConsumerLags has one element for each of Consumers.
+	ConsumerLags []time.Duration
+
+	inputDelay          delay
+	hasRecentDeadLetter bool
+}
+
+// Monitor samples the counts of this node's tasks, so that the message path measures nothing. Its measurements of a
+// task start anew with each epoch.
+type Monitor struct {
+	clock     platform.Clock
+	state     *controlstate.State
+	runner    Runner
+	histories map[ident.TaskID]taskHistory
+}
+
+type taskHistory struct {
+	epoch     uint64
+	inputs    progress
+	consumers map[consumerKey]progress
+	// deadLetterCount is valid if hasCounts. Its last increase is recent until deadLetterDeadline.
+	hasCounts          bool
+	deadLetterCount    uint64
+	deadLetterDeadline time.Duration
+}
+
+type consumerKey struct {
+	name          string
+	isDeadLetters bool
+}
+
+// NewMonitor starts to sample the tasks of runner.
+func NewMonitor(clock platform.Clock, state *controlstate.State, runner Runner) *Monitor {
+	m := &Monitor{clock: clock, state: state, runner: runner}
+	clock.AfterFunc(sampleInterval, m.sampleTasks)
+	return m
+}
+
+// ListStatuses assesses each task that this node owns, sorted by task.
+func (m *Monitor) ListStatuses() (statuses []TaskStatus) {
+	now := m.clock.Now()
+	for _, current := range m.runner.ListStatuses() {
+		pipeline, found := m.state.Pipeline(current.Task.Pipeline())
+		if !found {
+			continue
+		}
+		history := m.getHistory(current)
+		status := TaskStatus{
+			TaskStatus:          current,
+			inputDelay:          history.inputs.measureDelay(now, countInputs(current)),
+			hasRecentDeadLetter: now < history.deadLetterDeadline,
+		}
+		for _, consumer := range current.Consumers {
+			key, counts := countConsumed(consumer)
+			status.ConsumerLags = append(status.ConsumerLags, history.consumers[key].measureDelay(now, counts).lag)
+		}
+		status.Health = assessTask(Subject{Pipeline: pipeline, Task: current.Task}, status)
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (m *Monitor) getHistory(status runner.TaskStatus) taskHistory {
+	if history := m.histories[status.Task]; history.epoch == status.Epoch {
+		return history
+	}
+	return taskHistory{}
+}
+
+func (m *Monitor) sampleTasks() {
+	m.clock.AfterFunc(sampleInterval, m.sampleTasks)
+	now, histories := m.clock.Now(), map[ident.TaskID]taskHistory{}
+	for _, status := range m.runner.ListStatuses() {
+		previous := m.getHistory(status)
+		history := taskHistory{
+			epoch: status.Epoch, inputs: previous.inputs, consumers: map[consumerKey]progress{},
+			hasCounts: status.HasCounts, deadLetterCount: status.DeadLetterCount, deadLetterDeadline: previous.deadLetterDeadline,
+		}
+		if !previous.hasCounts && status.HasCounts {
+			history.inputs = progress{} // The counts of earlier epochs are not progress.
+		}
+		history.inputs = history.inputs.withSample(now, countInputs(status))
+		for _, consumer := range status.Consumers {
+			key, counts := countConsumed(consumer)
+			history.consumers[key] = previous.consumers[key].withSample(now, counts)
+		}
+		if previous.hasCounts && status.DeadLetterCount > previous.deadLetterCount {
+			history.deadLetterDeadline = now + recentDeadLetterAge
+		}
+		histories[status.Task] = history
+	}
+	m.histories = histories
+}
+
+// countInputs counts a task that cannot run as having a waiting input, because it may not know its backlog.
+func countInputs(status runner.TaskStatus) queueCounts {
+	counts := queueCounts{completedCount: status.InputCount, waitingCount: status.BacklogCount}
+	switch status.State {
+	case runner.StateRunning:
+	case runner.StatePaused:
+		counts.waitingCount = 0
+	default:
+		counts.waitingCount = max(1, counts.waitingCount)
+	}
+	return counts
+}
+
+func countConsumed(consumer runner.ConsumerStatus) (consumerKey, queueCounts) {
+	return consumerKey{name: consumer.Name, isDeadLetters: consumer.IsDeadLetters},
+		queueCounts{completedCount: consumer.AcknowledgedCount, waitingCount: consumer.UnacknowledgedCount}
+}
