@@ -29,7 +29,7 @@ func (c *Client) RecoverCluster(ctx context.Context, address string, isDryRun bo
 	return callNode(ctx, c, address, c.rpc.RecoverCluster, &furrowv1.RecoverClusterRequest{IsDryRun: isDryRun})
 }
 
-// GetClusterStatus reports the quorum, the voters and the tasks that need attention. It queries every task owner.
+// GetClusterStatus reports the quorum, the voters, and the nodes, pipelines and tasks that need attention. It queries every node.
 func (c *Client) GetClusterStatus(ctx context.Context) (*furrowv1.ClusterStatus, error) {
 	return callIdempotent(ctx, c, c.rpc.GetClusterStatus, &furrowv1.GetClusterStatusRequest{})
 }
@@ -39,13 +39,13 @@ func (c *Client) GetQuorumStatus(ctx context.Context) (*furrowv1.ClusterStatus, 
 	return callIdempotent(ctx, c, c.rpc.GetClusterStatus, &furrowv1.GetClusterStatusRequest{SkipTasks: true})
 }
 
-// ListNodes returns the members, ordered by name. It queries each of them for its disk use.
+// ListNodes returns the members and the absent nodes, ordered by name. It queries each member, and needs no quorum.
 func (c *Client) ListNodes(ctx context.Context) ([]*furrowv1.Node, error) {
 	response, err := callIdempotent(ctx, c, c.rpc.ListNodes, &furrowv1.ListNodesRequest{})
 	return response.GetNodes(), err
 }
 
-// ListMembers is ListNodes without disk use. One node answers it alone.
+// ListMembers returns the records of the members. One node answers it alone, so a silent node may be listed as up.
 func (c *Client) ListMembers(ctx context.Context) ([]*furrowv1.Node, error) {
 	response, err := callIdempotent(ctx, c, c.rpc.ListNodes, &furrowv1.ListNodesRequest{SkipUsage: true})
 	return response.GetNodes(), err

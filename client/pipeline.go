@@ -39,6 +39,17 @@ func (c *Client) ListPipelines(ctx context.Context) ([]*furrowv1.Pipeline, error
 	return response.GetPipelines(), err
 }
 
+// ListPipelinesWithHealth is ListPipelines with the health of each. It queries every task owner.
+func (c *Client) ListPipelinesWithHealth(ctx context.Context) ([]*furrowv1.Pipeline, error) {
+	response, err := callIdempotent(ctx, c, c.rpc.ListPipelines, &furrowv1.ListPipelinesRequest{WithHealth: true})
+	return response.GetPipelines(), err
+}
+
+// ListConsumers returns the consumers of the named pipeline's results and dead letters, with their backlogs.
+func (c *Client) ListConsumers(ctx context.Context, pipeline string) (*furrowv1.ListConsumersResponse, error) {
+	return callIdempotent(ctx, c, c.rpc.ListConsumers, &furrowv1.ListConsumersRequest{Pipeline: pipeline})
+}
+
 // GetPipelineStatus returns the state of each task of the named pipeline.
 func (c *Client) GetPipelineStatus(ctx context.Context, name string) (*furrowv1.PipelineStatus, error) {
 	return callIdempotent(ctx, c, c.rpc.GetPipelineStatus, &furrowv1.GetPipelineStatusRequest{Name: name})

@@ -19,7 +19,7 @@ func newClusterCommand(connector *connector) *cobra.Command {
 	return newGroupCommand("cluster", "Found, inspect and recover a cluster",
 		newBootstrapCommand(connector),
 		addJSONFlag(&cobra.Command{
-			Use: "status", Short: "Show the quorum, the voters and the tasks that need attention", Args: requireArguments(0),
+			Use: "status", Short: "Show the quorum, and the nodes, pipelines and tasks that need attention", Args: requireArguments(0),
 			RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
 				status, err := in.client.GetClusterStatus(ctx)
 				if err != nil {
@@ -64,17 +64,43 @@ func printClusterStatus(command *cobra.Command, status *furrowv1.ClusterStatus) 
 		command.Printf("              %s\n", reason)
 	}
 	command.Printf("Voters:       %s (target %d)\n", formatNames(status.GetVoters()), status.GetTargetVoterCount())
-	if absent := status.GetAbsentVoters(); len(absent) > 0 {
-		command.Printf("              absent: %s\n", formatNames(absent))
-	}
-	command.Printf("Nodes:        %d live of %d\n", status.GetLiveNodeCount(), status.GetNodeCount())
+	printNames(command, "absent", status.GetAbsentVoters())
+	command.Printf("Nodes:        %d live of %d\n", status.GetLiveNodeCount(), int(status.GetNodeCount())+len(status.GetAbsentNodes()))
+	printNames(command, "silent", status.GetSilentNodes())
+	printNames(command, "down", status.GetDownNodes())
+	printNames(command, "absent", status.GetAbsentNodes())
+	printNames(command, "draining", status.GetDrainingNodes())
 	command.Printf("Protocol:     %d\n", max(1, status.GetProtocolVersion()))
-	command.Printf("Pipelines:    %d\n", status.GetPipelineCount())
+	command.Printf("Pipelines:    %d%s\n", status.GetPipelineCount(), formatHealthCounts(status.GetUnhealthyPipelines()))
 	command.Printf("Tasks:        %d (%d waiting, %d under-replicated)\n",
 		status.GetTaskCount(), len(status.GetWaitingTasks()), len(status.GetUnderReplicatedTasks()))
+	for _, pipeline := range status.GetUnhealthyPipelines() {
+		printHealth(command, pipeline.GetName(), pipeline.GetHealth())
+	}
 	printUnhealthyTasks(command, "Waiting tasks", status.GetWaitingTasks())
 	printUnhealthyTasks(command, "Under-replicated tasks", status.GetUnderReplicatedTasks())
 	printUnhealthyTasks(command, "Tasks with data on draining nodes", status.GetDrainingTasks())
+}
+
+func printNames(command *cobra.Command, label string, names []string) {
+	if len(names) > 0 {
+		command.Printf("              %s: %s\n", label, formatNames(names))
+	}
+}
+
+// formatHealthCounts returns text such as " (1 failed, 2 late)". pipelines is sorted by state.
+func formatHealthCounts(pipelines []*furrowv1.PipelineHealth) string {
+	var counts []string
+	firstIndex := 0
+	for index, pipeline := range pipelines {
+		if state := pipeline.GetHealth().GetState(); index+1 == len(pipelines) || pipelines[index+1].GetHealth().GetState() != state {
+			counts, firstIndex = append(counts, fmt.Sprint(index+1-firstIndex, " ", state)), index+1
+		}
+	}
+	if len(counts) == 0 {
+		return ""
+	}
+	return " (" + strings.Join(counts, ", ") + ")"
 }
 
 func printUnhealthyTasks(command *cobra.Command, title string, tasks []*furrowv1.TaskStatus) {

@@ -229,16 +229,3 @@ func (p *resultPrinter) acknowledgeResults(endOffset int64) {
 		p.consumer.Acknowledge(p.unacknowledged[0].Result)
 	}
 }
-
-func newConsumerCommand(connector *connector) *cobra.Command {
-	var deadLetters bool
-	command := &cobra.Command{
-		Use: "delete PIPELINE NAME", Short: "Delete a consumer's cursor, so that it retains no results", Args: requireArguments(2),
-		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
-			config := client.ConsumerConfig{Pipeline: in.arguments[0], Name: in.arguments[1], DeadLetters: deadLetters}
-			return in.printOnSuccess(in.client.DeleteConsumer(ctx, config), "Deleted consumer %s.", config.Name)
-		}),
-	}
-	command.Flags().BoolVar(&deadLetters, "dead-letters", false, "delete the cursor of the dead letters instead of the results")
-	return newGroupCommand("consumer", "Manage the durable cursors of consumers", command)
-}

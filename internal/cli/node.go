@@ -60,6 +60,7 @@ func formatNode(node *furrowv1.Node) table.Row {
 	slices.Sort(labels)
 	return table.Row{
 		node.GetName(), node.GetStatus(), cmp.Or(node.GetZone(), "-"), formatBool(node.GetIsVoter()), node.GetTaskCount(),
-		node.GetStandbyCount(), disk, node.GetAddress(), node.GetApiAddress(), formatNames(labels), cmp.Or(node.GetVersion(), "-"),
+		node.GetStandbyCount(), disk, cmp.Or(node.GetAddress(), "-"), cmp.Or(node.GetApiAddress(), "-"), formatNames(labels),
+		cmp.Or(node.GetVersion(), "-"),
 	}
 }

@@ -30,14 +30,16 @@ func printValue(command *cobra.Command, value any, printText func()) error {
 	return encoder.Encode(value)
 }
 
-// convertMessage returns every field under its protobuf name. Unlike protojson it keeps 64-bit integers as numbers,
-// so that scripts can compare epochs and counts.
+// convertMessage returns every field under its protobuf name, with nil for an unknown value. Unlike protojson it keeps
+// 64-bit integers as numbers, so that scripts can compare epochs and counts.
 func convertMessage(message protoreflect.Message) map[string]any {
 	object := map[string]any{}
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
 		field := fields.Get(index)
-		object[field.TextName()] = convertValue(message.Get(field))
+		if object[field.TextName()] = nil; !field.HasPresence() || message.Has(field) {
+			object[field.TextName()] = convertValue(message.Get(field))
+		}
 	}
 	return object
 }
@@ -87,6 +89,14 @@ func formatBool(value bool) string {
 		return "yes"
 	}
 	return "no"
+}
+
+// formatCount takes nil for an unknown count.
+func formatCount(count *uint64) any {
+	if count == nil {
+		return "-"
+	}
+	return *count
 }
 
 // printOnSuccess prints a message if err is nil, and returns err.

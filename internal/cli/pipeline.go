@@ -16,6 +16,7 @@ import (
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/status/health"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
@@ -42,7 +43,7 @@ func newPipelineCommand(connector *connector, handlers task.Registry) *cobra.Com
 			RunE: connector.withDefinition(updatePipeline),
 		}),
 		addJSONFlag(&cobra.Command{
-			Use: "list", Short: "List the pipelines", Args: requireArguments(0), RunE: connector.withClient(listPipelines),
+			Use: "list", Short: "List the pipelines with their health and lag", Args: requireArguments(0), RunE: connector.withClient(listPipelines),
 		}),
 		addJSONFlag(&cobra.Command{
 			Use: "status NAME", Short: "Show the state of each task", Args: requireArguments(1), RunE: connector.withClient(showPipelineStatus),
@@ -146,14 +147,22 @@ func updatePipeline(ctx context.Context, in *invocation, definition *furrowv1.Pi
 }
 
 func listPipelines(ctx context.Context, in *invocation) error {
-	pipelines, err := in.client.ListPipelines(ctx)
+	pipelines, err := in.client.ListPipelinesWithHealth(ctx)
 	if err != nil {
 		return err
 	}
 	return printValue(in.Command, &furrowv1.ListPipelinesResponse{Pipelines: pipelines}, func() {
-		printTable(in.Command, table.Row{"name", "revision", "paused", "stages", "tasks"}, pipelines, func(p *furrowv1.Pipeline) table.Row {
-			return table.Row{p.GetName(), p.GetRevision(), formatBool(p.GetIsPaused()), len(p.GetSpec().GetStages()), countTasks(p.GetSpec())}
+		header := table.Row{"name", "revision", "paused", "stages", "tasks", "health", "lag"}
+		printTable(in.Command, header, pipelines, func(p *furrowv1.Pipeline) table.Row {
+			condition := cmp.Or(p.GetHealth(), &furrowv1.Health{State: health.Unknown}) // A node of protocol version 1 sends none.
+			return table.Row{
+				p.GetName(), p.GetRevision(), formatBool(p.GetIsPaused()), len(p.GetSpec().GetStages()), countTasks(p.GetSpec()),
+				condition.GetState(), formatLag(condition.LagMs),
+			}
 		})
+		for _, pipeline := range pipelines {
+			printHealth(in.Command, pipeline.GetName(), pipeline.GetHealth())
+		}
 	})
 }
 
@@ -167,8 +176,10 @@ func showPipelineStatus(ctx context.Context, in *invocation) error {
 		printTable(in.Command, header, status.GetTasks(), func(task *furrowv1.TaskStatus) table.Row {
 			return table.Row{
 				task.GetStage(), task.GetPartition(), cmp.Or(task.GetNode(), "-"), task.GetEpoch(), task.GetState(),
-				formatNames(task.GetReplicas()), task.GetInputCount(), task.GetOutputCount(), task.GetBacklogCount(), task.GetReason(),
+				formatNames(task.GetReplicas()), formatCount(task.InputCount), formatCount(task.OutputCount), formatCount(task.BacklogCount),
+				task.GetReason(),
 			}
 		})
+		printHealth(in.Command, status.GetName(), status.GetHealth())
 	})
 }

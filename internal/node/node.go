@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query"
 	"furrow.example/furrow/internal/platform"
@@ -34,6 +35,7 @@ type Node struct {
 	Artifacts   *artifact.Service
 	Runner      *runner.Service
 	Gateway     *gateway.Gateway
+	Health      *health.Monitor
 	Query       *query.Service
 	Scheduler   *scheduler.Scheduler
 	Overview    *overview.Service
@@ -56,7 +58,8 @@ func New(env platform.Env, config Config) *Node {
 	n.Artifacts = artifact.New(relayedEnv, n.Control)
 	n.Runner = runner.New(relayedEnv, n.Control, n.Detector, n.Logs, config.Launcher)
 	n.Gateway = gateway.New(relayedEnv, n.Control, n.Detector, n.Logs)
-	n.Query = query.New(relayedEnv, n.Runner)
+	n.Health = health.NewMonitor(env, n.Control, n.Detector, n.Runner)
+	n.Query = query.New(relayedEnv, n.Runner, n.Health)
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
 	n.Scheduler.WatchIntents(n.Logs.ClaimLog)

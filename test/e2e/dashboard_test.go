@@ -48,11 +48,11 @@ func TestDashboardOfRealCluster(t *testing.T) {
 	tasks := c.waitUntilHealthy("crop-survey")
 	failedNode := tasks[slices.IndexFunc(tasks, func(task taskStatus) bool { return task.Node != c.nodes[0].Name })].Node
 	c.signalNodes(syscall.SIGKILL, failedNode)
-	b.waitForText("#timeline li", failedNode+` failed\d+ tasks? moved to node.*; running \d+ m?s after assignment`)
+	b.waitForText("#timeline li", failedNode+` failed, outage .*\d m?s\d+ tasks? moved to node.*crop-survey/\w+/\d`)
 	b.waitForText(".card.down .name", "^"+failedNode+"$")
 	c.waitUntilHealthy("crop-survey", failedNode)
 	c.runCommand("", "task", "move", "crop-survey", "aggregate")
-	b.waitForText("#timeline li", `Planned move.*after assignment\d+ s ago`)
+	b.waitForText("#timeline li", `Planned move from node\d, outage [\d.]+ m?s.*crop-survey/aggregate/0`)
 	b.saveScreenshot("dashboard")
 
 	token := evaluateScript[string](b, `sessionStorage.getItem("furrow-token")`)
@@ -69,6 +69,11 @@ func TestDashboardOfRealCluster(t *testing.T) {
 	b.waitForText("#summary", "Live nodes8")
 	c.signalNodes(syscall.SIGKILL, c.nodes[0].Name)
 	b.waitForText("#problem", "does not answer")
+
+	otherNode := evaluateScript[string](b, `document.querySelector("#other-nodes a").textContent`)
+	require.NotContains(t, evaluateScript[string](b, `document.querySelector("#other-nodes a").href`), "token")
+	b.runActions(chromedp.Click(chromedp.CSS("#other-nodes a")))
+	b.waitForText("#source", "^as seen by "+otherNode)
 }
 
 // publishTilesContinuously publishes one generated image per interval until the test ends.
@@ -116,6 +121,7 @@ func TestDashboardOf600Nodes(t *testing.T) {
 	fleet := overviewtest.NewFleet(600, 1000)
 	fleet.Failures[ident.NewTaskID(412, 1, 0)] = "message 1.0.5817 failed 3 attempts: ValueError: tile has no EXIF position"
 	fleet.Backlogs[ident.NewTaskID(412, 2, 0)] = 7 * overviewtest.MessageRate
+	fleet.Backlogs[ident.NewTaskID(987, 4, 0)] = 100 * 60 * overviewtest.MessageRate
 	for index := range 50 {
 		if index%3 == 0 {
 			fleet.FailNode(overviewtest.FormatNodeName(20 + 11*index + index/3))
@@ -124,8 +130,9 @@ func TestDashboardOf600Nodes(t *testing.T) {
 	}
 	b := startBrowser(t)
 	b.runActions(chromedp.Navigate(serveFleet(t, fleet)))
-	b.waitForText("#summary dd", "583\n17 down\n5,000\n1,000 pipelines")
-	b.waitForText(".reason", "no EXIF position")
+	b.waitForText("#summary dd", "583\n17 down\n1,000\n1 failed · 1 late · .*healthy\n5,000")
+	b.waitForText(".health", "^detect/0: .*no EXIF position.*furrow pipeline resume field-0412")
+	b.waitForText(".node.down", "(?m)^rover20 down$")
 	b.waitForText(".stage", "soil.*backlog 70 · lag 7 s")
 	require.Equal(t, []int{600, 17, 15}, []int{b.countElements(".node"), b.countElements(".node.down"), b.countElements(".node.voter")})
 	responseBytes := evaluateScript[int](b, `performance.getEntriesByType("resource").find((e) => e.name.endsWith("GetOverview")).encodedBodySize`)
@@ -138,9 +145,14 @@ func TestDashboardOf600Nodes(t *testing.T) {
 	b.selectPipeline("field-0987")
 	require.Equal(t, []int{5, 5}, []int{b.countElements(".stage"), b.countElements(".edge")})
 
-	const phoneWidth = 400
-	b.runActions(chromedp.EmulateViewport(phoneWidth, 800))
+	const phoneWidth = 390
+	b.runActions(chromedp.EmulateViewport(phoneWidth, 800), chromedp.Reload())
+	b.waitForText("#pipeline-detail h2", "^field-0987late.*lag 100 min")
 	require.LessOrEqual(t, evaluateScript[int](b, "document.documentElement.scrollWidth"), phoneWidth)
+	const listClippedElements = `[...document.querySelectorAll(".health, .stage.warning, td, .node, #timeline li")]
+		.filter((e) => e.getBoundingClientRect().left < 0 || e.getBoundingClientRect().right > innerWidth).map((e) => e.textContent)`
+	require.Empty(t, evaluateScript[[]string](b, listClippedElements))
+	b.waitForText("tbody:first-of-type", "^yield_map/0late")
 	b.saveScreenshot("dashboard-phone")
 }
 

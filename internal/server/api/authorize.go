@@ -40,6 +40,7 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceListNodesProcedure:         pki.RoleMonitor,
 	rpc.FurrowServiceListPipelinesProcedure:     pki.RoleRead,
 	rpc.FurrowServiceGetPipelineStatusProcedure: pki.RoleMonitor,
+	rpc.FurrowServiceListConsumersProcedure:     pki.RoleMonitor,
 	rpc.FurrowServiceGetTaskLogsProcedure:       pki.RoleRead,
 	rpc.FurrowServiceFetchProcedure:             pki.RoleRead,
 	rpc.FurrowServiceAcknowledgeProcedure:       pki.RoleRead,
@@ -98,13 +99,21 @@ func hasRole(ctx context.Context, required pki.Role) bool {
 	return getClaims(ctx).Role.Allows(required)
 }
 
-// redactTaskErrors removes what the tasks' code wrote from their reasons, unless the request's token may read task logs.
-func redactTaskErrors(ctx context.Context, tasks []*furrowv1.TaskStatus) {
-	if !hasRole(ctx, requiredRoles[rpc.FurrowServiceGetTaskLogsProcedure]) {
-		for _, task := range tasks {
-			task.Reason = runner.RedactTaskError(task.GetReason())
-		}
+// redactReason removes what a task's code wrote from reason, unless the request's token may read task logs.
+func redactReason(ctx context.Context, reason string) string {
+	if hasRole(ctx, requiredRoles[rpc.FurrowServiceGetTaskLogsProcedure]) {
+		return reason
 	}
+	return runner.RedactTaskError(reason)
+}
+
+// redactHealth returns a copy, because the samples of the overview share their health with all requests.
+func redactHealth(ctx context.Context, health *furrowv1.Health) *furrowv1.Health {
+	return &furrowv1.Health{State: health.GetState(), Cause: redactReason(ctx, health.GetCause()), Remedy: health.GetRemedy(), LagMs: health.LagMs}
+}
+
+func redactTaskStatus(ctx context.Context, task *furrowv1.TaskStatus) {
+	task.Reason, task.Health = redactReason(ctx, task.GetReason()), redactHealth(ctx, task.GetHealth())
 }
 
 // authorizeConsumer checks that consumer is a valid name whose cursors the request's token may use.

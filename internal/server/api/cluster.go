@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -13,8 +12,6 @@ import (
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/status/overview"
-	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -70,33 +67,6 @@ func (s *server) RecoverCluster(
 		PipelineCount:  uint32(report.PipelineCount),
 		PossibleLosses: report.PossibleLosses,
 	}, err)
-}
-
-func (s *server) ListNodes(
-	ctx context.Context, request *connect.Request[furrowv1.ListNodesRequest],
-) (*connect.Response[furrowv1.ListNodesResponse], error) {
-	nodes, err := readState(ctx, s, func(state *controlstate.State) ([]*furrowv1.Node, error) { return overview.DescribeNodes(state), nil })
-	if err == nil && !request.Msg.GetSkipUsage() {
-		err = s.addDiskUsage(ctx, nodes)
-	}
-	return buildResponse(&furrowv1.ListNodesResponse{Nodes: nodes}, err)
-}
-
-func (s *server) addDiskUsage(ctx context.Context, nodes []*furrowv1.Node) error {
-	var liveNames []string
-	for _, node := range nodes {
-		if node.GetStatus() != controlstate.NodeDown.String() {
-			liveNames = append(liveNames, node.GetName())
-		}
-	}
-	reports, err := s.collectReports(ctx, liveNames, &querypb.Request{})
-	for _, node := range nodes {
-		overview.ApplyUsage(node, reports[node.GetName()])
-		if node.GetIsVoter() && !node.GetHasUsage() && slices.Contains(liveNames, node.GetName()) {
-			node.Status = "silent"
-		}
-	}
-	return err
 }
 
 func (s *server) DrainNode(

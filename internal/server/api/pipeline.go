@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -138,18 +137,6 @@ func (s *server) GetPipeline(
 		}
 	}
 	return connect.NewResponse(response), nil
-}
-
-func (s *server) ListPipelines(
-	ctx context.Context, _ *connect.Request[furrowv1.ListPipelinesRequest],
-) (*connect.Response[furrowv1.ListPipelinesResponse], error) {
-	pipelines, err := readState(ctx, s, func(state *controlstate.State) ([]*controlstate.Pipeline, error) { return state.Pipelines(), nil })
-	response := &furrowv1.ListPipelinesResponse{}
-	for _, pipeline := range pipelines {
-		response.Pipelines = append(response.Pipelines, describePipeline(pipeline))
-	}
-	slices.SortFunc(response.Pipelines, func(a, b *furrowv1.Pipeline) int { return cmp.Compare(a.GetName(), b.GetName()) })
-	return buildResponse(response, err)
 }
 
 func (s *server) SetPipelinePaused(

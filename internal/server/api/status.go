@@ -1,32 +1,23 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"fmt"
-	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
-	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
-
-// taskTable joins the records of tasks with the reports of their owners.
-type taskTable struct {
-	rows []*furrowv1.TaskStatus
-	// byOwner holds the rows of live owners.
-	byOwner map[string]map[ident.TaskID]*furrowv1.TaskStatus
-}
 
 func (s *server) GetPipelineStatus(
 	ctx context.Context, request *connect.Request[furrowv1.GetPipelineStatusRequest],
@@ -35,10 +26,18 @@ func (s *server) GetPipelineStatus(
 	if err != nil {
 		return nil, err
 	}
-	tasks, err := s.describeTasks(ctx, []*controlstate.Pipeline{pipeline}, &querypb.Request{Pipeline: uint64(pipeline.ID)})
-	return buildResponse(&furrowv1.PipelineStatus{
-		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Tasks: tasks,
-	}, err)
+	table, err := s.describeTasks(ctx, []*controlstate.Pipeline{pipeline}, &querypb.Request{Pipeline: uint64(pipeline.ID)})
+	if err != nil {
+		return nil, err
+	}
+	status := &furrowv1.PipelineStatus{
+		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused,
+		Health: table.summarizeHealth(pipeline),
+	}
+	for _, row := range table.rows[pipeline.ID] {
+		status.Tasks = append(status.Tasks, row.TaskStatus)
+	}
+	return connect.NewResponse(status), nil
 }
 
 // GetClusterStatus also answers on a node that is not a member, because that is when an operator needs it.
@@ -47,7 +46,11 @@ func (s *server) GetClusterStatus(
 ) (*connect.Response[furrowv1.ClusterStatus], error) {
 	var status *furrowv1.ClusterStatus
 	var pipelines []*controlstate.Pipeline
-	if err := s.loop.Call(ctx, func() { status, pipelines = s.summarizeCluster(), s.node.Control.State().Pipelines() }); err != nil {
+	var nodes []*furrowv1.Node
+	err := s.loop.Call(ctx, func() {
+		status, pipelines, nodes = s.summarizeCluster(), s.node.Control.State().Pipelines(), s.node.Overview.DescribeNodes()
+	})
+	if err != nil {
 		return nil, err
 	}
 	var group errgroup.Group
@@ -60,15 +63,16 @@ func (s *server) GetClusterStatus(
 		return err
 	})
 	if !request.Msg.GetSkipTasks() {
-		group.Go(func() error { return s.addUnhealthyTasks(ctx, status, pipelines) })
+		group.Go(func() error { return s.addUnhealthyTasks(ctx, status, pipelines, nodes) })
 		if len(status.GetDrainingNodes()) > 0 {
 			group.Go(func() error {
 				return s.visitPipelines(ctx, pipelines, func(chunk []*controlstate.Pipeline) { s.addDrainingWitnesses(status, chunk) })
 			})
 		}
 	}
-	err := group.Wait()
+	err = group.Wait()
 	proto.Merge(status, quorum)
+	countNodes(status, nodes)
 	return buildResponse(status, err)
 }
 
@@ -80,7 +84,18 @@ func (s *server) GetOverview(
 		s.node.Overview.DescribeCluster(request.Msg, func(result *furrowv1.Overview) { done(result, nil) })
 		return nil
 	})
-	redactTaskErrors(ctx, result.GetDetail().GetTasks())
+	if detail := result.GetDetail(); detail != nil {
+		detail.Health = redactHealth(ctx, detail.GetHealth())
+		for _, stage := range detail.GetStages() {
+			stage.Health = redactHealth(ctx, stage.GetHealth())
+		}
+		for _, task := range detail.GetTasks() {
+			redactTaskStatus(ctx, task)
+		}
+	}
+	for _, pipeline := range result.GetPipelines() {
+		pipeline.Health = redactHealth(ctx, pipeline.GetHealth())
+	}
 	return buildResponse(result, err)
 }
 
@@ -105,20 +120,38 @@ func (s *server) summarizeCluster() *furrowv1.ClusterStatus {
 	return status
 }
 
-func (s *server) addUnhealthyTasks(ctx context.Context, status *furrowv1.ClusterStatus, pipelines []*controlstate.Pipeline) error {
-	tasks, err := s.describeTasks(ctx, pipelines, &querypb.Request{UnhealthyTasks: true, ReplicaNodes: status.GetDrainingNodes()})
-	for _, task := range tasks {
-		if query.IsWaiting(task.GetState()) {
-			status.WaitingTasks = append(status.WaitingTasks, task)
+// addUnhealthyTasks asks every live one of nodes, and marks those that are silent.
+func (s *server) addUnhealthyTasks(
+	ctx context.Context, status *furrowv1.ClusterStatus, pipelines []*controlstate.Pipeline, nodes []*furrowv1.Node,
+) error {
+	request := &querypb.Request{UnhealthyTasks: true, ReplicaNodes: status.GetDrainingNodes()}
+	table, err := s.describeTasks(ctx, pipelines, request, listLiveNames(nodes)...)
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		overview.ApplyReport(node, table.reports[node.GetName()])
+	}
+	for _, pipeline := range pipelines {
+		if summary := table.summarizeHealth(pipeline); health.NeedsAttention(summary) {
+			status.UnhealthyPipelines = append(status.UnhealthyPipelines, &furrowv1.PipelineHealth{Name: pipeline.Spec.GetName(), Health: summary})
 		}
-		if query.HasReplicaOn(task.GetReplicas(), status.GetDrainingNodes()) {
-			status.DrainingTasks = append(status.DrainingTasks, task)
-		}
-		if task.GetIsUnderReplicated() {
-			status.UnderReplicatedTasks = append(status.UnderReplicatedTasks, task)
+		for _, row := range table.rows[pipeline.ID] {
+			if query.IsWaiting(row.GetState()) {
+				status.WaitingTasks = append(status.WaitingTasks, row.TaskStatus)
+			}
+			if query.HasReplicaOn(row.GetReplicas(), status.GetDrainingNodes()) {
+				status.DrainingTasks = append(status.DrainingTasks, row.TaskStatus)
+			}
+			if row.GetIsUnderReplicated() {
+				status.UnderReplicatedTasks = append(status.UnderReplicatedTasks, row.TaskStatus)
+			}
 		}
 	}
-	return err
+	slices.SortFunc(status.UnhealthyPipelines, func(a, b *furrowv1.PipelineHealth) int {
+		return cmp.Or(health.CompareSeverity(b.GetHealth(), a.GetHealth()), cmp.Compare(a.GetName(), b.GetName()))
+	})
+	return nil
 }
 
 // addDrainingWitnesses runs on the event loop. It reads the committed sets, because a failover would be given those.
@@ -134,79 +167,4 @@ func (s *server) addDrainingWitnesses(status *furrowv1.ClusterStatus, pipelines 
 			}
 		}
 	}
-}
-
-// visitPipelines calls visit on the event loop. Several short events keep a large cluster's status from delaying heartbeats.
-func (s *server) visitPipelines(ctx context.Context, pipelines []*controlstate.Pipeline, visit func(chunk []*controlstate.Pipeline)) error {
-	const pipelinesPerEvent = 32
-	for chunk := range slices.Chunk(pipelines, pipelinesPerEvent) {
-		if err := s.loop.Call(ctx, func() { visit(chunk) }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// describeTasks sends request to the live owners of the tasks of pipelines, and returns the status of every task.
-func (s *server) describeTasks(
-	ctx context.Context, pipelines []*controlstate.Pipeline, request *querypb.Request,
-) ([]*furrowv1.TaskStatus, error) {
-	table := &taskTable{byOwner: map[string]map[ident.TaskID]*furrowv1.TaskStatus{}}
-	if err := s.visitPipelines(ctx, pipelines, func(chunk []*controlstate.Pipeline) { s.addTaskRecords(table, chunk) }); err != nil {
-		return nil, err
-	}
-	reports, err := s.collectReports(ctx, slices.Collect(maps.Keys(table.byOwner)), request)
-	for owner, rows := range table.byOwner {
-		applyReport(rows, owner, reports[owner])
-	}
-	redactTaskErrors(ctx, table.rows)
-	return table.rows, err
-}
-
-// addTaskRecords runs on the event loop.
-func (s *server) addTaskRecords(table *taskTable, pipelines []*controlstate.Pipeline) {
-	state := s.node.Control.State()
-	for _, pipeline := range pipelines {
-		for _, task := range state.TasksOfPipeline(pipeline.ID) {
-			owner := task.Owner.Name
-			row, hasLiveOwner := overview.DescribeTask(state, s.node.Scheduler, task)
-			table.rows = append(table.rows, row)
-			switch {
-			case !hasLiveOwner:
-			case table.byOwner[owner] == nil:
-				table.byOwner[owner] = map[ident.TaskID]*furrowv1.TaskStatus{task.ID: row}
-			default:
-				table.byOwner[owner][task.ID] = row
-			}
-		}
-	}
-}
-
-// applyReport completes the rows of one owner. report is nil if the owner did not answer.
-func applyReport(rows map[ident.TaskID]*furrowv1.TaskStatus, owner string, report *querypb.Report) {
-	for _, id := range report.GetHealthyTasks() {
-		if row, found := rows[ident.TaskID(id)]; found {
-			row.State = runner.StateRunning
-		}
-	}
-	for _, task := range report.GetTasks() {
-		if row, found := rows[ident.TaskID(task.GetTask())]; found && task.GetEpoch() >= row.GetEpoch() {
-			overview.ApplyStatus(row, task)
-		}
-	}
-	for _, row := range rows {
-		switch {
-		case report == nil:
-			overview.MarkUnanswered(row)
-		case row.GetState() == "":
-			row.State, row.Reason = runner.StateRecovering, fmt.Sprintf("owner %q has not started epoch %d", owner, row.GetEpoch())
-		}
-	}
-}
-
-func (s *server) collectReports(ctx context.Context, nodes []string, request *querypb.Request) (map[string]*querypb.Report, error) {
-	return awaitResult(ctx, s, func(done func(map[string]*querypb.Report, error)) func() {
-		s.node.Query.CollectReports(nodes, request, func(reports map[string]*querypb.Report) { done(reports, nil) })
-		return nil
-	})
 }

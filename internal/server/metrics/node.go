@@ -11,6 +11,8 @@ import (
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/health"
+	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/platform/eventloop"
 	"furrow.example/furrow/internal/platform/wal"
 )
@@ -25,7 +27,7 @@ type nodeCollector struct {
 
 	// These belong to the event loop. A task's counts include those of its earlier owners, so the node's totals are the
 	// sums of the increases between scrapes.
-	previousStatuses        map[ident.TaskID]runner.TaskStatus
+	previousStatuses        map[ident.TaskID]health.TaskStatus
 	inputCount, outputCount uint64
 }
 
@@ -42,7 +44,8 @@ func (c *nodeCollector) Collect(output chan<- prometheus.Metric) {
 		c.collectNode(&samples)
 		collectStore(&samples, c.store.Stats())
 		c.collectCluster(&samples)
-		statuses := c.node.Runner.ListStatuses()
+		statuses := c.node.Health.ListStatuses()
+		collectPipelines(&samples, c.node.Control, statuses)
 		collectTasks(&samples, statuses)
 		c.collectMessageCounts(&samples, statuses)
 	})
@@ -60,20 +63,27 @@ func (c *nodeCollector) collectNode(samples *sampleList) {
 	samples.addBoolean("furrow_quorum_reachable", "1 if this node has a path to a majority of the voters.", control.IsConnected())
 	samples.addBoolean("furrow_voter", "1 if this node is a voter.", control.IsVoter())
 	samples.addGauge("furrow_disk_used_bytes", "Size of the records that this node stores.", float64(usage.LiveBytes), nil)
-	samples.addGauge("furrow_disk_capacity_bytes", "The furrow_disk_used_bytes at which backpressure starts.", float64(usage.CapacityBytes), nil)
+	samples.addGauge("furrow_disk_capacity_bytes", "The most that this node stores.", float64(usage.CapacityBytes), nil)
+	samples.addGauge("furrow_disk_backpressure_bytes", "The furrow_disk_used_bytes from which the largest backlog can block its pipeline.",
+		float64(overview.ComputeBackpressureBytes(usage.CapacityBytes)), nil)
 }
 
-// collectCluster reports this node's view of the control state. All nodes report about the same values.
+// collectCluster reports this node's view of the control state. All nodes report about the same values. Without a
+// quorum, the view may show failed nodes as up, so it is left out.
 func (c *nodeCollector) collectCluster(samples *sampleList) {
-	state := c.node.Control.State()
-	nodeCounts := map[controlstate.NodeStatus]float64{
-		controlstate.NodeUp: 0, controlstate.NodeDraining: 0, controlstate.NodeDegraded: 0, controlstate.NodeDown: 0,
+	if !c.node.Control.IsConnected() {
+		return
 	}
-	for _, node := range state.Nodes() {
-		nodeCounts[node.Status]++
+	state := c.node.Control.State()
+	nodeCounts := map[string]float64{overview.NodeAbsent: 0}
+	for _, status := range []controlstate.NodeStatus{controlstate.NodeUp, controlstate.NodeDraining, controlstate.NodeDegraded, controlstate.NodeDown} {
+		nodeCounts[status.String()] = 0
+	}
+	for _, node := range c.node.Overview.DescribeNodes() {
+		nodeCounts[node.GetStatus()]++
 	}
 	for status, count := range nodeCounts {
-		samples.addGauge("furrow_cluster_nodes", "Members of the cluster.", count, prometheus.Labels{"status": status.String()})
+		samples.addGauge("furrow_cluster_nodes", "Members of the cluster, and absent nodes.", count, prometheus.Labels{"status": status})
 	}
 	var absentVoterCount, unownedTaskCount float64
 	for _, voter := range state.Voters() {
@@ -95,7 +105,7 @@ func (c *nodeCollector) collectCluster(samples *sampleList) {
 	samples.addCounter("furrow_cluster_task_failovers_total", "Tasks that left a failed or restarted owner.", c.node.Overview.FailoverCount(), nil)
 }
 
-func collectTasks(samples *sampleList, statuses []runner.TaskStatus) {
+func collectTasks(samples *sampleList, statuses []health.TaskStatus) {
 	stateCounts := map[string]float64{
 		runner.StateRecovering: 0, runner.StateRunning: 0, runner.StatePaused: 0, runner.StateBlocked: 0,
 		runner.StateDataUnavailable: 0, runner.StateFailed: 0, runner.StateReplayDiverged: 0,
@@ -116,8 +126,8 @@ func collectTasks(samples *sampleList, statuses []runner.TaskStatus) {
 }
 
 // collectMessageCounts misses what a task processes before the first scrape of its epoch, and after the last.
-func (c *nodeCollector) collectMessageCounts(samples *sampleList, statuses []runner.TaskStatus) {
-	current := make(map[ident.TaskID]runner.TaskStatus, len(statuses))
+func (c *nodeCollector) collectMessageCounts(samples *sampleList, statuses []health.TaskStatus) {
+	current := make(map[ident.TaskID]health.TaskStatus, len(statuses))
 	for _, status := range statuses {
 		if previous := c.previousStatuses[status.Task]; previous.HasCounts && previous.Epoch == status.Epoch {
 			c.inputCount += status.InputCount - previous.InputCount

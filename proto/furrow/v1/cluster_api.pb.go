@@ -228,7 +228,7 @@ func (*BootstrapResponse) Descriptor() ([]byte, []int) {
 
 type GetClusterStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Do not ask the task owners: leave the lists of tasks empty.
+	// Ask only the voters: leave the lists of tasks and pipelines empty.
 	SkipTasks     bool `protobuf:"varint,1,opt,name=skip_tasks,json=skipTasks,proto3" json:"skip_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -283,8 +283,9 @@ type ClusterStatus struct {
 	Voters    []string `protobuf:"bytes,4,rep,name=voters,proto3" json:"voters,omitempty"`
 	// The number of voters that the cluster aims for at its present size.
 	TargetVoterCount uint32 `protobuf:"varint,5,opt,name=target_voter_count,json=targetVoterCount,proto3" json:"target_voter_count,omitempty"`
-	NodeCount        uint32 `protobuf:"varint,6,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
-	// The members that are up, degraded or draining, except for silent voters.
+	// The members, without absent_nodes.
+	NodeCount uint32 `protobuf:"varint,6,opt,name=node_count,json=nodeCount,proto3" json:"node_count,omitempty"`
+	// The members that are up, degraded or draining, except for silent_nodes.
 	LiveNodeCount uint32 `protobuf:"varint,7,opt,name=live_node_count,json=liveNodeCount,proto3" json:"live_node_count,omitempty"`
 	PipelineCount uint32 `protobuf:"varint,8,opt,name=pipeline_count,json=pipelineCount,proto3" json:"pipeline_count,omitempty"`
 	TaskCount     uint32 `protobuf:"varint,9,opt,name=task_count,json=taskCount,proto3" json:"task_count,omitempty"`
@@ -303,8 +304,14 @@ type ClusterStatus struct {
 	NoQuorumReason string `protobuf:"bytes,16,opt,name=no_quorum_reason,json=noQuorumReason,proto3" json:"no_quorum_reason,omitempty"`
 	// The version of the protocol between nodes. It rises once all members are upgraded. 0 stands for 1.
 	ProtocolVersion uint32 `protobuf:"varint,20,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The pipelines that are neither healthy nor paused, worst first.
+	UnhealthyPipelines []*PipelineHealth `protobuf:"bytes,50,rep,name=unhealthy_pipelines,json=unhealthyPipelines,proto3" json:"unhealthy_pipelines,omitempty"`
+	// The nodes whose Node.status is "silent", "down" and "absent".
+	SilentNodes   []string `protobuf:"bytes,51,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	DownNodes     []string `protobuf:"bytes,52,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
+	AbsentNodes   []string `protobuf:"bytes,53,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -456,6 +463,34 @@ func (x *ClusterStatus) GetProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetUnhealthyPipelines() []*PipelineHealth {
+	if x != nil {
+		return x.UnhealthyPipelines
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetSilentNodes() []string {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetDownNodes() []string {
+	if x != nil {
+		return x.DownNodes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetAbsentNodes() []string {
+	if x != nil {
+		return x.AbsentNodes
+	}
+	return nil
+}
+
 type RecoverClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only report what a recovery would do.
@@ -589,7 +624,7 @@ func (x *RecoverClusterResponse) GetPossibleLosses() []string {
 
 type ListNodesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Do not ask the nodes for their disk use.
+	// List only the records of the members: ask no node, and leave out absent nodes.
 	SkipUsage     bool `protobuf:"varint,1,opt,name=skip_usage,json=skipUsage,proto3" json:"skip_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -680,7 +715,10 @@ func (x *ListNodesResponse) GetNodes() []*Node {
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// "up", "degraded", "draining", "down", or "silent" for a voter that is not yet down and did not report its disk use.
+	// "up", "degraded", "draining", "down", or one of:
+	// "silent": it did not answer, and is not declared down yet, which needs a quorum.
+	// "absent": it was removed after two minutes down. The answering node remembers it for a day, or until it restarts.
+	// "unknown": in an Overview without a quorum, it has not been asked yet.
 	Status  string            `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	Zone    string            `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	Labels  map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -690,11 +728,13 @@ type Node struct {
 	ApiAddress   string `protobuf:"bytes,7,opt,name=api_address,json=apiAddress,proto3" json:"api_address,omitempty"`
 	TaskCount    uint32 `protobuf:"varint,8,opt,name=task_count,json=taskCount,proto3" json:"task_count,omitempty"`
 	StandbyCount uint32 `protobuf:"varint,9,opt,name=standby_count,json=standbyCount,proto3" json:"standby_count,omitempty"`
-	// The node reported its disk use in time. If false, the two fields below are zero.
-	HasUsage      bool  `protobuf:"varint,10,opt,name=has_usage,json=hasUsage,proto3" json:"has_usage,omitempty"`
-	DiskUsedBytes int64 `protobuf:"varint,11,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
-	// The disk_used_bytes at which the node applies backpressure.
-	DiskCapacityBytes int64 `protobuf:"varint,12,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3" json:"disk_capacity_bytes,omitempty"`
+	// The node reported its disk use in time. If false, the fields about the disk are absent.
+	HasUsage      bool   `protobuf:"varint,10,opt,name=has_usage,json=hasUsage,proto3" json:"has_usage,omitempty"`
+	DiskUsedBytes *int64 `protobuf:"varint,11,opt,name=disk_used_bytes,json=diskUsedBytes,proto3,oneof" json:"disk_used_bytes,omitempty"`
+	// The most that the node stores.
+	DiskCapacityBytes *int64 `protobuf:"varint,12,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3,oneof" json:"disk_capacity_bytes,omitempty"`
+	// The disk_used_bytes from which the pipeline with the largest backlog can be blocked.
+	DiskBackpressureBytes *int64 `protobuf:"varint,50,opt,name=disk_backpressure_bytes,json=diskBackpressureBytes,proto3,oneof" json:"disk_backpressure_bytes,omitempty"`
 	// What `furrow version` prints on the node. It is empty for a node of protocol version 1.
 	Version       string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -802,15 +842,22 @@ func (x *Node) GetHasUsage() bool {
 }
 
 func (x *Node) GetDiskUsedBytes() int64 {
-	if x != nil {
-		return x.DiskUsedBytes
+	if x != nil && x.DiskUsedBytes != nil {
+		return *x.DiskUsedBytes
 	}
 	return 0
 }
 
 func (x *Node) GetDiskCapacityBytes() int64 {
-	if x != nil {
-		return x.DiskCapacityBytes
+	if x != nil && x.DiskCapacityBytes != nil {
+		return *x.DiskCapacityBytes
+	}
+	return 0
+}
+
+func (x *Node) GetDiskBackpressureBytes() int64 {
+	if x != nil && x.DiskBackpressureBytes != nil {
+		return *x.DiskBackpressureBytes
 	}
 	return 0
 }
@@ -1091,7 +1138,7 @@ var File_furrow_v1_cluster_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1cfurrow/v1/pipeline_api.proto\"_\n" +
+	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\"_\n" +
 	"\x0fDiscoverRequest\x12#\n" +
 	"\raddress_count\x18\x01 \x01(\rR\faddressCount\x12'\n" +
 	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\xb3\x01\n" +
@@ -1106,7 +1153,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
-	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xc9\x05\n" +
+	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xfa\x06\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tis_member\x18\x02 \x01(\bR\bisMember\x12\x1d\n" +
@@ -1128,7 +1175,12 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x0edraining_tasks\x18\x0e \x03(\v2\x15.furrow.v1.TaskStatusR\rdrainingTasks\x12-\n" +
 	"\x12draining_witnesses\x18\x0f \x03(\tR\x11drainingWitnesses\x12(\n" +
 	"\x10no_quorum_reason\x18\x10 \x01(\tR\x0enoQuorumReason\x12)\n" +
-	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\"5\n" +
+	"\x10protocol_version\x18\x14 \x01(\rR\x0fprotocolVersion\x12J\n" +
+	"\x13unhealthy_pipelines\x182 \x03(\v2\x19.furrow.v1.PipelineHealthR\x12unhealthyPipelines\x12!\n" +
+	"\fsilent_nodes\x183 \x03(\tR\vsilentNodes\x12\x1d\n" +
+	"\n" +
+	"down_nodes\x184 \x03(\tR\tdownNodes\x12!\n" +
+	"\fabsent_nodes\x185 \x03(\tR\vabsentNodes\"5\n" +
 	"\x15RecoverClusterRequest\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x01 \x01(\bR\bisDryRun\"\xfd\x01\n" +
@@ -1145,7 +1197,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\n" +
 	"skip_usage\x18\x01 \x01(\bR\tskipUsage\":\n" +
 	"\x11ListNodesResponse\x12%\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x0f.furrow.v1.NodeR\x05nodes\"\xdf\x03\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x0f.furrow.v1.NodeR\x05nodes\"\xee\x04\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12\x12\n" +
@@ -1159,13 +1211,17 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"task_count\x18\b \x01(\rR\ttaskCount\x12#\n" +
 	"\rstandby_count\x18\t \x01(\rR\fstandbyCount\x12\x1b\n" +
 	"\thas_usage\x18\n" +
-	" \x01(\bR\bhasUsage\x12&\n" +
-	"\x0fdisk_used_bytes\x18\v \x01(\x03R\rdiskUsedBytes\x12.\n" +
-	"\x13disk_capacity_bytes\x18\f \x01(\x03R\x11diskCapacityBytes\x12\x18\n" +
+	" \x01(\bR\bhasUsage\x12+\n" +
+	"\x0fdisk_used_bytes\x18\v \x01(\x03H\x00R\rdiskUsedBytes\x88\x01\x01\x123\n" +
+	"\x13disk_capacity_bytes\x18\f \x01(\x03H\x01R\x11diskCapacityBytes\x88\x01\x01\x12;\n" +
+	"\x17disk_backpressure_bytes\x182 \x01(\x03H\x02R\x15diskBackpressureBytes\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\x14 \x01(\tR\aversion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"E\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
+	"\x10_disk_used_bytesB\x16\n" +
+	"\x14_disk_capacity_bytesB\x1a\n" +
+	"\x18_disk_backpressure_bytes\"E\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1215,18 +1271,20 @@ var file_furrow_v1_cluster_api_proto_goTypes = []any{
 	(*RevokeTokenResponse)(nil),     // 16: furrow.v1.RevokeTokenResponse
 	nil,                             // 17: furrow.v1.Node.LabelsEntry
 	(*TaskStatus)(nil),              // 18: furrow.v1.TaskStatus
+	(*PipelineHealth)(nil),          // 19: furrow.v1.PipelineHealth
 }
 var file_furrow_v1_cluster_api_proto_depIdxs = []int32{
 	18, // 0: furrow.v1.ClusterStatus.waiting_tasks:type_name -> furrow.v1.TaskStatus
 	18, // 1: furrow.v1.ClusterStatus.under_replicated_tasks:type_name -> furrow.v1.TaskStatus
 	18, // 2: furrow.v1.ClusterStatus.draining_tasks:type_name -> furrow.v1.TaskStatus
-	10, // 3: furrow.v1.ListNodesResponse.nodes:type_name -> furrow.v1.Node
-	17, // 4: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	19, // 3: furrow.v1.ClusterStatus.unhealthy_pipelines:type_name -> furrow.v1.PipelineHealth
+	10, // 4: furrow.v1.ListNodesResponse.nodes:type_name -> furrow.v1.Node
+	17, // 5: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_cluster_api_proto_init() }
@@ -1234,7 +1292,9 @@ func file_furrow_v1_cluster_api_proto_init() {
 	if File_furrow_v1_cluster_api_proto != nil {
 		return
 	}
+	file_furrow_v1_health_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
+	file_furrow_v1_cluster_api_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

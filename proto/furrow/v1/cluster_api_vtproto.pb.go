@@ -276,6 +276,53 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AbsentNodes) > 0 {
+		for iNdEx := len(m.AbsentNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AbsentNodes[iNdEx])
+			copy(dAtA[i:], m.AbsentNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbsentNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if len(m.DownNodes) > 0 {
+		for iNdEx := len(m.DownNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DownNodes[iNdEx])
+			copy(dAtA[i:], m.DownNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DownNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
+	if len(m.SilentNodes) > 0 {
+		for iNdEx := len(m.SilentNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SilentNodes[iNdEx])
+			copy(dAtA[i:], m.SilentNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
+	}
+	if len(m.UnhealthyPipelines) > 0 {
+		for iNdEx := len(m.UnhealthyPipelines) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnhealthyPipelines[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if m.ProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
 		i--
@@ -659,6 +706,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskBackpressureBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DiskBackpressureBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Version) > 0 {
 		i -= len(m.Version)
 		copy(dAtA[i:], m.Version)
@@ -668,13 +722,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.DiskCapacityBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskCapacityBytes))
+	if m.DiskCapacityBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DiskCapacityBytes))
 		i--
 		dAtA[i] = 0x60
 	}
-	if m.DiskUsedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskUsedBytes))
+	if m.DiskUsedBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DiskUsedBytes))
 		i--
 		dAtA[i] = 0x58
 	}
@@ -1166,6 +1220,30 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if m.ProtocolVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
 	}
+	if len(m.UnhealthyPipelines) > 0 {
+		for _, e := range m.UnhealthyPipelines {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.SilentNodes) > 0 {
+		for _, s := range m.SilentNodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DownNodes) > 0 {
+		for _, s := range m.DownNodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.AbsentNodes) > 0 {
+		for _, s := range m.AbsentNodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1298,15 +1376,18 @@ func (m *Node) SizeVT() (n int) {
 	if m.HasUsage {
 		n += 2
 	}
-	if m.DiskUsedBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskUsedBytes))
+	if m.DiskUsedBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DiskUsedBytes))
 	}
-	if m.DiskCapacityBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskCapacityBytes))
+	if m.DiskCapacityBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.DiskCapacityBytes))
 	}
 	l = len(m.Version)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DiskBackpressureBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.DiskBackpressureBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2303,6 +2384,136 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnhealthyPipelines", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnhealthyPipelines = append(m.UnhealthyPipelines, &PipelineHealth{})
+			if err := m.UnhealthyPipelines[len(m.UnhealthyPipelines)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SilentNodes = append(m.SilentNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DownNodes = append(m.DownNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 53:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbsentNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AbsentNodes = append(m.AbsentNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3167,7 +3378,7 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskUsedBytes", wireType)
 			}
-			m.DiskUsedBytes = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3177,16 +3388,17 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskUsedBytes |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.DiskUsedBytes = &v
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskCapacityBytes", wireType)
 			}
-			m.DiskCapacityBytes = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3196,11 +3408,12 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiskCapacityBytes |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.DiskCapacityBytes = &v
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
@@ -3233,6 +3446,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Version = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskBackpressureBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskBackpressureBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -87,18 +87,20 @@ type Overview struct {
 	MaxSampleAgeMs uint64 `protobuf:"varint,3,opt,name=max_sample_age_ms,json=maxSampleAgeMs,proto3" json:"max_sample_age_ms,omitempty"`
 	// Includes the voters that are absent from nodes.
 	VoterCount uint32 `protobuf:"varint,4,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
-	// Without their addresses.
+	// A few that answer have their api_address, for a client whose node fails. The other addresses are left out.
 	Nodes []*Node `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// All pipelines together.
 	Activity              *Activity `protobuf:"bytes,6,opt,name=activity,proto3" json:"activity,omitempty"`
 	PipelineCount         uint32    `protobuf:"varint,7,opt,name=pipeline_count,json=pipelineCount,proto3" json:"pipeline_count,omitempty"`
 	MatchingPipelineCount uint32    `protobuf:"varint,8,opt,name=matching_pipeline_count,json=matchingPipelineCount,proto3" json:"matching_pipeline_count,omitempty"`
-	// At most 50: those with waiting tasks first, then by name.
+	// At most 50: by health, worst first, and then by name.
 	Pipelines []*PipelineSummary `protobuf:"bytes,9,rep,name=pipelines,proto3" json:"pipelines,omitempty"`
 	// Absent if the requested pipeline does not exist.
 	Detail *PipelineDetail `protobuf:"bytes,10,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The last 100 events that this node has seen since it started, newest first.
-	Events        []*Event `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
+	Events []*Event `protobuf:"bytes,11,rep,name=events,proto3" json:"events,omitempty"`
+	// The number of pipelines in each Health.state.
+	HealthCounts  map[string]uint32 `protobuf:"bytes,12,rep,name=health_counts,json=healthCounts,proto3" json:"health_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *Overview) GetEvents() []*Event {
 	return nil
 }
 
+func (x *Overview) GetHealthCounts() map[string]uint32 {
+	if x != nil {
+		return x.HealthCounts
+	}
+	return nil
+}
+
 // Activity sums a set of tasks.
 type Activity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -224,8 +233,10 @@ type Activity struct {
 	BacklogCount uint64  `protobuf:"varint,6,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
 	// The rates leave out tasks that have not been sampled twice yet.
 	IsRatePartial bool `protobuf:"varint,7,opt,name=is_rate_partial,json=isRatePartial,proto3" json:"is_rate_partial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// backlog_count and under_replicated_count leave out tasks whose counts are unknown.
+	IsBacklogPartial bool `protobuf:"varint,8,opt,name=is_backlog_partial,json=isBacklogPartial,proto3" json:"is_backlog_partial,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Activity) Reset() {
@@ -307,10 +318,18 @@ func (x *Activity) GetIsRatePartial() bool {
 	return false
 }
 
+func (x *Activity) GetIsBacklogPartial() bool {
+	if x != nil {
+		return x.IsBacklogPartial
+	}
+	return false
+}
+
 type PipelineSummary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Activity      *Activity              `protobuf:"bytes,2,opt,name=activity,proto3" json:"activity,omitempty"`
+	Health        *Health                `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,14 +378,22 @@ func (x *PipelineSummary) GetActivity() *Activity {
 	return nil
 }
 
+func (x *PipelineSummary) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 type PipelineDetail struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	IsPaused bool                   `protobuf:"varint,3,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	Stages   []*StageSummary        `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
-	// At most 100, the waiting ones first.
+	// At most 100, by health, worst first.
 	Tasks         []*TaskStatus `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Health        *Health       `protobuf:"bytes,6,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,12 +463,20 @@ func (x *PipelineDetail) GetTasks() []*TaskStatus {
 	return nil
 }
 
+func (x *PipelineDetail) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 type StageSummary struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Inputs        []string               `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	Parallelism   uint32                 `protobuf:"varint,3,opt,name=parallelism,proto3" json:"parallelism,omitempty"`
 	Activity      *Activity              `protobuf:"bytes,4,opt,name=activity,proto3" json:"activity,omitempty"`
+	Health        *Health                `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +539,13 @@ func (x *StageSummary) GetActivity() *Activity {
 	return nil
 }
 
+func (x *StageSummary) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 // Event is a change of one node, with the tasks that left the node because of it.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -518,9 +560,19 @@ type Event struct {
 	HasMoreOwners bool     `protobuf:"varint,7,opt,name=has_more_owners,json=hasMoreOwners,proto3" json:"has_more_owners,omitempty"`
 	// The longest time that a moved task took from reaching its new owner to processing again. It excludes failure
 	// detection and consensus. Absent until every moved task has been sampled in that state.
-	RecoveryMs    *uint64 `protobuf:"varint,6,opt,name=recovery_ms,json=recoveryMs,proto3,oneof" json:"recovery_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RecoveryMs *uint64 `protobuf:"varint,6,opt,name=recovery_ms,json=recoveryMs,proto3,oneof" json:"recovery_ms,omitempty"`
+	// At most ten of the moved tasks, as PIPELINE/STAGE/PARTITION.
+	MovedTasks []string `protobuf:"bytes,8,rep,name=moved_tasks,json=movedTasks,proto3" json:"moved_tasks,omitempty"`
+	// The tasks that still wait for an owner, and at most ten of their names.
+	StrandedTaskCount uint32   `protobuf:"varint,9,opt,name=stranded_task_count,json=strandedTaskCount,proto3" json:"stranded_task_count,omitempty"`
+	StrandedTasks     []string `protobuf:"bytes,10,rep,name=stranded_tasks,json=strandedTasks,proto3" json:"stranded_tasks,omitempty"`
+	// The time from the node's silence until the last of its tasks processed messages again: detection, consensus and
+	// recovery. For a planned move it starts at the assignment. Absent if no part of it is known.
+	OutageMs *uint64 `protobuf:"varint,11,opt,name=outage_ms,json=outageMs,proto3,oneof" json:"outage_ms,omitempty"`
+	// outage_ms is a lower bound: a task is stranded or has not been sampled, or the start of the silence is unknown.
+	IsOutagePartial bool `protobuf:"varint,12,opt,name=is_outage_partial,json=isOutagePartial,proto3" json:"is_outage_partial,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -602,14 +654,49 @@ func (x *Event) GetRecoveryMs() uint64 {
 	return 0
 }
 
+func (x *Event) GetMovedTasks() []string {
+	if x != nil {
+		return x.MovedTasks
+	}
+	return nil
+}
+
+func (x *Event) GetStrandedTaskCount() uint32 {
+	if x != nil {
+		return x.StrandedTaskCount
+	}
+	return 0
+}
+
+func (x *Event) GetStrandedTasks() []string {
+	if x != nil {
+		return x.StrandedTasks
+	}
+	return nil
+}
+
+func (x *Event) GetOutageMs() uint64 {
+	if x != nil && x.OutageMs != nil {
+		return *x.OutageMs
+	}
+	return 0
+}
+
+func (x *Event) GetIsOutagePartial() bool {
+	if x != nil {
+		return x.IsOutagePartial
+	}
+	return false
+}
+
 var File_furrow_v1_overview_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\"H\n" +
+	"\x1cfurrow/v1/overview_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\"H\n" +
 	"\x12GetOverviewRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x16\n" +
-	"\x06filter\x18\x02 \x01(\tR\x06filter\"\xd9\x03\n" +
+	"\x06filter\x18\x02 \x01(\tR\x06filter\"\xe6\x04\n" +
 	"\bOverview\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vis_detached\x18\x02 \x01(\bR\n" +
@@ -624,7 +711,11 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\tpipelines\x18\t \x03(\v2\x1a.furrow.v1.PipelineSummaryR\tpipelines\x121\n" +
 	"\x06detail\x18\n" +
 	" \x01(\v2\x19.furrow.v1.PipelineDetailR\x06detail\x12(\n" +
-	"\x06events\x18\v \x03(\v2\x10.furrow.v1.EventR\x06events\"\xf7\x02\n" +
+	"\x06events\x18\v \x03(\v2\x10.furrow.v1.EventR\x06events\x12J\n" +
+	"\rhealth_counts\x18\f \x03(\v2%.furrow.v1.Overview.HealthCountsEntryR\fhealthCounts\x1a?\n" +
+	"\x11HealthCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa5\x03\n" +
 	"\bActivity\x12D\n" +
 	"\vtask_counts\x18\x01 \x03(\v2#.furrow.v1.Activity.TaskCountsEntryR\n" +
 	"taskCounts\x12#\n" +
@@ -635,24 +726,28 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\voutput_rate\x18\x05 \x01(\x02R\n" +
 	"outputRate\x12#\n" +
 	"\rbacklog_count\x18\x06 \x01(\x04R\fbacklogCount\x12&\n" +
-	"\x0fis_rate_partial\x18\a \x01(\bR\risRatePartial\x1a=\n" +
+	"\x0fis_rate_partial\x18\a \x01(\bR\risRatePartial\x12,\n" +
+	"\x12is_backlog_partial\x18\b \x01(\bR\x10isBacklogPartial\x1a=\n" +
 	"\x0fTaskCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"V\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x81\x01\n" +
 	"\x0fPipelineSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
-	"\bactivity\x18\x02 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\"\xbb\x01\n" +
+	"\bactivity\x18\x02 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\x12)\n" +
+	"\x06health\x18\x03 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xe6\x01\n" +
 	"\x0ePipelineDetail\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x03 \x01(\bR\bisPaused\x12/\n" +
 	"\x06stages\x18\x04 \x03(\v2\x17.furrow.v1.StageSummaryR\x06stages\x12+\n" +
-	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\"\x8d\x01\n" +
+	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12)\n" +
+	"\x06health\x18\x06 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xb8\x01\n" +
 	"\fStageSummary\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12 \n" +
 	"\vparallelism\x18\x03 \x01(\rR\vparallelism\x12/\n" +
-	"\bactivity\x18\x04 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\"\xed\x01\n" +
+	"\bactivity\x18\x04 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\x12)\n" +
+	"\x06health\x18\x05 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xc1\x03\n" +
 	"\x05Event\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -662,8 +757,17 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"new_owners\x18\x05 \x03(\tR\tnewOwners\x12&\n" +
 	"\x0fhas_more_owners\x18\a \x01(\bR\rhasMoreOwners\x12$\n" +
 	"\vrecovery_ms\x18\x06 \x01(\x04H\x00R\n" +
-	"recoveryMs\x88\x01\x01B\x0e\n" +
-	"\f_recovery_msB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"recoveryMs\x88\x01\x01\x12\x1f\n" +
+	"\vmoved_tasks\x18\b \x03(\tR\n" +
+	"movedTasks\x12.\n" +
+	"\x13stranded_task_count\x18\t \x01(\rR\x11strandedTaskCount\x12%\n" +
+	"\x0estranded_tasks\x18\n" +
+	" \x03(\tR\rstrandedTasks\x12 \n" +
+	"\toutage_ms\x18\v \x01(\x04H\x01R\boutageMs\x88\x01\x01\x12*\n" +
+	"\x11is_outage_partial\x18\f \x01(\bR\x0fisOutagePartialB\x0e\n" +
+	"\f_recovery_msB\f\n" +
+	"\n" +
+	"_outage_msB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_overview_api_proto_rawDescOnce sync.Once
@@ -677,7 +781,7 @@ func file_furrow_v1_overview_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_overview_api_proto_rawDescData
 }
 
-var file_furrow_v1_overview_api_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_furrow_v1_overview_api_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_furrow_v1_overview_api_proto_goTypes = []any{
 	(*GetOverviewRequest)(nil), // 0: furrow.v1.GetOverviewRequest
 	(*Overview)(nil),           // 1: furrow.v1.Overview
@@ -686,26 +790,32 @@ var file_furrow_v1_overview_api_proto_goTypes = []any{
 	(*PipelineDetail)(nil),     // 4: furrow.v1.PipelineDetail
 	(*StageSummary)(nil),       // 5: furrow.v1.StageSummary
 	(*Event)(nil),              // 6: furrow.v1.Event
-	nil,                        // 7: furrow.v1.Activity.TaskCountsEntry
-	(*Node)(nil),               // 8: furrow.v1.Node
-	(*TaskStatus)(nil),         // 9: furrow.v1.TaskStatus
+	nil,                        // 7: furrow.v1.Overview.HealthCountsEntry
+	nil,                        // 8: furrow.v1.Activity.TaskCountsEntry
+	(*Node)(nil),               // 9: furrow.v1.Node
+	(*Health)(nil),             // 10: furrow.v1.Health
+	(*TaskStatus)(nil),         // 11: furrow.v1.TaskStatus
 }
 var file_furrow_v1_overview_api_proto_depIdxs = []int32{
-	8,  // 0: furrow.v1.Overview.nodes:type_name -> furrow.v1.Node
+	9,  // 0: furrow.v1.Overview.nodes:type_name -> furrow.v1.Node
 	2,  // 1: furrow.v1.Overview.activity:type_name -> furrow.v1.Activity
 	3,  // 2: furrow.v1.Overview.pipelines:type_name -> furrow.v1.PipelineSummary
 	4,  // 3: furrow.v1.Overview.detail:type_name -> furrow.v1.PipelineDetail
 	6,  // 4: furrow.v1.Overview.events:type_name -> furrow.v1.Event
-	7,  // 5: furrow.v1.Activity.task_counts:type_name -> furrow.v1.Activity.TaskCountsEntry
-	2,  // 6: furrow.v1.PipelineSummary.activity:type_name -> furrow.v1.Activity
-	5,  // 7: furrow.v1.PipelineDetail.stages:type_name -> furrow.v1.StageSummary
-	9,  // 8: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
-	2,  // 9: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 5: furrow.v1.Overview.health_counts:type_name -> furrow.v1.Overview.HealthCountsEntry
+	8,  // 6: furrow.v1.Activity.task_counts:type_name -> furrow.v1.Activity.TaskCountsEntry
+	2,  // 7: furrow.v1.PipelineSummary.activity:type_name -> furrow.v1.Activity
+	10, // 8: furrow.v1.PipelineSummary.health:type_name -> furrow.v1.Health
+	5,  // 9: furrow.v1.PipelineDetail.stages:type_name -> furrow.v1.StageSummary
+	11, // 10: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
+	10, // 11: furrow.v1.PipelineDetail.health:type_name -> furrow.v1.Health
+	2,  // 12: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
+	10, // 13: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_overview_api_proto_init() }
@@ -714,6 +824,7 @@ func file_furrow_v1_overview_api_proto_init() {
 		return
 	}
 	file_furrow_v1_cluster_api_proto_init()
+	file_furrow_v1_health_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
 	file_furrow_v1_overview_api_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
@@ -722,7 +833,7 @@ func file_furrow_v1_overview_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_overview_api_proto_rawDesc), len(file_furrow_v1_overview_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

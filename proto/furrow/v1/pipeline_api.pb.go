@@ -33,6 +33,8 @@ type Pipeline struct {
 	Spec     *PipelineSpec `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Set by GetPipeline: the node has no contact with a quorum, which may have deleted the pipeline.
 	IsUnconfirmed bool `protobuf:"varint,6,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// Set by ListPipelines, on request.
+	Health        *Health `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *Pipeline) GetIsUnconfirmed() bool {
 		return x.IsUnconfirmed
 	}
 	return false
+}
+
+func (x *Pipeline) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
 }
 
 type SubmitPipelineRequest struct {
@@ -314,7 +323,9 @@ func (x *GetPipelineRequest) GetConfirm() bool {
 }
 
 type ListPipelinesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ask all task owners for the health of the pipelines.
+	WithHealth    bool `protobuf:"varint,1,opt,name=with_health,json=withHealth,proto3" json:"with_health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +358,13 @@ func (x *ListPipelinesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListPipelinesRequest.ProtoReflect.Descriptor instead.
 func (*ListPipelinesRequest) Descriptor() ([]byte, []int) {
 	return file_furrow_v1_pipeline_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ListPipelinesRequest) GetWithHealth() bool {
+	if x != nil {
+		return x.WithHealth
+	}
+	return false
 }
 
 type ListPipelinesResponse struct {
@@ -445,6 +463,7 @@ type PipelineStatus struct {
 	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	IsPaused      bool                   `protobuf:"varint,4,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	Tasks         []*TaskStatus          `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Health        *Health                `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +533,13 @@ func (x *PipelineStatus) GetTasks() []*TaskStatus {
 	return nil
 }
 
+func (x *PipelineStatus) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
 // TaskStatus is the state of one partition of one stage.
 type TaskStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -532,12 +558,14 @@ type TaskStatus struct {
 	Replicas          []string `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Standby           string   `protobuf:"bytes,9,opt,name=standby,proto3" json:"standby,omitempty"`
 	IsUnderReplicated bool     `protobuf:"varint,10,opt,name=is_under_replicated,json=isUnderReplicated,proto3" json:"is_under_replicated,omitempty"`
-	InputCount        uint64   `protobuf:"varint,11,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
-	OutputCount       uint64   `protobuf:"varint,12,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
-	BacklogCount      uint64   `protobuf:"varint,13,opt,name=backlog_count,json=backlogCount,proto3" json:"backlog_count,omitempty"`
-	RetainedBytes     int64    `protobuf:"varint,14,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	// The counts and retained_bytes are absent unless the owner has read the log and answered.
+	InputCount    *uint64 `protobuf:"varint,11,opt,name=input_count,json=inputCount,proto3,oneof" json:"input_count,omitempty"`
+	OutputCount   *uint64 `protobuf:"varint,12,opt,name=output_count,json=outputCount,proto3,oneof" json:"output_count,omitempty"`
+	BacklogCount  *uint64 `protobuf:"varint,13,opt,name=backlog_count,json=backlogCount,proto3,oneof" json:"backlog_count,omitempty"`
+	RetainedBytes *int64  `protobuf:"varint,14,opt,name=retained_bytes,json=retainedBytes,proto3,oneof" json:"retained_bytes,omitempty"`
 	// The task's id in the logs of the nodes.
-	Id            string `protobuf:"bytes,15,opt,name=id,proto3" json:"id,omitempty"`
+	Id            string  `protobuf:"bytes,15,opt,name=id,proto3" json:"id,omitempty"`
+	Health        *Health `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,29 +671,29 @@ func (x *TaskStatus) GetIsUnderReplicated() bool {
 }
 
 func (x *TaskStatus) GetInputCount() uint64 {
-	if x != nil {
-		return x.InputCount
+	if x != nil && x.InputCount != nil {
+		return *x.InputCount
 	}
 	return 0
 }
 
 func (x *TaskStatus) GetOutputCount() uint64 {
-	if x != nil {
-		return x.OutputCount
+	if x != nil && x.OutputCount != nil {
+		return *x.OutputCount
 	}
 	return 0
 }
 
 func (x *TaskStatus) GetBacklogCount() uint64 {
-	if x != nil {
-		return x.BacklogCount
+	if x != nil && x.BacklogCount != nil {
+		return *x.BacklogCount
 	}
 	return 0
 }
 
 func (x *TaskStatus) GetRetainedBytes() int64 {
-	if x != nil {
-		return x.RetainedBytes
+	if x != nil && x.RetainedBytes != nil {
+		return *x.RetainedBytes
 	}
 	return 0
 }
@@ -675,6 +703,13 @@ func (x *TaskStatus) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *TaskStatus) GetHealth() *Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
 }
 
 type SetPipelinePausedRequest struct {
@@ -997,14 +1032,15 @@ var File_furrow_v1_pipeline_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x18furrow/v1/pipeline.proto\"\xbb\x01\n" +
+	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x18furrow/v1/pipeline.proto\"\xe6\x01\n" +
 	"\bPipeline\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12+\n" +
 	"\x04spec\x18\x05 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12%\n" +
-	"\x0eis_unconfirmed\x18\x06 \x01(\bR\risUnconfirmed\"w\n" +
+	"\x0eis_unconfirmed\x18\x06 \x01(\bR\risUnconfirmed\x12)\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"w\n" +
 	"\x15SubmitPipelineRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x12\n" +
 	"\x04yaml\x18\x02 \x01(\tR\x04yaml\x12\x1d\n" +
@@ -1020,18 +1056,21 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\x12GetPipelineRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
-	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"\x16\n" +
-	"\x14ListPipelinesRequest\"J\n" +
+	"\aconfirm\x18\x03 \x01(\bR\aconfirm\"7\n" +
+	"\x14ListPipelinesRequest\x12\x1f\n" +
+	"\vwith_health\x18\x01 \x01(\bR\n" +
+	"withHealth\"J\n" +
 	"\x15ListPipelinesResponse\x121\n" +
 	"\tpipelines\x18\x01 \x03(\v2\x13.furrow.v1.PipelineR\tpipelines\".\n" +
 	"\x18GetPipelineStatusRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x9a\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xc5\x01\n" +
 	"\x0ePipelineStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12+\n" +
-	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\"\xba\x03\n" +
+	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12)\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xbf\x04\n" +
 	"\n" +
 	"TaskStatus\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
@@ -1044,13 +1083,18 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\breplicas\x18\b \x03(\tR\breplicas\x12\x18\n" +
 	"\astandby\x18\t \x01(\tR\astandby\x12.\n" +
 	"\x13is_under_replicated\x18\n" +
-	" \x01(\bR\x11isUnderReplicated\x12\x1f\n" +
-	"\vinput_count\x18\v \x01(\x04R\n" +
-	"inputCount\x12!\n" +
-	"\foutput_count\x18\f \x01(\x04R\voutputCount\x12#\n" +
-	"\rbacklog_count\x18\r \x01(\x04R\fbacklogCount\x12%\n" +
-	"\x0eretained_bytes\x18\x0e \x01(\x03R\rretainedBytes\x12\x0e\n" +
-	"\x02id\x18\x0f \x01(\tR\x02id\"z\n" +
+	" \x01(\bR\x11isUnderReplicated\x12$\n" +
+	"\vinput_count\x18\v \x01(\x04H\x00R\n" +
+	"inputCount\x88\x01\x01\x12&\n" +
+	"\foutput_count\x18\f \x01(\x04H\x01R\voutputCount\x88\x01\x01\x12(\n" +
+	"\rbacklog_count\x18\r \x01(\x04H\x02R\fbacklogCount\x88\x01\x01\x12*\n" +
+	"\x0eretained_bytes\x18\x0e \x01(\x03H\x03R\rretainedBytes\x88\x01\x01\x12\x0e\n" +
+	"\x02id\x18\x0f \x01(\tR\x02id\x12)\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06healthB\x0e\n" +
+	"\f_input_countB\x0f\n" +
+	"\r_output_countB\x10\n" +
+	"\x0e_backlog_countB\x11\n" +
+	"\x0f_retained_bytes\"z\n" +
 	"\x18SetPipelinePausedRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_paused\x18\x02 \x01(\bR\bisPaused\x12\x1d\n" +
@@ -1103,18 +1147,22 @@ var file_furrow_v1_pipeline_api_proto_goTypes = []any{
 	(*MoveTaskRequest)(nil),           // 13: furrow.v1.MoveTaskRequest
 	(*MoveTaskResponse)(nil),          // 14: furrow.v1.MoveTaskResponse
 	(*PipelineSpec)(nil),              // 15: furrow.v1.PipelineSpec
+	(*Health)(nil),                    // 16: furrow.v1.Health
 }
 var file_furrow_v1_pipeline_api_proto_depIdxs = []int32{
 	15, // 0: furrow.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	15, // 1: furrow.v1.SubmitPipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
-	15, // 2: furrow.v1.UpdatePipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
-	0,  // 3: furrow.v1.ListPipelinesResponse.pipelines:type_name -> furrow.v1.Pipeline
-	8,  // 4: furrow.v1.PipelineStatus.tasks:type_name -> furrow.v1.TaskStatus
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	16, // 1: furrow.v1.Pipeline.health:type_name -> furrow.v1.Health
+	15, // 2: furrow.v1.SubmitPipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
+	15, // 3: furrow.v1.UpdatePipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
+	0,  // 4: furrow.v1.ListPipelinesResponse.pipelines:type_name -> furrow.v1.Pipeline
+	8,  // 5: furrow.v1.PipelineStatus.tasks:type_name -> furrow.v1.TaskStatus
+	16, // 6: furrow.v1.PipelineStatus.health:type_name -> furrow.v1.Health
+	16, // 7: furrow.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_api_proto_init() }
@@ -1122,7 +1170,9 @@ func file_furrow_v1_pipeline_api_proto_init() {
 	if File_furrow_v1_pipeline_api_proto != nil {
 		return
 	}
+	file_furrow_v1_health_api_proto_init()
 	file_furrow_v1_pipeline_proto_init()
+	file_furrow_v1_pipeline_api_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

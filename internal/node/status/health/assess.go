@@ -22,8 +22,9 @@ const (
 
 // Subject names a task in causes and remedies.
 type Subject struct {
-	Pipeline *controlstate.Pipeline
-	Task     ident.TaskID
+	// Record is that of the task's pipeline.
+	Record *controlstate.Pipeline
+	Task   ident.TaskID
 }
 
 // assessTask returns the health of a task that this node owns.
@@ -99,7 +100,9 @@ func (s Subject) AssessUnreported(reason string) *furrowv1.Health {
 	return s.newHealth(Unknown, reason, "ask its owner again with "+s.formatCommand("pipeline status")+"; see `furrow node list`")
 }
 
-func (s Subject) getStage() *furrowv1.StageSpec { return s.Pipeline.Spec.GetStages()[s.Task.StageIndex()] }
+func (s Subject) getStage() *furrowv1.StageSpec {
+	return s.Record.Spec.GetStages()[s.Task.StageIndex()]
+}
 
 // newHealth keeps reason at the end of the cause, where runner.RedactTaskError expects the error of a task.
 func (s Subject) newHealth(state, reason, remedy string) *furrowv1.Health {
@@ -130,7 +133,7 @@ func (s Subject) formatTaskCommand(name string, flags ...string) string {
 }
 
 func (s Subject) formatCommand(name string, arguments ...string) string {
-	return "`" + strings.Join(append([]string{"furrow", name, s.Pipeline.Spec.GetName()}, arguments...), " ") + "`"
+	return "`" + strings.Join(append([]string{"furrow", name, s.Record.Spec.GetName()}, arguments...), " ") + "`"
 }
 
 var plainArgument = regexp.MustCompile(`^[\w.:/@-]+$`)

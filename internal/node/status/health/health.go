@@ -45,8 +45,11 @@ func CompareSeverity(a, b *furrowv1.Health) int {
 }
 
 // Summarize returns the health of a pipeline whose tasks have the given health: the state, cause and remedy of the worst
-// task, and the highest lag. The lag is unknown if that of the worst task is. tasks must not be empty.
+// task, and the highest lag. The lag is unknown if that of the worst task is.
 func Summarize(tasks []*furrowv1.Health) *furrowv1.Health {
+	if len(tasks) == 0 {
+		return &furrowv1.Health{State: Unknown}
+	}
 	compareLag := func(a, b *furrowv1.Health) int { return cmp.Compare(a.GetLagMs(), b.GetLagMs()) }
 	worst := slices.MaxFunc(tasks, func(a, b *furrowv1.Health) int { return cmp.Or(CompareSeverity(a, b), compareLag(a, b)) })
 	summary := &furrowv1.Health{State: worst.GetState(), Cause: worst.GetCause(), Remedy: worst.GetRemedy()}

@@ -27,6 +27,9 @@ type TaskStatus struct {
 	Health *furrowv1.Health
 	// ConsumerLags has one element for each of Consumers.
 	ConsumerLags []time.Duration
+	// DetectionTime is the time from the silence of the previous owner until the assignment reached this node. It is
+	// zero if that owner did not fail, or if this node was not told of its silence.
+	DetectionTime time.Duration
 
 	inputDelay          delay
 	hasRecentDeadLetter bool
@@ -38,6 +41,7 @@ type Monitor struct {
 	clock     platform.Clock
 	state     *controlstate.State
 	runner    Runner
+	detection *detectionTimer
 	histories map[ident.TaskID]taskHistory
 }
 
@@ -57,9 +61,9 @@ type consumerKey struct {
 }
 
 // NewMonitor starts to sample the tasks of runner.
-func NewMonitor(clock platform.Clock, state *controlstate.State, runner Runner) *Monitor {
-	m := &Monitor{clock: clock, state: state, runner: runner}
-	clock.AfterFunc(sampleInterval, m.sampleTasks)
+func NewMonitor(env platform.Env, control Control, detector Detector, runner Runner) *Monitor {
+	m := &Monitor{clock: env.Clock, state: control.State(), runner: runner, detection: newDetectionTimer(env, control, detector)}
+	m.clock.AfterFunc(sampleInterval, m.sampleTasks)
 	return m
 }
 
@@ -74,6 +78,7 @@ func (m *Monitor) ListStatuses() (statuses []TaskStatus) {
 		history := m.getHistory(current)
 		status := TaskStatus{
 			TaskStatus:          current,
+			DetectionTime:       m.detection.durations[current.Task].duration,
 			inputDelay:          history.inputs.measureDelay(now, countInputs(current)),
 			hasRecentDeadLetter: now < history.deadLetterDeadline,
 		}
@@ -81,7 +86,7 @@ func (m *Monitor) ListStatuses() (statuses []TaskStatus) {
 			key, counts := countConsumed(consumer)
 			status.ConsumerLags = append(status.ConsumerLags, history.consumers[key].measureDelay(now, counts).lag)
 		}
-		status.Health = assessTask(Subject{Pipeline: pipeline, Task: current.Task}, status)
+		status.Health = assessTask(Subject{Record: pipeline, Task: current.Task}, status)
 		statuses = append(statuses, status)
 	}
 	return statuses

@@ -9,8 +9,6 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-const maxListedTasks = 100
-
 func newActivity() *furrowv1.Activity { return &furrowv1.Activity{TaskCounts: map[string]uint32{}} }
 
 func addActivity(sum, part *furrowv1.Activity) {
@@ -23,16 +21,17 @@ func addActivity(sum, part *furrowv1.Activity) {
 	sum.OutputRate += part.GetOutputRate()
 	sum.BacklogCount += part.GetBacklogCount()
 	sum.IsRatePartial = sum.GetIsRatePartial() || part.GetIsRatePartial()
+	sum.IsBacklogPartial = sum.GetIsBacklogPartial() || part.GetIsBacklogPartial()
 }
 
 // inspectTask returns the state of a task, and its sample if the state comes from one.
 func (s *Service) inspectTask(task *controlstate.Task) (state string, sample taskSample) {
 	switch sample := s.sampler.tasks[task.ID]; {
 	case task.Owner.IsZero():
-		return StateUnplaced, taskSample{}
+		return stateUnplaced, taskSample{}
 	case !s.state.IsLive(task.Owner), s.sampler.isSilent(task.Owner.Name):
-		return StateUnreachable, taskSample{}
-	case sample.status.GetEpoch() < task.Epoch:
+		return stateUnreachable, taskSample{}
+	case sample.status.GetEpoch() < task.Epoch, !s.sampler.isCurrent(sample.queryTime):
 		return stateUnknown, taskSample{}
 	default:
 		return sample.status.GetState(), sample
@@ -44,13 +43,14 @@ func (s *Service) addTask(sum *furrowv1.Activity, task *controlstate.Task, count
 	state, sample := s.inspectTask(task)
 	sum.TaskCounts[state]++
 	sum.BacklogCount += sample.status.GetBacklogCount()
+	sum.IsBacklogPartial = sum.GetIsBacklogPartial() || !sample.status.GetHasCounts()
 	if isKnownToWait(state) {
 		sum.WaitingCount++
 	}
 	if sample.status.GetIsUnderReplicated() {
 		sum.UnderReplicatedCount++
 	}
-	if (countsInputs || countsOutputs) && !sample.hasRates && !isKnownToWait(state) {
+	if (countsInputs || countsOutputs) && !sample.hasRates && s.state.IsLive(task.Owner) {
 		sum.IsRatePartial = true
 	}
 	if countsInputs {
@@ -69,41 +69,4 @@ func (s *Service) sumPipeline(pipeline *controlstate.Pipeline) *furrowv1.Activit
 		s.addTask(sum, task, slices.Contains(sources, task.ID.StageIndex()), slices.Contains(finals, task.ID.StageIndex()))
 	}
 	return sum
-}
-
-func (s *Service) describePipeline(pipeline *controlstate.Pipeline) *furrowv1.PipelineDetail {
-	detail := &furrowv1.PipelineDetail{Name: pipeline.Spec.GetName(), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused}
-	for _, stage := range pipeline.Spec.GetStages() {
-		detail.Stages = append(detail.Stages, &furrowv1.StageSummary{
-			Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism(), Activity: newActivity(),
-		})
-	}
-	var waiting, others []*controlstate.Task
-	for _, task := range s.state.TasksOfPipeline(pipeline.ID) {
-		s.addTask(detail.GetStages()[task.ID.StageIndex()].GetActivity(), task, true, true)
-		if state, _ := s.inspectTask(task); isKnownToWait(state) {
-			waiting = append(waiting, task)
-		} else {
-			others = append(others, task)
-		}
-	}
-	tasks := slices.Concat(waiting, others)
-	for _, task := range tasks[:min(len(tasks), maxListedTasks)] {
-		detail.Tasks = append(detail.Tasks, s.describeSampledTask(task))
-	}
-	return detail
-}
-
-func (s *Service) describeSampledTask(task *controlstate.Task) *furrowv1.TaskStatus {
-	row, hasLiveOwner := DescribeTask(s.state, s.scheduler, task)
-	switch state, sample := s.inspectTask(task); {
-	case !hasLiveOwner:
-	case state == StateUnreachable:
-		MarkUnanswered(row)
-	case state == stateUnknown:
-		row.State, row.Reason = stateUnknown, "its owner has not reported it yet"
-	default:
-		ApplyStatus(row, sample.status)
-	}
-	return row
 }

@@ -2,50 +2,36 @@ package overview
 
 import (
 	"fmt"
-	"slices"
+	"strings"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // The states of tasks that no owner reports.
 const (
-	StateUnplaced    = "unplaced"
-	StateUnreachable = "unreachable"
+	stateUnplaced    = "unplaced"
+	stateUnreachable = "unreachable"
 	stateUnknown     = "unknown"
 )
 
-// DescribeNodes returns what the control state says about each node.
-func DescribeNodes(state *controlstate.State) []*furrowv1.Node {
-	nodes := make([]*furrowv1.Node, 0, len(state.Nodes()))
-	for _, node := range state.Nodes() {
-		nodes = append(nodes, &furrowv1.Node{
-			Name:         node.Member.Name,
-			Status:       node.Status.String(),
-			Version:      node.Release,
-			Zone:         node.Zone,
-			Labels:       node.Labels,
-			IsVoter:      slices.Contains(state.Voters(), node.Member),
-			Address:      node.Address,
-			ApiAddress:   node.APIAddress,
-			TaskCount:    uint32(len(state.TasksOwnedBy(node.Member.Name))),
-			StandbyCount: uint32(len(state.TasksWithStandby(node.Member.Name))),
-		})
-	}
-	return nodes
+// TaskRow joins the record of a task with the report of its owner. It reads only immutable records.
+type TaskRow struct {
+	*furrowv1.TaskStatus
+	health.Subject
+	// HasConsumers means that the owner can report Consumers. It does so only on request.
+	HasConsumers bool
+	Consumers    []*furrowv1.Consumer
 }
 
-// ApplyUsage adds the disk use from the node's report, which is nil if the node did not answer.
-func ApplyUsage(node *furrowv1.Node, report *querypb.Report) {
-	node.HasUsage, node.DiskUsedBytes, node.DiskCapacityBytes = report != nil, report.GetDiskUsedBytes(), report.GetDiskCapacityBytes()
-}
-
-// DescribeTask returns what the control state says about a task. If hasLiveOwner, the row has no state until
-// ApplyStatus or MarkUnanswered completes it.
-func DescribeTask(state *controlstate.State, scheduler Scheduler, task *controlstate.Task) (row *furrowv1.TaskStatus, hasLiveOwner bool) {
+// DescribeTask returns what the control state says about a task. If its owner is live, the row has no state until one
+// of its methods completes it.
+func DescribeTask(state *controlstate.State, scheduler Scheduler, task *controlstate.Task) *TaskRow {
 	pipeline, _ := state.Pipeline(task.ID.Pipeline())
-	row = &furrowv1.TaskStatus{
+	row := &TaskRow{Subject: health.Subject{Record: pipeline, Task: task.ID}, TaskStatus: &furrowv1.TaskStatus{
 		Pipeline:  pipeline.Spec.GetName(),
 		Stage:     pipeline.Spec.GetStages()[task.ID.StageIndex()].GetName(),
 		Partition: uint32(task.ID.Partition()),
@@ -53,25 +39,59 @@ func DescribeTask(state *controlstate.State, scheduler Scheduler, task *controls
 		Node:      task.Owner.Name,
 		Epoch:     task.Epoch,
 		Standby:   task.Standby,
-	}
+	}}
 	switch {
+	case state.IsLive(task.Owner):
+		return row
 	case task.Owner.IsZero():
-		row.State, row.Reason = StateUnplaced, scheduler.ExplainUnplaced(task.ID)
-	case !state.IsLive(task.Owner):
-		row.State, row.Reason = StateUnreachable, fmt.Sprintf("owner %q has failed; %s", task.Owner.Name, scheduler.ExplainUnplaced(task.ID))
+		row.State, row.Reason = stateUnplaced, scheduler.ExplainUnplaced(task.ID)
+	default:
+		row.State, row.Reason = stateUnreachable, fmt.Sprintf("owner %q has failed; %s", task.Owner.Name, scheduler.ExplainUnplaced(task.ID))
 	}
-	return row, row.GetState() == ""
+	row.Health = row.AssessUnowned(row.Reason)
+	return row
 }
 
-// ApplyStatus completes row with what its owner reported.
-func ApplyStatus(row *furrowv1.TaskStatus, status *querypb.TaskStatus) {
-	row.Epoch, row.State, row.Reason = status.GetEpoch(), status.GetState(), status.GetReason()
-	row.Replicas, row.IsUnderReplicated = status.GetReplicas(), status.GetIsUnderReplicated()
-	row.InputCount, row.OutputCount = status.GetInputCount(), status.GetOutputCount()
-	row.BacklogCount, row.RetainedBytes = status.GetBacklogCount(), status.GetRetainedBytes()
+// ApplyStatus completes the row with what its owner reported.
+func (r *TaskRow) ApplyStatus(status *querypb.TaskStatus) {
+	r.Epoch, r.State, r.Reason = status.GetEpoch(), status.GetState(), status.GetReason()
+	r.Replicas, r.IsUnderReplicated, r.Consumers = status.GetReplicas(), status.GetIsUnderReplicated(), status.GetConsumers()
+	r.HasConsumers = status.GetHasCounts() && status.GetHealth() != nil
+	if status.GetHasCounts() {
+		r.InputCount, r.OutputCount = new(status.GetInputCount()), new(status.GetOutputCount())
+		r.BacklogCount, r.RetainedBytes = new(status.GetBacklogCount()), new(status.GetRetainedBytes())
+	}
+	if r.Health = status.GetHealth(); r.Health == nil {
+		r.markUnassessed()
+	}
+}
+
+// MarkHealthy completes the row of a task that its owner only listed. lagMs is nil if the owner does not assess tasks.
+func (r *TaskRow) MarkHealthy(lagMs *uint64) {
+	r.State, r.Health = runner.StateRunning, &furrowv1.Health{State: health.Healthy, LagMs: lagMs}
+	switch {
+	case r.Record.IsPaused:
+		r.State, r.Health = runner.StatePaused, r.AssessPaused()
+	case lagMs == nil:
+		r.markUnassessed()
+	}
 }
 
 // MarkUnanswered completes the row of a task whose owner sent no report.
-func MarkUnanswered(row *furrowv1.TaskStatus) {
-	row.State, row.Reason = StateUnreachable, fmt.Sprintf("owner %q did not answer", row.GetNode())
+func (r *TaskRow) MarkUnanswered() {
+	r.markUnreported(stateUnreachable, fmt.Sprintf("owner %q did not answer", r.GetNode()))
+}
+
+// MarkUnstarted completes the row of a task that is missing from the report of its owner.
+func (r *TaskRow) MarkUnstarted() {
+	r.markUnreported(runner.StateRecovering, fmt.Sprintf("owner %q has not started epoch %d", r.GetNode(), r.GetEpoch()))
+}
+
+func (r *TaskRow) markUnreported(state, reason string) {
+	r.State, r.Reason, r.Health = state, reason, r.AssessUnreported(reason)
+}
+
+func (r *TaskRow) markUnassessed() {
+	reason := fmt.Sprintf("owner %q runs a release that measures no health; the task is %s: %s", r.GetNode(), r.GetState(), r.GetReason())
+	r.Health = r.AssessUnreported(strings.TrimSuffix(reason, ": "))
 }

@@ -12,6 +12,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	"furrow.example/furrow/internal/platform"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -75,31 +76,31 @@ func (s *Service) buildOverview(request *furrowv1.GetOverviewRequest) *furrowv1.
 		IsDetached:     !s.control.IsConnected(),
 		MaxSampleAgeMs: uint64(s.sampler.getMaxAge().Milliseconds()),
 		VoterCount:     uint32(len(s.state.Voters())),
-		Nodes:          DescribeNodes(s.state),
+		Nodes:          s.describeSampledNodes(),
+		HealthCounts:   map[string]uint32{},
 		Activity:       newActivity(),
 		PipelineCount:  uint32(len(s.state.Pipelines())),
 		Events:         s.timeline.describeEvents(s.sampler),
 	}
-	for _, node := range overview.GetNodes() {
-		node.Address, node.ApiAddress = "", "" // They compress badly, and ListNodes has them.
-		ApplyUsage(node, s.sampler.findReport(node.GetName()))
-	}
-
 	var matches []*furrowv1.PipelineSummary
 	filter := strings.ToLower(request.GetFilter())
 	for _, pipeline := range s.state.Pipelines() {
 		summary := &furrowv1.PipelineSummary{Name: pipeline.Spec.GetName(), Activity: s.sumPipeline(pipeline)}
+		summary.Health = s.summarizeHealth(s.state.TasksOfPipeline(pipeline.ID), false)
+		overview.HealthCounts[summary.GetHealth().GetState()]++
 		addActivity(overview.GetActivity(), summary.GetActivity())
 		if strings.Contains(strings.ToLower(summary.GetName()), filter) {
 			matches = append(matches, summary)
 		}
 	}
 	slices.SortFunc(matches, func(a, b *furrowv1.PipelineSummary) int {
-		return cmp.Or(
-			cmp.Compare(min(b.GetActivity().GetWaitingCount(), 1), min(a.GetActivity().GetWaitingCount(), 1)),
-			cmp.Compare(a.GetName(), b.GetName()))
+		return cmp.Or(health.CompareSeverity(b.GetHealth(), a.GetHealth()), cmp.Compare(a.GetName(), b.GetName()))
 	})
 	overview.MatchingPipelineCount, overview.Pipelines = uint32(len(matches)), matches[:min(len(matches), maxListedPipelines)]
+	for _, summary := range overview.GetPipelines() {
+		pipeline, _ := s.state.PipelineByName(summary.GetName())
+		summary.Health = s.summarizeHealth(s.state.TasksOfPipeline(pipeline.ID), true)
+	}
 
 	name := request.GetPipeline()
 	if name == "" && len(matches) > 0 {

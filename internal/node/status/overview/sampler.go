@@ -18,8 +18,8 @@ const (
 	maxBurstCount = 50
 	// minSampleAge lets viewers share samples, and keeps a rate from being measured over a few messages.
 	minSampleAge = time.Second
-	// maxRateInterval keeps the first rates after a time without viewers from averaging over that time.
-	maxRateInterval = 5 * time.Minute
+	// maxSampleAge keeps the samples from before a time without viewers from being shown, or used for a rate.
+	maxSampleAge = 5 * time.Minute
 )
 
 // sampler keeps the last report of each node, and replaces the oldest ones when it is asked to.
@@ -38,9 +38,10 @@ type sampler struct {
 
 type nodeSample struct {
 	queryTime time.Duration
-	// report is nil until the first answer, and after an unanswered query.
-	report   *querypb.Report
-	isSilent bool
+	// report is nil if the node did not answer. Both fields are valid if hasOutcome.
+	report      *querypb.Report
+	outcomeTime time.Duration
+	hasOutcome  bool
 }
 
 type taskSample struct {
@@ -120,7 +121,7 @@ func (s *sampler) storeReport(name string, queryTime time.Duration, report *quer
 	if node == nil {
 		return
 	}
-	node.report, node.isSilent = report, report == nil
+	node.report, node.outcomeTime, node.hasOutcome = report, queryTime, true
 	for _, status := range report.GetTasks() {
 		id := ident.TaskID(status.GetTask())
 		previous, isSampled := s.tasks[id]
@@ -130,7 +131,7 @@ func (s *sampler) storeReport(name string, queryTime time.Duration, report *quer
 		}
 		sample := taskSample{status: status, queryTime: queryTime}
 		// Counts continue across owners, but are zero until an owner has recovered the log.
-		if interval := queryTime - previous.queryTime; previous.status.GetHasCounts() && status.GetHasCounts() && interval <= maxRateInterval {
+		if interval := queryTime - previous.queryTime; previous.status.GetHasCounts() && status.GetHasCounts() && interval <= maxSampleAge {
 			sample.hasRates = true
 			sample.inputRate = computeRate(previous.status.GetInputCount(), status.GetInputCount(), interval)
 			sample.outputRate = computeRate(previous.status.GetOutputCount(), status.GetOutputCount(), interval)
@@ -159,23 +160,27 @@ func (s *sampler) forgetDeletedRecords(change controlstate.Change) {
 	}
 }
 
-func (s *sampler) findReport(name string) *querypb.Report {
-	if sample := s.nodes[name]; sample != nil {
-		return sample.report
+func (s *sampler) isCurrent(sampleTime time.Duration) bool {
+	return s.clock.Now()-sampleTime <= maxSampleAge
+}
+
+// findReport returns nil and true for a node that did not answer.
+func (s *sampler) findReport(name string) (report *querypb.Report, isSampled bool) {
+	if sample := s.nodes[name]; sample != nil && sample.hasOutcome && s.isCurrent(sample.outcomeTime) {
+		return sample.report, true
 	}
-	return nil
+	return nil, false
 }
 
 func (s *sampler) isSilent(name string) bool {
-	sample := s.nodes[name]
-	return sample != nil && sample.isSilent
+	report, isSampled := s.findReport(name)
+	return isSampled && report == nil
 }
 
 func (s *sampler) getMaxAge() (age time.Duration) {
-	now := s.clock.Now()
-	for _, sample := range s.nodes {
-		if sample.report != nil {
-			age = max(age, now-sample.queryTime)
+	for name, sample := range s.nodes {
+		if report, _ := s.findReport(name); report != nil {
+			age = max(age, s.clock.Now()-sample.outcomeTime)
 		}
 	}
 	return age

@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	maxEventCount    = 100
-	maxNewOwnerCount = 3
+	maxEventCount = 100
 	// moveMergeInterval joins the planned moves of one rebalancing step into one event.
 	moveMergeInterval = 2 * time.Second
 )
@@ -42,20 +41,13 @@ type timeline struct {
 
 	events        []*event
 	failoverCount uint64
-}
-
-type event struct {
-	time           time.Duration
-	kind, node     string
-	movedTaskCount uint32
-	newOwners      []string
-	// unrecovered holds the new records of the moved tasks whose recovery time has not been sampled.
-	unrecovered []*controlstate.Task
-	recoveryMs  uint64
+	absentNodes   absentNodes
+	// departedNodes holds the Down nodes that were drained. Their absence is intended.
+	departedNodes map[string]bool
 }
 
 func newTimeline(env platform.Env, state *controlstate.State) *timeline {
-	t := &timeline{env: env, state: state}
+	t := &timeline{env: env, state: state, absentNodes: absentNodes{}, departedNodes: map[string]bool{}}
 	t.recordChange(controlstate.Change{})
 	return t
 }
@@ -88,13 +80,32 @@ func (t *timeline) copyRecords() {
 }
 
 func (t *timeline) recordNode(name string) {
+	previous := t.nodes[name]
 	node, exists := t.state.Node(name)
-	if kind := classifyNodeChange(t.nodes[name], node); kind != "" {
-		t.addEvent(kind, name)
+	switch kind := classifyNodeChange(previous, node); kind {
+	case "":
+	case kindFailed, kindLeft, kindRestarted:
+		t.departedNodes[name] = kind == kindLeft
+		t.addEvent(kind, previous.Member).addStrandedTasks(t.state)
+	default:
+		if _, wasAbsent := t.absentNodes[name]; wasAbsent {
+			kind = kindRejoined
+		}
+		if failure := t.findFailure(node.Member); failure != nil && t.state.IsLive(node.Member) {
+			failure.recordReturn(t.env.Clock.Now())
+		}
+		t.addEvent(kind, node.Member)
 	}
-	if t.nodes[name] = node; !exists {
-		delete(t.nodes, name)
+	if exists {
+		t.nodes[name] = node
+		delete(t.absentNodes, name)
+		return
 	}
+	if previous != nil && !t.departedNodes[name] {
+		t.absentNodes.addNode(previous, t.env.Clock.Now())
+	}
+	delete(t.nodes, name)
+	delete(t.departedNodes, name)
 }
 
 // classifyNodeChange returns "" for a change of no interest. Either record may be nil.
@@ -139,35 +150,41 @@ func (t *timeline) recordTask(id ident.TaskID) {
 	if isFailover {
 		t.failoverCount++
 	}
-	cause := t.findCause(previous.Owner.Name, isFailover)
-	cause.movedTaskCount++
-	cause.unrecovered = append(cause.unrecovered, task)
-	if !slices.Contains(cause.newOwners, task.Owner.Name) {
-		cause.newOwners = append(cause.newOwners, task.Owner.Name)
-	}
+	t.findCause(previous.Owner, isFailover).recordMove(task, t.env.Clock.Now())
 }
 
-// findCause returns the event because of which a task has left the named node, and adds it if there is none.
-func (t *timeline) findCause(node string, isFailover bool) *event {
+// findFailure returns the last event in which owner stopped, or nil.
+func (t *timeline) findFailure(owner ident.Member) *event {
 	for _, latest := range slices.Backward(t.events) {
-		if latest.node != node {
+		if latest.member == owner && latest.isFailure() {
+			return latest
+		}
+	}
+	return nil
+}
+
+// findCause returns the event because of which a task has left owner, and adds it if there is none.
+func (t *timeline) findCause(owner ident.Member, isFailover bool) *event {
+	if isFailover {
+		if failure := t.findFailure(owner); failure != nil {
+			return failure
+		}
+		return t.addEvent(kindFailed, owner)
+	}
+	for _, latest := range slices.Backward(t.events) {
+		if latest.member.Name != owner.Name {
 			continue
 		}
-		isRecentMove := latest.kind == kindMoved && t.env.Clock.Now()-latest.time < moveMergeInterval
-		if isFailover && slices.Contains([]string{kindFailed, kindRestarted, kindLeft, kindRejoined}, latest.kind) ||
-			!isFailover && (latest.kind == kindDraining || isRecentMove) {
+		if latest.kind == kindDraining || latest.kind == kindMoved && t.env.Clock.Now()-latest.time < moveMergeInterval {
 			return latest
 		}
 		break
 	}
-	if isFailover {
-		return t.addEvent(kindFailed, node)
-	}
-	return t.addEvent(kindMoved, node)
+	return t.addEvent(kindMoved, owner)
 }
 
-func (t *timeline) addEvent(kind, node string) *event {
-	added := &event{time: t.env.Clock.Now(), kind: kind, node: node}
+func (t *timeline) addEvent(kind string, member ident.Member) *event {
+	added := &event{time: t.env.Clock.Now(), kind: kind, member: member}
 	if len(t.events) == maxEventCount {
 		t.events = slices.Delete(t.events, 0, 1)
 	}
@@ -176,27 +193,9 @@ func (t *timeline) addEvent(kind, node string) *event {
 }
 
 func (t *timeline) describeEvents(samples *sampler) (descriptions []*furrowv1.Event) {
-	now := t.env.Clock.Now()
 	for _, e := range slices.Backward(t.events) {
-		description := &furrowv1.Event{
-			AgeMs: uint64((now - e.time).Milliseconds()), Kind: e.kind, Node: e.node, MovedTaskCount: e.movedTaskCount,
-			NewOwners: e.newOwners[:min(len(e.newOwners), maxNewOwnerCount)], HasMoreOwners: len(e.newOwners) > maxNewOwnerCount,
-		}
-		if e.collectRecoveryTimes(samples); e.movedTaskCount > 0 && len(e.unrecovered) == 0 {
-			description.RecoveryMs = new(e.recoveryMs)
-		}
-		descriptions = append(descriptions, description)
+		e.collectMeasurements(samples)
+		descriptions = append(descriptions, e.describeEvent(t.state, t.env.Clock.Now()))
 	}
 	return descriptions
-}
-
-func (e *event) collectRecoveryTimes(samples *sampler) {
-	e.unrecovered = slices.DeleteFunc(e.unrecovered, func(task *controlstate.Task) bool {
-		status := samples.tasks[task.ID].status
-		hasRecovered := status.GetEpoch() == task.Epoch && status.GetRecoveryMs() > 0
-		if hasRecovered {
-			e.recoveryMs = max(e.recoveryMs, status.GetRecoveryMs())
-		}
-		return hasRecovered
-	})
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	"furrow.example/furrow/internal/platform"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -25,8 +25,12 @@ const (
 
 // Runner is the part of runner.Service that reports use.
 type Runner interface {
-	ListStatuses() []runner.TaskStatus
 	IsStandbyReady(task ident.TaskID) bool
+}
+
+// Monitor is health.Monitor.
+type Monitor interface {
+	ListStatuses() []health.TaskStatus
 }
 
 // Service answers the queries of other nodes, and runs those of this node.
@@ -36,6 +40,7 @@ type Service struct {
 
 	env      platform.Env
 	runner   Runner
+	monitor  Monitor
 	requests map[uint64]*pendingRequest
 }
 
@@ -56,8 +61,8 @@ type pendingRequest struct {
 }
 
 // New starts the service.
-func New(env platform.Env, runner Runner) *Service {
-	s := &Service{env: env, runner: runner, requests: map[uint64]*pendingRequest{}}
+func New(env platform.Env, runner Runner, monitor Monitor) *Service {
+	s := &Service{env: env, runner: runner, monitor: monitor, requests: map[uint64]*pendingRequest{}}
 	platform.HandleMessages(env, platform.ServiceQuery, s.handleMessage)
 	return s
 }

@@ -9,15 +9,22 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 type fakeRunner []runner.TaskStatus
 
-func (r fakeRunner) ListStatuses() []runner.TaskStatus { return r }
+func (r fakeRunner) ListStatuses() (assessed []health.TaskStatus) {
+	for _, status := range r {
+		assessed = append(assessed, health.TaskStatus{TaskStatus: status, Health: &furrowv1.Health{State: health.Healthy, Cause: status.Reason}})
+	}
+	return assessed
+}
 
 func (fakeRunner) IsStandbyReady(ident.TaskID) bool { return false }
 
@@ -39,7 +46,7 @@ func startCluster(nodeCount int) *cluster {
 	for index := range nodeCount {
 		name := fmt.Sprint("node", index)
 		c.names = append(c.names, name)
-		c.AddHost(name, func(env platform.Env) { c.services[name] = query.New(env, statuses) }).Start()
+		c.AddHost(name, func(env platform.Env) { c.services[name] = query.New(env, statuses, statuses) }).Start()
 	}
 	return c
 }

@@ -6,8 +6,10 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 const (
@@ -19,14 +21,19 @@ const (
 func (s *Service) sendReport(to string, requestID uint64, request *querypb.Request) {
 	usage := s.env.Store.Usage()
 	report := &querypb.Report{DiskUsedBytes: usage.LiveBytes, DiskCapacityBytes: usage.CapacityBytes}
-	for _, status := range s.runner.ListStatuses() {
+	for _, status := range s.monitor.ListStatuses() {
 		switch {
 		case request.GetAllTasks(), status.Task.Pipeline() == ident.PipelineID(request.GetPipeline()),
 			HasReplicaOn(status.Replicas, request.GetReplicaNodes()),
-			request.GetUnhealthyTasks() && (IsWaiting(status.State) || status.IsUnderReplicated):
-			report.Tasks = append(report.Tasks, encodeStatus(status))
+			request.GetUnhealthyTasks() && (IsWaiting(status.State) || status.IsUnderReplicated || health.NeedsAttention(status.Health)):
+			encoded := encodeStatus(status)
+			if request.GetWithConsumers() {
+				encoded.Consumers = encodeConsumers(status)
+			}
+			report.Tasks = append(report.Tasks, encoded)
 		case request.GetUnhealthyTasks():
 			report.HealthyTasks = append(report.HealthyTasks, uint64(status.Task))
+			report.HealthyLagsMs = append(report.HealthyLagsMs, status.Health.GetLagMs())
 		}
 	}
 	if request.LogTask != nil && s.ReadLogs != nil {
@@ -50,13 +57,16 @@ func HasReplicaOn(replicas, nodes []string) bool {
 	return slices.ContainsFunc(replicas, func(name string) bool { return slices.Contains(nodes, name) })
 }
 
-func encodeStatus(status runner.TaskStatus) *querypb.TaskStatus {
+func encodeStatus(status health.TaskStatus) *querypb.TaskStatus {
 	return &querypb.TaskStatus{
-		Task:  uint64(status.Task),
-		Epoch: status.Epoch,
-		State: status.State,
-		// A reason can quote a handler's error, which may be any bytes.
-		Reason:            strings.ToValidUTF8(status.Reason[:min(len(status.Reason), maxReasonBytes)], "\uFFFD"),
+		Task:   uint64(status.Task),
+		Epoch:  status.Epoch,
+		State:  status.State,
+		Reason: limitReason(status.Reason),
+		Health: &furrowv1.Health{
+			State: status.Health.GetState(), Cause: limitReason(status.Health.GetCause()), Remedy: status.Health.GetRemedy(), LagMs: status.Health.LagMs,
+		},
+		DetectionMs:       uint64(status.DetectionTime.Milliseconds()),
 		Replicas:          status.Replicas,
 		IsUnderReplicated: status.IsUnderReplicated,
 		InputCount:        status.InputCount,
@@ -67,4 +77,19 @@ func encodeStatus(status runner.TaskStatus) *querypb.TaskStatus {
 		RecoveryMs:        uint64(status.RecoveryTime.Milliseconds()),
 		StatelessRevision: status.StatelessRevision,
 	}
+}
+
+// limitReason makes reason short and valid UTF-8. It can quote a handler's error, which may be any bytes.
+func limitReason(reason string) string {
+	return strings.ToValidUTF8(reason[:min(len(reason), maxReasonBytes)], "\uFFFD")
+}
+
+func encodeConsumers(status health.TaskStatus) (consumers []*furrowv1.Consumer) {
+	for index, consumer := range status.Consumers {
+		consumers = append(consumers, &furrowv1.Consumer{
+			Name: consumer.Name, DeadLetters: consumer.IsDeadLetters, UnacknowledgedCount: consumer.UnacknowledgedCount,
+			MissedCount: consumer.MissedCount, LagMs: uint64(status.ConsumerLags[index].Milliseconds()),
+		})
+	}
+	return consumers
 }

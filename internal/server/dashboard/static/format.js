@@ -25,6 +25,7 @@ export function formatBytes(bytes = 0) {
 export function formatDuration(milliseconds = 0) {
   const units = [[86_400_000, "d"], [3_600_000, "h"], [60_000, "min"], [1000, "s"]];
   const [size, unit] = units.find(([size]) => milliseconds >= 2 * size) ?? [1, "ms"];
+  if (unit === "s" && milliseconds < 10_000) return `${Number((milliseconds / size).toFixed(1))} s`;
   return `${Math.round(milliseconds / size)} ${unit}`;
 }
 
@@ -34,15 +35,30 @@ export function classifyState(state) {
   return classes[state] ?? "error";
 }
 
-/** Returns the most severe state of the tasks that an Activity sums. */
-export function findWorstState({ taskCounts = {} }) {
-  const getRank = (state) => ["error", "warning", "good", "idle"].indexOf(classifyState(state));
-  return Object.keys(taskCounts).sort((a, b) => getRank(a) - getRank(b))[0];
+/** The CSS class of each state of Health, worst first. */
+export const HEALTH_CLASSES = {
+  failed: "error", blocked: "error", stalled: "error", late: "warning", dead_lettering: "warning", unknown: "idle", paused: "idle", healthy: "good",
+};
+
+export const classifyHealth = ({ state }) => HEALTH_CLASSES[state];
+
+export const hasProblem = (health) => ["error", "warning"].includes(classifyHealth(health));
+
+/** Returns "" for a lag that is unknown or below a second. */
+export const formatLag = ({ lagMs }) => (lagMs >= 1000 ? `lag ${formatDuration(lagMs)}` : "");
+
+export function formatBacklog({ backlogCount, isBacklogPartial }) {
+  if (!backlogCount) return isBacklogPartial ? "backlog unknown" : "no backlog";
+  return `backlog ${isBacklogPartial ? "≥" : ""}${compactFormat.format(backlogCount)}`;
 }
 
-/** Returns the backlog of an Activity, and its lag: the time that the backlog takes at the present rate. */
-export function formatBacklog({ backlogCount, inputRate }) {
-  if (!backlogCount) return "no backlog";
-  const lag = inputRate ? ` · lag ${formatDuration((1000 * backlogCount) / inputRate)}` : "";
-  return `backlog ${compactFormat.format(backlogCount)}${lag}`;
+export const formatIfKnown = (value, format) => (value === undefined ? "–" : format(value));
+
+export const joinNotes = (...notes) => notes.filter(Boolean).join(" · ");
+
+export const isLive = (node) => !["down", "absent", "silent", "unknown"].includes(node.status);
+
+/** Returns text such as "2 down · 1 silent". */
+export function formatCounts(items, getName) {
+  return joinNotes(...[...Map.groupBy(items, getName)].map(([name, group]) => `${formatCount(group.length)} ${name}`).sort());
 }

@@ -1,7 +1,7 @@
 // Draws a pipeline as a layered graph, from left to right.
 
 import { createSVGElement } from "./dom.js";
-import { classifyState, findWorstState, formatBacklog, formatInputRate, formatOutputRate } from "./format.js";
+import { classifyHealth, formatBacklog, formatInputRate, formatLag, formatOutputRate, joinNotes } from "./format.js";
 
 const BOX_WIDTH = 190;
 const BOX_HEIGHT = 88;
@@ -72,17 +72,16 @@ function renderEdge(source, target, columns, centers) {
     createSVGElement("path", { d: `M${getLeft(last)} ${y}l-9 -5v10z` }));
 }
 
-function renderStage({ name, parallelism, activity }, left, top) {
-  const state = findWorstState(activity);
+function renderStage({ name, parallelism, activity, health }, left, top) {
   const right = { x: BOX_WIDTH - PADDING, "text-anchor": "end" };
-  const progress = state === "running"
+  const progress = health.state === "healthy"
     ? [formatInputRate(activity), createSVGElement("tspan", { class: "note" }, ` in · ${formatOutputRate(activity)} out`)]
-    : createSVGElement("tspan", { class: "state" }, parallelism > 1 && `${activity.taskCounts[state]} `, state);
-  return createSVGElement("g", { class: `stage ${classifyState(state)}`, transform: `translate(${left} ${top})` },
+    : createSVGElement("tspan", { class: "state" }, health.state);
+  return createSVGElement("g", { class: `stage ${classifyHealth(health)}`, "data-stage": name, transform: `translate(${left} ${top})` },
     createSVGElement("title", {}, `${name}: ${formatInputRate(activity)} in, ${formatOutputRate(activity)} out`),
     createSVGElement("rect", { width: BOX_WIDTH, height: BOX_HEIGHT, rx: 9 }),
     createSVGElement("text", { class: "name", x: PADDING, y: 24 }, name.length > MAX_NAME_LENGTH ? `${name.slice(0, MAX_NAME_LENGTH - 1)}…` : name),
     createSVGElement("text", { class: "note", ...right, y: 24 }, parallelism > 1 && `×${parallelism}`),
     createSVGElement("text", { class: "rate", x: PADDING, y: 51 }, progress),
-    createSVGElement("text", { class: "note", x: PADDING, y: 73 }, formatBacklog(activity)));
+    createSVGElement("text", { class: "note", x: PADDING, y: 73 }, joinNotes(formatBacklog(activity), formatLag(health))));
 }

@@ -1,7 +1,7 @@
 // Holds the token, polls GetOverview and passes each response to the views.
 
-import { updateContent } from "./dom.js";
-import { formatDuration } from "./format.js";
+import { createElement, updateContent } from "./dom.js";
+import { formatDuration, hasProblem } from "./format.js";
 import { renderNodes } from "./nodes.js";
 import { renderPipelineDetail, renderPipelineList } from "./pipelines.js";
 import { renderSummary } from "./summary.js";
@@ -19,6 +19,7 @@ const getElement = (id) => document.getElementById(id);
 const getFragmentParameter = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
 
 let selectedPipeline = "";
+let scrolledStage = "";
 let pollTimer;
 let pollController = new AbortController();
 
@@ -60,13 +61,13 @@ async function fetchOverview(signal) {
 
 function handlePollError(error) {
   if (["unauthenticated", "permission_denied"].includes(error.cause)) return signOut(error.message);
-  showProblem(`${location.host} does not answer (${error.message}). Retrying; every other node serves this page too.`);
+  showProblem(`${location.host} does not answer (${error.message}). This view is stale. Retrying.`);
   getElement("overview").classList.add("stale");
   schedulePoll(MAX_POLL_INTERVAL_MS);
 }
 
 function showOverview(overview) {
-  selectedPipeline ||= overview.detail?.name ?? "";
+  followWorstPipeline(overview);
   const sampleAge = overview.maxSampleAgeMs > MIN_POLL_INTERVAL_MS && ` · samples up to ${formatDuration(overview.maxSampleAgeMs)} old`;
   showProblem(overview.isDetached ? `Node ${overview.node} has no contact with a quorum of voters, so this view may be stale.` : "");
   updateContent(getElement("source"), `as seen by ${overview.node}`, sampleAge);
@@ -75,8 +76,43 @@ function showOverview(overview) {
   updateContent(getElement("pipeline-detail"), renderPipelineDetail(overview.detail, selectedPipeline));
   updateContent(getElement("nodes"), renderNodes(overview));
   updateContent(getElement("timeline"), renderTimeline(overview));
+  updateContent(getElement("other-nodes"), renderNodeLinks(overview));
   getElement("overview").hidden = false;
   getElement("overview").classList.remove("stale");
+  scrollToWorstStage(overview.detail);
+}
+
+/** Until the user selects a pipeline, the selection moves from one without a problem to the worst. */
+function followWorstPipeline({ detail, pipelines: [worst] = [] }) {
+  selectedPipeline ||= detail?.name ?? "";
+  if (!getFragmentParameter("pipeline") && worst && hasProblem(worst.health) && !(detail && hasProblem(detail.health))) {
+    selectedPipeline = worst.name;
+    schedulePoll(0);
+  }
+}
+
+/** Scrolls the graph only when that stage changes, so that the user can scroll too. */
+function scrollToWorstStage(detail) {
+  const { stage, health } = detail?.tasks[0] ?? {};
+  const target = health && hasProblem(health) ? `${detail.name}/${stage}` : "";
+  if (target && target !== scrolledStage) {
+    const graph = document.querySelector(".graph");
+    const [view, box] = [graph, graph.querySelector(`[data-stage="${CSS.escape(stage)}"]`)].map((element) => element.getBoundingClientRect());
+    graph.scrollBy(box.x + box.width / 2 - view.x - view.width / 2, box.y + box.height / 2 - view.y - view.height / 2);
+  }
+  scrolledStage = target;
+}
+
+function renderNodeLinks({ nodes = [] }) {
+  const links = nodes.filter((node) => node.apiAddress).map((node) => [" ", createElement("a", { href: `https://${node.apiAddress}/` }, node.name)]);
+  return links.length > 0 && ["This page on other nodes:", links];
+}
+
+/** Signs in on the other node. The token is not part of the link, so that a copied link does not reveal it. */
+function openOtherNode(event) {
+  if (!event.target.href) return;
+  event.preventDefault();
+  location.assign(`${event.target.href}#${new URLSearchParams({ token: sessionStorage.getItem(TOKEN_KEY) })}`);
 }
 
 function showProblem(text) {
@@ -88,6 +124,7 @@ function signOut(reason) {
   sessionStorage.removeItem(TOKEN_KEY);
   getElement("overview").hidden = true;
   updateContent(getElement("source"));
+  updateContent(getElement("other-nodes"));
   showProblem(reason);
   schedulePoll(0);
 }
@@ -109,6 +146,7 @@ getElement("sign-in").addEventListener("submit", (event) => {
   schedulePoll(0);
 });
 getElement("sign-out").addEventListener("click", () => signOut(""));
+getElement("other-nodes").addEventListener("click", openOtherNode);
 getElement("filter").addEventListener("input", () => schedulePoll(FILTER_DELAY_MS));
 document.addEventListener("visibilitychange", () => schedulePoll(0));
 window.addEventListener("hashchange", applyFragment);

@@ -1,8 +1,12 @@
-// The list of pipelines, and the graph and tasks of the selected one.
+// The list of pipelines, and the health, graph and tasks of the selected one.
 
 import { createElement } from "./dom.js";
-import { classifyState, findWorstState, formatBytes, formatCount, formatInputRate, formatQuantity } from "./format.js";
+import {
+  classifyHealth, classifyState, formatBytes, formatCount, formatIfKnown, formatInputRate, formatLag, formatQuantity, hasProblem, joinNotes,
+} from "./format.js";
 import { renderGraph } from "./graph.js";
+
+const TASK_COLUMNS = ["State", "Owner", "Standby", "Replicas", "Epoch", "Inputs", "Backlog", "Retained"];
 
 export function renderPipelineList({ pipelines = [], matchingPipelineCount = 0, detail }) {
   const omittedCount = matchingPipelineCount - pipelines.length;
@@ -12,13 +16,12 @@ export function renderPipelineList({ pipelines = [], matchingPipelineCount = 0, 
   ];
 }
 
-function renderPipelineLink({ name, activity }, isSelected) {
-  const state = findWorstState(activity);
-  const progress = state === "running" ? formatInputRate(activity) : state;
-  return createElement("a", { href: `#${new URLSearchParams({ pipeline: name })}`, title: name, "aria-current": isSelected },
-    createElement("i", { class: `dot ${classifyState(state)}` }),
+function renderPipelineLink({ name, activity, health }, isSelected) {
+  const href = `#${new URLSearchParams({ pipeline: name })}`;
+  return createElement("a", { href, class: classifyHealth(health), title: name, "aria-current": isSelected },
+    createElement("i", { class: "dot" }),
     createElement("span", { class: "name" }, name),
-    createElement("span", { class: "note" }, activity.waitingCount ? `${activity.waitingCount} waiting` : progress));
+    createElement("span", { class: hasProblem(health) ? "badge" : "note" }, health.state === "healthy" ? formatInputRate(activity) : health.state));
 }
 
 export function renderPipelineDetail(detail, requestedName) {
@@ -28,35 +31,46 @@ export function renderPipelineDetail(detail, requestedName) {
       "Create one with ", createElement("code", {}, "furrow pipeline submit FILE"), ".");
   }
   const taskCount = detail.stages.reduce((sum, stage) => sum + stage.parallelism, 0);
-  const columns = ["Task", "State", "Owner", "Standby", "Replicas", "Epoch", "Inputs", "Backlog", "Retained"];
   return [
-    createElement("h2", {}, detail.name, createElement("span", { class: "note" },
-      `revision ${detail.revision} · ${formatQuantity(taskCount, "task")}`,
-      taskCount > detail.tasks.length && `, ${detail.tasks.length} listed`,
-      detail.isPaused && " · paused")),
+    createElement("h2", {}, detail.name,
+      createElement("span", { class: `badge ${classifyHealth(detail.health)}` }, detail.health.state),
+      createElement("span", { class: "note" }, joinNotes(
+        formatLag(detail.health), `revision ${detail.revision}`, formatQuantity(taskCount, "task"),
+        taskCount > detail.tasks.length && `${detail.tasks.length} listed`, detail.isPaused && "paused"))),
+    renderHealth(detail.health),
     createElement("div", { class: "graph" }, renderGraph(detail.stages)),
     createElement("div", { class: "tasks" }, createElement("table", {},
-      createElement("thead", {}, createElement("tr", {}, columns.map((name) => createElement("th", {}, name)))),
+      createElement("thead", {}, createElement("tr", {}, ["Task", ...TASK_COLUMNS].map((name) => createElement("th", {}, name)))),
       detail.tasks.map(renderTask))),
   ];
 }
 
+function renderHealth(health) {
+  const { cause, remedy = "" } = health;
+  return createElement("div", { class: `health ${classifyHealth(health)}`, hidden: !cause && "" },
+    createElement("p", { class: "cause" }, cause),
+    createElement("p", { class: "remedy" }, remedy.split("`").map((text, index) => (index % 2 ? createElement("code", {}, text) : text))));
+}
+
 function renderTask(task) {
+  // A hung or late task is "running", which must not look healthy.
+  const [state, severity] = hasProblem(task.health) && task.state === "running"
+    ? [task.health.state, classifyHealth(task.health)]
+    : [task.state, classifyState(task.state)];
+  const reason = task.reason ?? task.health.cause;
   const cells = [
-    createElement("span", { class: `badge ${classifyState(task.state)}` }, task.state),
+    createElement("span", { class: "badge" }, state),
     task.node ?? "–",
     task.standby ?? "–",
     [task.replicas?.join(", ") ?? "–", " ", task.isUnderReplicated && createElement("span", { class: "badge warning" }, "under-replicated")],
     task.epoch ?? "–",
-    formatCount(task.inputCount),
-    formatCount(task.backlogCount),
-    formatBytes(task.retainedBytes),
+    formatIfKnown(task.inputCount, formatCount),
+    formatIfKnown(task.backlogCount, formatCount),
+    formatIfKnown(task.retainedBytes, formatBytes),
   ];
-  return createElement("tbody", {},
+  return createElement("tbody", { class: severity },
     createElement("tr", {},
       createElement("td", { class: "name", title: `id in logs: ${task.id}` }, `${task.stage}/${task.partition ?? 0}`),
-      cells.map((cell) => createElement("td", {}, cell))),
-    task.reason && createElement("tr", { class: classifyState(task.state) },
-      createElement("td", {}),
-      createElement("td", { class: "reason", colspan: cells.length }, task.reason)));
+      cells.map((cell, index) => createElement("td", { "data-label": index > 0 && TASK_COLUMNS[index] }, cell))),
+    reason && createElement("tr", {}, createElement("td", { class: "reason", colspan: 1 + cells.length }, reason)));
 }

@@ -38,9 +38,17 @@ function renderChart(events) {
 
 const describeCause = ({ kind, node }) => (kind === "moved" ? `Planned move from ${node}` : `${node} ${kind}`);
 
-function describeMoves({ movedTaskCount, newOwners, hasMoreOwners, recoveryMs }) {
-  const recovery = recoveryMs ? `; running ${formatDuration(recoveryMs)} after assignment` : "";
-  return `${formatQuantity(movedTaskCount, "task")} moved to ${newOwners.join(", ")}${hasMoreOwners ? " and others" : ""}${recovery}`;
+const listNames = (names = [], count) => `${names.join(", ")}${count > names.length ? ` and ${count - names.length} more` : ""}`;
+
+function describeMoves({ movedTaskCount, movedTasks, newOwners, hasMoreOwners }) {
+  const owners = `${newOwners.join(", ")}${hasMoreOwners ? " and others" : ""}`;
+  return `${formatQuantity(movedTaskCount, "task")} moved to ${owners}: ${listNames(movedTasks, movedTaskCount)}`;
+}
+
+const describeStranded = (event) => `${formatQuantity(event.strandedTaskCount, "task")} without an owner: ${listNames(event.strandedTasks, event.strandedTaskCount)}`;
+
+function describeOutage({ outageMs, isOutagePartial }) {
+  return outageMs ? `outage ${isOutagePartial ? "at least " : ""}${formatDuration(outageMs)}` : "outage unknown";
 }
 
 function renderEvent(event) {
@@ -48,6 +56,8 @@ function renderEvent(event) {
     createElement("i", { class: `dot ${classifyEvent(event)}` }),
     createElement("div", {},
       createElement("span", { class: "name" }, describeCause(event)),
+      (event.movedTaskCount || event.strandedTaskCount) && `, ${describeOutage(event)}`,
+      event.strandedTaskCount && createElement("p", { class: "note stranded" }, describeStranded(event)),
       event.movedTaskCount && createElement("p", { class: "note" }, describeMoves(event))),
     createElement("span", { class: "note" }, event.ageMs >= 2000 ? `${formatDuration(event.ageMs)} ago` : "now"));
 }

@@ -95,6 +95,9 @@ const (
 	// FurrowServiceAcknowledgeProcedure is the fully-qualified name of the FurrowService's Acknowledge
 	// RPC.
 	FurrowServiceAcknowledgeProcedure = "/furrow.v1.FurrowService/Acknowledge"
+	// FurrowServiceListConsumersProcedure is the fully-qualified name of the FurrowService's
+	// ListConsumers RPC.
+	FurrowServiceListConsumersProcedure = "/furrow.v1.FurrowService/ListConsumers"
 	// FurrowServiceDeleteConsumerProcedure is the fully-qualified name of the FurrowService's
 	// DeleteConsumer RPC.
 	FurrowServiceDeleteConsumerProcedure = "/furrow.v1.FurrowService/DeleteConsumer"
@@ -156,6 +159,8 @@ type FurrowServiceClient interface {
 	Fetch(context.Context, *connect.Request[v1.FetchRequest]) (*connect.Response[v1.FetchResponse], error)
 	// Acknowledge advances a consumer's durable cursors.
 	Acknowledge(context.Context, *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error)
+	// ListConsumers asks the owners of a pipeline's tasks for their cursors.
+	ListConsumers(context.Context, *connect.Request[v1.ListConsumersRequest]) (*connect.Response[v1.ListConsumersResponse], error)
 	// DeleteConsumer deletes a consumer's cursors, so that they retain no results.
 	DeleteConsumer(context.Context, *connect.Request[v1.DeleteConsumerRequest]) (*connect.Response[v1.DeleteConsumerResponse], error)
 	// PublishStream pipelines one producer's messages to one partition.
@@ -313,6 +318,12 @@ func NewFurrowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(furrowServiceMethods.ByName("Acknowledge")),
 			connect.WithClientOptions(opts...),
 		),
+		listConsumers: connect.NewClient[v1.ListConsumersRequest, v1.ListConsumersResponse](
+			httpClient,
+			baseURL+FurrowServiceListConsumersProcedure,
+			connect.WithSchema(furrowServiceMethods.ByName("ListConsumers")),
+			connect.WithClientOptions(opts...),
+		),
 		deleteConsumer: connect.NewClient[v1.DeleteConsumerRequest, v1.DeleteConsumerResponse](
 			httpClient,
 			baseURL+FurrowServiceDeleteConsumerProcedure,
@@ -359,6 +370,7 @@ type furrowServiceClient struct {
 	forgetProducer    *connect.Client[v1.ForgetProducerRequest, v1.ForgetProducerResponse]
 	fetch             *connect.Client[v1.FetchRequest, v1.FetchResponse]
 	acknowledge       *connect.Client[v1.AcknowledgeRequest, v1.AcknowledgeResponse]
+	listConsumers     *connect.Client[v1.ListConsumersRequest, v1.ListConsumersResponse]
 	deleteConsumer    *connect.Client[v1.DeleteConsumerRequest, v1.DeleteConsumerResponse]
 	publishStream     *connect.Client[v1.PublishStreamRequest, v1.PublishStreamResponse]
 	consumeStream     *connect.Client[v1.ConsumeStreamRequest, v1.ConsumeStreamResponse]
@@ -479,6 +491,11 @@ func (c *furrowServiceClient) Acknowledge(ctx context.Context, req *connect.Requ
 	return c.acknowledge.CallUnary(ctx, req)
 }
 
+// ListConsumers calls furrow.v1.FurrowService.ListConsumers.
+func (c *furrowServiceClient) ListConsumers(ctx context.Context, req *connect.Request[v1.ListConsumersRequest]) (*connect.Response[v1.ListConsumersResponse], error) {
+	return c.listConsumers.CallUnary(ctx, req)
+}
+
 // DeleteConsumer calls furrow.v1.FurrowService.DeleteConsumer.
 func (c *furrowServiceClient) DeleteConsumer(ctx context.Context, req *connect.Request[v1.DeleteConsumerRequest]) (*connect.Response[v1.DeleteConsumerResponse], error) {
 	return c.deleteConsumer.CallUnary(ctx, req)
@@ -544,6 +561,8 @@ type FurrowServiceHandler interface {
 	Fetch(context.Context, *connect.Request[v1.FetchRequest]) (*connect.Response[v1.FetchResponse], error)
 	// Acknowledge advances a consumer's durable cursors.
 	Acknowledge(context.Context, *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error)
+	// ListConsumers asks the owners of a pipeline's tasks for their cursors.
+	ListConsumers(context.Context, *connect.Request[v1.ListConsumersRequest]) (*connect.Response[v1.ListConsumersResponse], error)
 	// DeleteConsumer deletes a consumer's cursors, so that they retain no results.
 	DeleteConsumer(context.Context, *connect.Request[v1.DeleteConsumerRequest]) (*connect.Response[v1.DeleteConsumerResponse], error)
 	// PublishStream pipelines one producer's messages to one partition.
@@ -697,6 +716,12 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(furrowServiceMethods.ByName("Acknowledge")),
 		connect.WithHandlerOptions(opts...),
 	)
+	furrowServiceListConsumersHandler := connect.NewUnaryHandler(
+		FurrowServiceListConsumersProcedure,
+		svc.ListConsumers,
+		connect.WithSchema(furrowServiceMethods.ByName("ListConsumers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	furrowServiceDeleteConsumerHandler := connect.NewUnaryHandler(
 		FurrowServiceDeleteConsumerProcedure,
 		svc.DeleteConsumer,
@@ -763,6 +788,8 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 			furrowServiceFetchHandler.ServeHTTP(w, r)
 		case FurrowServiceAcknowledgeProcedure:
 			furrowServiceAcknowledgeHandler.ServeHTTP(w, r)
+		case FurrowServiceListConsumersProcedure:
+			furrowServiceListConsumersHandler.ServeHTTP(w, r)
 		case FurrowServiceDeleteConsumerProcedure:
 			furrowServiceDeleteConsumerHandler.ServeHTTP(w, r)
 		case FurrowServicePublishStreamProcedure:
@@ -868,6 +895,10 @@ func (UnimplementedFurrowServiceHandler) Fetch(context.Context, *connect.Request
 
 func (UnimplementedFurrowServiceHandler) Acknowledge(context.Context, *connect.Request[v1.AcknowledgeRequest]) (*connect.Response[v1.AcknowledgeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.Acknowledge is not implemented"))
+}
+
+func (UnimplementedFurrowServiceHandler) ListConsumers(context.Context, *connect.Request[v1.ListConsumersRequest]) (*connect.Response[v1.ListConsumersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.ListConsumers is not implemented"))
 }
 
 func (UnimplementedFurrowServiceHandler) DeleteConsumer(context.Context, *connect.Request[v1.DeleteConsumerRequest]) (*connect.Response[v1.DeleteConsumerResponse], error) {

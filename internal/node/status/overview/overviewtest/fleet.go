@@ -10,7 +10,9 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control/controltest"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query"
 	"furrow.example/furrow/internal/node/status/query/querypb"
@@ -65,11 +67,14 @@ func NewFleet(nodeCount, pipelineCount int) *Fleet {
 	for index := range nodeCount {
 		f.AddHost(FormatNodeName(index), func(env platform.Env) {
 			env.Store = fakeStore{Store: env.Store, usedFraction: min(1, f.Random.ExpFloat64()/5)}
-			if reporter := query.New(env, fakeRunner{f, env.Self.Name}); index == 0 {
+			tasks := fakeRunner{f, env.Self.Name}
+			if reporter := query.New(env, tasks, health.NewMonitor(env, staticView{f.Authority}, idleDetector{}, tasks)); index == 0 {
 				firstEnv, f.reporter = env, reporter
 			}
 			members = append(members, env.Self)
-			f.Authority.Apply(controlstate.Join{Node: controlstate.Node{Member: env.Self, Zone: fmt.Sprint("sector", index%zoneCount+1)}})
+			f.Authority.Apply(controlstate.Join{Node: controlstate.Node{
+				Member: env.Self, Zone: fmt.Sprint("sector", index%zoneCount+1), APIAddress: env.Self.Name + ".invalid:7401",
+			}})
 		}).Start()
 	}
 	f.Authority.SetVoters(members[:min(nodeCount, maxVoterCount)])
@@ -139,6 +144,16 @@ func (*Fleet) ExplainUnplaced(ident.TaskID) string { return UnplacedReason }
 type connectedControl struct{ *controltest.Service }
 
 func (connectedControl) IsConnected() bool { return true }
+
+// staticView shares the state of the authority, and reports no change.
+type staticView struct{ *controltest.Authority }
+
+func (staticView) Watch(func(controlstate.Change)) {}
+
+type idleDetector struct{}
+
+func (idleDetector) Watch(func(string, detector.Health)) {}
+func (idleDetector) GetSilence(string) time.Duration     { return 0 }
 
 type fakeStore struct {
 	platform.Store

@@ -129,7 +129,9 @@ type Request struct {
 	LogTask   *uint64           `protobuf:"fixed64,5,opt,name=log_task,json=logTask,proto3,oneof" json:"log_task,omitempty"`
 	LogCursor *v1.TaskLogCursor `protobuf:"bytes,6,opt,name=log_cursor,json=logCursor,proto3" json:"log_cursor,omitempty"`
 	// Asks whether this node is ready to take over this task.
-	StandbyTask   *uint64 `protobuf:"fixed64,7,opt,name=standby_task,json=standbyTask,proto3,oneof" json:"standby_task,omitempty"`
+	StandbyTask *uint64 `protobuf:"fixed64,7,opt,name=standby_task,json=standbyTask,proto3,oneof" json:"standby_task,omitempty"`
+	// Adds the consumers to each selected task.
+	WithConsumers bool `protobuf:"varint,50,opt,name=with_consumers,json=withConsumers,proto3" json:"with_consumers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,13 @@ func (x *Request) GetStandbyTask() uint64 {
 	return 0
 }
 
+func (x *Request) GetWithConsumers() bool {
+	if x != nil {
+		return x.WithConsumers
+	}
+	return false
+}
+
 // Report is what a node says about itself.
 type Report struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -222,8 +231,10 @@ type Report struct {
 	HealthyTasks      []uint64               `protobuf:"fixed64,4,rep,packed,name=healthy_tasks,json=healthyTasks,proto3" json:"healthy_tasks,omitempty"`
 	Logs              *v1.TaskLogs           `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
 	IsStandbyReady    bool                   `protobuf:"varint,6,opt,name=is_standby_ready,json=isStandbyReady,proto3" json:"is_standby_ready,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The lag of each of healthy_tasks. It is empty at protocol version 1.
+	HealthyLagsMs []uint64 `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -298,7 +309,14 @@ func (x *Report) GetIsStandbyReady() bool {
 	return false
 }
 
-// TaskStatus is the encoding of runner.TaskStatus.
+func (x *Report) GetHealthyLagsMs() []uint64 {
+	if x != nil {
+		return x.HealthyLagsMs
+	}
+	return nil
+}
+
+// TaskStatus is the encoding of health.TaskStatus.
 type TaskStatus struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Task              uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -314,8 +332,12 @@ type TaskStatus struct {
 	HasCounts         bool                   `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
 	RecoveryMs        uint64                 `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
 	StatelessRevision uint64                 `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Absent at protocol version 1.
+	Health        *v1.Health     `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
+	Consumers     []*v1.Consumer `protobuf:"bytes,51,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	DetectionMs   uint64         `protobuf:"varint,52,opt,name=detection_ms,json=detectionMs,proto3" json:"detection_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskStatus) Reset() {
@@ -439,17 +461,38 @@ func (x *TaskStatus) GetStatelessRevision() uint64 {
 	return 0
 }
 
+func (x *TaskStatus) GetHealth() *v1.Health {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+func (x *TaskStatus) GetConsumers() []*v1.Consumer {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
+func (x *TaskStatus) GetDetectionMs() uint64 {
+	if x != nil {
+		return x.DetectionMs
+	}
+	return 0
+}
+
 var File_furrow_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
+	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\xaf\x02\n" +
+	"\x04body\"\xd6\x02\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
@@ -458,16 +501,18 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\blog_task\x18\x05 \x01(\x06H\x00R\alogTask\x88\x01\x01\x127\n" +
 	"\n" +
 	"log_cursor\x18\x06 \x01(\v2\x18.furrow.v1.TaskLogCursorR\tlogCursor\x12&\n" +
-	"\fstandby_task\x18\a \x01(\x06H\x01R\vstandbyTask\x88\x01\x01B\v\n" +
+	"\fstandby_task\x18\a \x01(\x06H\x01R\vstandbyTask\x88\x01\x01\x12%\n" +
+	"\x0ewith_consumers\x182 \x01(\bR\rwithConsumersB\v\n" +
 	"\t_log_taskB\x0f\n" +
-	"\r_standby_task\"\x8b\x02\n" +
+	"\r_standby_task\"\xb3\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x1b.furrow.query.v1.TaskStatusR\x05tasks\x12#\n" +
 	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\x12'\n" +
 	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\x12(\n" +
-	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\"\xaf\x03\n" +
+	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12&\n" +
+	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\"\xb0\x04\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -486,7 +531,10 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"has_counts\x18\v \x01(\bR\thasCounts\x12\x1f\n" +
 	"\vrecovery_ms\x18\f \x01(\x04R\n" +
 	"recoveryMs\x12-\n" +
-	"\x12stateless_revision\x18\r \x01(\x04R\x11statelessRevisionB:Z8furrow.example/furrow/internal/node/status/query/querypbb\x06proto3"
+	"\x12stateless_revision\x18\r \x01(\x04R\x11statelessRevision\x12)\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\x121\n" +
+	"\tconsumers\x183 \x03(\v2\x13.furrow.v1.ConsumerR\tconsumers\x12!\n" +
+	"\fdetection_ms\x184 \x01(\x04R\vdetectionMsB:Z8furrow.example/furrow/internal/node/status/query/querypbb\x06proto3"
 
 var (
 	file_furrow_query_v1_query_proto_rawDescOnce sync.Once
@@ -508,6 +556,8 @@ var file_furrow_query_v1_query_proto_goTypes = []any{
 	(*TaskStatus)(nil),       // 3: furrow.query.v1.TaskStatus
 	(*v1.TaskLogCursor)(nil), // 4: furrow.v1.TaskLogCursor
 	(*v1.TaskLogs)(nil),      // 5: furrow.v1.TaskLogs
+	(*v1.Health)(nil),        // 6: furrow.v1.Health
+	(*v1.Consumer)(nil),      // 7: furrow.v1.Consumer
 }
 var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	1, // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
@@ -515,11 +565,13 @@ var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	4, // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
 	3, // 3: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
 	5, // 4: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 5: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	7, // 6: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_furrow_query_v1_query_proto_init() }

@@ -1,4 +1,4 @@
-package query
+package health
 
 import (
 	"time"
@@ -9,21 +9,21 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-// Control is the part of control.Service that a DetectionTimer uses.
+// Control is the part of control.Service that a Monitor uses.
 type Control interface {
 	State() *controlstate.State
 	Watch(func(controlstate.Change))
 }
 
-// Detector is the part of detector.Detector that a DetectionTimer uses.
+// Detector is the part of detector.Detector that a Monitor uses.
 type Detector interface {
 	Watch(listener func(name string, health detector.Health))
 	GetSilence(name string) time.Duration
 }
 
-// DetectionTimer measures the part of a failover that precedes the runner: from the silence of a task's owner until
+// detectionTimer measures the part of a failover that precedes the runner: from the silence of a task's owner until
 // this node receives the assignment. The deciders' notices, which standbys receive, say when the silence began.
-type DetectionTimer struct {
+type detectionTimer struct {
 	env      platform.Env
 	state    *controlstate.State
 	detector Detector
@@ -42,9 +42,8 @@ type detectionTime struct {
 	duration time.Duration
 }
 
-// NewDetectionTimer starts to follow suspicions and assignments.
-func NewDetectionTimer(env platform.Env, control Control, detector Detector) *DetectionTimer {
-	t := &DetectionTimer{
+func newDetectionTimer(env platform.Env, control Control, detector Detector) *detectionTimer {
+	t := &detectionTimer{
 		env: env, state: control.State(), detector: detector,
 		silenceStarts: map[ident.TaskID]silenceStart{}, durations: map[ident.TaskID]detectionTime{},
 	}
@@ -53,10 +52,7 @@ func NewDetectionTimer(env platform.Env, control Control, detector Detector) *De
 	return t
 }
 
-// GetDetectionTime returns zero if the task did not come from a silent owner, or if this node was not told of the silence.
-func (t *DetectionTimer) GetDetectionTime(task ident.TaskID) time.Duration { return t.durations[task].duration }
-
-func (t *DetectionTimer) recordHealth(name string, health detector.Health) {
+func (t *detectionTimer) recordHealth(name string, health detector.Health) {
 	silence := t.detector.GetSilence(name)
 	for _, task := range t.state.TasksOwnedBy(name) {
 		switch _, isRecorded := t.silenceStarts[task.ID]; {
@@ -68,7 +64,7 @@ func (t *DetectionTimer) recordHealth(name string, health detector.Health) {
 	}
 }
 
-func (t *DetectionTimer) recordAssignments(change controlstate.Change) {
+func (t *detectionTimer) recordAssignments(change controlstate.Change) {
 	for _, id := range change.Tasks {
 		task, exists := t.state.Task(id)
 		if measured, found := t.durations[id]; found && (!exists || task.Epoch != measured.epoch) {

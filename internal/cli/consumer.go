@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/jedib0t/go-pretty/v6/table"
+	"github.com/spf13/cobra"
+
+	"furrow.example/furrow/client"
+	"furrow.example/furrow/errcode"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+func newConsumerCommand(connector *connector) *cobra.Command {
+	var deadLetters bool
+	deleteCommand := &cobra.Command{
+		Use: "delete PIPELINE NAME", Short: "Delete a consumer's cursor, so that it retains no results", Args: requireArguments(2),
+		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
+			config := client.ConsumerConfig{Pipeline: in.arguments[0], Name: in.arguments[1], DeadLetters: deadLetters}
+			return in.printOnSuccess(in.client.DeleteConsumer(ctx, config), "Deleted consumer %s.", config.Name)
+		}),
+	}
+	deleteCommand.Flags().BoolVar(&deadLetters, "dead-letters", false, "delete the cursor of the dead letters instead of the results")
+	return newGroupCommand("consumer", "Manage the durable cursors of consumers",
+		addJSONFlag(&cobra.Command{
+			Use: "list PIPELINE", Short: "List the consumers with what they have yet to acknowledge", Args: requireArguments(1),
+			RunE: connector.withClient(listConsumers),
+		}),
+		deleteCommand,
+	)
+}
+
+func listConsumers(ctx context.Context, in *invocation) error {
+	response, err := in.client.ListConsumers(ctx, in.arguments[0])
+	if err != nil {
+		return err
+	}
+	err = printValue(in.Command, response, func() {
+		printTable(in.Command, table.Row{"name", "reads", "unacknowledged", "lag", "missed"}, response.GetConsumers(), formatConsumer)
+	})
+	if unknownTasks := response.GetUnknownTasks(); err == nil && len(unknownTasks) > 0 {
+		return errcode.New(errcode.Unavailable, "the list lacks the cursors of the tasks %s; see `furrow pipeline status %s`",
+			formatNames(unknownTasks), in.arguments[0])
+	}
+	return err
+}
+
+func formatConsumer(consumer *furrowv1.Consumer) table.Row {
+	output := "results"
+	if consumer.GetDeadLetters() {
+		output = "dead-letters"
+	}
+	return table.Row{
+		cmp.Or(consumer.GetName(), "(none)"), output, consumer.GetUnacknowledgedCount(), formatLag(new(consumer.GetLagMs())), consumer.GetMissedCount(),
+	}
+}

@@ -1,0 +1,117 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/status/health"
+	"furrow.example/furrow/internal/node/status/overview"
+	"furrow.example/furrow/internal/node/status/query/querypb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// taskTable joins the records of tasks with the reports of their owners.
+type taskTable struct {
+	rows map[ident.PipelineID][]*overview.TaskRow
+	// byOwner holds the rows of live owners.
+	byOwner map[string]map[ident.TaskID]*overview.TaskRow
+	reports map[string]*querypb.Report
+}
+
+func (t *taskTable) summarizeHealth(pipeline *controlstate.Pipeline) *furrowv1.Health {
+	var parts []*furrowv1.Health
+	for _, row := range t.rows[pipeline.ID] {
+		parts = append(parts, row.GetHealth())
+	}
+	return health.Summarize(parts)
+}
+
+// visitPipelines calls visit on the event loop. Several short events keep a large cluster's status from delaying heartbeats.
+func (s *server) visitPipelines(ctx context.Context, pipelines []*controlstate.Pipeline, visit func(chunk []*controlstate.Pipeline)) error {
+	const pipelinesPerEvent = 32
+	for chunk := range slices.Chunk(pipelines, pipelinesPerEvent) {
+		if err := s.loop.Call(ctx, func() { visit(chunk) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// describeTasks sends request to the live owners of the tasks of pipelines and to otherNodes, and returns the status of
+// every task.
+func (s *server) describeTasks(
+	ctx context.Context, pipelines []*controlstate.Pipeline, request *querypb.Request, otherNodes ...string,
+) (*taskTable, error) {
+	table := &taskTable{rows: map[ident.PipelineID][]*overview.TaskRow{}, byOwner: map[string]map[ident.TaskID]*overview.TaskRow{}}
+	err := s.visitPipelines(ctx, pipelines, func(chunk []*controlstate.Pipeline) { s.addTaskRecords(table, chunk) })
+	if err != nil {
+		return nil, err
+	}
+	for owner := range table.byOwner {
+		otherNodes = append(otherNodes, owner)
+	}
+	slices.Sort(otherNodes)
+	if table.reports, err = s.collectReports(ctx, slices.Compact(otherNodes), request); err != nil {
+		return nil, err
+	}
+	for owner, rows := range table.byOwner {
+		applyReport(rows, table.reports[owner])
+		for _, row := range rows {
+			redactTaskStatus(ctx, row.TaskStatus)
+		}
+	}
+	return table, nil
+}
+
+// addTaskRecords runs on the event loop.
+func (s *server) addTaskRecords(table *taskTable, pipelines []*controlstate.Pipeline) {
+	state := s.node.Control.State()
+	for _, pipeline := range pipelines {
+		for _, task := range state.TasksOfPipeline(pipeline.ID) {
+			row := overview.DescribeTask(state, s.node.Scheduler, task)
+			table.rows[pipeline.ID] = append(table.rows[pipeline.ID], row)
+			switch owner := task.Owner.Name; {
+			case !state.IsLive(task.Owner):
+			case table.byOwner[owner] == nil:
+				table.byOwner[owner] = map[ident.TaskID]*overview.TaskRow{task.ID: row}
+			default:
+				table.byOwner[owner][task.ID] = row
+			}
+		}
+	}
+}
+
+// applyReport completes the rows of one owner. report is nil if the owner did not answer.
+func applyReport(rows map[ident.TaskID]*overview.TaskRow, report *querypb.Report) {
+	for index, id := range report.GetHealthyTasks() {
+		var lagMs *uint64
+		if index < len(report.GetHealthyLagsMs()) {
+			lagMs = &report.HealthyLagsMs[index]
+		}
+		if row, found := rows[ident.TaskID(id)]; found {
+			row.MarkHealthy(lagMs)
+		}
+	}
+	for _, task := range report.GetTasks() {
+		if row, found := rows[ident.TaskID(task.GetTask())]; found && task.GetEpoch() >= row.GetEpoch() {
+			row.ApplyStatus(task)
+		}
+	}
+	for _, row := range rows {
+		switch {
+		case report == nil:
+			row.MarkUnanswered()
+		case row.GetState() == "":
+			row.MarkUnstarted()
+		}
+	}
+}
+
+func (s *server) collectReports(ctx context.Context, nodes []string, request *querypb.Request) (map[string]*querypb.Report, error) {
+	return awaitResult(ctx, s, func(done func(map[string]*querypb.Report, error)) func() {
+		s.node.Query.CollectReports(nodes, request, func(reports map[string]*querypb.Report) { done(reports, nil) })
+		return nil
+	})
+}
