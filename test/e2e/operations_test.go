@@ -56,25 +56,25 @@ func (c *cluster) sumMetric(token, series string) (sum float64) {
 func testMetrics(t *testing.T, c *cluster) {
 	require.Contains(t, c.scrapeMetrics(c.nodes[0], ""), "UNAUTHENTICATED")
 	token := c.createToken("monitor")
-	before := c.scrapeMetrics(c.nodes[0], token)
-	problems, err := promlint.New(strings.NewReader(before)).Lint()
+	c.submitCountingPipeline("measured")
+	c.requireDelivery("measured", 1, 1)
+	metrics := c.scrapeMetrics(*c.findNode(c.listTasks("measured")[0].Node), token)
+	problems, err := promlint.New(strings.NewReader(metrics)).Lint()
 	require.NoError(t, err)
 	require.Empty(t, problems)
 	for _, path := range []string{"../../deploy/prometheus/alerts.yaml", "../../docs/deployment.md"} {
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, name := range regexp.MustCompile(`furrow_[a-z_]+`).FindAllString(string(content), -1) {
-			require.Contains(t, before, "# TYPE "+name+" ", path)
+			require.Contains(t, metrics, "# TYPE "+name+" ", path)
 		}
 	}
+	require.Equal(t, 2, strings.Count(metrics, `pipeline="measured"`), "a pipeline adds two series to a node")
 
-	c.submitCountingPipeline("measured")
-	c.requireDelivery("measured", 1, 1)
 	inputCount := c.sumMetric(token, "furrow_input_messages_total")
 	c.requireDelivery("measured", 2, 11)
 	require.EqualValues(t, 3*10, c.sumMetric(token, "furrow_input_messages_total")-inputCount)
 	require.GreaterOrEqual(t, c.sumMetric(token, `furrow_tasks{state="running"}`), 3.0)
-	require.Equal(t, strings.Count(before, "\n"), strings.Count(c.scrapeMetrics(c.nodes[0], token), "\n"), "a pipeline adds no series")
 }
 
 func TestRevokedTokenStopsWorkingOnEveryNode(t *testing.T) {

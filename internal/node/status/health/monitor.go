@@ -105,13 +105,16 @@ func (m *Monitor) sampleTasks() {
 	for _, status := range m.runner.ListStatuses() {
 		previous := m.getHistory(status)
 		history := taskHistory{
-			epoch: status.Epoch, inputs: previous.inputs, consumers: map[consumerKey]progress{},
+			epoch: status.Epoch, inputs: previous.inputs,
 			hasCounts: status.HasCounts, deadLetterCount: status.DeadLetterCount, deadLetterDeadline: previous.deadLetterDeadline,
 		}
 		if !previous.hasCounts && status.HasCounts {
 			history.inputs = progress{} // The counts of earlier epochs are not progress.
 		}
 		history.inputs = history.inputs.withSample(now, countInputs(status))
+		if len(status.Consumers) > 0 {
+			history.consumers = map[consumerKey]progress{}
+		}
 		for _, consumer := range status.Consumers {
 			key, counts := countConsumed(consumer)
 			history.consumers[key] = previous.consumers[key].withSample(now, counts)

@@ -1,10 +1,12 @@
 package overview
 
 import (
+	"cmp"
 	"slices"
 
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -24,23 +26,45 @@ func addActivity(sum, part *furrowv1.Activity) {
 	sum.IsBacklogPartial = sum.GetIsBacklogPartial() || part.GetIsBacklogPartial()
 }
 
-// inspectTask returns the state of a task, and its sample if the state comes from one.
-func (s *Service) inspectTask(task *controlstate.Task) (state string, sample taskSample) {
-	switch sample := s.sampler.tasks[task.ID]; {
-	case task.Owner.IsZero():
-		return stateUnplaced, taskSample{}
-	case !s.state.IsLive(task.Owner), s.sampler.isSilent(task.Owner.Name):
-		return stateUnreachable, taskSample{}
-	case sample.status.GetEpoch() < task.Epoch, !s.sampler.isCurrent(sample.queryTime):
-		return stateUnknown, taskSample{}
-	default:
-		return sample.status.GetState(), sample
+// These stand for the health of a task without a sample. Its cause is too expensive to write for thousands of tasks.
+var (
+	unownedHealth    = &furrowv1.Health{State: health.Stalled}
+	unreportedHealth = &furrowv1.Health{State: health.Unknown}
+)
+
+// inspectedTask is the record of a task with its state, and with its sample if the state comes from one.
+type inspectedTask struct {
+	*controlstate.Task
+	state  string
+	health *furrowv1.Health
+	sample taskSample
+}
+
+func (s *Service) inspectTasks(pipeline *controlstate.Pipeline) []inspectedTask {
+	records := s.state.TasksOfPipeline(pipeline.ID)
+	tasks := make([]inspectedTask, len(records))
+	for index, record := range records {
+		task := inspectedTask{Task: record, health: unreportedHealth}
+		switch sample := s.sampler.tasks[record.ID]; {
+		case record.Owner.IsZero():
+			task.state, task.health = stateUnplaced, unownedHealth
+		case !s.state.IsLive(record.Owner):
+			task.state, task.health = stateUnreachable, unownedHealth
+		case s.sampler.isSilent(record.Owner.Name):
+			task.state = stateUnreachable
+		case sample.status.GetEpoch() < record.Epoch, !s.sampler.isCurrent(sample.queryTime):
+			task.state = stateUnknown
+		default:
+			task.state, task.health, task.sample = sample.status.GetState(), cmp.Or(sample.status.GetHealth(), unreportedHealth), sample
+		}
+		tasks[index] = task
 	}
+	return tasks
 }
 
 // addTask adds a task to sum. Rates count only where messages enter or leave the set that sum describes.
-func (s *Service) addTask(sum *furrowv1.Activity, task *controlstate.Task, countsInputs, countsOutputs bool) {
-	state, sample := s.inspectTask(task)
+func addTask(sum *furrowv1.Activity, task inspectedTask, countsInputs, countsOutputs bool) {
+	state, sample := task.state, task.sample
 	sum.TaskCounts[state]++
 	sum.BacklogCount += sample.status.GetBacklogCount()
 	sum.IsBacklogPartial = sum.GetIsBacklogPartial() || !sample.status.GetHasCounts()
@@ -50,7 +74,7 @@ func (s *Service) addTask(sum *furrowv1.Activity, task *controlstate.Task, count
 	if sample.status.GetIsUnderReplicated() {
 		sum.UnderReplicatedCount++
 	}
-	if (countsInputs || countsOutputs) && !sample.hasRates && s.state.IsLive(task.Owner) {
+	if (countsInputs || countsOutputs) && !sample.hasRates && task.health != unownedHealth {
 		sum.IsRatePartial = true
 	}
 	if countsInputs {
@@ -63,10 +87,10 @@ func (s *Service) addTask(sum *furrowv1.Activity, task *controlstate.Task, count
 
 func isKnownToWait(state string) bool { return state != stateUnknown && query.IsWaiting(state) }
 
-func (s *Service) sumPipeline(pipeline *controlstate.Pipeline) *furrowv1.Activity {
+func sumPipeline(pipeline *controlstate.Pipeline, tasks []inspectedTask) *furrowv1.Activity {
 	sum, sources, finals := newActivity(), spec.ListSources(pipeline.Spec), spec.ListFinals(pipeline.Spec)
-	for _, task := range s.state.TasksOfPipeline(pipeline.ID) {
-		s.addTask(sum, task, slices.Contains(sources, task.ID.StageIndex()), slices.Contains(finals, task.ID.StageIndex()))
+	for _, task := range tasks {
+		addTask(sum, task, slices.Contains(sources, task.ID.StageIndex()), slices.Contains(finals, task.ID.StageIndex()))
 	}
 	return sum
 }

@@ -85,8 +85,8 @@ func (s *Service) buildOverview(request *furrowv1.GetOverviewRequest) *furrowv1.
 	var matches []*furrowv1.PipelineSummary
 	filter := strings.ToLower(request.GetFilter())
 	for _, pipeline := range s.state.Pipelines() {
-		summary := &furrowv1.PipelineSummary{Name: pipeline.Spec.GetName(), Activity: s.sumPipeline(pipeline)}
-		summary.Health = s.summarizeHealth(s.state.TasksOfPipeline(pipeline.ID), false)
+		tasks := s.inspectTasks(pipeline)
+		summary := &furrowv1.PipelineSummary{Name: pipeline.Spec.GetName(), Activity: sumPipeline(pipeline, tasks), Health: summarizeHealth(tasks)}
 		overview.HealthCounts[summary.GetHealth().GetState()]++
 		addActivity(overview.GetActivity(), summary.GetActivity())
 		if strings.Contains(strings.ToLower(summary.GetName()), filter) {
@@ -99,7 +99,7 @@ func (s *Service) buildOverview(request *furrowv1.GetOverviewRequest) *furrowv1.
 	overview.MatchingPipelineCount, overview.Pipelines = uint32(len(matches)), matches[:min(len(matches), maxListedPipelines)]
 	for _, summary := range overview.GetPipelines() {
 		pipeline, _ := s.state.PipelineByName(summary.GetName())
-		summary.Health = s.summarizeHealth(s.state.TasksOfPipeline(pipeline.ID), true)
+		summary.Health = s.explainHealth(s.inspectTasks(pipeline))
 	}
 
 	name := request.GetPipeline()

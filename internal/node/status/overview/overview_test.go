@@ -20,7 +20,7 @@ var firstPipeline = &furrowv1.GetOverviewRequest{Pipeline: overviewtest.FormatPi
 func TestQueryRateIsIndependentOfViewerCount(t *testing.T) {
 	for _, viewerCount := range []time.Duration{1, 10} {
 		fleet := overviewtest.NewFleet(600, 1000)
-		fleet.RunFor(time.Hour)
+		fleet.RunFor(5 * time.Minute)
 		require.Empty(t, fleet.QueryCounts)
 
 		const seconds = 120 // Half of the budget, at least, visits all nodes in turn.

@@ -10,58 +10,46 @@ import (
 
 const maxListedTasks = 100
 
-// These stand for the health of a task without a sample. Its cause is too expensive to write for thousands of tasks.
-var (
-	unownedHealth    = &furrowv1.Health{State: health.Stalled}
-	unreportedHealth = &furrowv1.Health{State: health.Unknown}
-)
-
-func (s *Service) findTaskHealth(task *controlstate.Task) *furrowv1.Health {
-	switch _, sample := s.inspectTask(task); {
-	case !s.state.IsLive(task.Owner):
-		return unownedHealth
-	case sample.status.GetHealth() == nil:
-		return unreportedHealth
-	default:
-		return sample.status.GetHealth()
-	}
-}
-
-// summarizeHealth may leave out the cause and the remedy, unless needsCause.
-func (s *Service) summarizeHealth(tasks []*controlstate.Task, needsCause bool) *furrowv1.Health {
+// summarizeHealth has no cause and no remedy if the worst task has no sample.
+func summarizeHealth(tasks []inspectedTask) *furrowv1.Health {
 	parts := make([]*furrowv1.Health, len(tasks))
 	for index, task := range tasks {
-		parts[index] = s.findTaskHealth(task)
+		parts[index] = task.health
 	}
-	summary := health.Summarize(parts)
-	if needsCause && len(tasks) > 0 && summary.GetCause() == "" && health.NeedsAttention(summary) {
-		worst := slices.IndexFunc(parts, func(part *furrowv1.Health) bool { return part.GetState() == summary.GetState() })
+	return health.Summarize(parts)
+}
+
+// explainHealth is summarizeHealth with a cause in every case.
+func (s *Service) explainHealth(tasks []inspectedTask) *furrowv1.Health {
+	summary := summarizeHealth(tasks)
+	worst := slices.IndexFunc(tasks, func(task inspectedTask) bool { return task.health.GetState() == summary.GetState() })
+	if worst >= 0 && summary.GetCause() == "" && health.NeedsAttention(summary) {
 		return s.describeSampledTask(tasks[worst]).GetHealth()
 	}
 	return summary
 }
 
 func (s *Service) describePipeline(pipeline *controlstate.Pipeline) *furrowv1.PipelineDetail {
-	tasks := slices.Clone(s.state.TasksOfPipeline(pipeline.ID))
+	tasks := s.inspectTasks(pipeline)
 	detail := &furrowv1.PipelineDetail{
-		Name: pipeline.Spec.GetName(), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Health: s.summarizeHealth(tasks, true),
+		Name: pipeline.Spec.GetName(), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Health: s.explainHealth(tasks),
 	}
-	tasksByStage := make([][]*controlstate.Task, len(pipeline.Spec.GetStages()))
+	tasksByStage := make([][]inspectedTask, len(pipeline.Spec.GetStages()))
 	for _, task := range tasks {
 		tasksByStage[task.ID.StageIndex()] = append(tasksByStage[task.ID.StageIndex()], task)
 	}
 	for index, stage := range pipeline.Spec.GetStages() {
 		summary := &furrowv1.StageSummary{
 			Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism(),
-			Activity: newActivity(), Health: s.summarizeHealth(tasksByStage[index], true),
+			Activity: newActivity(), Health: s.explainHealth(tasksByStage[index]),
 		}
 		for _, task := range tasksByStage[index] {
-			s.addTask(summary.GetActivity(), task, true, true)
+			addTask(summary.GetActivity(), task, true, true)
 		}
 		detail.Stages = append(detail.Stages, summary)
 	}
-	slices.SortStableFunc(tasks, func(a, b *controlstate.Task) int {
-		return health.CompareSeverity(s.findTaskHealth(b), s.findTaskHealth(a))
+	slices.SortStableFunc(tasks, func(a, b inspectedTask) int {
+		return health.CompareSeverity(b.health, a.health)
 	})
 	for _, task := range tasks[:min(len(tasks), maxListedTasks)] {
 		detail.Tasks = append(detail.Tasks, s.describeSampledTask(task))
@@ -69,16 +57,16 @@ func (s *Service) describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pi
 	return detail
 }
 
-func (s *Service) describeSampledTask(task *controlstate.Task) *furrowv1.TaskStatus {
-	row := DescribeTask(s.state, s.scheduler, task)
-	switch state, sample := s.inspectTask(task); {
+func (s *Service) describeSampledTask(task inspectedTask) *furrowv1.TaskStatus {
+	row := DescribeTask(s.state, s.scheduler, task.Task)
+	switch {
 	case row.GetState() != "":
-	case state == stateUnreachable:
+	case task.state == stateUnreachable:
 		row.MarkUnanswered()
-	case state == stateUnknown:
+	case task.state == stateUnknown:
 		row.markUnreported(stateUnknown, "its owner has not reported it yet")
 	default:
-		row.ApplyStatus(sample.status)
+		row.ApplyStatus(task.sample.status)
 	}
 	return row.TaskStatus
 }
