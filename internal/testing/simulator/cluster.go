@@ -48,6 +48,8 @@ type Options struct {
 	Labels []map[string]string
 	// ProtocolVersion is the version that all nodes announce, if it is not the current one.
 	ProtocolVersion uint32
+	// WrapLauncher, if set, replaces the launcher of each node, for example to make steps take time.
+	WrapLauncher func(platform.Clock, executor.Launcher) executor.Launcher
 }
 
 // Cluster is a set of simulated nodes named n1, n2 and so on.
@@ -65,6 +67,7 @@ type Cluster struct {
 	bootstrapImage sim.DiskImage
 
 	protocolVersion uint32
+	wrapLauncher    func(platform.Clock, executor.Launcher) executor.Launcher
 }
 
 // StartCluster bootstraps a cluster and waits until it is healthy. If the environment variable
@@ -78,6 +81,7 @@ func StartCluster(options Options) (*Cluster, error) {
 		nodes:     map[string]*node.Node{},
 	}
 	c.protocolVersion = options.ProtocolVersion
+	c.wrapLauncher = options.WrapLauncher
 	maps.Copy(c.handlers, options.Handlers)
 	c.World.Link = cmp.Or(options.Link, RadioLink)
 	c.installEventHooks(os.Getenv("FURROW_SIM_LOG") != "")
@@ -102,6 +106,10 @@ func (c *Cluster) AddNode() *sim.Host {
 		labels = c.labels[index]
 	}
 	host := c.World.AddHost(name, func(env platform.Env) {
+		launcher := executor.NewSimulatedLauncher(env.Clock, c.handlers)
+		if c.wrapLauncher != nil {
+			launcher = c.wrapLauncher(env.Clock, launcher)
+		}
 		c.nodes[name] = node.New(env, node.Config{
 			Control: control.Config{JoinAddresses: c.chooseJoinAddresses(name), Node: controlstate.Node{
 				Member:      env.Self,
@@ -115,7 +123,7 @@ func (c *Cluster) AddNode() *sim.Host {
 
 				OtherProtocolVersion: c.protocolVersion,
 			}},
-			Launcher: executor.NewSimulatedLauncher(env.Clock, c.handlers),
+			Launcher: launcher,
 		})
 		c.incarnations = append(c.incarnations, c.nodes[name])
 	})

@@ -59,7 +59,8 @@ func (t *detectionTimer) recordHealth(name string, health detector.Health) {
 		case health == detector.Alive && t.state.IsLive(task.Owner):
 			delete(t.silenceStarts, task.ID)
 		case health != detector.Alive && silence > 0 && !isRecorded:
-			t.silenceStarts[task.ID] = silenceStart{epoch: task.Epoch, time: t.env.Clock.Now() - silence}
+			// The last heartbeat and the notice have each been in transit.
+			t.silenceStarts[task.ID] = silenceStart{epoch: task.Epoch, time: t.env.Clock.Now() - silence - t.env.Network.RoundTripTime("")}
 		}
 	}
 }

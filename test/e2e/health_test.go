@@ -1,0 +1,97 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type pipelineHealth struct {
+	Name   string
+	Health struct{ State, Cause, Remedy string }
+}
+
+// The states that take time to arise are tested on the simulator, in internal/node/status/health.
+func TestHealth(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.runSubtests(map[string]func(*testing.T, *cluster){
+		"interfaces agree": testInterfacesAgreeOnHealth,
+		"consumers":        testConsumerList,
+	})
+
+	c.signalNodes(syscall.SIGKILL, "node2", "node3")
+	require.Regexp(t, `Nodes: +1 live of 3\n +silent: node2,node3\n`, c.runCommand("", "cluster", "status"))
+	require.Regexp(t, `(?m)^counted +1 +no +3 +3 +unknown +-$`, c.runCommand("", "pipeline", "list"))
+	require.Regexp(t, `unreachable +- +- +- +- +owner "node\d" did not answer`, c.runCommand("", "pipeline", "status", "counted"))
+	require.Contains(t, c.runCommand("", "pipeline", "status", "counted", "--json"), `"backlog_count": null`)
+	c.requireFailure("the list lacks the cursors of the tasks", "", "consumer", "list", "counted")
+
+	c.restartNode("node1") // Without a quorum it cannot become a member again.
+	require.Regexp(t, `(?m)^node1 +up .*\nnode2 +silent .*\nnode3 +silent `, c.runCommand("", "node", "list"))
+	require.NotContains(t, c.scrapeMetrics(c.nodes[0], c.createToken("monitor")), "furrow_cluster_nodes")
+}
+
+// findWorstMetric returns the label "health" that `topk(1, furrow_pipeline_health{pipeline=...})` selects.
+func findWorstMetric(metrics, pipeline string) string {
+	matches := regexp.MustCompile(`furrow_pipeline_health\{health="(\w+)",pipeline="`+pipeline+`"\} (\d)`).FindAllStringSubmatch(metrics, -1)
+	return slices.MaxFunc(append(matches, []string{"", "no series", ""}), func(a, b []string) int { return strings.Compare(a[2], b[2]) })[1]
+}
+
+func testInterfacesAgreeOnHealth(t *testing.T, c *cluster) {
+	const pipelineFile = "{name: %s, stages: [{name: only, handler: identity, %s}]}"
+	c.runCommand(fmt.Sprintf(pipelineFile, "idle", ""), "pipeline", "submit", "-")
+	c.runCommand(fmt.Sprintf(pipelineFile, "held", ""), "pipeline", "submit", "-")
+	c.runCommand("", "pipeline", "pause", "held")
+	c.runCommand(fmt.Sprintf(pipelineFile, "pinned", "constraints: {class: sprayer}"), "pipeline", "submit", "-")
+	c.failWithPayload("broken", "tile")
+	c.runCommand(fmt.Sprintf("{name: lossy, stages: [{name: only, command: [python3, broken.py], artifact: %q, max_attempts: 1, on_failure: dead_letter}]}",
+		c.getPath("broken.py")), "pipeline", "submit", "-")
+	c.runCommand("tile\n", "publish", "lossy")
+	c.waitUntilHealthy("lossy")
+
+	token, metrics := c.createToken("read"), ""
+	for _, node := range c.nodes {
+		metrics += c.scrapeMetrics(node, token)
+	}
+	listed := queryJSON[struct{ Pipelines []pipelineHealth }](c, "pipeline", "list").Pipelines
+	var overview struct{ Pipelines []pipelineHealth }
+	require.NoError(t, json.Unmarshal([]byte(c.postJSON(token, "GetOverview", "{}", http.StatusOK)), &overview))
+	listText, statusText := c.runCommand("", "pipeline", "list"), c.runCommand("", "cluster", "status")
+	require.Contains(t, statusText, "(1 failed, 1 stalled, 1 dead_lettering)")
+	for name, state := range map[string]string{"idle": "healthy", "held": "paused", "pinned": "stalled", "broken": "failed", "lossy": "dead_lettering"} {
+		expected := queryJSON[pipelineHealth](c, "pipeline", "status", name)
+		require.Equal(t, state, expected.Health.State, name)
+		require.Contains(t, listed, expected)
+		require.Contains(t, overview.Pipelines, expected)
+		require.Equal(t, state, findWorstMetric(metrics, name))
+		require.Regexp(t, `(?m)^`+name+` .* `+state+` `, listText)
+		explanation := fmt.Sprintf("  cause:   %s\n  remedy:  %s\n", strings.ReplaceAll(expected.Health.Cause, "\n", `\n`), expected.Health.Remedy)
+		for _, text := range []string{listText, statusText} {
+			require.Equal(t, state != "healthy" && state != "paused", strings.Contains(text, explanation), "%s in %s", name, text)
+		}
+	}
+	t.Log(listText)
+}
+
+func testConsumerList(t *testing.T, c *cluster) {
+	c.submitCountingPipeline("counted")
+	c.runCommand("a\nb\nc\n", "publish", "counted")
+	c.waitUntil("the results wait for a consumer", func() bool {
+		output, _ := c.tryCommand("", "consumer", "list", "counted")
+		return regexp.MustCompile(`(?m)^\(none\) +results +3 `).MatchString(output)
+	})
+	c.runCommand("", "consume", "counted", "--consumer", "reprot", "--count", "2")
+	c.runCommand("", "consume", "counted", "--consumer", "report")
+	require.Regexp(t, `^NAME +READS +UNACKNOWLEDGED +LAG +MISSED\nreport +results +0 +0s +2\nreprot +results +1 +\w+ +0\n$`,
+		c.runCommand("", "consumer", "list", "counted"))
+	c.runCommand("", "consumer", "delete", "counted", "reprot")
+	require.NotContains(t, c.runCommand("", "consumer", "list", "counted"), "reprot")
+}
