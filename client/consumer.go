@@ -52,6 +52,10 @@ type ConsumerConfig struct {
 	WindowBytes int
 	// AcknowledgeInterval is how long acknowledgements are batched. Each batch is a log entry. The default is 1 s.
 	AcknowledgeInterval time.Duration
+	// OnMissed, if set, is called once for each partition whose first results this consumer never receives, because the
+	// other consumers had acknowledged them before it first subscribed. Later Consumers of the name are told too, until
+	// one has acknowledged a result of the partition. It must not block, or call the Consumer.
+	OnMissed func(stage string, partition int, missedCount uint64)
 }
 
 // Consumer merges the results of a pipeline's partitions. It is safe for concurrent use.

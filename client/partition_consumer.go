@@ -14,10 +14,11 @@ type partitionConsumer struct {
 	task        *furrowv1.TaskReference
 	windowBytes int
 
-	queue       []*furrowv1.Result
-	queuedBytes int
-	hasEnded    bool
-	sendable    condition
+	queue             []*furrowv1.Result
+	queuedBytes       int
+	hasEnded          bool
+	hasReportedMissed bool
+	sendable          condition
 
 	// A result passes these positions in order: it is queued, the caller acknowledges it, its acknowledgement is due
 	// to be sent, and the task has committed that.
@@ -113,12 +114,16 @@ func (s *consumeStream) waitForRequest(ctx context.Context) *furrowv1.ConsumeStr
 }
 
 func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse) error {
-	if len(response.GetResults()) == 0 && response.GetAcknowledgedSequence() == 0 && !response.GetHasCaughtUp() {
+	if len(response.GetResults()) == 0 && response.GetAcknowledgedSequence() == 0 && !response.GetHasCaughtUp() && response.GetMissedCount() == 0 {
 		return nil
 	}
 	c := s.consumer
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if response.GetMissedCount() > 0 && !s.hasReportedMissed && c.config.OnMissed != nil {
+		s.hasReportedMissed = true
+		c.config.OnMissed(s.task.GetStage(), int(s.task.GetPartition()), response.GetMissedCount())
+	}
 	for _, result := range response.GetResults() {
 		if err := s.enqueueResult(result); err != nil {
 			return err

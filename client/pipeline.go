@@ -60,7 +60,7 @@ func (c *Client) PausePipeline(ctx context.Context, name string) error {
 	return c.setPipelinePaused(ctx, name, true)
 }
 
-// ResumePipeline reverses PausePipeline.
+// ResumePipeline reverses PausePipeline, and restarts the failed tasks with their state.
 func (c *Client) ResumePipeline(ctx context.Context, name string) error {
 	return c.setPipelinePaused(ctx, name, false)
 }

@@ -103,6 +103,10 @@ func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
 			return err
 		}
 	}
+	p.config.OnMissed = func(stage string, partition int, missedCount uint64) {
+		p.PrintErrf("furrow: warning: consumer %q missed the first %d messages of %s/%d, which the other consumers had acknowledged before it subscribed\n",
+			p.config.Name, missedCount, stage, partition)
+	}
 	startCtx, cancelStart := context.WithTimeout(ctx, p.timeout)
 	defer cancelStart()
 	if p.consumer, err = p.client.NewConsumer(startCtx, p.config); err != nil {

@@ -49,7 +49,10 @@ func newPipelineCommand(connector *connector, handlers task.Registry) *cobra.Com
 			Use: "status NAME", Short: "Show the state of each task", Args: requireArguments(1), RunE: connector.withClient(showPipelineStatus),
 		}),
 		newAction("pause", "Stop processing, and keep all messages and state", "Paused", (*client.Client).PausePipeline),
-		newAction("resume", "Continue a paused pipeline", "Resumed", (*client.Client).ResumePipeline),
+		&cobra.Command{
+			Use: "resume NAME", Short: "Continue a paused pipeline, and restart its failed tasks", Args: requireArguments(1),
+			RunE: connector.withClient(resumePipeline),
+		},
 		newAction("delete", "Delete a pipeline with all of its messages and state", "Deleted", (*client.Client).DeletePipeline),
 	)
 }
@@ -144,6 +147,32 @@ func updatePipeline(ctx context.Context, in *invocation, definition *furrowv1.Pi
 	return printValue(in.Command, pipeline, func() {
 		in.Printf("Updated pipeline %s to revision %d.\n", pipeline.GetName(), pipeline.GetRevision())
 	})
+}
+
+func resumePipeline(ctx context.Context, in *invocation) error {
+	name := in.arguments[0]
+	status, err := in.client.GetPipelineStatus(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := in.client.ResumePipeline(ctx, name); err != nil {
+		return err
+	}
+	var failedTasks []string
+	for _, task := range status.GetTasks() {
+		if task.GetHealth().GetState() == health.Failed {
+			failedTasks = append(failedTasks, fmt.Sprintf("%s/%d", task.GetStage(), task.GetPartition()))
+		}
+	}
+	if status.GetIsPaused() {
+		in.Printf("Resumed pipeline %s.\n", name)
+	}
+	if len(failedTasks) > 0 {
+		in.Printf("Restarted the failed tasks of pipeline %s: %s.\n", name, formatNames(failedTasks))
+	} else if !status.GetIsPaused() {
+		in.Printf("Pipeline %s is not paused, and no task reports a failure.\n", name)
+	}
+	return nil
 }
 
 func listPipelines(ctx context.Context, in *invocation) error {

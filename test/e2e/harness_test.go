@@ -257,8 +257,8 @@ func (c *cluster) findNode(name string) *devNode {
 	return &c.nodes[slices.IndexFunc(c.nodes, func(node devNode) bool { return node.Name == name })]
 }
 
-// restartNode waits until a signaled node has exited, starts it with the cluster's binary, and waits until it has joined.
-func (c *cluster) restartNode(name string) {
+// relaunchNode waits until a signaled node has exited, and starts it with the cluster's binary.
+func (c *cluster) relaunchNode(name string) *devNode {
 	c.t.Helper()
 	node := c.findNode(name)
 	if node.restarted != nil {
@@ -267,6 +267,13 @@ func (c *cluster) restartNode(name string) {
 	c.waitUntil(name+" has exited", func() bool { return syscall.Kill(node.PID, 0) != nil })
 	node.restarted = c.startProcess(name, node.Argv[1:]...)
 	node.PID = node.restarted.Process.Pid
+	return node
+}
+
+// restartNode is relaunchNode, and waits until the node has joined.
+func (c *cluster) restartNode(name string) {
+	c.t.Helper()
+	node := c.relaunchNode(name)
 	c.waitUntil(name+" has joined", func() bool {
 		var status clusterStatus
 		output, err := c.tryCommand("", "cluster", "status", "--json", "--address", node.APIAddress)

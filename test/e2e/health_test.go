@@ -24,6 +24,7 @@ func TestHealth(t *testing.T) {
 	c := startCluster(t, 3)
 	c.runSubtests(map[string]func(*testing.T, *cluster){
 		"interfaces agree": testInterfacesAgreeOnHealth,
+		"resume":           testResumeRestartsAFailedTask,
 		"consumers":        testConsumerList,
 	})
 
@@ -34,7 +35,9 @@ func TestHealth(t *testing.T) {
 	require.Contains(t, c.runCommand("", "pipeline", "status", "counted", "--json"), `"backlog_count": null`)
 	c.requireFailure("the list lacks the cursors of the tasks", "", "consumer", "list", "counted")
 
-	c.restartNode("node1") // Without a quorum it cannot become a member again.
+	c.signalNodes(syscall.SIGKILL, "node1")
+	c.relaunchNode("node1") // Without a quorum it cannot become a member again.
+	c.waitUntil("node1 answers", func() bool { _, err := c.tryCommand("", "cluster", "status"); return err == nil })
 	require.Regexp(t, `(?m)^node1 +up .*\nnode2 +silent .*\nnode3 +silent `, c.runCommand("", "node", "list"))
 	require.NotContains(t, c.scrapeMetrics(c.nodes[0], c.createToken("monitor")), "furrow_cluster_nodes")
 }
@@ -78,7 +81,6 @@ func testInterfacesAgreeOnHealth(t *testing.T, c *cluster) {
 			require.Equal(t, state != "healthy" && state != "paused", strings.Contains(text, explanation), "%s in %s", name, text)
 		}
 	}
-	t.Log(listText)
 }
 
 func testConsumerList(t *testing.T, c *cluster) {
@@ -89,9 +91,23 @@ func testConsumerList(t *testing.T, c *cluster) {
 		return regexp.MustCompile(`(?m)^\(none\) +results +3 `).MatchString(output)
 	})
 	c.runCommand("", "consume", "counted", "--consumer", "reprot", "--count", "2")
+	require.NotContains(t, c.lastOutput, "missed")
 	c.runCommand("", "consume", "counted", "--consumer", "report")
+	require.Contains(t, c.lastOutput, `warning: consumer "report" missed the first 2 messages of output/0`)
+	c.runCommand("", "consume", "counted", "--consumer", "report")
+	require.Empty(t, c.lastOutput)
 	require.Regexp(t, `^NAME +READS +UNACKNOWLEDGED +LAG +MISSED\nreport +results +0 +0s +2\nreprot +results +1 +\w+ +0\n$`,
 		c.runCommand("", "consumer", "list", "counted"))
 	c.runCommand("", "consumer", "delete", "counted", "reprot")
 	require.NotContains(t, c.runCommand("", "consumer", "list", "counted"), "reprot")
+}
+
+func testResumeRestartsAFailedTask(t *testing.T, c *cluster) {
+	c.submitHandler("sink", fmt.Sprintf("context.emit(message.key, open(%q, 'rb').read())", c.getPath("database")))
+	c.startProcess("sink", "publish", "sink", "--file", c.writeFile("row", "row"), "--timeout", waitTimeout.String())
+	c.waitUntil("the task has failed", func() bool { return c.listTasks("sink")[0].State == "failed" })
+	c.writeFile("database", "available")
+	require.Equal(t, "Restarted the failed tasks of pipeline sink: only/0.\n", c.runCommand("", "pipeline", "resume", "sink"))
+	require.Equal(t, "available\n", c.runCommand("", "consume", "sink", "--consumer", "test", "--count", "1"))
+	require.Equal(t, "Pipeline sink is not paused, and no task reports a failure.\n", c.runCommand("", "pipeline", "resume", "sink"))
 }

@@ -106,7 +106,8 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 	if durable := c.durableSequence.Load(); durable > c.sentSequence {
 		response.AcknowledgedSequence, c.sentSequence = durable, durable
 	}
-	return response, takenBytes == 0 && !response.GetHasCaughtUp() && response.GetAcknowledgedSequence() == 0
+	response.MissedCount = c.results.takeMissedCount()
+	return response, takenBytes == 0 && !response.GetHasCaughtUp() && response.GetAcknowledgedSequence() == 0 && response.GetMissedCount() == 0
 }
 
 func (c *consumeSession) isSettled() bool { return c.sentSequence >= c.requestedSequence.Load() }

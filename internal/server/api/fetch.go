@@ -83,7 +83,11 @@ func (s *server) Fetch(
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
 		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, hasLiveOwner[task]})
 	}
-	return buildResponse(f.response, f.waitForResults(ctx, changed, wait))
+	err = f.waitForResults(ctx, changed, wait)
+	for _, partition := range f.partitions {
+		f.response.MissedCount += partition.queue.takeMissedCount()
+	}
+	return buildResponse(f.response, err)
 }
 
 func (s *server) findLiveOwners(ctx context.Context, tasks []ident.TaskID) (hasLiveOwner map[ident.TaskID]bool, _ error) {

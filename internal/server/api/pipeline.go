@@ -16,6 +16,8 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/status/health"
+	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -148,7 +150,27 @@ func (s *server) SetPipelinePaused(
 		scope := fmt.Sprintf("set paused %s %t", request.Msg.GetName(), operation.IsPaused)
 		err = s.submitOperation(ctx, hashRequestID(scope, request.Msg.GetRequestId()), operation)
 	}
+	if err == nil && !request.Msg.GetIsPaused() {
+		err = s.restartFailedTasks(ctx, pipeline, hashRequestID("restart "+request.Msg.GetName(), request.Msg.GetRequestId()))
+	}
 	return respondToMutation(&furrowv1.SetPipelinePausedResponse{}, err)
+}
+
+// restartFailedTasks repeats the definition as a new revision, which resets the attempts and restarts no running task.
+func (s *server) restartFailedTasks(ctx context.Context, pipeline *controlstate.Pipeline, requestID uint64) error {
+	table, err := s.describeTasks(ctx, []*controlstate.Pipeline{pipeline}, &querypb.Request{Pipeline: uint64(pipeline.ID)})
+	if err != nil || table.summarizeHealth(pipeline).GetState() != health.Failed {
+		return err
+	}
+	version, err := readState(ctx, s, func(state *controlstate.State) (uint32, error) { return state.ProtocolVersion(), nil })
+	if err != nil {
+		return err
+	}
+	if version < controlstate.RetiredCodeProtocolVersion { // Every update then replaces the code of all stages.
+		return errcode.New(errcode.Conflict, "restart of the failed tasks of pipeline %q needs protocol version %d, but the cluster has %d; "+
+			"upgrade the remaining nodes", pipeline.Spec.GetName(), controlstate.RetiredCodeProtocolVersion, version)
+	}
+	return s.submitOperation(ctx, requestID, controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: pipeline.Spec})
 }
 
 func (s *server) DeletePipeline(

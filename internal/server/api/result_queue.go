@@ -23,6 +23,7 @@ type resultQueue struct {
 	// initialEnd is the last result that was committed when the subscription started, or 0 if it started at the end.
 	initialEnd    uint64
 	takenSequence uint64
+	missedCount   uint64
 }
 
 // subscribe returns a queue that notifies changed at each delivery. The caller must call unsubscribe.
@@ -52,7 +53,9 @@ func (q *resultQueue) addResults(results []gateway.Result, endSequence uint64) {
 	if !q.hasStarted && len(results) > 0 {
 		q.initialEnd = endSequence
 	}
-	q.hasStarted = true
+	if !q.hasStarted {
+		q.hasStarted, q.missedCount = true, q.subscription.MissedCount()
+	}
 	q.results = append(q.results, results...)
 }
 
@@ -77,6 +80,14 @@ func (q *resultQueue) takeResults(maxCount, maxBytes int) (taken []*furrowv1.Res
 		q.loop.Post(func() { q.subscription.Release(creditBytes) })
 	}
 	return taken, encodedBytes
+}
+
+// takeMissedCount returns gateway.Subscription.MissedCount once.
+func (q *resultQueue) takeMissedCount() (count uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count, q.missedCount = q.missedCount, 0
+	return count
 }
 
 func (q *resultQueue) isEmpty() bool {

@@ -737,7 +737,10 @@ type FetchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// The cursors that acknowledge exactly these results.
-	Cursors       []*Cursor `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Cursors []*Cursor `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// The results that this consumer never receives, because the others had acknowledged them before it first
+	// subscribed. A partition counts until the consumer's first acknowledgement there.
+	MissedCount   uint64 `protobuf:"varint,3,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +787,13 @@ func (x *FetchResponse) GetCursors() []*Cursor {
 		return x.Cursors
 	}
 	return nil
+}
+
+func (x *FetchResponse) GetMissedCount() uint64 {
+	if x != nil {
+		return x.MissedCount
+	}
+	return 0
 }
 
 // Cursor covers the results of one partition up to and including sequence.
@@ -1431,7 +1441,9 @@ type ConsumeStreamResponse struct {
 	// If not zero, the durable cursor has reached this sequence number.
 	AcknowledgedSequence uint64 `protobuf:"varint,3,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// Set once: the stream has now carried every result that was committed when it started.
-	HasCaughtUp   bool `protobuf:"varint,4,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
+	HasCaughtUp bool `protobuf:"varint,4,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
+	// Set once, as in FetchResponse.
+	MissedCount   uint64 `protobuf:"varint,5,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1492,6 +1504,13 @@ func (x *ConsumeStreamResponse) GetHasCaughtUp() bool {
 		return x.HasCaughtUp
 	}
 	return false
+}
+
+func (x *ConsumeStreamResponse) GetMissedCount() uint64 {
+	if x != nil {
+		return x.MissedCount
+	}
+	return 0
 }
 
 var File_furrow_v1_message_api_proto protoreflect.FileDescriptor
@@ -1559,10 +1578,11 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\tmax_count\x18\x05 \x01(\rR\bmaxCount\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x1f\n" +
 	"\vpipeline_id\x18\a \x01(\x04R\n" +
-	"pipelineId\"i\n" +
+	"pipelineId\"\x8c\x01\n" +
 	"\rFetchResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.furrow.v1.ResultR\aresults\x12+\n" +
-	"\acursors\x18\x02 \x03(\v2\x11.furrow.v1.CursorR\acursors\"u\n" +
+	"\acursors\x18\x02 \x03(\v2\x11.furrow.v1.CursorR\acursors\x12!\n" +
+	"\fmissed_count\x18\x03 \x01(\x04R\vmissedCount\"u\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1a\n" +
@@ -1609,12 +1629,13 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12!\n" +
 	"\fcredit_bytes\x18\x05 \x01(\rR\vcreditBytes\x121\n" +
 	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequenceB\x11\n" +
-	"\x0f_after_sequence\"\xc5\x01\n" +
+	"\x0f_after_sequence\"\xe8\x01\n" +
 	"\x15ConsumeStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x12+\n" +
 	"\aresults\x18\x02 \x03(\v2\x11.furrow.v1.ResultR\aresults\x123\n" +
 	"\x15acknowledged_sequence\x18\x03 \x01(\x04R\x14acknowledgedSequence\x12\"\n" +
-	"\rhas_caught_up\x18\x04 \x01(\bR\vhasCaughtUpB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"\rhas_caught_up\x18\x04 \x01(\bR\vhasCaughtUp\x12!\n" +
+	"\fmissed_count\x18\x05 \x01(\x04R\vmissedCountB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_message_api_proto_rawDescOnce sync.Once

@@ -668,6 +668,11 @@ func (m *FetchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Cursors) > 0 {
 		for iNdEx := len(m.Cursors) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Cursors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1296,6 +1301,11 @@ func (m *ConsumeStreamResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HasCaughtUp {
 		i--
 		if m.HasCaughtUp {
@@ -1607,6 +1617,9 @@ func (m *FetchResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MissedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissedCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1850,6 +1863,9 @@ func (m *ConsumeStreamResponse) SizeVT() (n int) {
 	}
 	if m.HasCaughtUp {
 		n += 2
+	}
+	if m.MissedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3583,6 +3599,25 @@ func (m *FetchResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedCount", wireType)
+			}
+			m.MissedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5124,6 +5159,25 @@ func (m *ConsumeStreamResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasCaughtUp = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedCount", wireType)
+			}
+			m.MissedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

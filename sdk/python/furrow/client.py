@@ -3,6 +3,7 @@
 import base64
 import os
 import time
+import warnings
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property
@@ -34,6 +35,8 @@ class Consumer:
         self._connection = connection
         self._pipeline, self._stage = pipeline, stage
         self._cursor_name = {"consumer": name, "deadLetters": dead_letters}
+        self.missed_count = 0
+        """The results that the other consumers had acknowledged before this one first subscribed."""
 
     @cached_property
     def _target(self) -> dict[str, Any]:
@@ -48,7 +51,15 @@ class Consumer:
             # Short polls tell a failed node from one that has no results.
             wait_ms = round(1000 * min(1, max(0, deadline - time.monotonic())))
             request = {**self._target, "stage": self._stage, "maxCount": max_count, "waitMs": wait_ms}
-            results = self._connection.call_procedure("Fetch", request).get("results", [])
+            response = self._connection.call_procedure("Fetch", request)
+            if (missed_count := int(response.get("missedCount", 0))) > self.missed_count:
+                self.missed_count = missed_count
+                warnings.warn(
+                    f"consumer {self._cursor_name['consumer']!r} missed {missed_count} results, "
+                    "which the other consumers had acknowledged before it subscribed",
+                    stacklevel=2,
+                )
+            results = response.get("results", [])
             if results or time.monotonic() >= deadline:
                 return [_decode_result(result) for result in results]
 

@@ -45,3 +45,8 @@ with Client.from_config(directory / "client.yaml") as client:
     finally:
         os.kill(paused_pid, signal.SIGCONT)
     check.assertCountEqual([*messages, ("", b"anonymous")], received)
+
+    late_consumer = client.create_consumer("spread", "late")
+    with check.assertWarnsRegex(UserWarning, "^consumer 'late' missed 301 results"):
+        check.assertEqual([], late_consumer.fetch())
+    check.assertEqual(301, late_consumer.missed_count)

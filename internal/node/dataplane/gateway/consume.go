@@ -45,6 +45,7 @@ type Subscription struct {
 	idPrefix    steplog.MessageIDPrefix
 	deliver     func(results []Result, endSequence uint64, err error)
 	endSequence uint64
+	missedCount uint64
 	cancelOpen  func()
 	// stream is nil until the consumer's cursor is open.
 	stream *proxy.Subscription
@@ -73,7 +74,7 @@ func (g *Gateway) Consume(task ident.TaskID, output Output, consumer string, aft
 			return
 		}
 		start := steplog.DecodePosition(reply.Position)
-		s.endSequence = reply.EndSequence
+		s.endSequence, s.missedCount = reply.EndSequence, reply.MissedCount
 		s.stream = g.proxy.Subscribe(proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: subscriptionBytes, Receive: s.receiveBatch})
 		if start.Sequence == s.endSequence {
 			deliver(nil, s.endSequence, nil)
@@ -81,6 +82,10 @@ func (g *Gateway) Consume(task ident.TaskID, output Output, consumer string, aft
 	})
 	return s
 }
+
+// MissedCount returns how many results were released before the consumer first subscribed, or 0 if it has acknowledged
+// one since. It is valid from the first delivery.
+func (s *Subscription) MissedCount() uint64 { return s.missedCount }
 
 // Release grants credit for results of the given total Size, which the caller has passed on.
 func (s *Subscription) Release(bytes int) {

@@ -33,7 +33,11 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	if !isRegistered {
 		appendCursor(task, &steplogpb.Cursor{Edge: request.Edge, Consumer: request.Consumer, Position: cursor.Encode()})
 	}
-	task.writer.ConfirmOwnership(func() { c.complete(&proxypb.Reply{Position: start.Encode(), EndSequence: end.Sequence}) })
+	reply := &proxypb.Reply{Position: start.Encode(), EndSequence: end.Sequence}
+	if cursor.Sequence == cursor.MissedCount { // Until it acknowledges, the consumer may not have received an earlier reply.
+		reply.MissedCount = cursor.MissedCount
+	}
+	task.writer.ConfirmOwnership(func() { c.complete(reply) })
 }
 
 // setCursor advances or deletes a consumer's cursor. A cursor never moves back.

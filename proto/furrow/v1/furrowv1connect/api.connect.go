@@ -141,7 +141,7 @@ type FurrowServiceClient interface {
 	ListPipelines(context.Context, *connect.Request[v1.ListPipelinesRequest]) (*connect.Response[v1.ListPipelinesResponse], error)
 	// GetPipelineStatus asks the owners of a pipeline's tasks for their state.
 	GetPipelineStatus(context.Context, *connect.Request[v1.GetPipelineStatusRequest]) (*connect.Response[v1.PipelineStatus], error)
-	// SetPipelinePaused pauses or resumes processing.
+	// SetPipelinePaused pauses or resumes processing. To resume also restarts the failed tasks, in a new revision.
 	SetPipelinePaused(context.Context, *connect.Request[v1.SetPipelinePausedRequest]) (*connect.Response[v1.SetPipelinePausedResponse], error)
 	// DeletePipeline deletes a pipeline with all of its messages and state.
 	DeletePipeline(context.Context, *connect.Request[v1.DeletePipelineRequest]) (*connect.Response[v1.DeletePipelineResponse], error)
@@ -543,7 +543,7 @@ type FurrowServiceHandler interface {
 	ListPipelines(context.Context, *connect.Request[v1.ListPipelinesRequest]) (*connect.Response[v1.ListPipelinesResponse], error)
 	// GetPipelineStatus asks the owners of a pipeline's tasks for their state.
 	GetPipelineStatus(context.Context, *connect.Request[v1.GetPipelineStatusRequest]) (*connect.Response[v1.PipelineStatus], error)
-	// SetPipelinePaused pauses or resumes processing.
+	// SetPipelinePaused pauses or resumes processing. To resume also restarts the failed tasks, in a new revision.
 	SetPipelinePaused(context.Context, *connect.Request[v1.SetPipelinePausedRequest]) (*connect.Response[v1.SetPipelinePausedResponse], error)
 	// DeletePipeline deletes a pipeline with all of its messages and state.
 	DeletePipeline(context.Context, *connect.Request[v1.DeletePipelineRequest]) (*connect.Response[v1.DeletePipelineResponse], error)

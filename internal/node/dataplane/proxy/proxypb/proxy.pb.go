@@ -1188,13 +1188,15 @@ func (x *OpenCursor) GetAfterSequence() uint64 {
 
 // Reply answers a Request.
 type Reply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Outcome       Outcome                `protobuf:"varint,2,opt,name=outcome,proto3,enum=furrow.proxy.v1.Outcome" json:"outcome,omitempty"`
-	Error         *identpb.Error         `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	Producer      *steplogpb.Producer    `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
-	Position      *steplogpb.Position    `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
-	EndSequence   uint64                 `protobuf:"varint,6,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Outcome     Outcome                `protobuf:"varint,2,opt,name=outcome,proto3,enum=furrow.proxy.v1.Outcome" json:"outcome,omitempty"`
+	Error       *identpb.Error         `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Producer    *steplogpb.Producer    `protobuf:"bytes,4,opt,name=producer,proto3" json:"producer,omitempty"`
+	Position    *steplogpb.Position    `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	EndSequence uint64                 `protobuf:"varint,6,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	// Answers OpenCursor until the first acknowledgement: the messages that were released before the cursor existed.
+	MissedCount   uint64 `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1269,13 @@ func (x *Reply) GetPosition() *steplogpb.Position {
 func (x *Reply) GetEndSequence() uint64 {
 	if x != nil {
 		return x.EndSequence
+	}
+	return 0
+}
+
+func (x *Reply) GetMissedCount() uint64 {
+	if x != nil {
+		return x.MissedCount
 	}
 	return 0
 }
@@ -1358,14 +1367,15 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12*\n" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01B\x11\n" +
-	"\x0f_after_sequence\"\x8e\x02\n" +
+	"\x0f_after_sequence\"\xb1\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x18.furrow.proxy.v1.OutcomeR\aoutcome\x12,\n" +
 	"\x05error\x18\x03 \x01(\v2\x16.furrow.ident.v1.ErrorR\x05error\x127\n" +
 	"\bproducer\x18\x04 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x127\n" +
 	"\bposition\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12!\n" +
-	"\fend_sequence\x18\x06 \x01(\x04R\vendSequence*P\n" +
+	"\fend_sequence\x18\x06 \x01(\x04R\vendSequence\x12!\n" +
+	"\fmissed_count\x182 \x01(\x04R\vmissedCount*P\n" +
 	"\bPressure\x12\x18\n" +
 	"\x14PRESSURE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10PRESSURE_FILLING\x10\x01\x12\x14\n" +

@@ -1063,6 +1063,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.EndSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndSequence))
 		i--
@@ -1648,6 +1655,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.EndSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndSequence))
+	}
+	if m.MissedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4069,6 +4079,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EndSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedCount", wireType)
+			}
+			m.MissedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
