@@ -110,6 +110,9 @@ type Network interface {
 	RoundTripTime(name string) time.Duration
 	// QueueDelay returns how long received urgent messages have recently waited for the event loop.
 	QueueDelay() time.Duration
+	// InboxDelay returns how long the oldest received message of ClassData or ClassBulk has been waiting for the event
+	// loop, or 0 if there is none.
+	InboxDelay() time.Duration
 	// QueuedBytes returns the size of the messages to the named node that have not been transmitted yet.
 	QueuedBytes(name string) int
 	// IsCongested reports whether enough ClassData is queued to keep the path to the named node busy. A queued message

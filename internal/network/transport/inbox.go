@@ -25,10 +25,9 @@ const (
 type handler = func(from ident.Member, payload []byte)
 
 type delivery struct {
-	from    ident.Member
-	service platform.Service
-	payload []byte
-	// arrivalTime is set in the urgent queue.
+	from        ident.Member
+	service     platform.Service
+	payload     []byte
 	arrivalTime time.Time
 }
 
@@ -100,9 +99,7 @@ func (b *inbox) push(d delivery, class platform.Class) {
 	if b.isClosed {
 		return
 	}
-	if class <= platform.ClassUrgent {
-		d.arrivalTime = time.Now()
-	}
+	d.arrivalTime = time.Now()
 	b.selectQueue(class).push(d)
 	if !b.isPosted {
 		b.isPosted = true
@@ -149,6 +146,15 @@ func (b *inbox) getUrgentDelay() time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.urgentDelay
+}
+
+func (b *inbox) measureRegularDelay() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.regular.queuedBytes == 0 {
+		return 0
+	}
+	return time.Since(b.regular.deliveries[b.regular.headIndex].arrivalTime)
 }
 
 func (b *inbox) close() {

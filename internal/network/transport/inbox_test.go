@@ -46,3 +46,20 @@ func TestQueueDelayFollowsUrgentMessages(t *testing.T) {
 		require.Less(t, measureAfterBurst(platform.ClassUrgent, time.Millisecond), 20*time.Millisecond)
 	})
 }
+
+func TestInboxDelayIsTheAgeOfTheOldestRegularMessage(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		box := newInbox(func(func()) {})
+		box.push(delivery{}, platform.ClassUrgent)
+		time.Sleep(time.Second)
+		require.Zero(t, box.measureRegularDelay())
+
+		for range 2 {
+			box.push(delivery{}, platform.ClassData)
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, 2*time.Second, box.measureRegularDelay())
+		box.dispatchMessages()
+		require.Zero(t, box.measureRegularDelay())
+	})
+}

@@ -201,6 +201,9 @@ func (t *Transport) RoundTripTime(name string) time.Duration {
 // QueueDelay implements platform.Network.
 func (t *Transport) QueueDelay() time.Duration { return t.inbox.getUrgentDelay() }
 
+// InboxDelay implements platform.Network.
+func (t *Transport) InboxDelay() time.Duration { return t.inbox.measureRegularDelay() }
+
 // QueuedBytes implements platform.Network.
 func (t *Transport) QueuedBytes(name string) (unsentBytes int) {
 	t.mutex.Lock()

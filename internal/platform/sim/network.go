@@ -191,6 +191,13 @@ func (n *network) Revoke(name string) { n.getPeer(name).isRevoked = true }
 
 func (n *network) QueueDelay() time.Duration { return n.processor.urgentDelay }
 
+func (n *network) InboxDelay() time.Duration {
+	if len(n.processor.regular) == 0 {
+		return 0
+	}
+	return n.world.now - n.processor.regular[0].arrivalTime
+}
+
 func (n *network) RoundTripTime(name string) time.Duration {
 	if found := n.peers[name]; found != nil {
 		return found.estimateRTT()
