@@ -4,9 +4,9 @@ package backoff
 import "time"
 
 // ComputeDelay doubles initial retryCount times, up to limit. The result is never less than initial, because that is often
-// a measured response time.
+// a measured response time. A negative retryCount is one that has overflowed.
 func ComputeDelay(initial, limit time.Duration, retryCount int) time.Duration {
-	if initial > limit>>retryCount {
+	if retryCount < 0 || initial > limit>>retryCount {
 		return max(initial, limit)
 	}
 	return initial << retryCount

@@ -14,6 +14,7 @@ func TestDelayDoublesUpToTheLimitWithoutOverflow(t *testing.T) {
 		require.Equal(t, []time.Duration{1, 2, 4, 5}[min(retryCount, 3)]*time.Second, delay)
 		require.Equal(t, delay, ComputeDelay(time.Second, 5*time.Second, retryCount))
 	}
+	require.Equal(t, 5*time.Second, ComputeDelay(time.Second, 5*time.Second, -1))
 }
 
 func TestInitialDelayOverridesTheLimit(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -43,7 +44,7 @@ func startScrubber(store *Store) *scrubber {
 }
 
 func (s *scrubber) startPass() {
-	s.remaining, s.pause = slices.Clone(s.store.segments), min(2*s.pause, maxScrubPause)
+	s.remaining, s.pause = slices.Clone(s.store.segments), backoff.DoubleDelay(s.pause, 0, maxScrubPause)
 	s.continuePass()
 }
 

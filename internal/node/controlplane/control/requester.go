@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -164,7 +165,7 @@ func (r *requester) sendRequest(c *call) {
 	c.phase = phaseProposing
 	c.sendCount++
 	// Each voter that receives the request proposes it, so resends add to the load of slow voters.
-	c.resendInterval = max(3*r.getReplyTimeout(), min(2*c.resendInterval, c.maxResendInterval))
+	c.resendInterval = backoff.DoubleDelay(c.resendInterval, 3*r.getReplyTimeout(), c.maxResendInterval)
 	c.alarm.Reset(min(remaining, c.resendInterval))
 	if r.batcher.canPropose() {
 		c.voter = r.env.Self.Name

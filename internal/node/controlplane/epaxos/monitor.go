@@ -3,6 +3,7 @@ package epaxos
 import (
 	"time"
 
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/node/controlplane/epaxos/epaxospb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -75,8 +76,7 @@ func (m *monitor) checkInstance(target *instance, round time.Duration, isBlocked
 	r, now := m.replica, m.replica.env.Clock.Now()
 	if target.stall == nil {
 		maxBackoff := round * time.Duration(min(2*target.promisedBallot.counter, maxBackoffRounds))
-		backoff := time.Duration(r.env.Random.Int64N(int64(maxBackoff) + 1))
-		target.stall = &stall{startedAt: now, heardAt: now, backoff: backoff}
+		target.stall = &stall{startedAt: now, heardAt: now, backoff: time.Duration(r.env.Random.Int64N(int64(maxBackoff) + 1))}
 	}
 	owner := target.promisedBallot.voter
 	if target.promisedBallot.isInitial() {
@@ -92,7 +92,7 @@ func (m *monitor) checkInstance(target *instance, round time.Duration, isBlocked
 	switch timing := target.stall; {
 	case timing.recoverAt == 0 && now >= timing.heardAt+timing.backoff+round*time.Duration(1+rank):
 		timeout := estimateRoundTo(r.env, r.config.Voters[owner].Name) * 3 / 2
-		timing.recoverAt = now + timeout<<min(target.promisedBallot.counter, maxInquiryDoublings)
+		timing.recoverAt = now + backoff.ComputeDelay(timeout, timeout<<maxInquiryDoublings, int(target.promisedBallot.counter))
 		r.sendMessage(owner, target.newMessage(epaxospb.Kind_KIND_INQUIRE))
 	case timing.recoverAt != 0 && now >= timing.recoverAt:
 		r.beginRecovery(target)

@@ -21,7 +21,7 @@ const (
 func estimateRound(env platform.Env) time.Duration { return estimateRoundTo(env, "") }
 
 func estimateRoundTo(env platform.Env, name string) time.Duration {
-	return max(platform.EstimateResponseTime(env.Network, name), minRoundTripTime) + syncAllowance
+	return platform.ComputeTimeout(env.Network, name, 1, minRoundTripTime) + syncAllowance
 }
 
 // computeRetryInterval returns the delay before the next retransmission, which doubles from two rounds.

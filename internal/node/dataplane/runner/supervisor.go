@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
@@ -187,7 +188,7 @@ func (s *supervisor) stopAndBackOff(failureCount uint32, state, reason string) {
 	s.stop()
 	s.state, s.reason = state, reason
 	s.task.env.Logger.Warn("task instance failed", "task", s.task.id.String(), "reason", reason)
-	s.restartAlarm.Reset(min(maxRestartDelay, minRestartDelay<<min(failureCount-1, 16)))
+	s.restartAlarm.Reset(backoff.ComputeDelay(minRestartDelay, maxRestartDelay, int(failureCount-1)))
 }
 
 func (s *supervisor) haltIfAttemptsExhausted() {
