@@ -42,6 +42,10 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 	if !q.checkContinuity(c, publish, last) {
 		return
 	}
+	if last == nil && len(publish.Messages) > 0 && q.isProducerLimitReached() {
+		c.failIfOwner(newProducerLimitError(q.task, publish.Producer))
+		return
+	}
 
 	duplicateCount := min(last.GetSequence()+1-publish.FirstSequence, uint64(len(publish.Messages)))
 	for _, message := range publish.Messages[duplicateCount:] {
@@ -84,7 +88,8 @@ func newPositionReply(producer *steplogpb.Producer) *proxypb.Reply {
 func (q *publishQueue) checkContinuity(c *call, publish *proxypb.Publish, last *steplogpb.Producer) bool {
 	task, lastSequence := q.task, last.GetSequence()
 	switch {
-	case publish.AcknowledgedSequence > lastSequence:
+	// A gateway may remember the acknowledgements of a deleted producer. The gap is then reported below.
+	case publish.AcknowledgedSequence > lastSequence && !task.writer.State().HasDeletedProducers():
 		err := errcode.New(errcode.DataUnavailable, "task %s acknowledged sequence %d of producer %q, but its recovered log ends at sequence %d",
 			task.id, publish.AcknowledgedSequence, publish.Producer, lastSequence)
 		c.failIfOwner(err)

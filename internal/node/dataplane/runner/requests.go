@@ -102,6 +102,10 @@ func (s *requestServer) executeCall(c *call) {
 	case *proxypb.Request_ForgetProducer:
 		writer.Append(&steplogpb.Record{ForgottenProducer: operation.ForgetProducer})
 		c.completeAfterCommit()
+	case *proxypb.Request_ListProducersAfter:
+		listProducers(s.task, c, operation.ListProducersAfter)
+	case *proxypb.Request_DeleteProducers:
+		deleteProducers(s.task, c, operation.DeleteProducers.GetNames())
 	case *proxypb.Request_OpenCursor:
 		openCursor(s.task, c, operation.OpenCursor)
 	case *proxypb.Request_SetCursor:

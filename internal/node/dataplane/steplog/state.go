@@ -3,26 +3,21 @@ package steplog
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
 )
 
-// maxForgottenProducers is how many finished producers are still deduplicated. A paused gateway can deliver a copy
-// of a producer's first message after the producer has finished through another gateway.
-const maxForgottenProducers = 1024
-
 // State is everything that the runtime knows about a task, apart from the task's own snapshot. It is a function of
 // the records in the log. Callers must not modify the values that it returns.
 type State struct {
 	inputs    InputPositions
 	outputs   map[Edge]Position
-	producers map[string]*steplogpb.Producer
-	// forgottenProducers is the eviction order of producers.
-	forgottenProducers []string
-	timers             timerTable
-	cursors            map[cursorKey]Cursor
+	producers producerTable
+	timers    timerTable
+	cursors   map[cursorKey]Cursor
 	// acknowledged is, for each client edge, the highest position that all its consumers have ever reached together.
 	acknowledged map[Edge]Position
 	failures     map[string]*steplogpb.Failure
@@ -41,14 +36,6 @@ func (s *State) CopyOutputs() map[Edge]Position { return maps.Clone(s.outputs) }
 
 // Output returns the position of the last message of edge.
 func (s *State) Output(edge Edge) Position { return s.outputs[edge] }
-
-// Producer returns the last logged message of the named producer, or nil.
-func (s *State) Producer(name string) *steplogpb.Producer { return s.producers[name] }
-
-// MayHaveEvictedProducers reports whether an unknown producer may once have been known.
-func (s *State) MayHaveEvictedProducers() bool {
-	return len(s.forgottenProducers) >= maxForgottenProducers
-}
 
 // ListTimers returns the pending timers, sorted by name.
 func (s *State) ListTimers() []*steplogpb.Timer { return s.timers.listTimers() }
@@ -98,7 +85,9 @@ func (s *State) apply(record Record) {
 		maps.DeleteFunc(s.failures, func(_ string, f *steplogpb.Failure) bool { return f.Revision != record.Failure.Revision })
 		s.failures[record.Failure.MessageId] = record.Failure
 	case record.ForgottenProducer != "":
-		s.forgetProducer(record.ForgottenProducer)
+		s.producers.forgetProducer(record.ForgottenProducer)
+	case len(record.DeletedProducers) > 0:
+		s.producers.deleteProducers(record.DeletedProducers)
 	}
 }
 
@@ -113,7 +102,7 @@ func (s *State) applyStep(record Record) {
 	case *steplogpb.Step_Published:
 		s.inputCount++
 		if producer := input.Published.Producer; producer != nil {
-			s.producers[producer.Name] = producer
+			s.producers.storeProducer(producer, step.UnixNanoseconds/int64(time.Second))
 		}
 	case *steplogpb.Step_Timer:
 		s.timers.removeTimer(input.Timer.Name)
@@ -130,20 +119,4 @@ func (s *State) applyStep(record Record) {
 		}
 	}
 	s.timers.applyChanges(record)
-}
-
-func (s *State) forgetProducer(name string) {
-	producer := s.producers[name]
-	if producer == nil || producer.IsForgotten {
-		return
-	}
-	s.producers[name] = &steplogpb.Producer{Name: name, Sequence: producer.Sequence, Hash: producer.Hash, IsForgotten: true}
-	s.forgottenProducers = append(s.forgottenProducers, name)
-	if len(s.forgottenProducers) > maxForgottenProducers {
-		oldest := s.forgottenProducers[0]
-		s.forgottenProducers = s.forgottenProducers[1:]
-		if s.producers[oldest].GetIsForgotten() { // A producer that has published again stays.
-			delete(s.producers, oldest)
-		}
-	}
 }

@@ -12,16 +12,17 @@ import (
 // encode returns the form of s that a checkpoint holds. Equal states have equal encodings.
 func (s *State) encode() *steplogpb.State {
 	encoded := &steplogpb.State{
-		Outputs:            encodeEdgePositions(s.outputs),
-		Producers:          platform.ListSortedValues(s.producers),
-		ForgottenProducers: slices.Clone(s.forgottenProducers),
-		Timers:             s.ListTimers(),
-		Acknowledged:       encodeEdgePositions(s.acknowledged),
-		Failures:           platform.ListSortedValues(s.failures),
-		HasStarted:         s.hasStarted,
-		InputCount:         s.inputCount,
-		OutputCount:        s.outputCount,
-		KeyedStartIndex:    s.keyedStartIndex,
+		Outputs:             encodeEdgePositions(s.outputs),
+		Producers:           s.producers.listAll(),
+		ForgottenProducers:  slices.Clone(s.producers.forgotten),
+		HasDeletedProducers: s.producers.hasDeleted,
+		Timers:              s.ListTimers(),
+		Acknowledged:        encodeEdgePositions(s.acknowledged),
+		Failures:            platform.ListSortedValues(s.failures),
+		HasStarted:          s.hasStarted,
+		InputCount:          s.inputCount,
+		OutputCount:         s.outputCount,
+		KeyedStartIndex:     s.keyedStartIndex,
 	}
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
 		encoded.Inputs = append(encoded.Inputs, &steplogpb.Input{Task: uint64(upstream), Position: s.inputs[upstream].Encode()})
@@ -40,18 +41,17 @@ func (s *State) encode() *steplogpb.State {
 // decodeState is the inverse of State.encode. For nil it returns the state of an empty log.
 func decodeState(encoded *steplogpb.State) *State {
 	state := &State{
-		inputs:             InputPositions{},
-		outputs:            decodeEdgePositions(encoded.GetOutputs()),
-		producers:          indexValues(encoded.GetProducers(), (*steplogpb.Producer).GetName),
-		forgottenProducers: encoded.GetForgottenProducers(),
-		timers:             decodeTimers(encoded.GetTimers()),
-		cursors:            map[cursorKey]Cursor{},
-		acknowledged:       decodeEdgePositions(encoded.GetAcknowledged()),
-		failures:           indexValues(encoded.GetFailures(), (*steplogpb.Failure).GetMessageId),
-		hasStarted:         encoded.GetHasStarted(),
-		inputCount:         encoded.GetInputCount(),
-		outputCount:        encoded.GetOutputCount(),
-		keyedStartIndex:    encoded.GetKeyedStartIndex(),
+		inputs:          InputPositions{},
+		outputs:         decodeEdgePositions(encoded.GetOutputs()),
+		producers:       decodeProducers(encoded),
+		timers:          decodeTimers(encoded.GetTimers()),
+		cursors:         map[cursorKey]Cursor{},
+		acknowledged:    decodeEdgePositions(encoded.GetAcknowledged()),
+		failures:        indexValues(encoded.GetFailures(), (*steplogpb.Failure).GetMessageId),
+		hasStarted:      encoded.GetHasStarted(),
+		inputCount:      encoded.GetInputCount(),
+		outputCount:     encoded.GetOutputCount(),
+		keyedStartIndex: encoded.GetKeyedStartIndex(),
 	}
 	for _, input := range encoded.GetInputs() {
 		state.inputs[ident.TaskID(input.Task)] = DecodePosition(input.Position)

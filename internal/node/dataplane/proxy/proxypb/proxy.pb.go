@@ -847,6 +847,8 @@ type Request struct {
 	//	*Request_ForgetProducer
 	//	*Request_OpenCursor
 	//	*Request_SetCursor
+	//	*Request_ListProducersAfter
+	//	*Request_DeleteProducers
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -941,6 +943,24 @@ func (x *Request) GetSetCursor() *steplogpb.Cursor {
 	return nil
 }
 
+func (x *Request) GetListProducersAfter() string {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListProducersAfter); ok {
+			return x.ListProducersAfter
+		}
+	}
+	return ""
+}
+
+func (x *Request) GetDeleteProducers() *DeleteProducers {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_DeleteProducers); ok {
+			return x.DeleteProducers
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -966,6 +986,15 @@ type Request_SetCursor struct {
 	SetCursor *steplogpb.Cursor `protobuf:"bytes,6,opt,name=set_cursor,json=setCursor,proto3,oneof"`
 }
 
+type Request_ListProducersAfter struct {
+	// These need protocol version 2. The reply to the first has the next producers by name, and none at the end.
+	ListProducersAfter string `protobuf:"bytes,20,opt,name=list_producers_after,json=listProducersAfter,proto3,oneof"`
+}
+
+type Request_DeleteProducers struct {
+	DeleteProducers *DeleteProducers `protobuf:"bytes,21,opt,name=delete_producers,json=deleteProducers,proto3,oneof"`
+}
+
 func (*Request_Publish) isRequest_Operation() {}
 
 func (*Request_GetProducer) isRequest_Operation() {}
@@ -975,6 +1004,55 @@ func (*Request_ForgetProducer) isRequest_Operation() {}
 func (*Request_OpenCursor) isRequest_Operation() {}
 
 func (*Request_SetCursor) isRequest_Operation() {}
+
+func (*Request_ListProducersAfter) isRequest_Operation() {}
+
+func (*Request_DeleteProducers) isRequest_Operation() {}
+
+// DeleteProducers deletes the positions of producers. The reply has those that existed.
+type DeleteProducers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteProducers) Reset() {
+	*x = DeleteProducers{}
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteProducers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteProducers) ProtoMessage() {}
+
+func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteProducers.ProtoReflect.Descriptor instead.
+func (*DeleteProducers) Descriptor() ([]byte, []int) {
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DeleteProducers) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
 
 // Publish carries consecutive messages of one producer.
 type Publish struct {
@@ -995,7 +1073,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1085,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1098,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{9}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Publish) GetProducer() string {
@@ -1083,7 +1161,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1173,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1186,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{10}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Message) GetKey() []byte {
@@ -1137,7 +1215,7 @@ type OpenCursor struct {
 
 func (x *OpenCursor) Reset() {
 	*x = OpenCursor{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1227,7 @@ func (x *OpenCursor) String() string {
 func (*OpenCursor) ProtoMessage() {}
 
 func (x *OpenCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1240,7 @@ func (x *OpenCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCursor.ProtoReflect.Descriptor instead.
 func (*OpenCursor) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpenCursor) GetEdge() uint32 {
@@ -1196,14 +1274,15 @@ type Reply struct {
 	Position    *steplogpb.Position    `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	EndSequence uint64                 `protobuf:"varint,6,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// Answers OpenCursor until the first acknowledgement: the messages that were released before the cursor existed.
-	MissedCount   uint64 `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	MissedCount   uint64                `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	Producers     []*steplogpb.Producer `protobuf:"bytes,20,rep,name=producers,proto3" json:"producers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1294,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1307,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1278,6 +1357,13 @@ func (x *Reply) GetMissedCount() uint64 {
 		return x.MissedCount
 	}
 	return 0
+}
+
+func (x *Reply) GetProducers() []*steplogpb.Producer {
+	if x != nil {
+		return x.Producers
+	}
+	return nil
 }
 
 var File_furrow_proxy_v1_proxy_proto protoreflect.FileDescriptor
@@ -1339,7 +1425,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0eretained_bytes\x18\x01 \x01(\x03R\rretainedBytes\x125\n" +
 	"\bpressure\x18\x02 \x01(\x0e2\x19.furrow.proxy.v1.PressureR\bpressure\"\x1e\n" +
 	"\bLocation\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\xa8\x02\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"\xab\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\apublish\x18\x02 \x01(\v2\x18.furrow.proxy.v1.PublishH\x00R\apublish\x12#\n" +
@@ -1348,8 +1434,12 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\vopen_cursor\x18\x05 \x01(\v2\x1b.furrow.proxy.v1.OpenCursorH\x00R\n" +
 	"openCursor\x12:\n" +
 	"\n" +
-	"set_cursor\x18\x06 \x01(\v2\x19.furrow.steplog.v1.CursorH\x00R\tsetCursorB\v\n" +
-	"\toperation\"\xd2\x02\n" +
+	"set_cursor\x18\x06 \x01(\v2\x19.furrow.steplog.v1.CursorH\x00R\tsetCursor\x122\n" +
+	"\x14list_producers_after\x18\x14 \x01(\tH\x00R\x12listProducersAfter\x12M\n" +
+	"\x10delete_producers\x18\x15 \x01(\v2 .furrow.proxy.v1.DeleteProducersH\x00R\x0fdeleteProducersB\v\n" +
+	"\toperation\"'\n" +
+	"\x0fDeleteProducers\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xd2\x02\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12(\n" +
@@ -1367,7 +1457,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12*\n" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01B\x11\n" +
-	"\x0f_after_sequence\"\xb1\x02\n" +
+	"\x0f_after_sequence\"\xec\x02\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x18.furrow.proxy.v1.OutcomeR\aoutcome\x12,\n" +
@@ -1375,7 +1465,8 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x127\n" +
 	"\bposition\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12!\n" +
 	"\fend_sequence\x18\x06 \x01(\x04R\vendSequence\x12!\n" +
-	"\fmissed_count\x182 \x01(\x04R\vmissedCount*P\n" +
+	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x129\n" +
+	"\tproducers\x18\x14 \x03(\v2\x1b.furrow.steplog.v1.ProducerR\tproducers*P\n" +
 	"\bPressure\x12\x18\n" +
 	"\x14PRESSURE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10PRESSURE_FILLING\x10\x01\x12\x14\n" +
@@ -1398,7 +1489,7 @@ func file_furrow_proxy_v1_proxy_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_proxy_v1_proxy_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(Pressure)(0),              // 0: furrow.proxy.v1.Pressure
 	(Outcome)(0),               // 1: furrow.proxy.v1.Outcome
@@ -1411,14 +1502,15 @@ var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(*Retention)(nil),          // 8: furrow.proxy.v1.Retention
 	(*Location)(nil),           // 9: furrow.proxy.v1.Location
 	(*Request)(nil),            // 10: furrow.proxy.v1.Request
-	(*Publish)(nil),            // 11: furrow.proxy.v1.Publish
-	(*Message)(nil),            // 12: furrow.proxy.v1.Message
-	(*OpenCursor)(nil),         // 13: furrow.proxy.v1.OpenCursor
-	(*Reply)(nil),              // 14: furrow.proxy.v1.Reply
-	(*steplogpb.Position)(nil), // 15: furrow.steplog.v1.Position
-	(*identpb.Error)(nil),      // 16: furrow.ident.v1.Error
-	(*steplogpb.Cursor)(nil),   // 17: furrow.steplog.v1.Cursor
-	(*steplogpb.Producer)(nil), // 18: furrow.steplog.v1.Producer
+	(*DeleteProducers)(nil),    // 11: furrow.proxy.v1.DeleteProducers
+	(*Publish)(nil),            // 12: furrow.proxy.v1.Publish
+	(*Message)(nil),            // 13: furrow.proxy.v1.Message
+	(*OpenCursor)(nil),         // 14: furrow.proxy.v1.OpenCursor
+	(*Reply)(nil),              // 15: furrow.proxy.v1.Reply
+	(*steplogpb.Position)(nil), // 16: furrow.steplog.v1.Position
+	(*identpb.Error)(nil),      // 17: furrow.ident.v1.Error
+	(*steplogpb.Cursor)(nil),   // 18: furrow.steplog.v1.Cursor
+	(*steplogpb.Producer)(nil), // 19: furrow.steplog.v1.Producer
 }
 var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	3,  // 0: furrow.proxy.v1.Envelope.subscribe:type_name -> furrow.proxy.v1.Subscribe
@@ -1427,28 +1519,30 @@ var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	6,  // 3: furrow.proxy.v1.Envelope.delivery:type_name -> furrow.proxy.v1.Delivery
 	9,  // 4: furrow.proxy.v1.Envelope.location:type_name -> furrow.proxy.v1.Location
 	10, // 5: furrow.proxy.v1.Envelope.request:type_name -> furrow.proxy.v1.Request
-	14, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
-	15, // 7: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
+	15, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
+	16, // 7: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
 	4,  // 8: furrow.proxy.v1.Subscribe.progress:type_name -> furrow.proxy.v1.Progress
-	15, // 9: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
+	16, // 9: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
 	7,  // 10: furrow.proxy.v1.Delivery.parts:type_name -> furrow.proxy.v1.Part
 	8,  // 11: furrow.proxy.v1.Delivery.retention:type_name -> furrow.proxy.v1.Retention
-	16, // 12: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
+	17, // 12: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
 	0,  // 13: furrow.proxy.v1.Retention.pressure:type_name -> furrow.proxy.v1.Pressure
-	11, // 14: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
-	13, // 15: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
-	17, // 16: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
-	12, // 17: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
-	18, // 18: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
-	1,  // 19: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	16, // 20: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	18, // 21: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	15, // 22: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 14: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
+	14, // 15: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
+	18, // 16: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
+	11, // 17: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
+	13, // 18: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
+	19, // 19: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
+	1,  // 20: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	17, // 21: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	19, // 22: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	16, // 23: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	19, // 24: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }
@@ -1472,16 +1566,18 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Request_ForgetProducer)(nil),
 		(*Request_OpenCursor)(nil),
 		(*Request_SetCursor)(nil),
+		(*Request_ListProducersAfter)(nil),
+		(*Request_DeleteProducers)(nil),
 	}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[9].OneofWrappers = []any{}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[11].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[10].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_proxy_v1_proxy_proto_rawDesc), len(file_furrow_proxy_v1_proxy_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

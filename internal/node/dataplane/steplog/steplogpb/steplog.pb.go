@@ -186,6 +186,8 @@ type Record struct {
 	Cursor            *Cursor                `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Failure           *Failure               `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
 	ForgottenProducer string                 `protobuf:"bytes,6,opt,name=forgotten_producer,json=forgottenProducer,proto3" json:"forgotten_producer,omitempty"`
+	// It needs protocol version 2.
+	DeletedProducers []string `protobuf:"bytes,40,rep,name=deleted_producers,json=deletedProducers,proto3" json:"deleted_producers,omitempty"`
 	// Any record may also advance the timers that were pending before it, by a time that its writer has measured on its
 	// monotonic clock.
 	ElapsedNanoseconds int64 `protobuf:"varint,10,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
@@ -269,6 +271,13 @@ func (x *Record) GetForgottenProducer() string {
 		return x.ForgottenProducer
 	}
 	return ""
+}
+
+func (x *Record) GetDeletedProducers() []string {
+	if x != nil {
+		return x.DeletedProducers
+	}
+	return nil
 }
 
 func (x *Record) GetElapsedNanoseconds() int64 {
@@ -699,7 +708,9 @@ type Producer struct {
 	// The producer has finished, and its position may be evicted.
 	IsForgotten bool `protobuf:"varint,4,opt,name=is_forgotten,json=isForgotten,proto3" json:"is_forgotten,omitempty"`
 	// The sequence and hash that preceded the message's request, if its client sent no hash. They verify a retry.
-	RequestStart  *Producer `protobuf:"bytes,5,opt,name=request_start,json=requestStart,proto3" json:"request_start,omitempty"`
+	RequestStart *Producer `protobuf:"bytes,5,opt,name=request_start,json=requestStart,proto3" json:"request_start,omitempty"`
+	// The time of the message's step. It is set only in a State and in a listing, and is 0 if unknown.
+	UnixSeconds   int64 `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +778,13 @@ func (x *Producer) GetRequestStart() *Producer {
 		return x.RequestStart
 	}
 	return nil
+}
+
+func (x *Producer) GetUnixSeconds() int64 {
+	if x != nil {
+		return x.UnixSeconds
+	}
+	return 0
 }
 
 // Published is a message from a client. Its key and payload are logged only if the step needs replay.
@@ -1543,19 +1561,20 @@ func (x *DeadLetter) GetPayload() []byte {
 
 // State is the encoding of steplog.State.
 type State struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Inputs             []*Input               `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Outputs            []*EdgePosition        `protobuf:"bytes,2,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	Producers          []*Producer            `protobuf:"bytes,3,rep,name=producers,proto3" json:"producers,omitempty"`
-	Timers             []*Timer               `protobuf:"bytes,4,rep,name=timers,proto3" json:"timers,omitempty"`
-	Cursors            []*Cursor              `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	Acknowledged       []*EdgePosition        `protobuf:"bytes,6,rep,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	Failures           []*Failure             `protobuf:"bytes,7,rep,name=failures,proto3" json:"failures,omitempty"`
-	HasStarted         bool                   `protobuf:"varint,8,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
-	InputCount         uint64                 `protobuf:"varint,9,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
-	OutputCount        uint64                 `protobuf:"varint,10,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
-	ForgottenProducers []string               `protobuf:"bytes,11,rep,name=forgotten_producers,json=forgottenProducers,proto3" json:"forgotten_producers,omitempty"`
-	DeadLetters        []*DeadLetter          `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Inputs              []*Input               `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Outputs             []*EdgePosition        `protobuf:"bytes,2,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Producers           []*Producer            `protobuf:"bytes,3,rep,name=producers,proto3" json:"producers,omitempty"`
+	Timers              []*Timer               `protobuf:"bytes,4,rep,name=timers,proto3" json:"timers,omitempty"`
+	Cursors             []*Cursor              `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Acknowledged        []*EdgePosition        `protobuf:"bytes,6,rep,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Failures            []*Failure             `protobuf:"bytes,7,rep,name=failures,proto3" json:"failures,omitempty"`
+	HasStarted          bool                   `protobuf:"varint,8,opt,name=has_started,json=hasStarted,proto3" json:"has_started,omitempty"`
+	InputCount          uint64                 `protobuf:"varint,9,opt,name=input_count,json=inputCount,proto3" json:"input_count,omitempty"`
+	OutputCount         uint64                 `protobuf:"varint,10,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
+	ForgottenProducers  []string               `protobuf:"bytes,11,rep,name=forgotten_producers,json=forgottenProducers,proto3" json:"forgotten_producers,omitempty"`
+	HasDeletedProducers bool                   `protobuf:"varint,40,opt,name=has_deleted_producers,json=hasDeletedProducers,proto3" json:"has_deleted_producers,omitempty"`
+	DeadLetters         []*DeadLetter          `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
 	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
 	KeyedStartIndex uint64 `protobuf:"varint,30,opt,name=keyed_start_index,json=keyedStartIndex,proto3" json:"keyed_start_index,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1669,6 +1688,13 @@ func (x *State) GetForgottenProducers() []string {
 	return nil
 }
 
+func (x *State) GetHasDeletedProducers() bool {
+	if x != nil {
+		return x.HasDeletedProducers
+	}
+	return false
+}
+
 func (x *State) GetDeadLetters() []*DeadLetter {
 	if x != nil {
 		return x.DeadLetters
@@ -1696,7 +1722,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x91\x04\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xbe\x04\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -1705,7 +1731,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0esnapshot_chunk\x18\x03 \x01(\v2 .furrow.steplog.v1.SnapshotChunkR\rsnapshotChunk\x121\n" +
 	"\x06cursor\x18\x04 \x01(\v2\x19.furrow.steplog.v1.CursorR\x06cursor\x124\n" +
 	"\afailure\x18\x05 \x01(\v2\x1a.furrow.steplog.v1.FailureR\afailure\x12-\n" +
-	"\x12forgotten_producer\x18\x06 \x01(\tR\x11forgottenProducer\x12/\n" +
+	"\x12forgotten_producer\x18\x06 \x01(\tR\x11forgottenProducer\x12+\n" +
+	"\x11deleted_producers\x18( \x03(\tR\x10deletedProducers\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\n" +
 	" \x01(\x03R\x12elapsedNanoseconds\x12@\n" +
 	"\fkeyed_writes\x18\x1e \x03(\v2\x1d.furrow.steplog.v1.KeyedWriteR\vkeyedWrites\x12\x1b\n" +
@@ -1743,13 +1770,14 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x05input\"T\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
-	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\"\xb3\x01\n" +
+	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\"\xd6\x01\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12!\n" +
 	"\fis_forgotten\x18\x04 \x01(\bR\visForgotten\x12@\n" +
-	"\rrequest_start\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\frequestStart\"\x97\x01\n" +
+	"\rrequest_start\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\frequestStart\x12!\n" +
+	"\funix_seconds\x18\x06 \x01(\x03R\vunixSeconds\"\x97\x01\n" +
 	"\tPublished\x127\n" +
 	"\bproducer\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -1807,7 +1835,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\x97\x05\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xcb\x05\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -1822,7 +1850,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"inputCount\x12!\n" +
 	"\foutput_count\x18\n" +
 	" \x01(\x04R\voutputCount\x12/\n" +
-	"\x13forgotten_producers\x18\v \x03(\tR\x12forgottenProducers\x12@\n" +
+	"\x13forgotten_producers\x18\v \x03(\tR\x12forgottenProducers\x122\n" +
+	"\x15has_deleted_producers\x18( \x01(\bR\x13hasDeletedProducers\x12@\n" +
 	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12*\n" +
 	"\x11keyed_start_index\x18\x1e \x01(\x04R\x0fkeyedStartIndexBAZ?furrow.example/furrow/internal/node/dataplane/steplog/steplogpbb\x06proto3"
 

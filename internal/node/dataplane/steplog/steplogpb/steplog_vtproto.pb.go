@@ -189,6 +189,17 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DeletedProducers) > 0 {
+		for iNdEx := len(m.DeletedProducers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DeletedProducers[iNdEx])
+			copy(dAtA[i:], m.DeletedProducers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeletedProducers[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.KeyedStartIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyedStartIndex))
 		i--
@@ -682,6 +693,11 @@ func (m *Producer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnixSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixSeconds))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RequestStart != nil {
 		size, err := m.RequestStart.MarshalToSizedBufferVT(dAtA[:i])
@@ -1430,6 +1446,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDeletedProducers {
+		i--
+		if m.HasDeletedProducers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.KeyedStartIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyedStartIndex))
 		i--
@@ -1670,6 +1698,12 @@ func (m *Record) SizeVT() (n int) {
 	if m.KeyedStartIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyedStartIndex))
 	}
+	if len(m.DeletedProducers) > 0 {
+		for _, s := range m.DeletedProducers {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1855,6 +1889,9 @@ func (m *Producer) SizeVT() (n int) {
 	if m.RequestStart != nil {
 		l = m.RequestStart.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnixSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2194,6 +2231,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.KeyedStartIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyedStartIndex))
+	}
+	if m.HasDeletedProducers {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2808,6 +2848,38 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedProducers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletedProducers = append(m.DeletedProducers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3789,6 +3861,25 @@ func (m *Producer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixSeconds", wireType)
+			}
+			m.UnixSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixSeconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5902,6 +5993,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeletedProducers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDeletedProducers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

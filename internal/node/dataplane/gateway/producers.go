@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+// ListProducers returns the next unfinished producers of a task whose names sort after afterName, or none at the end.
+func (g *Gateway) ListProducers(id ident.TaskID, afterName string, done func([]*steplogpb.Producer, error)) (cancel func()) {
+	return g.requestProducers(id, &proxypb.Request{Operation: &proxypb.Request_ListProducersAfter{ListProducersAfter: afterName}}, done)
+}
+
+// DeleteProducers deletes the positions of the named producers in a task, and returns the names of those that it had.
+func (g *Gateway) DeleteProducers(id ident.TaskID, names []string, done func([]*steplogpb.Producer, error)) (cancel func()) {
+	operation := &proxypb.Request_DeleteProducers{DeleteProducers: &proxypb.DeleteProducers{Names: names}}
+	return g.requestProducers(id, &proxypb.Request{Operation: operation}, done)
+}
+
+func (g *Gateway) requestProducers(id ident.TaskID, content *proxypb.Request, done func([]*steplogpb.Producer, error)) (cancel func()) {
+	if g.control.State().ProtocolVersion() == controlstate.FirstProtocolVersion {
+		err := errcode.New(errcode.Conflict, "listing and deleting producers needs protocol version 2: upgrade all nodes")
+		return g.failLater(err, func(err error) { done(nil, err) })
+	}
+	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) { done(reply.GetProducers(), err) })
+}

@@ -1,0 +1,109 @@
+package steplog
+
+import (
+	"maps"
+	"slices"
+
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+// maxForgottenProducers is how many finished producers are still deduplicated. A paused gateway can deliver a copy
+// of a producer's first message after the producer has finished through another gateway.
+const maxForgottenProducers = 1024
+
+// producerTable holds the last logged message of each producer. A producer is active until it is forgotten or deleted.
+type producerTable struct {
+	entries     map[string]producerEntry
+	activeCount int
+	// forgotten is the eviction order of entries.
+	forgotten  []string
+	hasDeleted bool
+}
+
+type producerEntry struct {
+	last        *steplogpb.Producer
+	unixSeconds int64
+}
+
+func (e producerEntry) isActive() bool { return e.last != nil && !e.last.IsForgotten }
+
+func (e producerEntry) encode() *steplogpb.Producer {
+	last := e.last
+	return &steplogpb.Producer{
+		Name: last.Name, Sequence: last.Sequence, Hash: last.Hash, IsForgotten: last.IsForgotten, RequestStart: last.RequestStart, UnixSeconds: e.unixSeconds,
+	}
+}
+
+func decodeProducers(encoded *steplogpb.State) producerTable {
+	table := producerTable{entries: map[string]producerEntry{}, forgotten: encoded.GetForgottenProducers(), hasDeleted: encoded.GetHasDeletedProducers()}
+	for _, producer := range encoded.GetProducers() {
+		table.storeProducer(producer, producer.UnixSeconds)
+	}
+	return table
+}
+
+func (t *producerTable) listAll() (producers []*steplogpb.Producer) {
+	for _, name := range slices.Sorted(maps.Keys(t.entries)) {
+		producers = append(producers, t.entries[name].encode())
+	}
+	return producers
+}
+
+func (t *producerTable) storeProducer(last *steplogpb.Producer, unixSeconds int64) {
+	if t.entries[last.Name].isActive() {
+		t.activeCount--
+	}
+	if t.entries[last.Name] = (producerEntry{last, unixSeconds}); !last.IsForgotten {
+		t.activeCount++
+	}
+}
+
+func (t *producerTable) forgetProducer(name string) {
+	entry := t.entries[name]
+	if !entry.isActive() {
+		return
+	}
+	t.storeProducer(&steplogpb.Producer{Name: name, Sequence: entry.last.Sequence, Hash: entry.last.Hash, IsForgotten: true}, 0)
+	t.forgotten = append(t.forgotten, name)
+	if len(t.forgotten) > maxForgottenProducers {
+		oldest := t.forgotten[0]
+		t.forgotten = t.forgotten[1:]
+		if !t.entries[oldest].isActive() { // A producer that has published again stays.
+			delete(t.entries, oldest)
+		}
+	}
+}
+
+func (t *producerTable) deleteProducers(names []string) {
+	for _, name := range names {
+		if t.entries[name].isActive() {
+			t.activeCount--
+		}
+		delete(t.entries, name)
+	}
+	t.hasDeleted = true
+}
+
+// Producer returns the last logged message of the named producer, or nil.
+func (s *State) Producer(name string) *steplogpb.Producer { return s.producers.entries[name].last }
+
+// CountActiveProducers returns the number of producers that are neither forgotten nor deleted.
+func (s *State) CountActiveProducers() int { return s.producers.activeCount }
+
+// ListActiveProducers returns the first maxCount active producers whose names sort after afterName.
+func (s *State) ListActiveProducers(afterName string, maxCount int) (producers []*steplogpb.Producer) {
+	for _, name := range slices.Sorted(maps.Keys(s.producers.entries)) {
+		if entry := s.producers.entries[name]; name > afterName && entry.isActive() && len(producers) < maxCount {
+			producers = append(producers, entry.encode())
+		}
+	}
+	return producers
+}
+
+// MayHaveEvictedProducers reports whether an unknown producer may have been forgotten.
+func (s *State) MayHaveEvictedProducers() bool {
+	return len(s.producers.forgotten) >= maxForgottenProducers
+}
+
+// HasDeletedProducers reports whether any producer may have had a higher sequence number before its deletion.
+func (s *State) HasDeletedProducers() bool { return s.producers.hasDeleted }
