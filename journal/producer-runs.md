@@ -36,6 +36,20 @@ latest request then passed as its retry.
 
 While a node of protocol version 1 is a member, a request that it handled has no logged start, so its overlap is still accepted.
 
+## The number of producers
+
+Each name stayed in every checkpoint: 65 bytes for a UUID, 2.6 MB after 40,000 runs. Only the last option was built.
+
+| Option | Outcome |
+| --- | --- |
+| Evict the least recently used | A repeated input is then stored twice, without an error. |
+| Move the table into keyed state | Bounds the checkpoint but not the disk, and adds a read to each publish. |
+| **Refuse the 10,001st name; list and delete** | Chosen. A checkpoint stays below 1.6 MB, and usually 0.7 MB. |
+
+A gateway remembers what it has acknowledged, and a task that lacks that message stops as `data_unavailable`. A deletion
+looks the same, so a task that has deleted any producer reports only `PRODUCER_MISMATCH` to the client. Sending the log index
+of each acknowledgement would tell the two apart; it was not built, because the case already needs three lost disks.
+
 ## Binding to a pipeline
 
 Clients resolve a name once, with a linearizable read, and then send the id. A node keeps one such read per pipeline in

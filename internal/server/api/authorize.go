@@ -38,6 +38,7 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceGetOverviewProcedure:       pki.RoleMonitor,
 	rpc.FurrowServiceGetClusterStatusProcedure:  pki.RoleMonitor,
 	rpc.FurrowServiceListNodesProcedure:         pki.RoleMonitor,
+	rpc.FurrowServiceListProducersProcedure:     pki.RoleRead,
 	rpc.FurrowServiceListPipelinesProcedure:     pki.RoleRead,
 	rpc.FurrowServiceGetPipelineStatusProcedure: pki.RoleMonitor,
 	rpc.FurrowServiceListConsumersProcedure:     pki.RoleMonitor,

@@ -178,11 +178,16 @@ func (s *server) findProducerTasks(ctx context.Context, request producerRequest)
 	if err := wire.ValidateName("producer", request.GetProducer()); err != nil {
 		return nil, err
 	}
-	pipeline, _, err := s.resolvePipeline(ctx, request.GetPipeline(), request.GetPipelineId(), request.GetPipelineId() == 0)
+	return s.findSourceTasks(ctx, request.GetPipeline(), request.GetPipelineId(), request.GetStage())
+}
+
+// findSourceTasks confirms the pipeline with a quorum if pipelineID is 0.
+func (s *server) findSourceTasks(ctx context.Context, pipelineName string, pipelineID uint64, stageName string) ([]ident.TaskID, error) {
+	pipeline, _, err := s.resolvePipeline(ctx, pipelineName, pipelineID, pipelineID == 0)
 	if err != nil {
 		return nil, err
 	}
-	return listSourceTasks(pipeline, request.GetStage())
+	return listSourceTasks(pipeline, stageName)
 }
 
 // listSourceTasks returns the tasks of a source stage, indexed by partition.

@@ -24,7 +24,7 @@ var File_furrow_v1_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1cfurrow/v1/task_log_api.proto2\xba\x10\n" +
+	"\x13furrow/v1/api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/cluster_api.proto\x1a\x1afurrow/v1/health_api.proto\x1a\x1bfurrow/v1/message_api.proto\x1a\x1cfurrow/v1/overview_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x1cfurrow/v1/producer_api.proto\x1a\x1cfurrow/v1/task_log_api.proto2\xe8\x11\n" +
 	"\rFurrowService\x12C\n" +
 	"\bDiscover\x12\x1a.furrow.v1.DiscoverRequest\x1a\x1b.furrow.v1.DiscoverResponse\x12F\n" +
 	"\tBootstrap\x12\x1b.furrow.v1.BootstrapRequest\x1a\x1c.furrow.v1.BootstrapResponse\x12P\n" +
@@ -47,7 +47,9 @@ const file_furrow_v1_api_proto_rawDesc = "" +
 	"\vGetTaskLogs\x12\x1d.furrow.v1.GetTaskLogsRequest\x1a\x13.furrow.v1.TaskLogs\x12@\n" +
 	"\aPublish\x12\x19.furrow.v1.PublishRequest\x1a\x1a.furrow.v1.PublishResponse\x12L\n" +
 	"\vGetProducer\x12\x1d.furrow.v1.GetProducerRequest\x1a\x1e.furrow.v1.GetProducerResponse\x12U\n" +
-	"\x0eForgetProducer\x12 .furrow.v1.ForgetProducerRequest\x1a!.furrow.v1.ForgetProducerResponse\x12:\n" +
+	"\x0eForgetProducer\x12 .furrow.v1.ForgetProducerRequest\x1a!.furrow.v1.ForgetProducerResponse\x12R\n" +
+	"\rListProducers\x12\x1f.furrow.v1.ListProducersRequest\x1a .furrow.v1.ListProducersResponse\x12X\n" +
+	"\x0fDeleteProducers\x12!.furrow.v1.DeleteProducersRequest\x1a\".furrow.v1.DeleteProducersResponse\x12:\n" +
 	"\x05Fetch\x12\x17.furrow.v1.FetchRequest\x1a\x18.furrow.v1.FetchResponse\x12L\n" +
 	"\vAcknowledge\x12\x1d.furrow.v1.AcknowledgeRequest\x1a\x1e.furrow.v1.AcknowledgeResponse\x12R\n" +
 	"\rListConsumers\x12\x1f.furrow.v1.ListConsumersRequest\x1a .furrow.v1.ListConsumersResponse\x12U\n" +
@@ -77,37 +79,41 @@ var file_furrow_v1_api_proto_goTypes = []any{
 	(*PublishRequest)(nil),            // 18: furrow.v1.PublishRequest
 	(*GetProducerRequest)(nil),        // 19: furrow.v1.GetProducerRequest
 	(*ForgetProducerRequest)(nil),     // 20: furrow.v1.ForgetProducerRequest
-	(*FetchRequest)(nil),              // 21: furrow.v1.FetchRequest
-	(*AcknowledgeRequest)(nil),        // 22: furrow.v1.AcknowledgeRequest
-	(*ListConsumersRequest)(nil),      // 23: furrow.v1.ListConsumersRequest
-	(*DeleteConsumerRequest)(nil),     // 24: furrow.v1.DeleteConsumerRequest
-	(*PublishStreamRequest)(nil),      // 25: furrow.v1.PublishStreamRequest
-	(*ConsumeStreamRequest)(nil),      // 26: furrow.v1.ConsumeStreamRequest
-	(*DiscoverResponse)(nil),          // 27: furrow.v1.DiscoverResponse
-	(*BootstrapResponse)(nil),         // 28: furrow.v1.BootstrapResponse
-	(*ClusterStatus)(nil),             // 29: furrow.v1.ClusterStatus
-	(*RecoverClusterResponse)(nil),    // 30: furrow.v1.RecoverClusterResponse
-	(*ListNodesResponse)(nil),         // 31: furrow.v1.ListNodesResponse
-	(*DrainNodeResponse)(nil),         // 32: furrow.v1.DrainNodeResponse
-	(*RevokeNodeResponse)(nil),        // 33: furrow.v1.RevokeNodeResponse
-	(*RevokeTokenResponse)(nil),       // 34: furrow.v1.RevokeTokenResponse
-	(*Overview)(nil),                  // 35: furrow.v1.Overview
-	(*Pipeline)(nil),                  // 36: furrow.v1.Pipeline
-	(*ListPipelinesResponse)(nil),     // 37: furrow.v1.ListPipelinesResponse
-	(*PipelineStatus)(nil),            // 38: furrow.v1.PipelineStatus
-	(*SetPipelinePausedResponse)(nil), // 39: furrow.v1.SetPipelinePausedResponse
-	(*DeletePipelineResponse)(nil),    // 40: furrow.v1.DeletePipelineResponse
-	(*MoveTaskResponse)(nil),          // 41: furrow.v1.MoveTaskResponse
-	(*TaskLogs)(nil),                  // 42: furrow.v1.TaskLogs
-	(*PublishResponse)(nil),           // 43: furrow.v1.PublishResponse
-	(*GetProducerResponse)(nil),       // 44: furrow.v1.GetProducerResponse
-	(*ForgetProducerResponse)(nil),    // 45: furrow.v1.ForgetProducerResponse
-	(*FetchResponse)(nil),             // 46: furrow.v1.FetchResponse
-	(*AcknowledgeResponse)(nil),       // 47: furrow.v1.AcknowledgeResponse
-	(*ListConsumersResponse)(nil),     // 48: furrow.v1.ListConsumersResponse
-	(*DeleteConsumerResponse)(nil),    // 49: furrow.v1.DeleteConsumerResponse
-	(*PublishStreamResponse)(nil),     // 50: furrow.v1.PublishStreamResponse
-	(*ConsumeStreamResponse)(nil),     // 51: furrow.v1.ConsumeStreamResponse
+	(*ListProducersRequest)(nil),      // 21: furrow.v1.ListProducersRequest
+	(*DeleteProducersRequest)(nil),    // 22: furrow.v1.DeleteProducersRequest
+	(*FetchRequest)(nil),              // 23: furrow.v1.FetchRequest
+	(*AcknowledgeRequest)(nil),        // 24: furrow.v1.AcknowledgeRequest
+	(*ListConsumersRequest)(nil),      // 25: furrow.v1.ListConsumersRequest
+	(*DeleteConsumerRequest)(nil),     // 26: furrow.v1.DeleteConsumerRequest
+	(*PublishStreamRequest)(nil),      // 27: furrow.v1.PublishStreamRequest
+	(*ConsumeStreamRequest)(nil),      // 28: furrow.v1.ConsumeStreamRequest
+	(*DiscoverResponse)(nil),          // 29: furrow.v1.DiscoverResponse
+	(*BootstrapResponse)(nil),         // 30: furrow.v1.BootstrapResponse
+	(*ClusterStatus)(nil),             // 31: furrow.v1.ClusterStatus
+	(*RecoverClusterResponse)(nil),    // 32: furrow.v1.RecoverClusterResponse
+	(*ListNodesResponse)(nil),         // 33: furrow.v1.ListNodesResponse
+	(*DrainNodeResponse)(nil),         // 34: furrow.v1.DrainNodeResponse
+	(*RevokeNodeResponse)(nil),        // 35: furrow.v1.RevokeNodeResponse
+	(*RevokeTokenResponse)(nil),       // 36: furrow.v1.RevokeTokenResponse
+	(*Overview)(nil),                  // 37: furrow.v1.Overview
+	(*Pipeline)(nil),                  // 38: furrow.v1.Pipeline
+	(*ListPipelinesResponse)(nil),     // 39: furrow.v1.ListPipelinesResponse
+	(*PipelineStatus)(nil),            // 40: furrow.v1.PipelineStatus
+	(*SetPipelinePausedResponse)(nil), // 41: furrow.v1.SetPipelinePausedResponse
+	(*DeletePipelineResponse)(nil),    // 42: furrow.v1.DeletePipelineResponse
+	(*MoveTaskResponse)(nil),          // 43: furrow.v1.MoveTaskResponse
+	(*TaskLogs)(nil),                  // 44: furrow.v1.TaskLogs
+	(*PublishResponse)(nil),           // 45: furrow.v1.PublishResponse
+	(*GetProducerResponse)(nil),       // 46: furrow.v1.GetProducerResponse
+	(*ForgetProducerResponse)(nil),    // 47: furrow.v1.ForgetProducerResponse
+	(*ListProducersResponse)(nil),     // 48: furrow.v1.ListProducersResponse
+	(*DeleteProducersResponse)(nil),   // 49: furrow.v1.DeleteProducersResponse
+	(*FetchResponse)(nil),             // 50: furrow.v1.FetchResponse
+	(*AcknowledgeResponse)(nil),       // 51: furrow.v1.AcknowledgeResponse
+	(*ListConsumersResponse)(nil),     // 52: furrow.v1.ListConsumersResponse
+	(*DeleteConsumerResponse)(nil),    // 53: furrow.v1.DeleteConsumerResponse
+	(*PublishStreamResponse)(nil),     // 54: furrow.v1.PublishStreamResponse
+	(*ConsumeStreamResponse)(nil),     // 55: furrow.v1.ConsumeStreamResponse
 }
 var file_furrow_v1_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.FurrowService.Discover:input_type -> furrow.v1.DiscoverRequest
@@ -131,41 +137,45 @@ var file_furrow_v1_api_proto_depIdxs = []int32{
 	18, // 18: furrow.v1.FurrowService.Publish:input_type -> furrow.v1.PublishRequest
 	19, // 19: furrow.v1.FurrowService.GetProducer:input_type -> furrow.v1.GetProducerRequest
 	20, // 20: furrow.v1.FurrowService.ForgetProducer:input_type -> furrow.v1.ForgetProducerRequest
-	21, // 21: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
-	22, // 22: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
-	23, // 23: furrow.v1.FurrowService.ListConsumers:input_type -> furrow.v1.ListConsumersRequest
-	24, // 24: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
-	25, // 25: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
-	26, // 26: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
-	27, // 27: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
-	28, // 28: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
-	29, // 29: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
-	30, // 30: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
-	31, // 31: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
-	32, // 32: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
-	33, // 33: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
-	34, // 34: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
-	35, // 35: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
-	36, // 36: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
-	36, // 37: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
-	36, // 38: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
-	37, // 39: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
-	38, // 40: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
-	39, // 41: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
-	40, // 42: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
-	41, // 43: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
-	42, // 44: furrow.v1.FurrowService.GetTaskLogs:output_type -> furrow.v1.TaskLogs
-	43, // 45: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
-	44, // 46: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
-	45, // 47: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
-	46, // 48: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
-	47, // 49: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
-	48, // 50: furrow.v1.FurrowService.ListConsumers:output_type -> furrow.v1.ListConsumersResponse
-	49, // 51: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
-	50, // 52: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
-	51, // 53: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
-	27, // [27:54] is the sub-list for method output_type
-	0,  // [0:27] is the sub-list for method input_type
+	21, // 21: furrow.v1.FurrowService.ListProducers:input_type -> furrow.v1.ListProducersRequest
+	22, // 22: furrow.v1.FurrowService.DeleteProducers:input_type -> furrow.v1.DeleteProducersRequest
+	23, // 23: furrow.v1.FurrowService.Fetch:input_type -> furrow.v1.FetchRequest
+	24, // 24: furrow.v1.FurrowService.Acknowledge:input_type -> furrow.v1.AcknowledgeRequest
+	25, // 25: furrow.v1.FurrowService.ListConsumers:input_type -> furrow.v1.ListConsumersRequest
+	26, // 26: furrow.v1.FurrowService.DeleteConsumer:input_type -> furrow.v1.DeleteConsumerRequest
+	27, // 27: furrow.v1.FurrowService.PublishStream:input_type -> furrow.v1.PublishStreamRequest
+	28, // 28: furrow.v1.FurrowService.ConsumeStream:input_type -> furrow.v1.ConsumeStreamRequest
+	29, // 29: furrow.v1.FurrowService.Discover:output_type -> furrow.v1.DiscoverResponse
+	30, // 30: furrow.v1.FurrowService.Bootstrap:output_type -> furrow.v1.BootstrapResponse
+	31, // 31: furrow.v1.FurrowService.GetClusterStatus:output_type -> furrow.v1.ClusterStatus
+	32, // 32: furrow.v1.FurrowService.RecoverCluster:output_type -> furrow.v1.RecoverClusterResponse
+	33, // 33: furrow.v1.FurrowService.ListNodes:output_type -> furrow.v1.ListNodesResponse
+	34, // 34: furrow.v1.FurrowService.DrainNode:output_type -> furrow.v1.DrainNodeResponse
+	35, // 35: furrow.v1.FurrowService.RevokeNode:output_type -> furrow.v1.RevokeNodeResponse
+	36, // 36: furrow.v1.FurrowService.RevokeToken:output_type -> furrow.v1.RevokeTokenResponse
+	37, // 37: furrow.v1.FurrowService.GetOverview:output_type -> furrow.v1.Overview
+	38, // 38: furrow.v1.FurrowService.SubmitPipeline:output_type -> furrow.v1.Pipeline
+	38, // 39: furrow.v1.FurrowService.UpdatePipeline:output_type -> furrow.v1.Pipeline
+	38, // 40: furrow.v1.FurrowService.GetPipeline:output_type -> furrow.v1.Pipeline
+	39, // 41: furrow.v1.FurrowService.ListPipelines:output_type -> furrow.v1.ListPipelinesResponse
+	40, // 42: furrow.v1.FurrowService.GetPipelineStatus:output_type -> furrow.v1.PipelineStatus
+	41, // 43: furrow.v1.FurrowService.SetPipelinePaused:output_type -> furrow.v1.SetPipelinePausedResponse
+	42, // 44: furrow.v1.FurrowService.DeletePipeline:output_type -> furrow.v1.DeletePipelineResponse
+	43, // 45: furrow.v1.FurrowService.MoveTask:output_type -> furrow.v1.MoveTaskResponse
+	44, // 46: furrow.v1.FurrowService.GetTaskLogs:output_type -> furrow.v1.TaskLogs
+	45, // 47: furrow.v1.FurrowService.Publish:output_type -> furrow.v1.PublishResponse
+	46, // 48: furrow.v1.FurrowService.GetProducer:output_type -> furrow.v1.GetProducerResponse
+	47, // 49: furrow.v1.FurrowService.ForgetProducer:output_type -> furrow.v1.ForgetProducerResponse
+	48, // 50: furrow.v1.FurrowService.ListProducers:output_type -> furrow.v1.ListProducersResponse
+	49, // 51: furrow.v1.FurrowService.DeleteProducers:output_type -> furrow.v1.DeleteProducersResponse
+	50, // 52: furrow.v1.FurrowService.Fetch:output_type -> furrow.v1.FetchResponse
+	51, // 53: furrow.v1.FurrowService.Acknowledge:output_type -> furrow.v1.AcknowledgeResponse
+	52, // 54: furrow.v1.FurrowService.ListConsumers:output_type -> furrow.v1.ListConsumersResponse
+	53, // 55: furrow.v1.FurrowService.DeleteConsumer:output_type -> furrow.v1.DeleteConsumerResponse
+	54, // 56: furrow.v1.FurrowService.PublishStream:output_type -> furrow.v1.PublishStreamResponse
+	55, // 57: furrow.v1.FurrowService.ConsumeStream:output_type -> furrow.v1.ConsumeStreamResponse
+	29, // [29:58] is the sub-list for method output_type
+	0,  // [0:29] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -181,6 +191,7 @@ func file_furrow_v1_api_proto_init() {
 	file_furrow_v1_message_api_proto_init()
 	file_furrow_v1_overview_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
+	file_furrow_v1_producer_api_proto_init()
 	file_furrow_v1_task_log_api_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

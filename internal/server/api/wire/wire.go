@@ -20,6 +20,8 @@ const (
 	MaxRequestBytes = 24 << 20
 	// MaxNameBytes bounds the names of producers and consumers, which tasks keep in their checkpoints.
 	MaxNameBytes = 128
+	// MaxDeletedProducers bounds the names in one call of DeleteProducers.
+	MaxDeletedProducers = 1000
 
 	errorCodeKey = "Furrow-Error-Code"
 )

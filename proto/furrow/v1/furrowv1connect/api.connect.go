@@ -90,6 +90,12 @@ const (
 	// FurrowServiceForgetProducerProcedure is the fully-qualified name of the FurrowService's
 	// ForgetProducer RPC.
 	FurrowServiceForgetProducerProcedure = "/furrow.v1.FurrowService/ForgetProducer"
+	// FurrowServiceListProducersProcedure is the fully-qualified name of the FurrowService's
+	// ListProducers RPC.
+	FurrowServiceListProducersProcedure = "/furrow.v1.FurrowService/ListProducers"
+	// FurrowServiceDeleteProducersProcedure is the fully-qualified name of the FurrowService's
+	// DeleteProducers RPC.
+	FurrowServiceDeleteProducersProcedure = "/furrow.v1.FurrowService/DeleteProducers"
 	// FurrowServiceFetchProcedure is the fully-qualified name of the FurrowService's Fetch RPC.
 	FurrowServiceFetchProcedure = "/furrow.v1.FurrowService/Fetch"
 	// FurrowServiceAcknowledgeProcedure is the fully-qualified name of the FurrowService's Acknowledge
@@ -155,6 +161,10 @@ type FurrowServiceClient interface {
 	GetProducer(context.Context, *connect.Request[v1.GetProducerRequest]) (*connect.Response[v1.GetProducerResponse], error)
 	// ForgetProducer declares that a producer will never publish again.
 	ForgetProducer(context.Context, *connect.Request[v1.ForgetProducerRequest]) (*connect.Response[v1.ForgetProducerResponse], error)
+	// ListProducers asks the tasks of a source stage for the producers that they deduplicate.
+	ListProducers(context.Context, *connect.Request[v1.ListProducersRequest]) (*connect.Response[v1.ListProducersResponse], error)
+	// DeleteProducers deletes the positions of producers, so that their names start again from sequence number 1.
+	DeleteProducers(context.Context, *connect.Request[v1.DeleteProducersRequest]) (*connect.Response[v1.DeleteProducersResponse], error)
 	// Fetch returns results that follow a consumer's durable cursors. It does not move them.
 	Fetch(context.Context, *connect.Request[v1.FetchRequest]) (*connect.Response[v1.FetchResponse], error)
 	// Acknowledge advances a consumer's durable cursors.
@@ -306,6 +316,18 @@ func NewFurrowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(furrowServiceMethods.ByName("ForgetProducer")),
 			connect.WithClientOptions(opts...),
 		),
+		listProducers: connect.NewClient[v1.ListProducersRequest, v1.ListProducersResponse](
+			httpClient,
+			baseURL+FurrowServiceListProducersProcedure,
+			connect.WithSchema(furrowServiceMethods.ByName("ListProducers")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteProducers: connect.NewClient[v1.DeleteProducersRequest, v1.DeleteProducersResponse](
+			httpClient,
+			baseURL+FurrowServiceDeleteProducersProcedure,
+			connect.WithSchema(furrowServiceMethods.ByName("DeleteProducers")),
+			connect.WithClientOptions(opts...),
+		),
 		fetch: connect.NewClient[v1.FetchRequest, v1.FetchResponse](
 			httpClient,
 			baseURL+FurrowServiceFetchProcedure,
@@ -368,6 +390,8 @@ type furrowServiceClient struct {
 	publish           *connect.Client[v1.PublishRequest, v1.PublishResponse]
 	getProducer       *connect.Client[v1.GetProducerRequest, v1.GetProducerResponse]
 	forgetProducer    *connect.Client[v1.ForgetProducerRequest, v1.ForgetProducerResponse]
+	listProducers     *connect.Client[v1.ListProducersRequest, v1.ListProducersResponse]
+	deleteProducers   *connect.Client[v1.DeleteProducersRequest, v1.DeleteProducersResponse]
 	fetch             *connect.Client[v1.FetchRequest, v1.FetchResponse]
 	acknowledge       *connect.Client[v1.AcknowledgeRequest, v1.AcknowledgeResponse]
 	listConsumers     *connect.Client[v1.ListConsumersRequest, v1.ListConsumersResponse]
@@ -481,6 +505,16 @@ func (c *furrowServiceClient) ForgetProducer(ctx context.Context, req *connect.R
 	return c.forgetProducer.CallUnary(ctx, req)
 }
 
+// ListProducers calls furrow.v1.FurrowService.ListProducers.
+func (c *furrowServiceClient) ListProducers(ctx context.Context, req *connect.Request[v1.ListProducersRequest]) (*connect.Response[v1.ListProducersResponse], error) {
+	return c.listProducers.CallUnary(ctx, req)
+}
+
+// DeleteProducers calls furrow.v1.FurrowService.DeleteProducers.
+func (c *furrowServiceClient) DeleteProducers(ctx context.Context, req *connect.Request[v1.DeleteProducersRequest]) (*connect.Response[v1.DeleteProducersResponse], error) {
+	return c.deleteProducers.CallUnary(ctx, req)
+}
+
 // Fetch calls furrow.v1.FurrowService.Fetch.
 func (c *furrowServiceClient) Fetch(ctx context.Context, req *connect.Request[v1.FetchRequest]) (*connect.Response[v1.FetchResponse], error) {
 	return c.fetch.CallUnary(ctx, req)
@@ -557,6 +591,10 @@ type FurrowServiceHandler interface {
 	GetProducer(context.Context, *connect.Request[v1.GetProducerRequest]) (*connect.Response[v1.GetProducerResponse], error)
 	// ForgetProducer declares that a producer will never publish again.
 	ForgetProducer(context.Context, *connect.Request[v1.ForgetProducerRequest]) (*connect.Response[v1.ForgetProducerResponse], error)
+	// ListProducers asks the tasks of a source stage for the producers that they deduplicate.
+	ListProducers(context.Context, *connect.Request[v1.ListProducersRequest]) (*connect.Response[v1.ListProducersResponse], error)
+	// DeleteProducers deletes the positions of producers, so that their names start again from sequence number 1.
+	DeleteProducers(context.Context, *connect.Request[v1.DeleteProducersRequest]) (*connect.Response[v1.DeleteProducersResponse], error)
 	// Fetch returns results that follow a consumer's durable cursors. It does not move them.
 	Fetch(context.Context, *connect.Request[v1.FetchRequest]) (*connect.Response[v1.FetchResponse], error)
 	// Acknowledge advances a consumer's durable cursors.
@@ -704,6 +742,18 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(furrowServiceMethods.ByName("ForgetProducer")),
 		connect.WithHandlerOptions(opts...),
 	)
+	furrowServiceListProducersHandler := connect.NewUnaryHandler(
+		FurrowServiceListProducersProcedure,
+		svc.ListProducers,
+		connect.WithSchema(furrowServiceMethods.ByName("ListProducers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	furrowServiceDeleteProducersHandler := connect.NewUnaryHandler(
+		FurrowServiceDeleteProducersProcedure,
+		svc.DeleteProducers,
+		connect.WithSchema(furrowServiceMethods.ByName("DeleteProducers")),
+		connect.WithHandlerOptions(opts...),
+	)
 	furrowServiceFetchHandler := connect.NewUnaryHandler(
 		FurrowServiceFetchProcedure,
 		svc.Fetch,
@@ -784,6 +834,10 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 			furrowServiceGetProducerHandler.ServeHTTP(w, r)
 		case FurrowServiceForgetProducerProcedure:
 			furrowServiceForgetProducerHandler.ServeHTTP(w, r)
+		case FurrowServiceListProducersProcedure:
+			furrowServiceListProducersHandler.ServeHTTP(w, r)
+		case FurrowServiceDeleteProducersProcedure:
+			furrowServiceDeleteProducersHandler.ServeHTTP(w, r)
 		case FurrowServiceFetchProcedure:
 			furrowServiceFetchHandler.ServeHTTP(w, r)
 		case FurrowServiceAcknowledgeProcedure:
@@ -887,6 +941,14 @@ func (UnimplementedFurrowServiceHandler) GetProducer(context.Context, *connect.R
 
 func (UnimplementedFurrowServiceHandler) ForgetProducer(context.Context, *connect.Request[v1.ForgetProducerRequest]) (*connect.Response[v1.ForgetProducerResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.ForgetProducer is not implemented"))
+}
+
+func (UnimplementedFurrowServiceHandler) ListProducers(context.Context, *connect.Request[v1.ListProducersRequest]) (*connect.Response[v1.ListProducersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.ListProducers is not implemented"))
+}
+
+func (UnimplementedFurrowServiceHandler) DeleteProducers(context.Context, *connect.Request[v1.DeleteProducersRequest]) (*connect.Response[v1.DeleteProducersResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.DeleteProducers is not implemented"))
 }
 
 func (UnimplementedFurrowServiceHandler) Fetch(context.Context, *connect.Request[v1.FetchRequest]) (*connect.Response[v1.FetchResponse], error) {
