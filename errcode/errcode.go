@@ -34,6 +34,10 @@ const (
 	Conflict Code = "CONFLICT"
 	// ProducerMismatch means that a producer skipped sequence numbers, or repeated them with other messages.
 	ProducerMismatch Code = "PRODUCER_MISMATCH"
+	// SpoolFull means that a node's spool has no space for the messages. It refuses them until its upload has freed some.
+	SpoolFull Code = "SPOOL_FULL"
+	// SpoolLost means that a node's spool lacks messages that it had accepted, because its disk was lost or rolled back.
+	SpoolLost Code = "SPOOL_LOST"
 	// Unauthenticated means that the token is missing or invalid.
 	Unauthenticated Code = "UNAUTHENTICATED"
 	// PermissionDenied means that the token's role does not allow the request.

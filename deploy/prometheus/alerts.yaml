@@ -51,3 +51,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has more to send than its radio carries."
+      - alert: FurrowSpoolNeedsOperator
+        expr: furrow_spools{state=~"held|loss"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds spooled messages back, or may have lost some. `furrow spool list` gives the cause and the remedy."
+      - alert: FurrowSpoolFilling
+        expr: furrow_spool_used_bytes / furrow_spool_limit_bytes > 0.8 or increase(furrow_spool_refused_messages_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The spools of {{ $labels.instance }} are nearly full, or have refused messages. Run `furrow spool list`."

@@ -19,8 +19,8 @@ import (
 
 // agentOptions holds the flags of the agent command.
 type agentOptions struct {
-	config                         daemon.Config
-	diskLimit, logLevel, logFormat string
+	config                                     daemon.Config
+	diskLimit, spoolLimit, logLevel, logFormat string
 }
 
 func newAgentCommand(handlers task.Registry) *cobra.Command {
@@ -58,6 +58,7 @@ func (o *agentOptions) registerFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.config.Zone, "zone", "", "`NAME` of a group of nodes that may fail together")
 	flags.StringToStringVar(&o.config.Labels, "label", nil, "`KEY=VALUE` that stage constraints can require; repeatable")
 	flags.StringVar(&o.diskLimit, "disk-limit", humanize.IBytes(uint64(daemon.DefaultDiskLimit)), "largest `SIZE` of the data directory")
+	flags.StringVar(&o.spoolLimit, "spool-limit", "", "largest `SIZE` of the spooled messages (default a quarter of --disk-limit; at most half)")
 	flags.StringVar(&o.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&o.logFormat, "log-format", "text", "text or json")
 }
@@ -68,11 +69,13 @@ func (o *agentOptions) buildConfig(logOutput io.Writer) (daemon.Config, error) {
 		return config, errcode.New(errcode.InvalidArgument, "--data-dir is required")
 	}
 	config.CredentialsPath = cmp.Or(config.CredentialsPath, filepath.Join(config.DataDirectory, "credentials.pem"))
-	limit, isValid := spec.ParseSize(o.diskLimit)
-	if !isValid || limit > math.MaxInt64 {
-		return config, errcode.New(errcode.InvalidArgument, "--disk-limit %q is not a positive size, such as 1.5GiB", o.diskLimit)
+	var err error
+	if config.DiskLimit, err = parseSizeFlag("disk-limit", o.diskLimit); err == nil && o.spoolLimit != "" {
+		config.SpoolLimit, err = parseSizeFlag("spool-limit", o.spoolLimit)
 	}
-	config.DiskLimit = int64(limit)
+	if err != nil {
+		return config, err
+	}
 
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(o.logLevel)); err != nil {
@@ -87,4 +90,12 @@ func (o *agentOptions) buildConfig(logOutput io.Writer) (daemon.Config, error) {
 		return config, errcode.New(errcode.InvalidArgument, "--log-format %q is not text or json", o.logFormat)
 	}
 	return config, nil
+}
+
+func parseSizeFlag(name, value string) (int64, error) {
+	size, isValid := spec.ParseSize(value)
+	if !isValid || size > math.MaxInt64 {
+		return 0, errcode.New(errcode.InvalidArgument, "--%s %q is not a positive size, such as 1.5GiB", name, value)
+	}
+	return int64(size), nil
 }

@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query"
@@ -22,6 +23,8 @@ import (
 type Config struct {
 	Control  control.Config
 	Launcher executor.Launcher
+	// SpoolLimitBytes bounds the messages that await their upload.
+	SpoolLimitBytes int64
 }
 
 // Node lists the state machines in dependency order. They may be used only on the event loop.
@@ -36,6 +39,7 @@ type Node struct {
 	Runner      *runner.Service
 	Gateway     *gateway.Gateway
 	Health      *health.Monitor
+	Spool       *spool.Service
 	Query       *query.Service
 	Scheduler   *scheduler.Scheduler
 	Overview    *overview.Service
@@ -60,6 +64,8 @@ func New(env platform.Env, config Config) *Node {
 	n.Gateway = gateway.New(relayedEnv, n.Control, n.Detector, n.Logs)
 	n.Health = health.NewMonitor(env, n.Control, n.Detector, n.Runner)
 	n.Query = query.New(relayedEnv, n.Runner, n.Health)
+	n.Spool = spool.New(env, n.Control, n.Gateway, config.SpoolLimitBytes)
+	n.Query.ListSpools = n.Spool.ListStatuses
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
 	n.Scheduler.WatchIntents(n.Logs.ClaimLog)

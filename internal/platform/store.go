@@ -17,7 +17,7 @@ const (
 	SpaceControl
 	SpaceWitness
 	SpaceReplica
-	// SpaceEntries holds immutable log entries. It is the only space whose intact records outlive a corrupt disk.
+	// SpaceEntries holds immutable log entries.
 	SpaceEntries
 	// SpaceCache holds data that can be derived again.
 	SpaceCache
@@ -25,10 +25,15 @@ const (
 	SpaceArtifact
 	// SpaceDiskProbe holds one record, which is written to time the disk and never read.
 	SpaceDiskProbe
+	// SpaceSpool holds the only copy of messages that await their upload.
+	SpaceSpool
 )
 
-// RepairableSpaces lists the spaces whose owners can fetch a damaged record again.
-var RepairableSpaces = []Space{SpaceEntries, SpaceCache, SpaceArtifact}
+// RepairableSpaces lists the spaces whose owners can fetch a damaged record again, or report its loss.
+var RepairableSpaces = []Space{SpaceEntries, SpaceCache, SpaceArtifact, SpaceSpool}
+
+// SalvagedSpaces lists the spaces whose intact records outlive a corrupt disk.
+var SalvagedSpaces = []Space{SpaceEntries, SpaceSpool}
 
 // IsRepairable reports whether s is one of RepairableSpaces.
 func (s Space) IsRepairable() bool { return slices.Contains(RepairableSpaces, s) }
@@ -68,7 +73,7 @@ type DiskUsage struct {
 //
 // A record that cannot be read is damaged. In a repairable space, it stays listed but is not found, also after a restart,
 // until it is replaced or deleted. Any other damage ends the node's run before a caller can observe it. The next run has
-// a new ident.Member.Disk, and its store holds only a subset of SpaceEntries.
+// a new ident.Member.Disk, and its store holds only a subset of SalvagedSpaces.
 type Store interface {
 	// Put stores value, which the caller must not modify afterwards, replacing any record at that index.
 	Put(stream Stream, index uint64, value []byte)

@@ -17,6 +17,7 @@ type recordID struct {
 func (h *Host) DamageRecord(stream platform.Stream, index uint64, scrubDelay time.Duration) {
 	id := recordID{stream, index}
 	h.disk.markDamaged(id)
+	h.HasDiskFault = true
 	if h.IsRunning() {
 		h.process.store.markDamaged(id)
 		h.process.store.reportDamage(id, scrubDelay)

@@ -75,26 +75,27 @@ func (h *Host) CopyDisk() DiskImage { return h.disk.clone() }
 // RestoreDisk crashes the host and replaces its disk with a copy of image.
 func (h *Host) RestoreDisk(image DiskImage) {
 	h.Crash()
-	h.disk = image.clone()
+	h.disk, h.HasDiskFault = image.clone(), true
 }
 
 // WipeDisk crashes the host and gives it an empty disk.
 func (h *Host) WipeDisk() {
 	h.Crash()
+	h.HasDiskFault = true
 	h.disk = DiskImage{id: h.world.Random.Uint64(), streams: map[platform.Stream]map[uint64][]byte{}, isDamaged: map[recordID]bool{}}
 }
 
-// CorruptDisk crashes the host and leaves what the WAL salvages from a corrupt disk: a new disk id and a subset of the
-// log entries.
+// CorruptDisk crashes the host and leaves what the WAL salvages from a corrupt disk: a new disk id and a subset of
+// platform.SalvagedSpaces.
 func (h *Host) CorruptDisk() {
 	h.Crash()
 	corrupted := h.disk
 	h.WipeDisk()
 	survivalChance := h.world.Random.Float64()
-	for _, stream := range corrupted.ListStreams(platform.SpaceEntries) {
-		for _, index := range corrupted.ListIndexes(stream) {
-			if value, isIntact := corrupted.Get(stream, index); isIntact && h.world.DrawChance(survivalChance) {
-				h.disk.put(stream, index, value)
+	for _, space := range platform.SalvagedSpaces {
+		for _, id := range corrupted.listRecords(space) {
+			if value, isIntact := corrupted.Get(id.stream, id.index); isIntact && h.world.DrawChance(survivalChance) {
+				h.disk.put(id.stream, id.index, value)
 			}
 		}
 	}

@@ -20,6 +20,8 @@ type Host struct {
 	DiskCapacity int64
 	// DiskReadBytes and DiskWrittenBytes count the values that the host has read and written.
 	DiskReadBytes, DiskWrittenBytes int64
+	// HasDiskFault is set once the disk has been wiped, rolled back or damaged.
+	HasDiskFault bool
 	// SyncDelay is the duration of one fsync.
 	SyncDelay time.Duration
 	// MessageTime is the CPU time of sending or receiving one message, and KibibyteTime is added for each KiB of it.
@@ -52,6 +54,7 @@ func (w *World) AddHost(name string, boot func(env platform.Env)) *Host {
 func (w *World) AddClientHost(name string, boot func(env platform.Env)) *Host {
 	host := &Host{Name: name, DiskCapacity: 1 << 30, SyncDelay: 10 * time.Millisecond, ClockRate: 1, world: w, boot: boot}
 	host.WipeDisk()
+	host.HasDiskFault = false
 	w.hosts[name] = host
 	return host
 }

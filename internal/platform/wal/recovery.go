@@ -173,7 +173,9 @@ func (r *replay) applyRecord(found locatedRecord, source *segment) {
 
 // discardUnsalvageable removes the records whose meaning depends on other records that may have been lost.
 func (r *replay) discardUnsalvageable() {
-	r.index.deleteWhere(func(stream platform.Stream, _ location) bool { return stream.Space != platform.SpaceEntries })
+	r.index.deleteWhere(func(stream platform.Stream, _ location) bool {
+		return !slices.Contains(platform.SalvagedSpaces, stream.Space)
+	})
 }
 
 // Scan visits every intact record that the files in directory still hold, deleted ones included. It changes nothing,

@@ -31,6 +31,9 @@ var requiredRoles = map[string]pki.Role{
 	rpc.FurrowServiceGetProducerProcedure:    pki.RolePublish,
 	rpc.FurrowServiceForgetProducerProcedure: pki.RolePublish,
 
+	rpc.SpoolServiceSpoolProcedure:      pki.RolePublish,
+	rpc.SpoolServiceListSpoolsProcedure: pki.RoleMonitor,
+
 	rpc.FurrowServiceBootstrapProcedure: pki.RoleFounder,
 
 	metricsPath: pki.RoleMonitor,

@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
+	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query"
@@ -124,7 +125,7 @@ func (s *server) summarizeCluster() *furrowv1.ClusterStatus {
 func (s *server) addUnhealthyTasks(
 	ctx context.Context, status *furrowv1.ClusterStatus, pipelines []*controlstate.Pipeline, nodes []*furrowv1.Node,
 ) error {
-	request := &querypb.Request{UnhealthyTasks: true, ReplicaNodes: status.GetDrainingNodes()}
+	request := &querypb.Request{UnhealthyTasks: true, ReplicaNodes: status.GetDrainingNodes(), WithSpools: true}
 	table, err := s.describeTasks(ctx, pipelines, request, listLiveNames(nodes)...)
 	if err != nil {
 		return err
@@ -132,6 +133,9 @@ func (s *server) addUnhealthyTasks(
 	for _, node := range nodes {
 		overview.ApplyReport(node, table.reports[node.GetName()])
 	}
+	status.Spools = slices.DeleteFunc(listReportedSpools(nodes, table.reports, status.GetNode()), func(listed *furrowv1.Spool) bool {
+		return listed.GetState() == spool.StateEmpty
+	})
 	for _, pipeline := range pipelines {
 		if summary := table.summarizeHealth(pipeline); health.NeedsAttention(summary) {
 			status.UnhealthyPipelines = append(status.UnhealthyPipelines, &furrowv1.PipelineHealth{Name: pipeline.Spec.GetName(), Health: summary})

@@ -39,11 +39,15 @@ func replaceWildcard(bound net.Addr, getHost func() (string, error)) (string, er
 	return net.JoinHostPort(host, strconv.Itoa(address.Port)), err
 }
 
-// findOnlyInterfaceAddress refuses to choose among several networks, because only one of them may be the mesh.
+// findOnlyInterfaceAddress refuses to choose among several networks, because only one of them may be the mesh. A machine
+// without any address, such as a drone that starts out of range, gets the unspecified one until it has a lease.
 func findOnlyInterfaceAddress() (string, error) {
 	assigned, err := listInterfaceAddresses()
 	if err != nil {
 		return "", err
+	}
+	if len(assigned) == 0 {
+		return netip.IPv4Unspecified().String(), nil
 	}
 	var candidates []string
 	for _, address := range assigned {
@@ -116,6 +120,7 @@ func newAddressTracker(advertised string, bound net.Addr) *addressTracker {
 }
 
 // update replaces an address that is no longer assigned by one of the same interface and IP version, if there is one.
+// Any interface may replace the unspecified address.
 func (t *addressTracker) update(assigned []interfaceAddress) (hasChanged bool) {
 	if !t.canChange {
 		return false
@@ -126,7 +131,7 @@ func (t *addressTracker) update(assigned []interfaceAddress) (hasChanged bool) {
 		return false
 	}
 	for _, candidate := range assigned {
-		if candidate.interfaceName == t.interfaceName && candidate.ip.Is4() == current.Addr().Is4() {
+		if (candidate.interfaceName == t.interfaceName || current.Addr().IsUnspecified()) && candidate.ip.Is4() == current.Addr().Is4() {
 			t.address = netip.AddrPortFrom(candidate.ip, current.Port()).String()
 			return true
 		}

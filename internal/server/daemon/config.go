@@ -37,6 +37,8 @@ type Config struct {
 	Labels map[string]string
 	// DiskLimit bounds the size of DataDirectory, in bytes.
 	DiskLimit int64
+	// SpoolLimit is the part of DiskLimit that spooled messages may take: by default a quarter, and at most half.
+	SpoolLimit int64
 	// Version is the version of the binary, which the node reports to the cluster.
 	Version string
 	// Handlers are the Go tasks that this node can run.
@@ -62,6 +64,9 @@ func (c *Config) applyDefaults() error {
 	c.Listen = cmp.Or(c.Listen, DefaultListen)
 	c.API = cmp.Or(c.API, DefaultAPI)
 	c.DiskLimit = cmp.Or(c.DiskLimit, DefaultDiskLimit)
+	if c.SpoolLimit = cmp.Or(c.SpoolLimit, c.DiskLimit/4); c.SpoolLimit > c.DiskLimit/2 {
+		return fmt.Errorf("spool limit of %d bytes exceeds half of the disk limit of %d bytes", c.SpoolLimit, c.DiskLimit)
+	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.System.ListenPacket == nil {
 		c.System.ListenPacket = func(address string) (net.PacketConn, error) { return net.ListenPacket("udp", address) }

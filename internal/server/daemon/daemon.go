@@ -215,7 +215,8 @@ func (d *Daemon) startNode() (err error) {
 			DiskLimit:   config.DiskLimit,
 			Handlers:    slices.Sorted(maps.Keys(config.Handlers)),
 		}},
-		Launcher: d.trackInstances(executor.NewLauncher(d.Loop.Post, backends, subprocesses.Directory)),
+		SpoolLimitBytes: config.SpoolLimit,
+		Launcher:        d.trackInstances(executor.NewLauncher(d.Loop.Post, backends, subprocesses.Directory)),
 	})
 	d.Node.Query.ReadLogs = taskLogs.ReadLogs
 	return nil

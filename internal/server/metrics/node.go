@@ -43,6 +43,7 @@ func (c *nodeCollector) Collect(output chan<- prometheus.Metric) {
 		samples.addGauge("furrow_event_loop_delay_seconds", "How long this scrape waited for the event loop.", time.Since(startTime).Seconds(), nil)
 		c.collectNode(&samples)
 		collectStore(&samples, c.store.Stats())
+		collectSpools(&samples, c.node.Spool)
 		c.collectCluster(&samples)
 		statuses := c.node.Health.ListStatuses()
 		collectPipelines(&samples, c.node.Control, statuses)

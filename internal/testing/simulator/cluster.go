@@ -27,8 +27,10 @@ import (
 const (
 	// SettleTimeout is the virtual time that a cluster has to recover after faults have ended.
 	SettleTimeout = time.Minute
-	submitTimeout = 5 * time.Second
-	pollInterval  = 20 * time.Millisecond
+	// SpoolLimitBytes is that of every node.
+	SpoolLimitBytes = 64 << 20
+	submitTimeout   = 5 * time.Second
+	pollInterval    = 20 * time.Millisecond
 )
 
 // RadioLink is the field radio as the transport presents it: lost packets are retransmitted.
@@ -123,7 +125,8 @@ func (c *Cluster) AddNode() *sim.Host {
 
 				OtherProtocolVersion: c.protocolVersion,
 			}},
-			Launcher: launcher,
+			Launcher:        launcher,
+			SpoolLimitBytes: SpoolLimitBytes,
 		})
 		c.incarnations = append(c.incarnations, c.nodes[name])
 	})

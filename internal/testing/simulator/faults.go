@@ -122,6 +122,13 @@ func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	}
 }
 
+func (f *faultInjector) repeatDuringRounds(meanInterval time.Duration, action func()) {
+	if f.isActive {
+		action()
+	}
+	f.world.After(f.world.DrawDuration(2*meanInterval), func() { f.repeatDuringRounds(meanInterval, action) })
+}
+
 func (f *faultInjector) drawHost() *sim.Host { return drawElement(f.world.Random, f.world.Hosts()...) }
 
 func (f *faultInjector) startHost(host *sim.Host) {

@@ -93,7 +93,7 @@ func (t *trial) run(seed uint64) (err error) {
 		t.useSmallDisks()
 	}
 	if random.IntN(2) == 0 {
-		t.repeatDuringFaults(operatorInterval, t.runOperatorAction)
+		t.faults.repeatDuringRounds(operatorInterval, t.runOperatorAction)
 	}
 
 	for round := range roundCount {
@@ -217,15 +217,8 @@ func (t *trial) startClients() {
 			t.consumers = append(t.consumers, t.cluster.NewConsumer(id, gateway.OutputResults, "consumer"))
 		}
 	}
-	t.repeatDuringFaults(publishInterval, t.publishMessage)
-	t.repeatDuringFaults(probeInterval, t.submitProbe)
-}
-
-func (t *trial) repeatDuringFaults(meanInterval time.Duration, action func()) {
-	if t.faults.isActive {
-		action()
-	}
-	t.cluster.World.After(t.cluster.World.DrawDuration(2*meanInterval), func() { t.repeatDuringFaults(meanInterval, action) })
+	t.faults.repeatDuringRounds(publishInterval, t.publishMessage)
+	t.faults.repeatDuringRounds(probeInterval, t.submitProbe)
 }
 
 // publishMessage mixes in payloads that are large enough to cause checkpoints, and a few that span log entries.

@@ -32,8 +32,8 @@ func readEnvironmentNumber(t *testing.T, name string, defaultValue int) uint64 {
 	return number
 }
 
-// To see one seed's faults and logs: FURROW_SIM_LOG=1 FURROW_SIM_SEEDS=1 FURROW_SIM_FIRST_SEED=N go test -run RandomFaults -v.
-func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+// runTrials returns the sums of the counts of all seeds.
+func runTrials(t *testing.T, runTrial func(seed uint64) simulator.TrialResult) (map[string]int, uint64) {
 	firstSeed, seedCount := readEnvironmentNumber(t, "FURROW_SIM_FIRST_SEED", 1), readEnvironmentNumber(t, "FURROW_SIM_SEEDS", defaultSeedCount)
 	maxFailureCount := readEnvironmentNumber(t, "FURROW_SIM_MAX_FAILURES", 1000)
 	var failureCount atomic.Uint64
@@ -43,7 +43,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := firstSeed; seed < firstSeed+seedCount && failureCount.Load() < maxFailureCount; seed++ {
 		group.Go(func() error {
-			result := simulator.RunTrial(seed)
+			result := runTrial(seed)
 			if result.Err != nil {
 				failureCount.Add(1)
 				t.Errorf("seed %d: %v", seed, result.Err)
@@ -60,6 +60,12 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%10d %s", totals[name], name)
 	}
+	return totals, seedCount
+}
+
+// To see one seed's faults and logs: FURROW_SIM_LOG=1 FURROW_SIM_SEEDS=1 FURROW_SIM_FIRST_SEED=N go test -run RandomFaults -v.
+func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	totals, seedCount := runTrials(t, simulator.RunTrial)
 	require.LessOrEqual(t, totals["rounds that needed a forced recovery"], 1+int(seedCount/100), "the voters shrink too early")
 	if seedCount >= defaultSeedCount {
 		for _, name := range []string{
@@ -70,6 +76,15 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			"fault: stale quorum", "fault: slow processors", "epaxos: FoundAccepted", "epaxos: Validations", "epaxos: RestartActivations",
 			"fault: shutdown with partial return", "fault: stale founder", "standby is hot", "hot standby promoted", "directories on disk",
 		} {
+			require.Positive(t, totals[name], name)
+		}
+	}
+}
+
+func TestSpoolUnderRandomFaults(t *testing.T) {
+	totals, seedCount := runTrials(t, simulator.RunSpoolTrial)
+	if seedCount >= defaultSeedCount {
+		for _, name := range []string{"spooled messages delivered", "rounds with a report", "rounds with held messages", "fault: power loss"} {
 			require.Positive(t, totals[name], name)
 		}
 	}

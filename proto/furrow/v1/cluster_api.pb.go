@@ -307,9 +307,11 @@ type ClusterStatus struct {
 	// The pipelines that are neither healthy nor paused, worst first.
 	UnhealthyPipelines []*PipelineHealth `protobuf:"bytes,50,rep,name=unhealthy_pipelines,json=unhealthyPipelines,proto3" json:"unhealthy_pipelines,omitempty"`
 	// The nodes whose Node.status is "silent", "down" and "absent".
-	SilentNodes   []string `protobuf:"bytes,51,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
-	DownNodes     []string `protobuf:"bytes,52,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
-	AbsentNodes   []string `protobuf:"bytes,53,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
+	SilentNodes []string `protobuf:"bytes,51,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	DownNodes   []string `protobuf:"bytes,52,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
+	AbsentNodes []string `protobuf:"bytes,53,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
+	// The spools of the live nodes, except for empty ones.
+	Spools        []*Spool `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,6 +489,13 @@ func (x *ClusterStatus) GetDownNodes() []string {
 func (x *ClusterStatus) GetAbsentNodes() []string {
 	if x != nil {
 		return x.AbsentNodes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetSpools() []*Spool {
+	if x != nil {
+		return x.Spools
 	}
 	return nil
 }
@@ -1138,7 +1147,7 @@ var File_furrow_v1_cluster_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\"_\n" +
+	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/spool_api.proto\"_\n" +
 	"\x0fDiscoverRequest\x12#\n" +
 	"\raddress_count\x18\x01 \x01(\rR\faddressCount\x12'\n" +
 	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\xb3\x01\n" +
@@ -1153,7 +1162,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
-	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xfa\x06\n" +
+	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xa4\a\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tis_member\x18\x02 \x01(\bR\bisMember\x12\x1d\n" +
@@ -1180,7 +1189,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\fsilent_nodes\x183 \x03(\tR\vsilentNodes\x12\x1d\n" +
 	"\n" +
 	"down_nodes\x184 \x03(\tR\tdownNodes\x12!\n" +
-	"\fabsent_nodes\x185 \x03(\tR\vabsentNodes\"5\n" +
+	"\fabsent_nodes\x185 \x03(\tR\vabsentNodes\x12(\n" +
+	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\"5\n" +
 	"\x15RecoverClusterRequest\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x01 \x01(\bR\bisDryRun\"\xfd\x01\n" +
@@ -1272,19 +1282,21 @@ var file_furrow_v1_cluster_api_proto_goTypes = []any{
 	nil,                             // 17: furrow.v1.Node.LabelsEntry
 	(*TaskStatus)(nil),              // 18: furrow.v1.TaskStatus
 	(*PipelineHealth)(nil),          // 19: furrow.v1.PipelineHealth
+	(*Spool)(nil),                   // 20: furrow.v1.Spool
 }
 var file_furrow_v1_cluster_api_proto_depIdxs = []int32{
 	18, // 0: furrow.v1.ClusterStatus.waiting_tasks:type_name -> furrow.v1.TaskStatus
 	18, // 1: furrow.v1.ClusterStatus.under_replicated_tasks:type_name -> furrow.v1.TaskStatus
 	18, // 2: furrow.v1.ClusterStatus.draining_tasks:type_name -> furrow.v1.TaskStatus
 	19, // 3: furrow.v1.ClusterStatus.unhealthy_pipelines:type_name -> furrow.v1.PipelineHealth
-	10, // 4: furrow.v1.ListNodesResponse.nodes:type_name -> furrow.v1.Node
-	17, // 5: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	20, // 4: furrow.v1.ClusterStatus.spools:type_name -> furrow.v1.Spool
+	10, // 5: furrow.v1.ListNodesResponse.nodes:type_name -> furrow.v1.Node
+	17, // 6: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_cluster_api_proto_init() }
@@ -1294,6 +1306,7 @@ func file_furrow_v1_cluster_api_proto_init() {
 	}
 	file_furrow_v1_health_api_proto_init()
 	file_furrow_v1_pipeline_api_proto_init()
+	file_furrow_v1_spool_api_proto_init()
 	file_furrow_v1_cluster_api_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

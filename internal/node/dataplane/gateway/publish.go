@@ -7,6 +7,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/task"
 )
 
@@ -57,6 +58,22 @@ func (g *Gateway) PublishAfter(
 	return g.publishMessages(id, producer, start.Sequence+1, &start.Hash, &steplogpb.Producer{Sequence: start.Sequence, Hash: start.Hash}, messages, done)
 }
 
+// PublishInBackground is Publish at the priority of bulk transfers, which then applies to all requests of the producer.
+func (g *Gateway) PublishInBackground(
+	id ident.TaskID, producer string, start ProducerPosition, messages []Message, done func(ProducerPosition, error),
+) (cancel func()) {
+	g.getProducerQueue(id, producer).class = platform.ClassBulk
+	return g.publishMessages(id, producer, start.Sequence+1, &start.Hash, nil, messages, done)
+}
+
+func (g *Gateway) getProducerQueue(id ident.TaskID, producer string) *requestQueue {
+	key := producerKey{id, producer}
+	if g.producers[key] == nil {
+		g.producers[key] = g.newRequestQueue(id, producer)
+	}
+	return g.producers[key]
+}
+
 func (g *Gateway) publishMessages(
 	id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, requestStart *steplogpb.Producer,
 	messages []Message, done func(ProducerPosition, error),
@@ -64,11 +81,7 @@ func (g *Gateway) publishMessages(
 	if err := g.checkPublish(producer, firstSequence, messages); err != nil {
 		return g.failLater(err, func(err error) { done(ProducerPosition{}, err) })
 	}
-	key := producerKey{id, producer}
-	if g.producers[key] == nil {
-		g.producers[key] = g.newRequestQueue(id, producer)
-	}
-	queue := g.producers[key]
+	queue := g.getProducerQueue(id, producer)
 
 	var requests []*request
 	cancel = func() {

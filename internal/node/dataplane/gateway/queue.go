@@ -65,6 +65,8 @@ type requestQueue struct {
 	// producer is empty for a queue of one request that is not a publish.
 	producer             string
 	acknowledgedSequence uint64
+	// class also applies to polls, which must not overtake their request.
+	class platform.Class
 
 	location proxy.Location
 	requests []*request
@@ -75,7 +77,7 @@ type requestQueue struct {
 }
 
 func (g *Gateway) newRequestQueue(task ident.TaskID, producer string) *requestQueue {
-	q := &requestQueue{gateway: g, task: task, producer: producer}
+	q := &requestQueue{gateway: g, task: task, producer: producer, class: platform.ClassData}
 	q.alarm = platform.NewAlarm(g.env.Clock, q.handleTimeout)
 	g.queues[task] = append(g.queues[task], q)
 	return q
@@ -157,7 +159,7 @@ func (q *requestQueue) sendRequest(r *request) {
 }
 
 func (q *requestQueue) sendToOwner(content *proxypb.Request) {
-	q.gateway.proxy.SendToOwner(q.task, q.location, platform.ClassData, &proxypb.Envelope{Body: &proxypb.Envelope_Request{Request: content}})
+	q.gateway.proxy.SendToOwner(q.task, q.location, q.class, &proxypb.Envelope{Body: &proxypb.Envelope_Request{Request: content}})
 }
 
 func (q *requestQueue) getPollTimeout() time.Duration {

@@ -40,6 +40,9 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 		report.Logs = s.ReadLogs(ident.TaskID(request.GetLogTask()), request.GetLogCursor())
 		report.Logs.Node = s.env.Self.Name
 	}
+	if request.GetWithSpools() && s.ListSpools != nil {
+		report.Spools = s.ListSpools()
+	}
 	report.IsStandbyReady = request.StandbyTask != nil && s.runner.IsStandbyReady(ident.TaskID(request.GetStandbyTask()))
 	envelope := &querypb.Envelope{RequestId: requestID, Body: &querypb.Envelope_Report{Report: report}}
 	class := platform.ClassUrgent

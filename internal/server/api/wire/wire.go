@@ -39,6 +39,8 @@ var connectCodes = map[errcode.Code]connect.Code{
 	errcode.AlreadyExists:        connect.CodeAlreadyExists,
 	errcode.Conflict:             connect.CodeAborted,
 	errcode.ProducerMismatch:     connect.CodeFailedPrecondition,
+	errcode.SpoolFull:            connect.CodeResourceExhausted,
+	errcode.SpoolLost:            connect.CodeDataLoss,
 	errcode.Unauthenticated:      connect.CodeUnauthenticated,
 	errcode.PermissionDenied:     connect.CodePermissionDenied,
 	errcode.Unavailable:          connect.CodeUnavailable,

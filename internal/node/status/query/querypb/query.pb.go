@@ -132,6 +132,8 @@ type Request struct {
 	StandbyTask *uint64 `protobuf:"fixed64,7,opt,name=standby_task,json=standbyTask,proto3,oneof" json:"standby_task,omitempty"`
 	// Adds the consumers to each selected task.
 	WithConsumers bool `protobuf:"varint,50,opt,name=with_consumers,json=withConsumers,proto3" json:"with_consumers,omitempty"`
+	// Asks for the node's spools.
+	WithSpools    bool `protobuf:"varint,60,opt,name=with_spools,json=withSpools,proto3" json:"with_spools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *Request) GetWithConsumers() bool {
 	return false
 }
 
+func (x *Request) GetWithSpools() bool {
+	if x != nil {
+		return x.WithSpools
+	}
+	return false
+}
+
 // Report is what a node says about itself.
 type Report struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -232,7 +241,8 @@ type Report struct {
 	Logs              *v1.TaskLogs           `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
 	IsStandbyReady    bool                   `protobuf:"varint,6,opt,name=is_standby_ready,json=isStandbyReady,proto3" json:"is_standby_ready,omitempty"`
 	// The lag of each of healthy_tasks. It is empty at protocol version 1.
-	HealthyLagsMs []uint64 `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
+	HealthyLagsMs []uint64    `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
+	Spools        []*v1.Spool `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -312,6 +322,13 @@ func (x *Report) GetIsStandbyReady() bool {
 func (x *Report) GetHealthyLagsMs() []uint64 {
 	if x != nil {
 		return x.HealthyLagsMs
+	}
+	return nil
+}
+
+func (x *Report) GetSpools() []*v1.Spool {
+	if x != nil {
+		return x.Spools
 	}
 	return nil
 }
@@ -486,13 +503,13 @@ var File_furrow_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
+	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\xd6\x02\n" +
+	"\x04body\"\xf7\x02\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
@@ -502,9 +519,11 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"log_cursor\x18\x06 \x01(\v2\x18.furrow.v1.TaskLogCursorR\tlogCursor\x12&\n" +
 	"\fstandby_task\x18\a \x01(\x06H\x01R\vstandbyTask\x88\x01\x01\x12%\n" +
-	"\x0ewith_consumers\x182 \x01(\bR\rwithConsumersB\v\n" +
+	"\x0ewith_consumers\x182 \x01(\bR\rwithConsumers\x12\x1f\n" +
+	"\vwith_spools\x18< \x01(\bR\n" +
+	"withSpoolsB\v\n" +
 	"\t_log_taskB\x0f\n" +
-	"\r_standby_task\"\xb3\x02\n" +
+	"\r_standby_task\"\xdd\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -512,7 +531,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\x12'\n" +
 	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\x12(\n" +
 	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12&\n" +
-	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\"\xb0\x04\n" +
+	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
+	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\"\xb0\x04\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -556,8 +576,9 @@ var file_furrow_query_v1_query_proto_goTypes = []any{
 	(*TaskStatus)(nil),       // 3: furrow.query.v1.TaskStatus
 	(*v1.TaskLogCursor)(nil), // 4: furrow.v1.TaskLogCursor
 	(*v1.TaskLogs)(nil),      // 5: furrow.v1.TaskLogs
-	(*v1.Health)(nil),        // 6: furrow.v1.Health
-	(*v1.Consumer)(nil),      // 7: furrow.v1.Consumer
+	(*v1.Spool)(nil),         // 6: furrow.v1.Spool
+	(*v1.Health)(nil),        // 7: furrow.v1.Health
+	(*v1.Consumer)(nil),      // 8: furrow.v1.Consumer
 }
 var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	1, // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
@@ -565,13 +586,14 @@ var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	4, // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
 	3, // 3: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
 	5, // 4: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
-	6, // 5: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	7, // 6: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 5: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
+	7, // 6: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	8, // 7: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_furrow_query_v1_query_proto_init() }

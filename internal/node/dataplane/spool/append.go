@@ -1,0 +1,230 @@
+package spool
+
+import (
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/producerhash"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+)
+
+const (
+	// messageWeightBytes is what a message counts for in a window beyond its size, because each costs its task a step.
+	messageWeightBytes = 1 << 10
+	// maxBatchWeightBytes bounds a batch of several messages, which is the unit of the upload.
+	maxBatchWeightBytes = flowcontrol.MinBackgroundWindowBytes
+	// maxFinishedProducers is how many finished producers a spool remembers, so that a delayed retry adds no duplicates.
+	maxFinishedProducers = 1024
+)
+
+// Request is one call of a client. Without messages, it reads the position of its producer.
+type Request struct {
+	PipelineID      ident.PipelineID
+	Pipeline, Stage string
+	Producer        string
+	// FirstSequence numbers Messages[0] among all messages of the producer in this spool, from 1.
+	FirstSequence uint64
+	// PreviousHash may be nil. Only the producer's latest request can then be repeated.
+	PreviousHash *uint64
+	// MinSpooledCount is the number of the producer's messages that the client knows to have been spooled.
+	MinSpooledCount uint64
+	// Messages must not be modified afterwards.
+	Messages []gateway.Message
+	// IsFinal declares that the producer will never spool again.
+	IsFinal bool
+}
+
+// Position describes the messages of one producer in a spool.
+type Position struct {
+	// SpooledCount messages have been fsynced on this node. Hash is their running hash.
+	SpooledCount, Hash uint64
+	// AcknowledgedCount of them have been fsynced on three nodes.
+	AcknowledgedCount uint64
+}
+
+// Append adds those messages of request that the spool of its stage does not have yet. If it refuses the request, it adds
+// none. done runs when the position that it reports is durable.
+func (s *Service) Append(request Request, done func(Position, error)) {
+	position, err := s.appendMessages(request)
+	s.env.Store.Sync(func() { done(position, err) })
+}
+
+func (s *Service) checkSpooledCount(request Request, spooledCount uint64) error {
+	if request.MinSpooledCount <= spooledCount {
+		return nil
+	}
+	const format = "producer %q had spooled %d messages on node %s, whose disk now has only the first %d: it was lost, damaged or " +
+		"rolled back; the others are lost unless they were uploaded before"
+	arguments := []any{request.Producer, request.MinSpooledCount, s.env.Self.Name, spooledCount}
+	s.reportLoss("client", request.getTarget(), format, arguments...)
+	return errcode.New(errcode.SpoolLost, format, arguments...)
+}
+
+func (r Request) getTarget() *spoolpb.Target {
+	return &spoolpb.Target{PipelineId: uint64(r.PipelineID), Pipeline: r.Pipeline, Stage: r.Stage}
+}
+
+func (s *Service) appendMessages(request Request) (Position, error) {
+	var producer *spoolpb.Producer
+	open := s.findOpenSpool(request.PipelineID, request.Stage)
+	if open != nil {
+		producer = open.producers[request.Producer]
+	}
+	if err := s.checkSpooledCount(request, producer.GetPosition().GetSequence()); err != nil {
+		return Position{}, err
+	}
+	batches, err := s.buildBatches(request, producer)
+	if err == nil {
+		err = s.checkSpace(batches)
+	}
+	if err != nil {
+		return Position{}, err
+	}
+	if len(batches) > 0 {
+		if open == nil {
+			open = s.addSpool(s.env.Random.Uint64()>>idShift, &spoolpb.State{FormatVersion: formatVersion, Target: request.getTarget()})
+			open.writeState()
+		}
+		producer = open.appendBatches(batches)
+	}
+	if request.IsFinal && producer != nil {
+		open.finishProducer(producer)
+	}
+	return Position{producer.GetPosition().GetSequence(), producer.GetPosition().GetHash(), producer.GetAcknowledgedCount()}, nil
+}
+
+// buildBatches returns the messages of request that follow those of producer, which may be nil.
+func (s *Service) buildBatches(request Request, producer *spoolpb.Producer) (batches []*spoolpb.Batch, err error) {
+	if len(request.Messages) == 0 {
+		return nil, nil
+	}
+	start, err := findRequestStart(request, producer)
+	if err != nil {
+		return nil, err
+	}
+	stored, current := decodePosition(producer.GetPosition()), start
+	repeatedCount := min(stored.sequence-start.sequence, uint64(len(request.Messages)))
+	for _, message := range request.Messages[:repeatedCount] {
+		current = current.addMessage(message.Key, message.Payload)
+	}
+	if current != stored {
+		return nil, errcode.New(errcode.ProducerMismatch, "messages 1 to %d of producer %q differ from the %d that node %s has spooled",
+			current.sequence, request.Producer, stored.sequence, s.env.Self.Name)
+	}
+
+	var batch *spoolpb.Batch
+	var batchWeight int64
+	for _, message := range request.Messages[repeatedCount:] {
+		added := &proxypb.Message{Key: []byte(message.Key), Payload: message.Payload}
+		if batchWeight += measureWeight(added); batch == nil || batchWeight > maxBatchWeightBytes {
+			batch = &spoolpb.Batch{
+				Target: request.getTarget(), Incarnation: s.env.Self.Incarnation, UnixMilliseconds: s.env.Clock.WallTime().UnixMilli(),
+				Producer: &spoolpb.Producer{Name: request.Producer, RequestStart: start.encode(), Position: &spoolpb.Position{}},
+			}
+			batches, batchWeight = append(batches, batch), measureWeight(added)
+		}
+		current = current.addMessage(message.Key, message.Payload)
+		batch.Messages = append(batch.Messages, added)
+		batch.Producer.Position.Sequence, batch.Producer.Position.Hash = current.sequence, current.hash
+	}
+	return batches, nil
+}
+
+func findRequestStart(request Request, producer *spoolpb.Producer) (position, error) {
+	stored, sequence := decodePosition(producer.GetPosition()), request.FirstSequence-1
+	switch {
+	case sequence == 0:
+		return position{}, nil
+	case sequence <= stored.sequence && request.PreviousHash != nil:
+		return position{sequence, *request.PreviousHash}, nil
+	case sequence == stored.sequence:
+		return stored, nil
+	case sequence == producer.GetRequestStart().GetSequence():
+		return decodePosition(producer.RequestStart), nil
+	}
+	return position{}, errcode.New(errcode.ProducerMismatch, "producer %q has %d messages spooled, so first_sequence %d cannot be "+
+		"verified; expected %d", request.Producer, stored.sequence, request.FirstSequence, stored.sequence+1)
+}
+
+func measureWeight(message *proxypb.Message) int64 {
+	return int64(len(message.Key) + len(message.Payload) + messageWeightBytes)
+}
+
+// checkSpace leaves the end of the disk to the working sets of logs. Their backlogs stop earlier than the spool.
+func (s *Service) checkSpace(batches []*spoolpb.Batch) (err error) {
+	var requiredBytes int64
+	var messageCount uint64
+	for _, batch := range batches {
+		requiredBytes += int64(newBatchInfo(0, batch).bytes)
+		messageCount += uint64(len(batch.Messages))
+	}
+	switch diskBytes := flowcontrol.MeasureDisk(s.env.Store).CountAvailableBytes(flowcontrol.PurposeRepair); {
+	case requiredBytes == 0:
+		return nil
+	case s.usage.UsedBytes+requiredBytes > s.usage.LimitBytes:
+		err = errcode.New(errcode.SpoolFull, "the spools of node %s hold %d bytes, and %d more exceed its --spool-limit of %d",
+			s.env.Self.Name, s.usage.UsedBytes, requiredBytes, s.usage.LimitBytes)
+	case requiredBytes > diskBytes:
+		err = errcode.New(errcode.SpoolFull, "the disk of node %s has %d bytes available for spools, and %d are required",
+			s.env.Self.Name, max(0, diskBytes), requiredBytes)
+	default:
+		s.usage.SpooledCount += messageCount
+		return nil
+	}
+	s.usage.RefusedCount += messageCount
+	return err
+}
+
+// appendBatches returns the producer of batches.
+func (s *spool) appendBatches(batches []*spoolpb.Batch) *spoolpb.Producer {
+	for _, batch := range batches {
+		s.writeBatch(s.nextBatch, batch)
+	}
+	s.control.DiskMarks().NoteWrite()
+	s.uploader.syncBatches()
+	return s.advanceProducer(batches[len(batches)-1].Producer)
+}
+
+// advanceProducer applies the position in a batch, unless the producer has a later one.
+func (s *spool) advanceProducer(latest *spoolpb.Producer) *spoolpb.Producer {
+	producer := s.producers[latest.Name]
+	if producer == nil {
+		producer = &spoolpb.Producer{Name: latest.Name}
+		s.producers[latest.Name] = producer
+	}
+	if latest.Position.Sequence > producer.Position.GetSequence() {
+		producer.Position, producer.RequestStart, producer.IsFinished = latest.Position, latest.RequestStart, false
+	}
+	return producer
+}
+
+func (s *spool) finishProducer(producer *spoolpb.Producer) {
+	if producer.IsFinished {
+		return
+	}
+	producer.IsFinished = true
+	s.writeProducer(producer)
+	if s.finishedProducers = append(s.finishedProducers, producer.Name); len(s.finishedProducers) > maxFinishedProducers {
+		if oldest := s.finishedProducers[0]; s.producers[oldest].GetIsFinished() {
+			s.deleteProducer(oldest)
+		}
+		s.finishedProducers = s.finishedProducers[1:]
+	}
+}
+
+// position identifies a prefix of the messages of a client in a spool, or of a spool in a task.
+type position struct{ sequence, hash uint64 }
+
+func (p position) addMessage(key string, payload []byte) position {
+	return position{p.sequence + 1, producerhash.Extend(p.hash, key, payload)}
+}
+
+func (p position) encode() *spoolpb.Position {
+	return &spoolpb.Position{Sequence: p.sequence, Hash: p.hash}
+}
+
+func decodePosition(encoded *spoolpb.Position) position {
+	return position{encoded.GetSequence(), encoded.GetHash()}
+}

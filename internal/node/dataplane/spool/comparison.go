@@ -1,0 +1,110 @@
+package spool
+
+import (
+	"cmp"
+	"slices"
+
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+)
+
+// comparison checks that the position of each task is a prefix of the messages that the spool may have sent to it.
+//
+// Otherwise the task has messages that this disk does not know, and which of the earlier runs' messages precede those is
+// undecidable: the rollback may have happened at any start of the node.
+type comparison struct {
+	*session
+	// positions is indexed by partition, and follows the batches before nextBatch. It stops at the task's sequence number.
+	positions []position
+	nextBatch uint64
+}
+
+// readStoredPositions starts the comparison when all tasks have answered.
+func (s *session) readStoredPositions() {
+	remainingCount := len(s.tasks)
+	for partition, id := range s.tasks {
+		s.positionReads = append(s.positionReads, s.spool.gateway.GetProducerPosition(id, s.producer, func(stored gateway.ProducerPosition, err error) {
+			if err != nil {
+				s.retryAfter(err)
+				return
+			}
+			s.stored[partition] = position{stored.Sequence, stored.Hash}
+			if remainingCount--; remainingCount == 0 {
+				s.bindTasks()
+				s.comparison = &comparison{session: s, positions: s.listTrimmedPositions()}
+				s.advance()
+			}
+		}))
+	}
+}
+
+// bindTasks makes the state refer to the tasks of the session. The positions of earlier tasks ended with them.
+func (s *session) bindTasks() {
+	state := s.spool.state
+	if state.FirstTask == uint64(s.tasks[0]) {
+		return
+	}
+	state.Partitions = make([]*spoolpb.Partition, len(s.tasks))
+	for partition := range s.tasks {
+		state.Partitions[partition] = &spoolpb.Partition{}
+		if state.FirstTask != 0 {
+			s.adoptStoredPosition(partition)
+		}
+	}
+	state.FirstTask = uint64(s.tasks[0])
+	s.spool.writeState()
+}
+
+func (s *session) adoptStoredPosition(partition int) {
+	s.spool.state.Partitions[partition] = &spoolpb.Partition{Position: s.stored[partition].encode(), FirstCertainBatch: s.firstUnsentBatch}
+}
+
+func (s *session) listTrimmedPositions() (positions []position) {
+	for _, partition := range s.spool.state.Partitions {
+		positions = append(positions, decodePosition(partition.Position))
+	}
+	return positions
+}
+
+func (s *session) hasReachedStored(positions []position) bool {
+	return slices.EqualFunc(positions, s.stored, func(own, stored position) bool { return own.sequence >= stored.sequence })
+}
+
+// compareNextBatch reports false if no further batch can change the outcome.
+func (c *comparison) compareNextBatch() bool {
+	batches := c.spool.batches
+	index, _ := slices.BinarySearchFunc(batches, c.nextBatch, func(batch batchInfo, number uint64) int { return cmp.Compare(batch.number, number) })
+	if c.hasReachedStored(c.positions) || index == len(batches) || batches[index].number >= c.firstUnsentBatch {
+		return false
+	}
+	number := batches[index].number
+	batch := c.spool.readBatch(number)
+	if batch == nil {
+		c.damagedBatches = append(c.damagedBatches, number)
+	}
+	for _, message := range batch.GetMessages() {
+		if partition, isCertain := c.routeMessage(number, message); isCertain && c.positions[partition].sequence < c.stored[partition].sequence {
+			c.positions[partition] = c.positions[partition].addMessage(string(message.Key), message.Payload)
+		}
+	}
+	c.nextBatch = number + 1
+	return true
+}
+
+// resolveDifferences continues each partition that differs after the position of its task, and reports that.
+func (c *comparison) resolveDifferences() {
+	if slices.Equal(c.positions, c.stored) {
+		return
+	}
+	var storedCount uint64
+	for partition, stored := range c.stored {
+		storedCount += stored.sequence
+		if c.positions[partition] != stored {
+			c.adoptStoredPosition(partition)
+		}
+	}
+	c.spool.reportLoss("upload", c.spool.state.Target, "the stage has %d messages from the spool of node %s, and they are not those that "+
+		"its disk knows: the disk was probably lost, damaged or rolled back, and messages that were spooled after them may be lost",
+		storedCount, c.spool.env.Self.Name)
+	c.spool.writeState()
+}

@@ -1,0 +1,54 @@
+package spool
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/base/backoff"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/diskmark"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	minMarkQueryDelay = 250 * time.Millisecond
+	maxMarkQueryDelay = time.Minute
+)
+
+// checkDisk reports a loss of spooled messages of which no task and no client may know. writers are the earlier runs that
+// have written spools to this disk.
+func (s *Service) checkDisk(writers []ident.Member) {
+	for _, writer := range writers {
+		if writer.HasSameDisk(s.env.Self) {
+			s.verifyDiskMarks(writer, 0)
+		} else {
+			s.reportLoss("disk", nil, "the disk of node %s was corrupt; its intact spooled messages are kept, and others may be lost", s.env.Self.Name)
+			s.replaceWriter(writer)
+		}
+	}
+}
+
+// replaceWriter keeps the next run from checking the disk since earlier again.
+func (s *Service) replaceWriter(earlier ident.Member) {
+	for _, written := range platform.ListSortedValues(s.spools) {
+		if ident.DecodeMember(written.state.Writer) == earlier {
+			written.writeState()
+		}
+	}
+}
+
+// verifyDiskMarks asks the observers of this node's disk whether it was rolled back since earlier, until they answer.
+func (s *Service) verifyDiskMarks(earlier ident.Member, delay time.Duration) {
+	verdict := diskmark.Unknown
+	if s.control.IsMember() {
+		verdict, delay = s.control.DiskMarks().VerifyDisk(earlier, s.env.Self), backoff.DoubleDelay(delay, minMarkQueryDelay, maxMarkQueryDelay)
+	}
+	if verdict == diskmark.Unknown {
+		s.env.Clock.AfterFunc(max(delay, minMarkQueryDelay), func() { s.verifyDiskMarks(earlier, delay) })
+		return
+	}
+	if verdict == diskmark.RolledBack {
+		s.reportLoss("disk", nil, "the disk of node %s was rolled back; messages that it had spooled after that copy "+
+			"are lost unless they were uploaded before", s.env.Self.Name)
+	}
+	s.replaceWriter(earlier)
+}

@@ -1,0 +1,118 @@
+// Package spool accepts messages on one node's disk, without any peer, and uploads them to their pipeline exactly once
+// and in order.
+//
+// A spool is a queue of batches for one source stage. It has two independent sides. Clients append to it as they would
+// publish to a task with one partition (append.go). The spool itself is one producer of the stage's tasks (uploader.go).
+//
+// Before it uploads, a spool compares its messages with the positions of that producer (comparison.go). If they disagree,
+// as after a rollback of the disk, the messages that a task may already have are moved to a held spool, which waits for
+// an operator's command. A held spool without messages is the report of a loss.
+//
+// Callbacks run on the event loop, and never from within the call that registered them.
+package spool
+
+import (
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/diskmark"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// Control is the part of the control plane that a Service uses.
+type Control interface {
+	State() *controlstate.State
+	Watch(watcher func(controlstate.Change))
+	IsMember() bool
+	IsConnected() bool
+	ConfirmDeleted(id ident.PipelineID, done func(isDeleted bool))
+	DiskMarks() *diskmark.Service
+}
+
+// Service holds the spools of one node.
+type Service struct {
+	env     platform.Env
+	control Control
+	gateway *gateway.Gateway
+
+	spools map[uint64]*spool
+	usage  Usage
+}
+
+// New loads the stored spools, which may hold limitBytes together, and resumes their upload.
+func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes int64) *Service {
+	s := &Service{env: env, control: control, gateway: gateway, spools: map[uint64]*spool{}, usage: Usage{LimitBytes: limitBytes}}
+	s.checkDisk(s.loadSpools())
+	env.Store.WatchDamage(platform.SpaceSpool, s.handleDamage)
+	wasMember := false
+	control.Watch(func(change controlstate.Change) {
+		hasJoined := control.IsMember() && !wasMember
+		wasMember = control.IsMember()
+		if hasJoined || len(change.Pipelines) > 0 {
+			for _, current := range platform.ListSortedValues(s.spools) {
+				current.uploader.retryNow()
+			}
+		}
+	})
+	return s
+}
+
+// Release uploads a held spool to the pipeline that now has the name of its own. done runs when that is durable.
+func (s *Service) Release(id string, done func(error)) {
+	s.changeSpool(id, done, func(held *spool) error {
+		if held.state.HoldCause == "" {
+			return nil
+		}
+		if held.state.FormatVersion != formatVersion || len(held.batches) == 0 {
+			return errcode.New(errcode.InvalidArgument, "spool %s has no messages that this release can upload", id)
+		}
+		pipeline, found := s.control.State().PipelineByName(held.state.Target.GetPipeline())
+		if !found || len(listSourceTasks(pipeline, held.state.Target.GetStage())) == 0 {
+			return errcode.New(errcode.NotFound, "node %s knows no pipeline %q with the source stage %q",
+				s.env.Self.Name, held.state.Target.GetPipeline(), held.state.Target.GetStage())
+		}
+		held.state.Target = &spoolpb.Target{PipelineId: uint64(pipeline.ID), Pipeline: pipeline.Spec.Name, Stage: held.state.Target.Stage}
+		held.state.HoldCause, held.state.FirstTask, held.state.Partitions = "", 0, nil
+		held.writeState()
+		held.uploader.retryNow()
+		return nil
+	})
+}
+
+// Discard deletes the messages of a spool, or a report. Those that were already sent may still be stored.
+func (s *Service) Discard(id string, done func(error)) {
+	s.changeSpool(id, done, func(discarded *spool) error {
+		s.env.Logger.Warn("spool discarded", "spool", id, "message_count", discarded.messageCount)
+		if discarded.state.IsClosed {
+			discarded.remove()
+		} else {
+			discarded.truncateBatches(discarded.uploader.countSentBatches())
+			discarded.uploader.stop() // Its comparison may have covered the deleted batches.
+			discarded.uploader.retryNow()
+		}
+		return nil
+	})
+}
+
+func (s *Service) changeSpool(id string, done func(error), change func(*spool) error) {
+	err := errcode.New(errcode.NotFound, "node %s has no spool %.40q", s.env.Self.Name, id)
+	for _, candidate := range platform.ListSortedValues(s.spools) {
+		if formatID(candidate.id) == id {
+			err = change(candidate)
+		}
+	}
+	s.env.Store.Sync(func() { done(err) })
+}
+
+// listSourceTasks returns the tasks of a stage, indexed by partition, or nil unless that is a source stage.
+func listSourceTasks(pipeline *controlstate.Pipeline, stage string) (tasks []ident.TaskID) {
+	if stageIndex, found := spec.FindSource(pipeline.Spec, stage); found {
+		for partition := range int(pipeline.Spec.Stages[stageIndex].Parallelism) {
+			tasks = append(tasks, ident.NewTaskID(pipeline.ID, stageIndex, partition))
+		}
+	}
+	return tasks
+}

@@ -1,0 +1,141 @@
+package spool
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// idShift shortens ids to 48 bits, because operators type them.
+	idShift = 16
+	// minBatchBytes is the least that a batch counts against the limit: one page of flash. It bounds the memory of batchInfo.
+	minBatchBytes = 4 << 10
+)
+
+// spool is the queue of one source stage.
+type spool struct {
+	*Service
+	id    uint64
+	state *spoolpb.State
+	// batches holds those from state.FirstBatch, in order. nextBatch follows all numbers that were used.
+	batches             []batchInfo
+	nextBatch           uint64
+	messageCount, bytes int64
+
+	producers map[string]*spoolpb.Producer
+	// finishedProducers holds names, oldest first.
+	finishedProducers []string
+	uploader          *uploader
+}
+
+// batchInfo is what stays in memory of a stored batch.
+type batchInfo struct {
+	number              uint64
+	unixMilliseconds    int64
+	messageCount, bytes int32
+}
+
+func newBatchInfo(number uint64, batch *spoolpb.Batch) batchInfo {
+	return batchInfo{
+		number: number, unixMilliseconds: batch.GetUnixMilliseconds(), messageCount: int32(max(1, len(batch.GetMessages()))),
+		bytes: int32(max(minBatchBytes, batch.SizeVT()+int(batch.GetExternalPayloadBytes()))),
+	}
+}
+
+func (s *Service) addSpool(id uint64, state *spoolpb.State) *spool {
+	added := &spool{Service: s, id: id, state: state, nextBatch: state.FirstBatch, producers: map[string]*spoolpb.Producer{}}
+	added.uploader = newUploader(added)
+	s.spools[id] = added
+	return added
+}
+
+// findOpenSpool returns the spool that takes the new messages of a stage, or nil.
+func (s *Service) findOpenSpool(pipeline ident.PipelineID, stage string) *spool {
+	for _, candidate := range platform.ListSortedValues(s.spools) {
+		if state := candidate.state; !state.IsClosed && state.Target.GetPipelineId() == uint64(pipeline) && state.Target.GetStage() == stage {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// ensureHeldSpool returns the spool that key identifies. It creates that, with the formatted cause, if it does not exist.
+func (s *Service) ensureHeldSpool(key string, target *spoolpb.Target, format string, arguments ...any) *spool {
+	id := xxhash.Sum64String(key) >> idShift
+	if s.spools[id] == nil {
+		s.addSpool(id, &spoolpb.State{FormatVersion: formatVersion, Target: target}).hold(fmt.Sprintf(format, arguments...))
+	}
+	return s.spools[id]
+}
+
+// reportLoss tells the operator, once per run of the node, kind and target, that messages may be missing.
+func (s *Service) reportLoss(kind string, target *spoolpb.Target, format string, arguments ...any) {
+	s.ensureHeldSpool(fmt.Sprint(kind, s.env.Self.Incarnation, target.GetPipelineId(), target.GetStage()), target, format, arguments...)
+}
+
+// hold closes the spool, and stops its upload until an operator's command.
+func (s *spool) hold(cause string) {
+	s.env.Logger.Error("spool needs an operator", "spool", formatID(s.id), "pipeline", s.state.Target.GetPipeline(), "cause", cause)
+	s.uploader.stop()
+	s.state.IsClosed, s.state.HoldCause = true, cause
+	s.writeState()
+	s.env.Store.Sync(func() {})
+}
+
+// getProducerName returns the name under which tasks know the spool. That of an open spool is the same on every disk of
+// the node, so that a new disk finds the position of its predecessor.
+func (s *spool) getProducerName() string {
+	if s.state.IsClosed {
+		return "spool:" + s.env.Self.Name + ":" + formatID(s.id)
+	}
+	return "spool:" + s.env.Self.Name
+}
+
+func (s *spool) addBatch(added batchInfo) {
+	s.batches, s.nextBatch = append(s.batches, added), added.number+1
+	s.countBatches(1, added)
+}
+
+func (s *spool) countBatches(sign int64, counted ...batchInfo) {
+	for _, batch := range counted {
+		s.messageCount += sign * int64(batch.messageCount)
+		s.bytes += sign * int64(batch.bytes)
+		s.usage.UsedBytes += sign * int64(batch.bytes)
+	}
+}
+
+// trimBatches deletes the first count batches. The caller has advanced the partitions past them.
+func (s *spool) trimBatches(count int) {
+	s.state.FirstBatch = s.batches[count-1].number + 1
+	s.countBatches(-1, s.batches[:count]...)
+	s.batches = s.batches[count:]
+	s.writeState()
+	s.deleteBatches(0, s.state.FirstBatch)
+}
+
+// truncateBatches deletes all but the first count batches.
+func (s *spool) truncateBatches(count int) {
+	if count < len(s.batches) {
+		s.deleteBatches(s.batches[count].number, s.nextBatch)
+		s.countBatches(-1, s.batches[count:]...)
+		s.batches = s.batches[:count]
+		for _, producer := range platform.ListSortedValues(s.producers) { // The batches held their latest positions.
+			s.writeProducer(producer)
+		}
+	}
+}
+
+func (s *spool) remove() {
+	s.uploader.stop()
+	s.countBatches(-1, s.batches...)
+	delete(s.spools, s.id)
+	for _, kind := range []uint64{batchStream, producerStream, stateStream} {
+		s.env.Store.Delete(nameStream(s.id, kind), 0, math.MaxUint64)
+	}
+}

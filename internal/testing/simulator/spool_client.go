@@ -1,0 +1,87 @@
+package simulator
+
+import (
+	"fmt"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/node"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/spool"
+)
+
+// SpoolProducer appends to the spool of one node, one request at a time, and repeats a request when that node restarts.
+type SpoolProducer struct {
+	// Spooled holds the messages whose requests have succeeded, in order.
+	Spooled []gateway.Message
+	// Errors holds the errors of the other requests, whose messages the producer gives up.
+	Errors []error
+	// Position is the answer to the latest successful request.
+	Position spool.Position
+	// ForgetsPosition makes the producer restart with its node, under a new name.
+	ForgetsPosition bool
+
+	cluster   *Cluster
+	host      string
+	request   spool.Request
+	queued    []gateway.Message
+	sentTo    *node.Node
+	isWaiting bool
+}
+
+// NewSpoolProducer returns a producer that runs on the named host, for the first stage of pipeline.
+func (c *Cluster) NewSpoolProducer(host string, pipeline *controlstate.Pipeline) *SpoolProducer {
+	p := &SpoolProducer{cluster: c, host: host, request: spool.Request{
+		PipelineID: pipeline.ID, Pipeline: pipeline.Spec.Name, Stage: pipeline.Spec.Stages[0].Name, Producer: "camera",
+	}}
+	p.pollNode()
+	return p
+}
+
+// Spool queues one message.
+func (p *SpoolProducer) Spool(key string, payload []byte) {
+	p.queued = append(p.queued, gateway.Message{Key: key, Payload: payload})
+	p.sendRequest()
+}
+
+// IsIdle reports whether every message has been spooled or given up.
+func (p *SpoolProducer) IsIdle() bool { return len(p.queued)+len(p.request.Messages) == 0 }
+
+func (p *SpoolProducer) pollNode() {
+	p.cluster.World.After(clientCheckInterval, p.pollNode)
+	p.sendRequest()
+}
+
+// sendRequest sends an empty request if there are no messages, which updates Position.
+func (p *SpoolProducer) sendRequest() {
+	current := p.cluster.Node(p.host)
+	if !p.cluster.isActive(current) || p.isWaiting && p.sentTo == current {
+		return
+	}
+	if p.ForgetsPosition && p.sentTo != current {
+		p.startRun()
+	}
+	if len(p.request.Messages) == 0 {
+		p.request.Messages, p.queued = p.queued, nil
+	}
+	p.request.FirstSequence, p.request.MinSpooledCount, p.request.PreviousHash = p.Position.SpooledCount+1, p.Position.SpooledCount, new(p.Position.Hash)
+	p.sentTo, p.isWaiting = current, true
+	current.Spool.Append(p.request, func(position spool.Position, err error) {
+		switch {
+		case err == nil:
+			p.Spooled, p.Position = append(p.Spooled, p.request.Messages...), position
+		case errcode.Of(err) != errcode.SpoolFull:
+			p.startRun()
+			fallthrough
+		default:
+			p.Errors = append(p.Errors, err)
+		}
+		if p.request.Messages, p.isWaiting = nil, false; len(p.queued) > 0 {
+			p.sendRequest()
+		}
+	})
+}
+
+func (p *SpoolProducer) startRun() {
+	p.request.Producer, p.request.Messages, p.Position = fmt.Sprint("camera", p.cluster.World.Now()), nil, spool.Position{}
+}
