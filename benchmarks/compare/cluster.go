@@ -168,3 +168,8 @@ func (n *node) Dial(network, address string) (connection net.Conn, err error) {
 	})
 	return connection, err
 }
+
+// dialContext is Dial for an http.Transport.
+func (n *node) dialContext(_ context.Context, network, address string) (net.Conn, error) {
+	return n.Dial(network, address)
+}

@@ -62,6 +62,8 @@ var systems = []system{
 	newFlinkSystem(500 * time.Millisecond),
 	newFlinkSystem(time.Second),
 	{name: "jetstream", nodeCount: 3, clusterCount: 7, startStage: startJetStreamStage},
+	newRestateSystem(200 * time.Millisecond),
+	newRestateSystem(400 * time.Millisecond),
 }
 
 type sample struct {

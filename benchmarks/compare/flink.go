@@ -123,10 +123,7 @@ func (f *flinkStage) finishFault(ctx context.Context, lost *node) error {
 }
 
 func (f *flinkStage) waitForSpare(ctx context.Context) error {
-	dial := func(_ context.Context, network, address string) (net.Conn, error) {
-		return f.client.Dial(network, address)
-	}
-	restClient := &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DialContext: dial}}
+	restClient := &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DialContext: f.client.dialContext}}
 	defer restClient.CloseIdleConnections()
 	return retryOperation(ctx, "wait for the spare TaskManager", func(context.Context) error {
 		response, err := restClient.Get("http://" + f.nodes[0].address + ":8081/overview")

@@ -1,7 +1,7 @@
 //go:build linux
 
-// Command compare measures Furrow beside Apache Flink and NATS JetStream: failover after the loss of a node, and publish
-// throughput. It expects the peers in the directory of its executable. See ../README.md for the method.
+// Command compare measures Furrow beside Apache Flink, NATS JetStream and Restate: failover after the loss of a node, and
+// publish throughput. It expects the peers in the directory of its executable. See ../README.md for the method.
 package main
 
 import (
@@ -31,8 +31,9 @@ type options struct {
 
 func main() {
 	run := runComparison
-	if len(os.Args) > 1 && os.Args[1] == workerCommand {
-		run = runJetStreamWorker
+	subcommands := map[string]func() error{workerCommand: runJetStreamWorker, restateServiceCommand: runRestateService}
+	if len(os.Args) > 1 && subcommands[os.Args[1]] != nil {
+		run = subcommands[os.Args[1]]
 	}
 	if err := run(); err != nil {
 		log.Fatal(err)

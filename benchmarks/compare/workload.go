@@ -50,7 +50,7 @@ func generateLoad(ctx context.Context, publish func(payload []byte)) {
 	}
 }
 
-// instanceID names one run of the stage: a Furrow epoch, a Flink attempt or a JetStream pin.
+// instanceID names one run of the stage: a Furrow epoch, a Flink attempt, a JetStream pin or a Restate leader's term.
 type instanceID struct {
 	name string
 	// nodeIndex is 0 for Furrow, whose results do not name their node.
