@@ -66,10 +66,14 @@ func callWithRetries[Request, Response any](
 // Only the probes of FindLiveNode are hedged. The request itself goes to one live node at a time, so that NO_QUORUM
 // from that node proves that it never takes effect. Once an attempt may have been proposed, no later refusal proves
 // that, and the result is OUTCOME_UNKNOWN unless a retry resolves it.
+//
+// A node reports the loss of its quorum about a second late, so the request may go to a minority. By the time of that
+// node's refusal the reports are current, and the request is repeated once if any node still has a quorum.
 func callMutation[Request, Response any](
 	ctx context.Context, c *Client, send procedure[Request, Response], request *Request,
 ) (*Response, error) {
 	var unknownOutcome error
+	wasRefused := false
 	for retries := (retrySchedule{client: c}); ; {
 		var response *Response
 		address, err := c.FindLiveNode(ctx)
@@ -82,6 +86,9 @@ func callMutation[Request, Response any](
 		switch code := errcode.Of(err); {
 		case code == errcode.OutcomeUnknown:
 			unknownOutcome = err
+		case code == errcode.NoQuorum && !wasRefused && c.probeNodes(ctx).isConnected:
+			wasRefused = true
+			continue
 		case unknownOutcome != nil && (code == errcode.NoQuorum || code == errcode.InsufficientReplicas || code == errcode.Backpressure):
 			return nil, unknownOutcome
 		case code != errcode.Unavailable:

@@ -66,6 +66,9 @@ func TestSubmissionOutcome(t *testing.T) {
 						cluster.runLocked(func() { requestIDs = append(requestIDs, request.GetRequestId()) })
 						node.radio.SetConnected(index > 0 || !test.isFirstNodeLost)
 						time.Sleep(3 * time.Second)
+						for _, other := range cluster.nodes {
+							other.isDetached.Store(errcode.Of(test.answer) == errcode.NoQuorum)
+						}
 						return test.answer
 					}
 				}
@@ -77,6 +80,26 @@ func TestSubmissionOutcome(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSubmissionToANewMinorityMovesToTheMajority(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		var requestIDs []string
+		for index, node := range cluster.nodes {
+			node.onSubmit = func(request *furrowv1.SubmitPipelineRequest) error {
+				cluster.runLocked(func() { requestIDs = append(requestIDs, request.GetRequestId()) })
+				if index > 0 {
+					return nil
+				}
+				time.Sleep(2 * time.Second)
+				node.isDetached.Store(true)
+				return errcode.New(errcode.NoQuorum, "no quorum")
+			}
+		}
+		_, err := cluster.newClient().SubmitPipeline(cluster.ctx, nil, "")
+		require.NoError(t, err)
+		require.Equal(t, []string{requestIDs[0], requestIDs[0]}, requestIDs)
+	})
 }
 
 func TestCallPrefersNodeWithQuorum(t *testing.T) {

@@ -26,6 +26,11 @@ type probeResult struct {
 // preference, and doubles the number of new probes at each hedgeDelay. It returns a node without contact to the
 // majority of the voters only if no other answers.
 func (c *Client) FindLiveNode(ctx context.Context) (string, error) {
+	best := c.probeNodes(ctx)
+	return best.address, best.err
+}
+
+func (c *Client) probeNodes(ctx context.Context) probeResult {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan probeResult, c.endpoints.capacity)
@@ -53,16 +58,16 @@ func (c *Client) FindLiveNode(ctx context.Context) (string, error) {
 			startProbes(fanOut)
 			fanOut = min(2*fanOut, maxHedgeFanOut)
 		case <-settle:
-			return best.address, nil
+			return best
 		case result := <-results:
 			runningCount--
 			_, isUnanswered := errors.AsType[unansweredError](result.err)
 			switch {
 			case result.isConnected:
 				c.endpoints.preferAddress(result.address)
-				return result.address, nil
+				return result
 			case result.err != nil && !isUnanswered && errcode.Of(result.err) != errcode.Unavailable:
-				return "", result.err
+				return probeResult{err: result.err}
 			case settle != nil:
 			case result.err == nil:
 				best, settle = result, time.After(c.endpoints.getSilenceTimeout())
@@ -75,7 +80,7 @@ func (c *Client) FindLiveNode(ctx context.Context) (string, error) {
 			}
 		}
 	}
-	return best.address, best.err
+	return best
 }
 
 func (c *Client) probeNode(ctx context.Context, address string) probeResult {

@@ -150,6 +150,10 @@ func (p *Producer) Flush(ctx context.Context) error {
 	return nil
 }
 
+// Name returns ProducerConfig.Name, or the random name in its absence. After a failure, a Producer with this name can
+// repeat the same messages without duplicates.
+func (p *Producer) Name() string { return p.config.Name }
+
 // StoredCount returns the number of messages that are known to be stored under the Producer's name, in all of its runs.
 func (p *Producer) StoredCount() uint64 {
 	p.mutex.Lock()

@@ -61,10 +61,21 @@ func (l *revocationList) addNames(names []string) bool {
 	return true
 }
 
-func (l *revocationList) verifyConnection(state tls.ConnectionState) error {
+func (l *revocationList) contains(name string) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if name := pki.GetPeerName(state); l.entries[l.entryPrefix+name] {
+	return l.entries[l.entryPrefix+name]
+}
+
+// IsKnownRevoked reports whether a client with this configuration has learned that the named node is revoked. It
+// contacts no node.
+func (c Config) IsKnownRevoked(name string) bool {
+	trust, err := pki.ParseTrust([]byte(c.Authority))
+	return err == nil && loadRevocationList(c.RevokedNodesPath, trust).contains(name)
+}
+
+func (l *revocationList) verifyConnection(state tls.ConnectionState) error {
+	if name := pki.GetPeerName(state); l.contains(name) {
 		return fmt.Errorf("node %q is revoked", name)
 	}
 	return nil

@@ -135,6 +135,5 @@ func (in *invocation) explainTimeout(err error) error {
 	if errcode.Of(err) != "" || !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
-	return fmt.Errorf("%w (%w)", errcode.New(errcode.Unavailable,
-		"no progress within --timeout %v; see `furrow pipeline status %s`", in.timeout, in.arguments[0]), err)
+	return fmt.Errorf("%w (%w)", errcode.New(errcode.Unavailable, "no progress within --timeout %v; %s", in.timeout, in.explainDelay(in.arguments[0])), err)
 }

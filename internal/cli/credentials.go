@@ -69,7 +69,7 @@ func createCredentials(directory string, addresses []string) error {
 	return os.WriteFile(filepath.Join(directory, devcluster.TrustFile), authority.Trust().Encode(), 0o644)
 }
 
-func newEnrollCommand() *cobra.Command {
+func newEnrollCommand(connector *connector) *cobra.Command {
 	var directory, outputPath string
 	var hosts []string
 	command := &cobra.Command{
@@ -77,6 +77,9 @@ func newEnrollCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			authority, err := pki.LoadAuthority(filepath.Join(directory, devcluster.AuthorityFile))
 			if err != nil {
+				return err
+			}
+			if err := checkNotRevoked(arguments[0], authority, connector.getConfigPath(), filepath.Join(directory, devcluster.ClientConfigFile)); err != nil {
 				return err
 			}
 			credentials, err := authority.IssueCredentials(arguments[0], hosts...)
@@ -94,6 +97,19 @@ func newEnrollCommand() *cobra.Command {
 	command.Flags().StringVar(&outputPath, "output", "", "`FILE` to create (default DIRECTORY/NAME.pem)")
 	command.Flags().StringSliceVar(&hosts, "host", nil, "DNS name or IP address under which curl or a browser reaches the node; repeatable")
 	return addDirectoryFlag(command, &directory)
+}
+
+// checkNotRevoked consults the revocations that earlier commands have stored beside configPaths, which need not exist.
+func checkNotRevoked(name string, authority *pki.Authority, configPaths ...string) error {
+	for _, path := range configPaths {
+		config, err := client.LoadConfig(path)
+		config.Authority = string(authority.Trust().Encode()) // The file may be that of another cluster.
+		if err == nil && config.IsKnownRevoked(name) {
+			return errcode.New(errcode.PermissionDenied,
+				"node name %q is revoked permanently, so the cluster would refuse new credentials too; enroll the machine under another name", name)
+		}
+	}
+	return nil
 }
 
 // checkNoCredentials refuses a directory that holds secrets which `furrow init`, `node enroll` or `dev` wrote. They

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"furrow.example/furrow/internal/node/status/health"
+	"furrow.example/furrow/internal/node/status/query"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -27,4 +30,23 @@ func printHealth(command *cobra.Command, pipeline string, condition *furrowv1.He
 		command.Printf(" (lag %s)", formatLag(condition.LagMs))
 	}
 	command.Printf("\n  cause:   %s\n  remedy:  %s\n", escapeCell(condition.GetCause()), escapeCell(condition.GetRemedy()))
+}
+
+// explainDelay returns why a pipeline makes no progress, and what to do. A task that has only just begun to wait is
+// still healthy.
+func (in *invocation) explainDelay(pipeline string) string {
+	const statusTimeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(in.Context(), statusTimeout)
+	defer cancel()
+	status, _ := in.client.GetPipelineStatus(ctx, pipeline) // Without a status, the user gets the general advice.
+	if condition := status.GetHealth(); condition.GetCause() != "" {
+		return fmt.Sprintf("%s; to continue: %s", escapeCell(condition.GetCause()), condition.GetRemedy())
+	}
+	advice := fmt.Sprintf("see `furrow pipeline status %s`", pipeline)
+	for _, task := range status.GetTasks() {
+		if query.IsWaiting(task.GetState()) {
+			return fmt.Sprintf("%s/%d is %s: %s; %s", task.GetStage(), task.GetPartition(), task.GetState(), escapeCell(task.GetReason()), advice)
+		}
+	}
+	return advice
 }

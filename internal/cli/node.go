@@ -14,14 +14,14 @@ import (
 
 func newNodeCommand(connector *connector) *cobra.Command {
 	return newGroupCommand("node", "Enroll, list, drain and revoke nodes",
-		newEnrollCommand(),
+		newEnrollCommand(connector),
 		addJSONFlag(&cobra.Command{
 			Use: "list", Short: "List the members with their zones, load and disk use", Args: requireArguments(0),
 			RunE: connector.withClient(listNodes),
 		}),
 		newDrainCommand(connector),
 		&cobra.Command{
-			Use: "revoke NAME", Short: "Lock a node's credentials out of the cluster permanently", Args: requireArguments(1),
+			Use: "revoke NAME", Short: "Lock a node's name out of the cluster permanently", Args: requireArguments(1),
 			RunE: connector.withClient(revokeNode),
 		},
 	)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -24,6 +25,7 @@ type publisher struct {
 	isKeyFileName bool
 
 	producer          *client.Producer
+	publishedCount    atomic.Uint64
 	acknowledgedCount atomic.Uint64
 	onCompletion      func(error)
 }
@@ -74,7 +76,32 @@ func (p *publisher) run(ctx context.Context, in *invocation) error {
 	if err != nil {
 		return err
 	}
+	if err := p.publishAndClose(ctx); err != nil {
+		return p.addRetryAdvice(err)
+	}
+	if p.producer.IsUnconfirmed() {
+		in.PrintErrf("furrow: warning: no quorum confirmed that pipeline %s still exists; if it was deleted, the messages are discarded\n", p.config.Pipeline)
+	}
+	return nil
+}
 
+// addRetryAdvice says how to repeat the command without duplicates, if it may have stored a message.
+func (p *publisher) addRetryAdvice(err error) error {
+	acknowledgedCount, publishedCount := p.acknowledgedCount.Load(), p.publishedCount.Load()
+	if code := errcode.Of(err); publishedCount == 0 || code == errcode.NotFound || code == errcode.ProducerMismatch {
+		return err
+	}
+	advice := "Repeating the input adds duplicates, unless the command has --producer " + p.producer.Name()
+	switch {
+	case p.config.Append && p.config.Name != "":
+		advice = "With --append, repeating them adds duplicates"
+	case p.config.Name != "":
+		advice = "Repeating the command with the same input adds no duplicates"
+	}
+	return fmt.Errorf("%w\nMessages: %d acknowledged, %d more may still be stored. %s", err, acknowledgedCount, max(publishedCount, acknowledgedCount)-acknowledgedCount, advice)
+}
+
+func (p *publisher) publishAndClose(ctx context.Context) (err error) {
 	// A read of standard input cannot be interrupted, so it must not delay the report of a failure or a signal.
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -85,8 +112,8 @@ func (p *publisher) run(ctx context.Context, in *invocation) error {
 			p.acknowledgedCount.Add(1)
 		}
 	}
-	if len(p.paths) > 0 || !isTerminal(in.InOrStdin()) { // The display would overwrite what the user types.
-		defer in.showProgress("Acknowledged", cmp.Or(len(p.paths), -1), p.acknowledgedCount.Load)()
+	if len(p.paths) > 0 || !isTerminal(p.InOrStdin()) { // The display would overwrite what the user types.
+		defer p.showProgress("Acknowledged", cmp.Or(len(p.paths), -1), p.acknowledgedCount.Load)()
 	}
 	inputResult := make(chan error, 1)
 	go func() { inputResult <- p.publishInput(ctx) }()
@@ -104,13 +131,7 @@ func (p *publisher) run(ctx context.Context, in *invocation) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
-	if err := p.producer.Close(ctx); err != nil {
-		return err
-	}
-	if p.producer.IsUnconfirmed() {
-		in.PrintErrf("furrow: warning: no quorum confirmed that pipeline %s still exists; if it was deleted, the messages are discarded\n", p.config.Pipeline)
-	}
-	return nil
+	return p.producer.Close(ctx)
 }
 
 // waitWhileProgressing runs wait, and repeats it after a timeout while acknowledgements are still expected.
@@ -131,7 +152,11 @@ func (p *publisher) waitWhileProgressing(ctx context.Context, wait func(context.
 
 func (p *publisher) publishInput(ctx context.Context) error {
 	publish := func(message client.Message) error {
-		return p.waitWhileProgressing(ctx, func(ctx context.Context) error { return p.producer.Publish(ctx, message, p.onCompletion) })
+		err := p.waitWhileProgressing(ctx, func(ctx context.Context) error { return p.producer.Publish(ctx, message, p.onCompletion) })
+		if err == nil {
+			p.publishedCount.Add(1)
+		}
+		return err
 	}
 	if len(p.paths) == 0 {
 		return p.readMessages(p.InOrStdin(), publish)

@@ -42,7 +42,7 @@ const (
 
 var (
 	errDialedSelf      = errors.New("the peer has this node's name")
-	errRevoked         = errors.New("node credentials are revoked")
+	errRevoked         = errors.New("node credentials are revoked, and so is their name; enroll the machine under another name")
 	errSessionReplaced = errors.New("later handshakes have replaced the session")
 )
 
