@@ -88,5 +88,11 @@ func listDependencies(status *furrowv1.ClusterStatus, name string) (descriptions
 		return task.GetNode() != "" && len(task.GetReplicas()) == 0
 	})
 	addTasks("under-replicated tasks", status.GetUnderReplicatedTasks(), func(*furrowv1.TaskStatus) bool { return true })
+
+	const maxNamedTaskCount = 3
+	ownedTasks := slices.DeleteFunc(slices.Clone(status.GetDrainingTasks()), func(task *furrowv1.TaskStatus) bool { return task.GetNode() != name })
+	for _, task := range ownedTasks[:min(len(ownedTasks), maxNamedTaskCount)] {
+		descriptions = append(descriptions, fmt.Sprintf("%s/%s/%d: %s", task.GetPipeline(), task.GetStage(), task.GetPartition(), escapeCell(task.GetReason())))
+	}
 	return descriptions
 }

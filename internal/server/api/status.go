@@ -146,6 +146,7 @@ func (s *server) addUnhealthyTasks(
 			}
 			if query.HasReplicaOn(row.GetReplicas(), status.GetDrainingNodes()) {
 				status.DrainingTasks = append(status.DrainingTasks, row.TaskStatus)
+				row.Reason = cmp.Or(row.GetReason(), row.DrainReason, "a replica is being copied, which needs three nodes that are up with free disk")
 			}
 			if row.GetIsUnderReplicated() {
 				status.UnderReplicatedTasks = append(status.UnderReplicatedTasks, row.TaskStatus)

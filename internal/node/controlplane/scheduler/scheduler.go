@@ -85,18 +85,26 @@ func (s *Scheduler) ExplainUnplaced(id ident.TaskID) string {
 	if !found || state.IsLive(task.Owner) {
 		return ""
 	}
-	explanation := "no node is up; start one"
-	if upNodes := placement.ListUpNodes(state); len(upNodes) > 0 {
-		requirement := s.view.newPlanner().FindUnmetRequirement(task, upNodes)
-		if requirement == "" {
-			return "its assignment has not committed yet; that needs a quorum of voters"
-		}
-		explanation = fmt.Sprintf("no node that is up has %s; add such a node or update the pipeline", requirement)
-	}
-	if task.Owner.IsZero() {
+	explanation := s.ExplainMissingTarget(task)
+	switch {
+	case explanation == "":
+		return "its assignment has not committed yet; that needs a quorum of voters"
+	case task.Owner.IsZero():
 		return explanation
 	}
 	return fmt.Sprintf("it resumes when node %q returns, because %s", task.Owner.Name, explanation)
+}
+
+// ExplainMissingTarget returns why no node that is up can run task, or "" if one can.
+func (s *Scheduler) ExplainMissingTarget(task *controlstate.Task) string {
+	upNodes := placement.ListUpNodes(s.view.state)
+	if len(upNodes) == 0 {
+		return "no node is up; start one"
+	}
+	if requirement := s.view.newPlanner().FindUnmetRequirement(task, upNodes); requirement != "" {
+		return fmt.Sprintf("no node that is up has %s; add such a node or update the pipeline", requirement)
+	}
+	return ""
 }
 
 // Move migrates a task to the named node, and calls done when the assignment has committed or failed. It first

@@ -25,6 +25,8 @@ type TaskRow struct {
 	// HasConsumers means that the owner can report Consumers. It does so only on request.
 	HasConsumers bool
 	Consumers    []*furrowv1.Consumer
+	// DrainReason says why the task is still on its owner, if that is draining.
+	DrainReason string
 }
 
 // DescribeTask returns what the control state says about a task. If its owner is live, the row has no state until one
@@ -42,6 +44,9 @@ func DescribeTask(state *controlstate.State, scheduler Scheduler, task *controls
 	}}
 	switch {
 	case state.IsLive(task.Owner):
+		if owner, _ := state.Node(task.Owner.Name); owner.Status == controlstate.NodeDraining {
+			row.DrainReason = explainDrain(scheduler, task)
+		}
 		return row
 	case task.Owner.IsZero():
 		row.State, row.Reason = stateUnplaced, scheduler.ExplainUnplaced(task.ID)
@@ -50,6 +55,13 @@ func DescribeTask(state *controlstate.State, scheduler Scheduler, task *controls
 	}
 	row.Health = row.AssessUnowned(row.Reason)
 	return row
+}
+
+func explainDrain(scheduler Scheduler, task *controlstate.Task) string {
+	if explanation := scheduler.ExplainMissingTarget(task); explanation != "" {
+		return fmt.Sprintf("it cannot leave node %q, because %s", task.Owner.Name, explanation)
+	}
+	return "it moves when its next owner is ready"
 }
 
 // ApplyStatus completes the row with what its owner reported.

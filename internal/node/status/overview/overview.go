@@ -35,6 +35,7 @@ type Reporter interface {
 // Scheduler is the part of scheduler.Scheduler that says why a task has no live owner.
 type Scheduler interface {
 	ExplainUnplaced(task ident.TaskID) string
+	ExplainMissingTarget(task *controlstate.Task) string
 }
 
 // Service answers requests for an overview.

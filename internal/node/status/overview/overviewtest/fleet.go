@@ -141,6 +141,9 @@ func (f *Fleet) CollectReports(nodes []string, request *querypb.Request, done fu
 // ExplainUnplaced implements overview.Scheduler.
 func (*Fleet) ExplainUnplaced(ident.TaskID) string { return UnplacedReason }
 
+// ExplainMissingTarget implements overview.Scheduler.
+func (*Fleet) ExplainMissingTarget(*controlstate.Task) string { return UnplacedReason }
+
 type connectedControl struct{ *controltest.Service }
 
 func (connectedControl) IsConnected() bool { return true }
