@@ -24,6 +24,8 @@ const (
 type Result struct {
 	Stage     string
 	Partition int
+	// Generation is 0 until the stage is rescaled, or removed and added again. Each generation has its own partitions.
+	Generation int
 	// Sequence counts the results of the partition from 1.
 	Sequence uint64
 	// ID is the message's stable id.
@@ -60,20 +62,23 @@ type ConsumerConfig struct {
 
 // Consumer merges the results of a pipeline's partitions. It is safe for concurrent use.
 //
-// One Consumer returns each result once, in order per partition. The next Consumer of the same name starts after the
-// last committed acknowledgement, so it repeats results that were received but not acknowledged.
+// One Consumer returns each result once, in order per partition, and per key across a rescale. It follows updates of
+// the pipeline. The next Consumer of the same name starts after the last committed acknowledgement, so it repeats
+// results that were received but not acknowledged.
 type Consumer struct {
 	client     *Client
 	config     ConsumerConfig
-	partitions []*partitionConsumer
+	pipelineID uint64
+	lifetime   context.Context
 	cancel     context.CancelFunc
 	streams    sync.WaitGroup
 
 	// mutex guards the fields below and those of the partitions.
 	mutex            sync.Mutex
 	progress         condition
+	partitions       []*partitionConsumer
+	isGroupKnown     map[int]bool
 	queuedCount      int
-	endedCount       int
 	acknowledgeTimer *time.Timer
 	lastRetry        error
 	failure          error
@@ -92,27 +97,21 @@ func (c *Client) NewConsumer(ctx context.Context, config ConsumerConfig) (*Consu
 	if err != nil {
 		return nil, err
 	}
-	stageIndexes, err := wire.SelectOutputs(pipeline.GetSpec(), config.Stage, config.DeadLetters)
-	if err != nil {
+	groups := wire.ListTaskGroups(pipeline.GetSpec(), pipeline.GetLayout())
+	if _, err := wire.SelectOutputs(config.Pipeline, groups, config.Stage, config.DeadLetters); err != nil {
 		return nil, err
 	}
 	config.WindowBytes = cmp.Or(config.WindowBytes, defaultConsumerWindowBytes)
 	config.AcknowledgeInterval = cmp.Or(config.AcknowledgeInterval, defaultAcknowledgeInterval)
 
 	lifetime, cancel := context.WithCancel(c.lifetime)
-	consumer := &Consumer{client: c, config: config, byIDPrefix: map[string]*partitionConsumer{}, cancel: cancel}
-	for _, stageIndex := range stageIndexes {
-		stage := pipeline.GetSpec().GetStages()[stageIndex]
-		for index := range stage.GetParallelism() {
-			reference := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: stage.GetName(), Partition: index}
-			partition := &partitionConsumer{consumer: consumer, task: reference}
-			consumer.partitions = append(consumer.partitions, partition)
-		}
+	consumer := &Consumer{
+		client: c, config: config, pipelineID: pipeline.GetId(), lifetime: lifetime, cancel: cancel,
+		byIDPrefix: map[string]*partitionConsumer{}, isGroupKnown: map[int]bool{},
 	}
-	for _, partition := range consumer.partitions {
-		partition.windowBytes = min(max(config.WindowBytes/len(consumer.partitions), minPartitionWindowBytes), maxPartitionWindowBytes)
-		consumer.streams.Go(func() { partition.run(lifetime) })
-	}
+	consumer.mutex.Lock()
+	defer consumer.mutex.Unlock()
+	consumer.followGroups(groups, pipeline.GetLayout().GetRevision())
 	return consumer, nil
 }
 
@@ -131,7 +130,8 @@ func (c *Client) DeleteConsumer(ctx context.Context, config ConsumerConfig) erro
 func (c *Consumer) Receive(ctx context.Context) (Result, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.waitUntil(ctx, func() bool { return c.queuedCount > 0 || c.endedCount == len(c.partitions) }); err != nil {
+	isUnfinished := func(partition *partitionConsumer) bool { return !partition.hasStopped }
+	if err := c.waitUntil(ctx, func() bool { return c.queuedCount > 0 || !slices.ContainsFunc(c.partitions, isUnfinished) }); err != nil {
 		return Result{}, err
 	}
 	if c.queuedCount == 0 {
@@ -146,15 +146,19 @@ func (c *Consumer) Receive(ctx context.Context) (Result, error) {
 	}
 	c.queuedCount--
 	partition.releaseBytes(result.SizeVT())
+	if partition.isDrained() {
+		c.orderGroups()
+	}
 	c.byIDPrefix[getIDPrefix(result.GetId())] = partition
 	return Result{
-		Stage:     partition.task.GetStage(),
-		Partition: int(partition.task.GetPartition()),
-		Sequence:  result.GetSequence(),
-		ID:        result.GetId(),
-		Key:       cmp.Or(result.GetKey(), string(result.GetBinaryKey())),
-		Payload:   result.GetPayload(),
-		Epoch:     result.GetEpoch(),
+		Stage:      partition.task.GetStage(),
+		Partition:  int(partition.task.GetPartition()),
+		Generation: partition.generation,
+		Sequence:   result.GetSequence(),
+		ID:         result.GetId(),
+		Key:        cmp.Or(result.GetKey(), string(result.GetBinaryKey())),
+		Payload:    result.GetPayload(),
+		Epoch:      result.GetEpoch(),
 	}, nil
 }
 

@@ -12,13 +12,18 @@ import (
 type partitionConsumer struct {
 	consumer    *Consumer
 	task        *furrowv1.TaskReference
+	generation  int
 	windowBytes int
+	cancel      context.CancelFunc
 
 	queue             []*furrowv1.Result
 	queuedBytes       int
-	hasEnded          bool
 	hasReportedMissed bool
 	sendable          condition
+	// hasStopped follows the end of ConsumerConfig.StopAtEnd, and hasEnded the last result of a retired task.
+	hasStopped, hasEnded bool
+	// These relate the task to the other task groups of its stage. See Consumer.orderGroups.
+	awaitsPredecessor, hasSuccessor bool
 
 	// A result passes these positions in order: it is queued, the caller acknowledges it, its acknowledgement is due
 	// to be sent, and the task has committed that.
@@ -45,8 +50,12 @@ func (q *partitionConsumer) run(ctx context.Context) {
 		defer c.mutex.Unlock()
 		c.lastRetry = err
 	}}
-	c.stopStreams(supervisor.run(ctx))
+	if err := supervisor.run(ctx); ctx.Err() == nil || c.lifetime.Err() != nil {
+		c.stopStreams(err)
+	}
 }
+
+func (q *partitionConsumer) isDrained() bool { return q.hasEnded && len(q.queue) == 0 }
 
 // releaseBytes requires Consumer.mutex.
 func (q *partitionConsumer) releaseBytes(count int) {
@@ -83,7 +92,7 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 }
 
 func (s *consumeStream) getGrantableBytes() int {
-	if s.hasEnded {
+	if s.hasStopped || s.awaitsPredecessor {
 		return 0
 	}
 	return max(0, s.windowBytes-s.queuedBytes-s.creditBytes)
@@ -114,7 +123,7 @@ func (s *consumeStream) waitForRequest(ctx context.Context) *furrowv1.ConsumeStr
 }
 
 func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse) error {
-	if len(response.GetResults()) == 0 && response.GetAcknowledgedSequence() == 0 && !response.GetHasCaughtUp() && response.GetMissedCount() == 0 {
+	if wire.IsKeepalive(response) {
 		return nil
 	}
 	c := s.consumer
@@ -130,9 +139,15 @@ func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse)
 		}
 	}
 	s.durableSequence = max(s.durableSequence, response.GetAcknowledgedSequence())
-	if response.GetHasCaughtUp() && c.config.StopAtEnd && !s.hasEnded {
+	if layout := response.GetLayout(); layout != nil {
+		c.followGroups(layout.GetGroups(), layout.GetRevision())
+	}
+	if response.GetHasEnded() {
 		s.hasEnded = true
-		c.endedCount++
+		c.orderGroups()
+	}
+	if c.config.StopAtEnd && (s.hasEnded || response.GetHasCaughtUp() && !s.hasSuccessor) {
+		s.hasStopped = true
 	}
 	c.lastRetry = nil
 	c.progress.broadcast()
@@ -143,7 +158,7 @@ func (s *consumeStream) enqueueResult(result *furrowv1.Result) error {
 	size := result.SizeVT()
 	s.creditBytes, s.streamSequence = s.creditBytes-size, result.GetSequence()
 	switch {
-	case s.hasEnded || result.GetSequence() <= s.receivedSequence:
+	case s.hasStopped || result.GetSequence() <= s.receivedSequence:
 		s.releaseBytes(0) // The credit of a discarded result can be granted again.
 	case s.receivedSequence > 0 && result.GetSequence() != s.receivedSequence+1:
 		return errcode.New(errcode.Conflict, "results %d to %d of stage %q, partition %d were deleted before consumer %q "+

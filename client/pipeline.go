@@ -17,14 +17,17 @@ func (c *Client) SubmitPipeline(ctx context.Context, spec *furrowv1.PipelineSpec
 	return callMutation(ctx, c, c.rpc.SubmitPipeline, request)
 }
 
-// UpdatePipeline replaces the definition of the pipeline that spec names. A concurrent update causes CONFLICT.
-func (c *Client) UpdatePipeline(ctx context.Context, spec *furrowv1.PipelineSpec) (*furrowv1.Pipeline, error) {
+// UpdatePipeline replaces the definition of the pipeline that spec names. A concurrent update causes CONFLICT. It
+// removes a stage that may have state only if discardedStages names it.
+func (c *Client) UpdatePipeline(ctx context.Context, spec *furrowv1.PipelineSpec, discardedStages ...string) (*furrowv1.Pipeline, error) {
 	current, err := c.findMutationTarget(ctx, spec.GetName())
 	if err != nil {
 		return nil, err
 	}
 	// The revision keeps a delayed attempt from undoing a later update.
-	request := &furrowv1.UpdatePipelineRequest{Spec: spec, RequestId: rand.Text(), Id: current.GetId(), Revision: current.GetRevision()}
+	request := &furrowv1.UpdatePipelineRequest{
+		Spec: spec, RequestId: rand.Text(), Id: current.GetId(), Revision: current.GetRevision(), DiscardedStages: discardedStages,
+	}
 	return callMutation(ctx, c, c.rpc.UpdatePipeline, request)
 }
 

@@ -78,15 +78,16 @@ func (c *Client) NewProducer(ctx context.Context, config ProducerConfig) (*Produ
 	if err != nil {
 		return nil, err
 	}
-	stageIndex, err := wire.SelectSource(pipeline.GetSpec(), config.Stage)
+	groups := wire.ListTaskGroups(pipeline.GetSpec(), pipeline.GetLayout())
+	groupIndex, err := wire.SelectSourceGroup(pipeline.GetName(), groups, config.Stage)
 	if err != nil {
 		return nil, err
 	}
-	stage := pipeline.GetSpec().GetStages()[stageIndex]
+	source := groups[groupIndex]
 	p := &Producer{client: c, pipelineID: pipeline.GetId(), isUnconfirmed: pipeline.GetIsUnconfirmed(), isAnonymous: config.Name == ""}
 	p.config = ProducerConfig{
 		Pipeline:    config.Pipeline,
-		Stage:       stage.GetName(),
+		Stage:       source.GetStage(),
 		Name:        cmp.Or(config.Name, rand.Text()),
 		Append:      config.Append,
 		WindowBytes: cmp.Or(config.WindowBytes, defaultProducerWindowBytes),
@@ -94,8 +95,8 @@ func (c *Client) NewProducer(ctx context.Context, config ProducerConfig) (*Produ
 	if err := wire.ValidateName("producer", p.config.Name); err != nil {
 		return nil, err
 	}
-	for partition := range stage.GetParallelism() {
-		reference := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: stage.GetName(), Partition: partition}
+	for partition := range source.GetParallelism() {
+		reference := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: source.GetStage(), Partition: partition}
 		p.partitions = append(p.partitions, &partitionProducer{producer: p, task: reference})
 	}
 	if !p.isAnonymous {

@@ -58,6 +58,7 @@ type resultPrinter struct {
 // resultRecord is the JSON form of a result. It has exactly one of the key fields, and one of the last three fields.
 type resultRecord struct {
 	Stage         string  `json:"stage"`
+	Generation    int     `json:"generation,omitempty"`
 	Partition     int     `json:"partition"`
 	Sequence      uint64  `json:"sequence"`
 	ID            string  `json:"id"`
@@ -172,10 +173,12 @@ func (p *resultPrinter) receiveResult(ctx context.Context) (client.Result, error
 
 func (p *resultPrinter) printResult(result client.Result) (err error) {
 	line := result.Payload
-	record := resultRecord{Stage: result.Stage, Partition: result.Partition, Sequence: result.Sequence, ID: result.ID, Epoch: result.Epoch}
+	record := resultRecord{
+		Stage: result.Stage, Generation: result.Generation, Partition: result.Partition, Sequence: result.Sequence, ID: result.ID, Epoch: result.Epoch,
+	}
 	switch {
 	case p.outputDirectory != "":
-		record.Path = filepath.Join(p.outputDirectory, fmt.Sprintf("%s-%d-%012d", result.Stage, result.Partition, result.Sequence))
+		record.Path = filepath.Join(p.outputDirectory, formatResultFileName(result))
 		line, err = []byte(record.Path), writeResultFile(record.Path, result.Payload)
 	case p.isJSON:
 		record.Payload, record.PayloadBase64 = splitTextAndBinary(result.Payload)

@@ -2,13 +2,22 @@ package cli
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 
 	"github.com/google/renameio/v2"
 
+	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/platform/vfs"
 )
+
+func formatResultFileName(result client.Result) string {
+	if result.Generation > 0 {
+		return fmt.Sprintf("%s.g%d-%d-%012d", result.Stage, result.Generation, result.Partition, result.Sequence)
+	}
+	return fmt.Sprintf("%s-%d-%012d", result.Stage, result.Partition, result.Sequence)
+}
 
 // writeResultFile accepts a repeated result, but does not replace another one: the file may be its only copy.
 func writeResultFile(path string, payload []byte) error {

@@ -38,10 +38,7 @@ func newPipelineCommand(connector *connector, handlers task.Registry) *cobra.Com
 				return validatePipeline(command, arguments[0], handlers)
 			},
 		}),
-		addJSONFlag(&cobra.Command{
-			Use: "update FILE", Short: "Replace a pipeline's definition, and keep its messages and state", Args: requireArguments(1),
-			RunE: connector.withDefinition(updatePipeline),
-		}),
+		newUpdateCommand(connector),
 		addJSONFlag(&cobra.Command{
 			Use: "list", Short: "List the pipelines with their health and lag", Args: requireArguments(0), RunE: connector.withClient(listPipelines),
 		}),
@@ -139,14 +136,22 @@ func newSubmitCommand(connector *connector) *cobra.Command {
 	return command
 }
 
-func updatePipeline(ctx context.Context, in *invocation, definition *furrowv1.PipelineSpec) error {
-	pipeline, err := in.client.UpdatePipeline(ctx, definition)
-	if err != nil {
-		return err
-	}
-	return printValue(in.Command, pipeline, func() {
-		in.Printf("Updated pipeline %s to revision %d.\n", pipeline.GetName(), pipeline.GetRevision())
+func newUpdateCommand(connector *connector) *cobra.Command {
+	var discardedStages []string
+	command := addJSONFlag(&cobra.Command{
+		Use: "update FILE", Short: "Change a pipeline's code, stages or parallelism, and keep its messages and state", Args: requireArguments(1),
+		RunE: connector.withDefinition(func(ctx context.Context, in *invocation, definition *furrowv1.PipelineSpec) error {
+			pipeline, err := in.client.UpdatePipeline(ctx, definition, discardedStages...)
+			if err != nil {
+				return err
+			}
+			return printValue(in.Command, pipeline, func() {
+				in.Printf("Updated pipeline %s to revision %d.\n", pipeline.GetName(), pipeline.GetRevision())
+			})
+		}),
 	})
+	command.Flags().StringSliceVar(&discardedStages, "discard-state", nil, "allow the removal of this `STAGE`, although it has state")
+	return command
 }
 
 func resumePipeline(ctx context.Context, in *invocation) error {

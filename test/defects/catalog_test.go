@@ -2,7 +2,37 @@ package defects
 
 const randomTrials = "TestPromisesHoldUnderRandomFaults"
 
+const changeTrials = "TestGraphChangesUnderRandomFaults"
+
 var catalog = []defect{
+	{
+		name:     "P2 read a new edge before the end of the old ones",
+		file:     "internal/node/controlplane/controlstate/layout/layout.go",
+		original: "return isClosedAt(earlier, connection.OpenVersion)",
+		mutated:  "return false",
+		check:    check{"internal/testing/simulator", changeTrials, "P2: stage .* processed message .* after"},
+	},
+	{
+		name:     "P2 end a rescaled task before it has sent its state",
+		file:     "internal/node/dataplane/runner/router.go",
+		original: "r.haveInputsEnded && (!r.isForwarding() || !hasMovableState(task.writer.State()))",
+		mutated:  "r.haveInputsEnded",
+		check:    check{"internal/testing/simulator", changeTrials, "did not start from the state|has not expired"},
+	},
+	{
+		name:     "P2 leave the timers of a rescaled task behind",
+		file:     "internal/node/dataplane/runner/handover.go",
+		original: "state.KeyedStartIndex() != 0 || state.HasTimers()",
+		mutated:  "state.KeyedStartIndex() != 0",
+		check:    check{"internal/testing/simulator", changeTrials, "the timer of step .* has not expired"},
+	},
+	{
+		name:     "P2 delete an ended task before its readers have released it",
+		file:     "internal/node/dataplane/runner/router.go",
+		original: "if task.outbox.HasUnreleasedTaskEdge() {",
+		mutated:  "if false {",
+		check:    check{"internal/testing/simulator", changeTrials, "P2: |liveness"},
+	},
 	{
 		name:     "P2 trim the records that hold keyed state",
 		file:     "internal/node/dataplane/runner/compactor.go",

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
@@ -37,28 +38,18 @@ func NewTaskConfig(id ident.TaskID, pipeline *furrowv1.PipelineSpec) task.Config
 	stage := pipeline.Stages[id.StageIndex()]
 	return task.Config{
 		Pipeline:    pipeline.Name,
-		Stage:       stage.Name,
+		Stage:       spec.GetDefinedName(stage),
 		Partition:   id.Partition(),
 		Parallelism: int(stage.Parallelism),
 		Settings:    maps.Clone(stage.Config), // A handler that modified the original would change later replays.
 	}
 }
 
-// resultChecker applies the limits of the task API to the results of one stage, whatever its backend.
-type resultChecker struct{ isReader map[string]bool }
-
-func newResultChecker(id ident.TaskID, pipeline *furrowv1.PipelineSpec) resultChecker {
-	checker := resultChecker{isReader: map[string]bool{}}
-	for _, index := range spec.ListReaders(pipeline, id.StageIndex()) {
-		checker.isReader[pipeline.Stages[index].Name] = true
-	}
-	return checker
-}
-
-func (c resultChecker) checkResult(result Result) error {
+// checkResult applies the limits of the task API to the result of step, whatever its backend.
+func checkResult(step Step, result Result) error {
 	for _, output := range result.Outputs {
 		switch {
-		case output.Stage != "" && !c.isReader[output.Stage]:
+		case output.Stage != "" && !step.IsReplay && !slices.Contains(step.Readers, output.Stage):
 			return fmt.Errorf("emit: stage %.80q does not read this stage", output.Stage)
 		case len(output.Payload) > task.MaxMessageBytes:
 			return newSizeError("emitted payload", len(output.Payload), task.MaxMessageBytes)

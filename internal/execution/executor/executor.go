@@ -59,6 +59,8 @@ type Step struct {
 	Seed     uint64
 	Epoch    uint64
 	IsReplay bool
+	// Readers names the stages to which the step may emit. They can change while the instance runs.
+	Readers []string
 	// Records holds, in replay, the Records of the step's logged Result.
 	Records []Record
 	// Logged holds, in replay, the Evidence of the step's logged Result.

@@ -28,6 +28,9 @@ func processSteps(t *testing.T, handler task.Func, steps ...executor.Step) (resu
 		require.True(t, traits.IsStateless)
 	})
 	defer instance.Close()
+	for index := range steps {
+		steps[index].Readers = []string{"b"}
+	}
 	instance.Process(steps, func(actual []executor.Result, actualErr error) { results, err = actual, actualErr })
 	(<-callbacks)()
 	(<-callbacks)()

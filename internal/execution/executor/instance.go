@@ -32,15 +32,14 @@ type watchdog struct{ restart, stop func() }
 type instance struct {
 	dispatcher dispatcher
 	backend    *evidenceBackend
-	checker    resultChecker
 	isClosed   atomic.Bool
 	closed     chan struct{}
 	// undelivered is the last snapshot, until its callback runs.
 	undelivered atomic.Pointer[SnapshotBuffer]
 }
 
-func startInstance(dispatcher dispatcher, backend Backend, checker resultChecker, snapshotDirectory string, ready func(Traits, error)) *instance {
-	started := &instance{dispatcher: dispatcher, checker: checker, closed: make(chan struct{})}
+func startInstance(dispatcher dispatcher, backend Backend, snapshotDirectory string, ready func(Traits, error)) *instance {
+	started := &instance{dispatcher: dispatcher, closed: make(chan struct{})}
 	started.backend = &evidenceBackend{Backend: backend, now: dispatcher.getTime, snapshotDirectory: snapshotDirectory}
 	started.enqueueCall(func() {
 		traits, err := started.backend.Start()
@@ -161,7 +160,7 @@ func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([
 		timeout.restart()
 		if steps[0].IsReplay && result.Evidence.EffectsChecksum != 0 {
 			result = summarizeResult(result)
-		} else if err := i.checker.checkResult(result); err != nil {
+		} else if err := checkResult(steps[reportedCount], result); err != nil {
 			return err
 		} else if batchBytes += measureResult(result); batchBytes > task.MaxStepBytes {
 			return ErrBatchTooLarge

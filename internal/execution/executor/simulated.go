@@ -25,7 +25,7 @@ type simulatedLauncher struct {
 }
 
 func (l *simulatedLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(Traits, error)) Instance {
-	return startInstance(l, l.newBackend(id, pipeline), newResultChecker(id, pipeline), os.TempDir(), ready)
+	return startInstance(l, l.newBackend(id, pipeline), os.TempDir(), ready)
 }
 
 func (l *simulatedLauncher) runInOrder(call func()) { l.clock.AfterFunc(0, call) }

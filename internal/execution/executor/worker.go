@@ -27,7 +27,7 @@ func (l *workerLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec
 		directory = ""
 	}
 	timeout := time.Duration(stage.TimeoutMs) * time.Millisecond
-	return startInstance(&worker{post: l.post, timeout: timeout}, l.newBackend(id, pipeline), newResultChecker(id, pipeline), directory, ready)
+	return startInstance(&worker{post: l.post, timeout: timeout}, l.newBackend(id, pipeline), directory, ready)
 }
 
 // worker is a dispatcher with a goroutine that exists only while calls are queued.

@@ -13,6 +13,14 @@ func FindStage(pipeline *furrowv1.PipelineSpec, name string) (index int, found b
 	return index, index >= 0
 }
 
+// GetStage returns the named stage, or nil.
+func GetStage(pipeline *furrowv1.PipelineSpec, name string) *furrowv1.StageSpec {
+	if index, found := FindStage(pipeline, name); found {
+		return pipeline.Stages[index]
+	}
+	return nil
+}
+
 // ListReaders returns the indexes of the stages that read the stage at stageIndex.
 func ListReaders(pipeline *furrowv1.PipelineSpec, stageIndex int) []int {
 	name := pipeline.Stages[stageIndex].Name
@@ -21,12 +29,25 @@ func ListReaders(pipeline *furrowv1.PipelineSpec, stageIndex int) []int {
 
 // ListSources returns the indexes of the stages without inputs, which receive published messages.
 func ListSources(pipeline *furrowv1.PipelineSpec) []int {
-	return selectStages(pipeline, func(index int) bool { return len(pipeline.Stages[index].Inputs) == 0 })
+	return selectStages(pipeline, func(index int) bool {
+		stage := pipeline.Stages[index]
+		return len(stage.Inputs) == 0 && !IsRetired(stage) || IsEntry(stage)
+	})
 }
 
 // ListFinals returns the indexes of the stages without readers, whose outputs are results.
 func ListFinals(pipeline *furrowv1.PipelineSpec) []int {
-	return selectStages(pipeline, func(index int) bool { return len(ListReaders(pipeline, index)) == 0 })
+	return selectStages(pipeline, func(index int) bool {
+		return !IsRetired(pipeline.Stages[index]) && len(ListReaders(pipeline, index)) == 0
+	})
+}
+
+// ListFinalNames returns the names of the stages of ListFinals.
+func ListFinalNames(pipeline *furrowv1.PipelineSpec) (names []string) {
+	for _, index := range ListFinals(pipeline) {
+		names = append(names, pipeline.Stages[index].Name)
+	}
+	return names
 }
 
 func selectStages(pipeline *furrowv1.PipelineSpec, isSelected func(index int) bool) []int {

@@ -103,27 +103,6 @@ func TestParseRefusesValuesBeyondLimits(t *testing.T) {
 	require.Equal(t, errcode.TooLarge, errcode.Of(err))
 }
 
-func TestCheckUpdateRefusesChangesThatLoseState(t *testing.T) {
-	current, err := parseSurvey()
-	require.NoError(t, err)
-	checkUpdate := func(replacements ...string) error {
-		updated, err := parseSurvey(replacements...)
-		require.NoError(t, err)
-		return spec.CheckUpdate(current.Pipeline, updated.Pipeline, func(stageIndex int) (string, error) {
-			if stageIndex == 0 {
-				return "", nil
-			}
-			return "partition 0 is stateful", nil
-		})
-	}
-	require.NoError(t, checkUpdate("identity", "other"))
-	require.ErrorContains(t, checkUpdate("handler: count", "handler: other"), "would lose the state of its tasks: partition 0 is stateful")
-	require.NoError(t, checkUpdate("detect.py", "detect2.py", "tractor", "mast", "0.5", "2"))
-	require.ErrorContains(t, checkUpdate("parallelism: 4", "parallelism: 5"), "parallelism changes from 4 to 5")
-	require.ErrorContains(t, checkUpdate("[detect]", "[ingest]"), "inputs change")
-	require.ErrorContains(t, checkUpdate("aggregate", "total"), "stages change")
-}
-
 func FuzzParse(f *testing.F) {
 	f.Add([]byte(survey))
 	f.Add([]byte("stages: &a [*a, ~]"))

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -8,36 +9,86 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// CheckUpdate returns INVALID_SPEC, with the reason, if replacing current by updated would lose state or messages.
-// Both must be normalized. For a stage whose handler changes, explainState returns why one of its tasks may have
-// state, or "" if none has.
-func CheckUpdate(current, updated *furrowv1.PipelineSpec, explainState func(stageIndex int) (string, error)) error {
-	if before, after := listStageNames(current), listStageNames(updated); !slices.Equal(before, after) {
-		return errcode.New(errcode.InvalidSpec,
-			"stages change from %v to %v: logs and positions belong to the existing stages, in their order; submit a new pipeline instead",
-			before, after)
+// StateExplainer returns why a task of the named stage may have state, or "" if none has. If ignoresKeyed, keyed
+// state does not count.
+type StateExplainer func(stageName string, ignoresKeyed bool) (string, error)
+
+// CheckUpdate returns INVALID_SPEC, with the reason, if replacing the definition current by updated would lose messages,
+// or state other than that of the removed stages in discardedStages. Both definitions must be normalized.
+func CheckUpdate(current, updated *furrowv1.PipelineSpec, discardedStages []string, explainState StateExplainer) error {
+	if err := CheckRewiring(current, updated); err != nil {
+		return err
 	}
-	for index, before := range current.Stages {
-		switch after := updated.Stages[index]; {
-		case !slices.Equal(slices.Sorted(slices.Values(before.Inputs)), slices.Sorted(slices.Values(after.Inputs))):
-			return errcode.New(errcode.InvalidSpec,
-				"stage %q: inputs change from %v to %v, which would lose the positions on its edges", before.Name, before.Inputs, after.Inputs)
-		case before.Parallelism != after.Parallelism:
-			return errcode.New(errcode.InvalidSpec,
-				"stage %q: parallelism changes from %d to %d, which would separate keys from their state",
-				before.Name, before.Parallelism, after.Parallelism)
+	for _, before := range current.Stages {
+		loss, ignoresKeyed := "", false
+		switch after := GetStage(updated, before.Name); {
+		case after == nil && !slices.Contains(discardedStages, before.Name):
+			loss = fmt.Sprintf("its removal would discard the state of its tasks, which needs --discard-state %s", before.Name)
+		case after == nil:
 		case before.Handler != after.Handler:
-			reason, err := explainState(index)
-			if err != nil {
-				return err
-			}
-			if reason != "" {
-				return errcode.New(errcode.InvalidSpec, "stage %q: handler changes from %q to %q, which would lose the state of its tasks: %s",
-					before.Name, before.Handler, after.Handler, reason)
-			}
+			loss = fmt.Sprintf("handler changes from %q to %q, which would lose the state of its tasks", before.Handler, after.Handler)
+		case before.Parallelism != after.Parallelism:
+			loss, ignoresKeyed = fmt.Sprintf("parallelism changes from %d to %d, but only stateless and keyed stages can be rescaled, "+
+				"because a snapshot cannot be divided by key", before.Parallelism, after.Parallelism), true
+		}
+		if loss == "" {
+			continue
+		}
+		if reason, err := explainState(before.Name, ignoresKeyed); err != nil {
+			return err
+		} else if reason != "" {
+			return errcode.New(errcode.InvalidSpec, "stage %q: %s: %s", before.Name, loss, reason)
 		}
 	}
 	return nil
+}
+
+// CheckRewiring returns INVALID_SPEC if the inputs of a stage cannot change from the definition current to updated while
+// messages are in transit.
+func CheckRewiring(current, updated *furrowv1.PipelineSpec) error {
+	for _, before := range current.Stages {
+		after := GetStage(updated, before.Name)
+		if after == nil {
+			continue
+		}
+		if (len(before.Inputs) == 0) != (len(after.Inputs) == 0) {
+			return errcode.New(errcode.InvalidSpec, "stage %q: inputs change from %v to %v, but the positions of producers cannot move "+
+				"to another stage; add a source stage with another name instead", before.Name, before.Inputs, after.Inputs)
+		}
+		// Each sender switches at its own time, so two senders would not agree on the first message for the stage.
+		previous, next := listKeptSenders(current, before, updated), listKeptSenders(updated, after, current)
+		if lost, gained := subtractNames(previous, next), subtractNames(next, previous); len(lost) > 0 && len(gained) > 0 {
+			return errcode.New(errcode.InvalidSpec, "stage %q: its messages would come from %q instead of %q, which would skip or repeat "+
+				"those in transit; to accept that, add the input in one update and remove the other in the next", before.Name, gained, lost)
+		}
+	}
+	return nil
+}
+
+// listKeptSenders returns the nearest stages upstream of stage in pipeline that other has too.
+func listKeptSenders(pipeline *furrowv1.PipelineSpec, stage *furrowv1.StageSpec, other *furrowv1.PipelineSpec) (names []string) {
+	upstream := slices.Clone(stage.Inputs)
+	for index := 0; index < len(upstream); index++ {
+		if name := upstream[index]; GetStage(other, name) != nil {
+			names = append(names, name)
+		} else {
+			upstream = append(upstream, subtractNames(GetStage(pipeline, name).GetInputs(), upstream)...)
+		}
+	}
+	return names
+}
+
+func subtractNames(names, removed []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(removed, name) })
+}
+
+// HasSameGraph reports whether two definitions have the same stages, in any order, with the same inputs and parallelism.
+func HasSameGraph(first, second *furrowv1.PipelineSpec) bool {
+	return len(first.Stages) == len(second.Stages) && !slices.ContainsFunc(first.Stages, func(stage *furrowv1.StageSpec) bool {
+		other := GetStage(second, stage.Name)
+		return other == nil || other.Parallelism != stage.Parallelism ||
+			len(other.Inputs) != len(stage.Inputs) || len(subtractNames(stage.Inputs, other.Inputs)) > 0
+	})
 }
 
 // HasSameCode reports whether two specs of a stage compute the same state from the same steps.
@@ -56,12 +107,4 @@ func CheckReplayedRevisions(pipeline *furrowv1.PipelineSpec, currentRevision uin
 		}
 	}
 	return nil
-}
-
-func listStageNames(pipeline *furrowv1.PipelineSpec) []string {
-	names := make([]string, len(pipeline.Stages))
-	for index, stage := range pipeline.Stages {
-		names[index] = stage.Name
-	}
-	return names
 }

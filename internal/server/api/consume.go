@@ -9,9 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -31,13 +28,9 @@ func (s *server) Acknowledge(
 	}
 	sequences := map[ident.TaskID]uint64{}
 	for _, cursor := range request.Msg.GetCursors() {
-		task, err := findOutputTask(pipeline, cursor.GetStage(), cursor.GetPartition(), deadLetters)
+		task, err := findCursorTask(pipeline, cursor, deadLetters)
 		if err != nil {
 			return nil, err
-		}
-		expectedID := gateway.FormatResultID(task, selectOutput(deadLetters), cursor.GetSequence())
-		if id := cursor.GetResultId(); id != "" && id != expectedID {
-			return nil, wire.NewForeignResultError(id, pipeline.Spec.GetName())
 		}
 		sequences[task] = max(sequences[task], cursor.GetSequence())
 	}
@@ -78,23 +71,4 @@ func (s *server) awaitTasks(ctx context.Context, tasks []ident.TaskID, start fun
 		})
 	}
 	return group.Wait()
-}
-
-func listOutputTasks(pipeline *controlstate.Pipeline, stageName string, deadLetters bool) ([]ident.TaskID, error) {
-	stageIndexes, err := wire.SelectOutputs(pipeline.Spec, stageName, deadLetters)
-	return listTasks(pipeline, stageIndexes...), err
-}
-
-func findOutputTask(pipeline *controlstate.Pipeline, stageName string, partition uint32, deadLetters bool) (ident.TaskID, error) {
-	if _, err := wire.SelectOutputs(pipeline.Spec, stageName, deadLetters); err != nil {
-		return 0, err
-	}
-	return findTask(pipeline, stageName, partition)
-}
-
-func selectOutput(deadLetters bool) gateway.Output {
-	if deadLetters {
-		return gateway.OutputDeadLetters
-	}
-	return gateway.OutputResults
 }

@@ -6,9 +6,12 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -19,6 +22,8 @@ type consumeSession struct {
 	consumer string
 	output   gateway.Output
 	results  *resultQueue
+	// followsLayout means that the client reads the tasks that replace this one.
+	followsLayout bool
 
 	creditBytes       atomic.Int64
 	requestedSequence atomic.Uint64
@@ -29,6 +34,9 @@ type consumeSession struct {
 	// These belong to the sender.
 	sentSequence    uint64
 	hasSentCaughtUp bool
+	hasSentEnd      bool
+	seenPipeline    *controlstate.Pipeline
+	sentLayout      *furrowv1.PipelineLayout
 }
 
 func (s *server) ConsumeStream(
@@ -45,13 +53,13 @@ func (s *server) ConsumeStream(
 	if err != nil {
 		return err
 	}
-	task, err := findOutputTask(pipeline, first.GetTask().GetStage(), first.GetTask().GetPartition(), first.GetDeadLetters())
+	task, err := findStreamTask(pipeline, first.GetTask(), first.GetDeadLetters())
 	if err != nil {
 		return err
 	}
 	c := &consumeSession{
 		session: s.newSession(ctx, task, s.node.Gateway.SelectConsumerNodes), consumer: first.GetConsumer(),
-		output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(),
+		output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(), followsLayout: first.GetTask().GroupIndex != nil,
 	}
 	c.results = s.subscribe(task, c.output, c.consumer, first.AfterSequence, c.changed, c.fail)
 	defer c.results.unsubscribe()
@@ -106,8 +114,28 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 	if durable := c.durableSequence.Load(); durable > c.sentSequence {
 		response.AcknowledgedSequence, c.sentSequence = durable, durable
 	}
-	response.MissedCount = c.results.takeMissedCount()
-	return response, takenBytes == 0 && !response.GetHasCaughtUp() && response.GetAcknowledgedSequence() == 0 && response.GetMissedCount() == 0
+	if !c.hasSentEnd && c.results.hasEnded() {
+		response.HasEnded, c.hasSentEnd = true, true
+	}
+	response.MissedCount, response.Layout = c.results.takeMissedCount(), c.takeLayout()
+	return response, wire.IsKeepalive(response)
+}
+
+// takeLayout returns the pipeline's layout, if the client does not have it yet.
+func (c *consumeSession) takeLayout() *furrowv1.PipelineLayout {
+	pipeline := c.routes.pipeline.Load()
+	if pipeline == c.seenPipeline || pipeline.Layout == nil {
+		return nil
+	}
+	c.seenPipeline = pipeline
+	if err := checkOriginalOutput(pipeline, c.task.StageIndex(), c.output == gateway.OutputDeadLetters); err != nil && !c.followsLayout {
+		c.fail(err)
+	}
+	if layout := describeLayout(pipeline); !proto.Equal(layout, c.sentLayout) {
+		c.sentLayout = layout
+		return layout
+	}
+	return nil
 }
 
 func (c *consumeSession) isSettled() bool { return c.sentSequence >= c.requestedSequence.Load() }

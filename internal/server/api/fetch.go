@@ -28,6 +28,7 @@ const (
 type fetchedPartition struct {
 	queue        *resultQueue
 	cursor       *furrowv1.Cursor
+	stageIndex   int
 	hasLiveOwner bool
 }
 
@@ -81,7 +82,7 @@ func (s *server) Fetch(
 		queue := s.subscribe(task, selectOutput(request.Msg.GetDeadLetters()), consumer, nil, changed, fail)
 		context.AfterFunc(ctx, queue.unsubscribe)
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
-		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, hasLiveOwner[task]})
+		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, task.StageIndex(), hasLiveOwner[task]})
 	}
 	err = f.waitForResults(ctx, changed, wait)
 	for _, partition := range f.partitions {
@@ -147,7 +148,7 @@ func (f *fetch) isFull() bool { return f.remainingCount <= 0 || f.remainingBytes
 // takeResults divides the remaining count and bytes equally among the partitions that have results.
 func (f *fetch) takeResults() {
 	for !f.isFull() {
-		ready := slices.DeleteFunc(slices.Clone(f.partitions), func(p fetchedPartition) bool { return p.queue.isEmpty() })
+		ready := f.listReadyPartitions()
 		if len(ready) == 0 {
 			return
 		}
@@ -158,6 +159,20 @@ func (f *fetch) takeResults() {
 			f.addResults(partition.cursor, results)
 		}
 	}
+}
+
+// listReadyPartitions keeps each key's results in order across a rescale: of each stage, it returns only partitions of
+// the oldest task group that has not ended.
+func (f *fetch) listReadyPartitions() []fetchedPartition {
+	oldestIndexes := map[string]int{}
+	for _, p := range f.partitions {
+		if oldest, found := oldestIndexes[p.cursor.GetStage()]; !p.queue.hasEnded() && (!found || p.stageIndex < oldest) {
+			oldestIndexes[p.cursor.GetStage()] = p.stageIndex
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(f.partitions), func(p fetchedPartition) bool {
+		return p.queue.isEmpty() || p.stageIndex > oldestIndexes[p.cursor.GetStage()]
+	})
 }
 
 func (f *fetch) addResults(cursor *furrowv1.Cursor, results []*furrowv1.Result) {

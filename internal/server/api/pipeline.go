@@ -57,43 +57,6 @@ func (s *server) SubmitPipeline(
 	return connect.NewResponse(describePipeline(pipeline)), nil
 }
 
-func (s *server) UpdatePipeline(
-	ctx context.Context, request *connect.Request[furrowv1.UpdatePipelineRequest],
-) (*connect.Response[furrowv1.Pipeline], error) {
-	return respondToMutation(s.updatePipeline(ctx, request.Msg))
-}
-
-func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePipelineRequest) (*furrowv1.Pipeline, error) {
-	definition, err := decodeDefinition(request.GetSpec(), request.GetYaml())
-	if err != nil {
-		return nil, err
-	}
-	current, err := s.findPipeline(ctx, definition.GetName())
-	if err != nil {
-		return nil, err
-	}
-	if request.GetId() != 0 && request.GetId() != uint64(current.ID) {
-		return nil, errcode.New(errcode.Conflict, "pipeline %q has id %d, expected %d", definition.GetName(), current.ID, request.GetId())
-	}
-	if err := spec.CheckReplayedRevisions(definition, current.Revision); err != nil {
-		return nil, err
-	}
-	explainState := func(stageIndex int) (string, error) { return s.explainStageState(ctx, current, stageIndex) }
-	if err := spec.CheckUpdate(current.Spec, definition, explainState); err != nil {
-		return nil, err
-	}
-	if err := s.replicateArtifacts(ctx, definition); err != nil {
-		return nil, err
-	}
-	update := controlstate.UpdatePipeline{ID: current.ID, Revision: cmp.Or(request.GetRevision(), current.Revision), Spec: definition}
-	if err := s.submitOperation(ctx, hashRequestID("update "+definition.GetName(), request.GetRequestId()), update); err != nil {
-		return nil, err
-	}
-	updated := describePipeline(current)
-	updated.Revision, updated.Spec = update.Revision+1, definition
-	return updated, nil
-}
-
 // decodeDefinition returns the validated definition of a request.
 func decodeDefinition(definition *furrowv1.PipelineSpec, yaml string) (*furrowv1.PipelineSpec, error) {
 	if (definition == nil) == (yaml == "") {
@@ -115,7 +78,8 @@ func decodeDefinition(definition *furrowv1.PipelineSpec, yaml string) (*furrowv1
 
 func describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pipeline {
 	return &furrowv1.Pipeline{
-		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused, Spec: pipeline.Spec,
+		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused,
+		Spec: spec.GetDefinition(pipeline.Spec), Layout: describeLayout(pipeline),
 	}
 }
 
@@ -133,7 +97,7 @@ func (s *server) GetPipeline(
 	if !hasRole(ctx, pki.RoleRead) {
 		// A publisher needs only the topology. Commands and settings may hold secrets.
 		response.Spec = &furrowv1.PipelineSpec{Name: pipeline.Spec.GetName()}
-		for _, stage := range pipeline.Spec.GetStages() {
+		for _, stage := range spec.GetDefinition(pipeline.Spec).GetStages() {
 			response.Spec.Stages = append(response.Spec.Stages,
 				&furrowv1.StageSpec{Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism()})
 		}
@@ -162,15 +126,12 @@ func (s *server) restartFailedTasks(ctx context.Context, pipeline *controlstate.
 	if err != nil || table.summarizeHealth(pipeline).GetState() != health.Failed {
 		return err
 	}
-	version, err := readState(ctx, s, func(state *controlstate.State) (uint32, error) { return state.ProtocolVersion(), nil })
-	if err != nil {
+	// At an earlier version, every update replaces the code of all stages.
+	subject := fmt.Sprintf("restart of the failed tasks of pipeline %q", pipeline.Spec.GetName())
+	if err := s.requireProtocolVersion(ctx, controlstate.RetiredCodeProtocolVersion, subject); err != nil {
 		return err
 	}
-	if version < controlstate.RetiredCodeProtocolVersion { // Every update then replaces the code of all stages.
-		return errcode.New(errcode.Conflict, "restart of the failed tasks of pipeline %q needs protocol version %d, but the cluster has %d; "+
-			"upgrade the remaining nodes", pipeline.Spec.GetName(), controlstate.RetiredCodeProtocolVersion, version)
-	}
-	return s.submitOperation(ctx, requestID, controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: pipeline.Spec})
+	return s.submitOperation(ctx, requestID, controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: spec.GetDefinition(pipeline.Spec)})
 }
 
 func (s *server) DeletePipeline(

@@ -52,11 +52,12 @@ func (s *server) PublishStream(
 	if err != nil {
 		return err
 	}
-	task, err := findTask(pipeline, first.GetTask().GetStage(), first.GetTask().GetPartition())
+	stageIndex, err := wire.SelectSource(pipeline.Spec, first.GetTask().GetStage())
 	if err != nil {
 		return err
 	}
-	if _, err := wire.SelectSource(pipeline.Spec, first.GetTask().GetStage()); err != nil {
+	task, err := findTask(pipeline, pipeline.Spec.GetStages()[stageIndex].GetName(), first.GetTask().GetPartition())
+	if err != nil {
 		return err
 	}
 	p := &publishSession{

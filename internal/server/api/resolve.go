@@ -44,6 +44,19 @@ func (s *server) findPipeline(ctx context.Context, name string) (*controlstate.P
 	}
 }
 
+// awaitRevision allows this node's view disseminationTimeout to reach a revision of pipeline that a client has seen.
+func (s *server) awaitRevision(ctx context.Context, pipeline *controlstate.Pipeline, revision uint64) (_ *controlstate.Pipeline, err error) {
+	for deadline := time.Now().Add(disseminationTimeout); err == nil && pipeline.Revision < revision; {
+		if time.Now().After(deadline) {
+			return nil, errcode.New(errcode.Conflict, "pipeline %q has revision %d on node %q, expected %d",
+				pipeline.Spec.GetName(), pipeline.Revision, s.node.Env.Self.Name, revision)
+		}
+		time.Sleep(disseminationPollInterval)
+		pipeline, err = s.findPipelineByID(ctx, pipeline.ID)
+	}
+	return pipeline, err
+}
+
 // findPipelineByID returns NOT_FOUND, which ends a client's stream permanently, only if consensus confirms the deletion.
 func (s *server) findPipelineByID(ctx context.Context, id ident.PipelineID) (*controlstate.Pipeline, error) {
 	pipeline, err := s.readPipeline(ctx, id)
@@ -92,5 +105,5 @@ func listTasks(pipeline *controlstate.Pipeline, stageIndexes ...int) []ident.Tas
 }
 
 func getStageName(pipeline *controlstate.Pipeline, task ident.TaskID) string {
-	return pipeline.Spec.GetStages()[task.StageIndex()].GetName()
+	return spec.GetDefinedName(pipeline.Spec.GetStages()[task.StageIndex()])
 }

@@ -20,6 +20,7 @@ type resultQueue struct {
 	mutex      sync.Mutex
 	results    []gateway.Result
 	hasStarted bool
+	hasLast    bool
 	// initialEnd is the last result that was committed when the subscription started, or 0 if it started at the end.
 	initialEnd    uint64
 	takenSequence uint64
@@ -56,7 +57,7 @@ func (q *resultQueue) addResults(results []gateway.Result, endSequence uint64) {
 	if !q.hasStarted {
 		q.hasStarted, q.missedCount = true, q.subscription.MissedCount()
 	}
-	q.results = append(q.results, results...)
+	q.results, q.hasLast = append(q.results, results...), q.subscription.HasEnded()
 }
 
 // takeResults removes results until it has maxCount of them, or their encoded size has reached maxBytes.
@@ -100,7 +101,14 @@ func (q *resultQueue) isEmpty() bool {
 func (q *resultQueue) hasCaughtUp() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.hasStarted && q.takenSequence >= q.initialEnd
+	return q.hasStarted && q.takenSequence >= q.initialEnd || q.hasLast && len(q.results) == 0
+}
+
+// hasEnded reports whether the last result of a retired task has been taken.
+func (q *resultQueue) hasEnded() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.hasLast && len(q.results) == 0
 }
 
 func encodeResult(result gateway.Result) *furrowv1.Result {

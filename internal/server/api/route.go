@@ -23,7 +23,8 @@ type nodeSelector func(task ident.TaskID) (preferred, fallback string)
 type routeTracker struct {
 	session     *session
 	selectNodes nodeSelector
-	// latest and isPolling are written by the event loop. The other fields belong to the sender.
+	// latest, pipeline and isPolling are written by the event loop. The other fields belong to the sender.
+	pipeline  atomic.Pointer[controlstate.Pipeline]
 	latest    atomic.Pointer[furrowv1.Route]
 	isPolling atomic.Bool
 	sent      *furrowv1.Route
@@ -62,6 +63,9 @@ func (t *routeTracker) updateRoute() {
 			return record.APIAddress
 		}
 		return ""
+	}
+	if pipeline, found := node.Control.State().Pipeline(t.session.task.Pipeline()); found && t.pipeline.Swap(pipeline) != pipeline {
+		t.session.changed.notify()
 	}
 	preferred, fallback := t.selectNodes(t.session.task)
 	route := &furrowv1.Route{PreferredAddress: getAddress(preferred), FallbackAddress: getAddress(fallback), IsDetached: !node.Control.IsConnected()}

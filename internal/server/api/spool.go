@@ -9,6 +9,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/node/status/query/querypb"
@@ -29,7 +30,7 @@ func (s *server) Spool(ctx context.Context, request *connect.Request[furrowv1.Sp
 	if err != nil {
 		return nil, err
 	}
-	decoded.PipelineID, decoded.Stage = pipeline.ID, pipeline.Spec.GetStages()[stageIndex].GetName()
+	decoded.PipelineID, decoded.Stage = pipeline.ID, spec.GetDefinedName(pipeline.Spec.GetStages()[stageIndex])
 	position, err := awaitResult(ctx, s, func(done func(spool.Position, error)) func() {
 		s.node.Spool.Append(decoded, done)
 		return nil

@@ -229,6 +229,16 @@ func (c *Cluster) GetTask(id ident.TaskID) (newest *controlstate.Task) {
 	return newest
 }
 
+// GetPipeline returns the newest record of the pipeline that any active node has, or nil.
+func (c *Cluster) GetPipeline(id ident.PipelineID) (newest *controlstate.Pipeline) {
+	for _, active := range c.ListActiveNodes() {
+		if record, found := active.Control.State().Pipeline(id); found && (newest == nil || record.Version > newest.Version) {
+			newest = record
+		}
+	}
+	return newest
+}
+
 // GetTaskStatus returns what the task's owner reports. It is the zero value if the owner does not run the task.
 func (c *Cluster) GetTaskStatus(id ident.TaskID) runner.TaskStatus {
 	if record := c.GetTask(id); record != nil && c.isActiveMember(record.Owner) {
@@ -248,6 +258,7 @@ func (c *Cluster) isActiveMember(member ident.Member) bool {
 // DescribeTasks returns one line for each task of the pipeline, for failure messages.
 func (c *Cluster) DescribeTasks(pipeline *controlstate.Pipeline) string {
 	var text strings.Builder
+	pipeline = cmp.Or(c.GetPipeline(pipeline.ID), pipeline)
 	for stageIndex := range pipeline.Spec.Stages {
 		for _, id := range ListTasks(pipeline, stageIndex) {
 			fmt.Fprintf(&text, "\n%v: %+v\n\t%+v", id, c.GetTask(id), c.GetTaskStatus(id))

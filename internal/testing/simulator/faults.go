@@ -53,16 +53,18 @@ type faultInjector struct {
 	stepFaultChance float64
 	// The next targetCount occurrences of targetEvent, roughly, each trigger a fault.
 	targetEvent string
-	targetCount int
-	oldDisks    map[string]sim.DiskImage
-	isRetired   map[string]bool
-	counts      map[string]int
+	// eventChoices holds the events from which each round draws targetEvent.
+	eventChoices []string
+	targetCount  int
+	oldDisks     map[string]sim.DiskImage
+	isRetired    map[string]bool
+	counts       map[string]int
 	// finishRollback ends the latest rollBackQuorum, which must not outlast its round. It may be nil.
 	finishRollback func()
 }
 
 func newFaultInjector(cluster *Cluster, counts map[string]int) *faultInjector {
-	f := &faultInjector{
+	f := &faultInjector{eventChoices: targetEvents,
 		cluster: cluster, world: cluster.World, oldDisks: map[string]sim.DiskImage{}, isRetired: map[string]bool{}, counts: counts,
 	}
 	cluster.OnEvent(func(host, message string) {
@@ -92,7 +94,7 @@ func (f *faultInjector) injectAtStep(name string, chance float64) {
 func (f *faultInjector) runRound(duration time.Duration, budget faultBudget) {
 	random := f.world.Random
 	f.budget = budget
-	f.targetEvent, f.targetCount = drawElement(random, targetEvents...), random.IntN(6)
+	f.targetEvent, f.targetCount = drawElement(random, f.eventChoices...), random.IntN(6)
 	f.isActive, f.stepFaultChance = true, drawElement(random, 0, 0.01, 0.05)
 	f.world.CongestionChance = drawElement(random, 0, 0, 0.3, 0.3, 1)
 	meanInterval := drawElement(random, 300*time.Millisecond, time.Second, 2*time.Second)

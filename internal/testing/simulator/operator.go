@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -38,7 +39,7 @@ func (t *trial) runOperatorAction() {
 	case "pause":
 		t.submitAction(through, controlstate.SetPaused{ID: pipeline.ID, IsPaused: !pipeline.IsPaused})
 	case "update":
-		updated := proto.CloneOf(pipeline.Spec)
+		updated := proto.CloneOf(spec.GetDefinition(pipeline.Spec))
 		for _, stage := range updated.Stages {
 			if stateBytes, _ := splitParameters(stage.Config); random.IntN(4) > 0 { // The other stages must not restart.
 				stage.Config["parameters"] = fmt.Sprintf("%s@%d", stateBytes, pipeline.Revision+1)

@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	keyCount         = 8
 	roundCount       = 2
 	maxRoundDuration = 8 * time.Second
 	publishInterval  = 150 * time.Millisecond
@@ -46,6 +47,10 @@ type trial struct {
 	probes    []*probe
 	counts    map[string]int
 
+	// checkProgress returns an error until every message is delivered. checkRecords reports the violations in the history.
+	checkProgress func() error
+	checkRecords  func(isComplete bool)
+
 	hasSmallDisks bool
 	// pendingActionDeadline is when the last operator action has been answered or has timed out.
 	pendingActionDeadline time.Duration
@@ -53,22 +58,24 @@ type trial struct {
 
 // RunTrial draws a cluster, a pipeline and rounds of faults from seed. It checks safety throughout, and liveness
 // after each round.
-func RunTrial(seed uint64) (result TrialResult) {
+func RunTrial(seed uint64) TrialResult { return runTrial(seed, (*trial).run) }
+
+func runTrial(seed uint64, run func(*trial, uint64) error) (result TrialResult) {
 	t := &trial{history: newHistory(), producers: map[ident.TaskID]*Producer{}, counts: map[string]int{}}
 	defer func() {
 		if value := recover(); value != nil {
 			result.Err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 		}
 	}()
-	err := t.run(seed)
+	err := run(t, seed)
 	for _, incarnation := range t.cluster.incarnations {
 		t.addCounters("epaxos: ", reflect.ValueOf(incarnation.Control.ConsensusCounters()))
 	}
 	return TrialResult{Counts: t.counts, Digest: t.cluster.World.Traffic().Digest, Err: errors.Join(t.violation, err)}
 }
 
-func (t *trial) run(seed uint64) (err error) {
-	random := rand.New(rand.NewPCG(seed, 1))
+// start runs the pipeline that drawFile returns, with its clients and the operator.
+func (t *trial) start(seed uint64, random *rand.Rand, drawFile func(*rand.Rand) string) (err error) {
 	getTime := func() time.Duration { return t.cluster.World.Now() }
 	hasSmallDisks := func() bool { return t.hasSmallDisks }
 	handlers := (&workload{history: t.history, getTime: getTime, hasSmallDisks: hasSmallDisks, liveInstances: map[instanceKey]*tracedTask{}}).newRegistry()
@@ -80,7 +87,7 @@ func (t *trial) run(seed uint64) (err error) {
 		return err
 	}
 	t.counts[fmt.Sprintf("clusters of %02d nodes", nodeCount)]++
-	pipelineFile := drawPipelineFile(random)
+	pipelineFile := drawFile(random)
 	t.cluster.events.logger.Info("TRIAL", "nodes", nodeCount, "pipeline", pipelineFile)
 	if t.pipeline, err = t.cluster.Submit(pipelineFile); err != nil {
 		return err
@@ -95,11 +102,30 @@ func (t *trial) run(seed uint64) (err error) {
 	if random.IntN(2) == 0 {
 		t.faults.repeatDuringRounds(operatorInterval, t.runOperatorAction)
 	}
+	return nil
+}
 
+func (t *trial) runRounds() error {
 	for round := range roundCount {
 		if err := t.runRound(); err != nil || t.violation != nil {
-			return errors.Join(fmt.Errorf("%d nodes, round %d", nodeCount, round), err)
+			return errors.Join(fmt.Errorf("%d nodes, round %d", len(t.cluster.World.Hosts()), round), err)
 		}
+	}
+	return nil
+}
+
+func (t *trial) run(seed uint64) error {
+	t.checkProgress = func() error { return cmp.Or(t.checkDelivered(), t.checkTimersExpired()) }
+	t.checkRecords = func(isComplete bool) {
+		t.checkResults()
+		t.checkHistory(isComplete)
+	}
+	random := rand.New(rand.NewPCG(seed, 1))
+	if err := t.start(seed, random, drawPipelineFile); err != nil {
+		return err
+	}
+	if err := t.runRounds(); err != nil {
+		return err
 	}
 	if random.IntN(8) == 0 {
 		return t.runExcessiveRound()
@@ -123,7 +149,7 @@ func (t *trial) runRound() error {
 // checkRecovery ends a round that began with voterCount voters.
 func (t *trial) checkRecovery(voterCount int) error {
 	checkRecovered := func() error {
-		return cmp.Or(t.undoOperatorActions(), t.checkDelivered(), t.checkTimersExpired(), t.cluster.checkHealth())
+		return cmp.Or(t.undoOperatorActions(), t.checkProgress(), t.cluster.checkHealth())
 	}
 	err := t.cluster.WaitUntil(checkRecovered)
 	if err != nil && t.cluster.isShrunkQuorumDestroyed(voterCount) {
@@ -133,8 +159,7 @@ func (t *trial) checkRecovery(voterCount int) error {
 		}
 	}
 	t.countStoredDirectories()
-	t.checkResults()
-	t.checkHistory(err == nil)
+	t.checkRecords(err == nil)
 	if err != nil {
 		return fmt.Errorf("liveness: %w%s", errors.Join(err, t.cluster.checkHealth()), t.cluster.DescribeTasks(t.pipeline))
 	}
@@ -230,7 +255,11 @@ func (t *trial) publishMessage() {
 	} else if random.IntN(200) == 0 {
 		paddingBytes = 400_000
 	}
-	key := fmt.Sprint("key", random.IntN(8))
+	t.publishWithKey(random.IntN(keyCount), paddingBytes)
+}
+
+func (t *trial) publishWithKey(keyIndex, paddingBytes int) {
+	key, random := fmt.Sprint("key", keyIndex), t.cluster.World.Random
 	tasks := ListTasks(t.pipeline, drawElement(random, spec.ListSources(t.pipeline.Spec)...))
 	id := tasks[task.SelectPartition(key, len(tasks))]
 	t.producers[id].Publish(key, t.addStep(&step{task: id, key: key}).encodePayload(paddingBytes))

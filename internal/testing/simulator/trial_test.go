@@ -90,9 +90,20 @@ func TestSpoolUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestGraphChangesUnderRandomFaults(t *testing.T) {
+	totals, seedCount := runTrials(t, simulator.RunChangeTrial)
+	if seedCount >= defaultSeedCount {
+		require.Positive(t, totals["hot standby promoted"])
+		for _, event := range simulator.ChangeEvents {
+			require.Positive(t, totals["fault at: "+event], event)
+		}
+	}
+}
+
 func TestSeedReproducesTheRun(t *testing.T) {
 	for seed := range uint64(5) {
 		require.Equal(t, simulator.RunTrial(seed), simulator.RunTrial(seed), "seed %d", seed)
 	}
+	require.Equal(t, simulator.RunChangeTrial(1), simulator.RunChangeTrial(1))
 	require.NotEqual(t, simulator.RunTrial(0).Digest, simulator.RunTrial(1).Digest)
 }

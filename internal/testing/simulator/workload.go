@@ -12,7 +12,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/task"
 )
 
@@ -40,6 +39,12 @@ func drawPipelineFile(random *rand.Rand) string {
 			index, strings.Join(inputs, ", "), handler, parallelism, checkpoint, hasStandby, stateBytes)
 	}
 	return file.String()
+}
+
+// parseStageNumber returns 3 for "s3". That is the stage's index until the graph changes.
+func parseStageNumber(name string) int {
+	number, _ := strconv.Atoi(name[1:])
+	return number
 }
 
 // splitParameters parses a stage's only setting. The encoding of a map with several entries is not deterministic.
@@ -98,8 +103,7 @@ func (t *tracedTask) Process(ctx task.Context, message task.Message) error {
 		return nil
 	}
 	_, revision := splitParameters(t.config.Settings)
-	stageIndex, _ := spec.FindStage(t.pipeline.Spec, t.config.Stage)
-	id := ident.NewTaskID(t.pipeline.ID, stageIndex, t.config.Partition)
+	id := ident.NewTaskID(t.pipeline.ID, parseStageNumber(t.config.Stage), t.config.Partition)
 	current := &step{task: id, epoch: ctx.Epoch(), key: message.Key, input: t.acceptOutput(message.Payload), stateBefore: t.state}
 	if t.isStateful {
 		reading, _ := ctx.Record(func() ([]byte, error) { return []byte{byte(len(t.steps))}, nil })

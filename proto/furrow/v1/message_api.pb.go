@@ -81,7 +81,7 @@ type Result struct {
 	// stage and partition are omitted in ConsumeStream, where they are constant.
 	Stage     string `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
 	Partition uint32 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	// Counts the partition's results from 1.
+	// Counts the partition's results from 1, and again after a rescale.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Id       string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	Key      string `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
@@ -803,7 +803,7 @@ type Cursor struct {
 	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	Sequence  uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// If set, the id of the result at sequence. Acknowledge fails with CONFLICT if that result has another id, as it does
-	// in a pipeline that was recreated.
+	// in a pipeline that was recreated. It is required once the stage has been rescaled.
 	ResultId      string `protobuf:"bytes,4,opt,name=result_id,json=resultId,proto3" json:"result_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1151,12 +1151,16 @@ func (x *Route) GetIsDetached() bool {
 
 // TaskReference names one partition of one submission of a pipeline.
 type TaskReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PipelineId    uint64                 `protobuf:"varint,1,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
-	Stage         string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
-	Partition     uint32                 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	PipelineId uint64                 `protobuf:"varint,1,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	Stage      string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
+	Partition  uint32                 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	// In ConsumeStream, an index into PipelineLayout.groups, and the revision of that layout. Without group_index, the stream
+	// fails with CONFLICT once an update has moved the stage's outputs.
+	GroupIndex     *uint32 `protobuf:"varint,60,opt,name=group_index,json=groupIndex,proto3,oneof" json:"group_index,omitempty"`
+	LayoutRevision uint64  `protobuf:"varint,61,opt,name=layout_revision,json=layoutRevision,proto3" json:"layout_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TaskReference) Reset() {
@@ -1206,6 +1210,20 @@ func (x *TaskReference) GetStage() string {
 func (x *TaskReference) GetPartition() uint32 {
 	if x != nil {
 		return x.Partition
+	}
+	return 0
+}
+
+func (x *TaskReference) GetGroupIndex() uint32 {
+	if x != nil && x.GroupIndex != nil {
+		return *x.GroupIndex
+	}
+	return 0
+}
+
+func (x *TaskReference) GetLayoutRevision() uint64 {
+	if x != nil {
+		return x.LayoutRevision
 	}
 	return 0
 }
@@ -1443,7 +1461,11 @@ type ConsumeStreamResponse struct {
 	// Set once: the stream has now carried every result that was committed when it started.
 	HasCaughtUp bool `protobuf:"varint,4,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
 	// Set once, as in FetchResponse.
-	MissedCount   uint64 `protobuf:"varint,5,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	MissedCount uint64 `protobuf:"varint,5,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	// Set if the pipeline has a layout, at first and whenever it changes. The client opens the streams of new groups.
+	Layout *PipelineLayout `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
+	// Set once: the stream has carried the last result that the task will ever have.
+	HasEnded      bool `protobuf:"varint,61,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,11 +1535,25 @@ func (x *ConsumeStreamResponse) GetMissedCount() uint64 {
 	return 0
 }
 
+func (x *ConsumeStreamResponse) GetLayout() *PipelineLayout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *ConsumeStreamResponse) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
 var File_furrow_v1_message_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/v1/message_api.proto\x12\tfurrow.v1\"5\n" +
+	"\x1bfurrow/v1/message_api.proto\x12\tfurrow.v1\x1a\x18furrow/v1/pipeline.proto\"5\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"\xc9\x01\n" +
@@ -1607,12 +1643,16 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x11preferred_address\x18\x01 \x01(\tR\x10preferredAddress\x12)\n" +
 	"\x10fallback_address\x18\x02 \x01(\tR\x0ffallbackAddress\x12\x1f\n" +
 	"\vis_detached\x18\x03 \x01(\bR\n" +
-	"isDetached\"d\n" +
+	"isDetached\"\xc3\x01\n" +
 	"\rTaskReference\x12\x1f\n" +
 	"\vpipeline_id\x18\x01 \x01(\x04R\n" +
 	"pipelineId\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\rR\tpartition\"\xc9\x01\n" +
+	"\tpartition\x18\x03 \x01(\rR\tpartition\x12$\n" +
+	"\vgroup_index\x18< \x01(\rH\x00R\n" +
+	"groupIndex\x88\x01\x01\x12'\n" +
+	"\x0flayout_revision\x18= \x01(\x04R\x0elayoutRevisionB\x0e\n" +
+	"\f_group_index\"\xc9\x01\n" +
 	"\x14PublishStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bproducer\x18\x02 \x01(\tR\bproducer\x127\n" +
@@ -1629,13 +1669,15 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12!\n" +
 	"\fcredit_bytes\x18\x05 \x01(\rR\vcreditBytes\x121\n" +
 	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequenceB\x11\n" +
-	"\x0f_after_sequence\"\xe8\x01\n" +
+	"\x0f_after_sequence\"\xb8\x02\n" +
 	"\x15ConsumeStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x12+\n" +
 	"\aresults\x18\x02 \x03(\v2\x11.furrow.v1.ResultR\aresults\x123\n" +
 	"\x15acknowledged_sequence\x18\x03 \x01(\x04R\x14acknowledgedSequence\x12\"\n" +
 	"\rhas_caught_up\x18\x04 \x01(\bR\vhasCaughtUp\x12!\n" +
-	"\fmissed_count\x18\x05 \x01(\x04R\vmissedCountB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"\fmissed_count\x18\x05 \x01(\x04R\vmissedCount\x121\n" +
+	"\x06layout\x18< \x01(\v2\x19.furrow.v1.PipelineLayoutR\x06layout\x12\x1b\n" +
+	"\thas_ended\x18= \x01(\bR\bhasEndedB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_message_api_proto_rawDescOnce sync.Once
@@ -1673,6 +1715,7 @@ var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*PublishStreamResponse)(nil),  // 19: furrow.v1.PublishStreamResponse
 	(*ConsumeStreamRequest)(nil),   // 20: furrow.v1.ConsumeStreamRequest
 	(*ConsumeStreamResponse)(nil),  // 21: furrow.v1.ConsumeStreamResponse
+	(*PipelineLayout)(nil),         // 22: furrow.v1.PipelineLayout
 }
 var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
@@ -1689,11 +1732,12 @@ var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	17, // 11: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
 	16, // 12: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
 	1,  // 13: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	22, // 14: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_message_api_proto_init() }
@@ -1701,7 +1745,9 @@ func file_furrow_v1_message_api_proto_init() {
 	if File_furrow_v1_message_api_proto != nil {
 		return
 	}
+	file_furrow_v1_pipeline_proto_init()
 	file_furrow_v1_message_api_proto_msgTypes[2].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[17].OneofWrappers = []any{}
 	file_furrow_v1_message_api_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -74,6 +74,148 @@ func (x *PipelineSpec) GetStages() []*StageSpec {
 	return nil
 }
 
+// PipelineLayout lists the tasks of a pipeline whose stages, inputs or parallelism an update has changed.
+type PipelineLayout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Groups are only appended. A consumer reads those of one stage in this order.
+	Groups        []*TaskGroup `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	Revision      uint64       `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PipelineLayout) Reset() {
+	*x = PipelineLayout{}
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PipelineLayout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PipelineLayout) ProtoMessage() {}
+
+func (x *PipelineLayout) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PipelineLayout.ProtoReflect.Descriptor instead.
+func (*PipelineLayout) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PipelineLayout) GetGroups() []*TaskGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *PipelineLayout) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// TaskGroup is the tasks that a stage has had since it was added or rescaled, until it was removed or rescaled again.
+type TaskGroup struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Stage       string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Parallelism uint32                 `protobuf:"varint,2,opt,name=parallelism,proto3" json:"parallelism,omitempty"`
+	// The tasks receive the stage's published messages. That is its first group, also after a rescale.
+	IsSource bool `protobuf:"varint,3,opt,name=is_source,json=isSource,proto3" json:"is_source,omitempty"`
+	// The tasks emit results, or have done so.
+	HasResults     bool `protobuf:"varint,4,opt,name=has_results,json=hasResults,proto3" json:"has_results,omitempty"`
+	HasDeadLetters bool `protobuf:"varint,5,opt,name=has_dead_letters,json=hasDeadLetters,proto3" json:"has_dead_letters,omitempty"`
+	// The tasks have ended, and all their outputs were acknowledged. Only stage is set.
+	IsDeleted     bool `protobuf:"varint,6,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskGroup) Reset() {
+	*x = TaskGroup{}
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskGroup) ProtoMessage() {}
+
+func (x *TaskGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskGroup.ProtoReflect.Descriptor instead.
+func (*TaskGroup) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TaskGroup) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *TaskGroup) GetParallelism() uint32 {
+	if x != nil {
+		return x.Parallelism
+	}
+	return 0
+}
+
+func (x *TaskGroup) GetIsSource() bool {
+	if x != nil {
+		return x.IsSource
+	}
+	return false
+}
+
+func (x *TaskGroup) GetHasResults() bool {
+	if x != nil {
+		return x.HasResults
+	}
+	return false
+}
+
+func (x *TaskGroup) GetHasDeadLetters() bool {
+	if x != nil {
+		return x.HasDeadLetters
+	}
+	return false
+}
+
+func (x *TaskGroup) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
 // StageSpec defines one stage. Exactly one of handler and command is set.
 type StageSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -115,7 +257,7 @@ type StageSpec struct {
 
 func (x *StageSpec) Reset() {
 	*x = StageSpec{}
-	mi := &file_furrow_v1_pipeline_proto_msgTypes[1]
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -127,7 +269,7 @@ func (x *StageSpec) String() string {
 func (*StageSpec) ProtoMessage() {}
 
 func (x *StageSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_pipeline_proto_msgTypes[1]
+	mi := &file_furrow_v1_pipeline_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -140,7 +282,7 @@ func (x *StageSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageSpec.ProtoReflect.Descriptor instead.
 func (*StageSpec) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{1}
+	return file_furrow_v1_pipeline_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StageSpec) GetName() string {
@@ -262,7 +404,19 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"\x18furrow/v1/pipeline.proto\x12\tfurrow.v1\"P\n" +
 	"\fPipelineSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
-	"\x06stages\x18\x02 \x03(\v2\x14.furrow.v1.StageSpecR\x06stages\"\xb8\x05\n" +
+	"\x06stages\x18\x02 \x03(\v2\x14.furrow.v1.StageSpecR\x06stages\"Z\n" +
+	"\x0ePipelineLayout\x12,\n" +
+	"\x06groups\x18\x01 \x03(\v2\x14.furrow.v1.TaskGroupR\x06groups\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xca\x01\n" +
+	"\tTaskGroup\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\tR\x05stage\x12 \n" +
+	"\vparallelism\x18\x02 \x01(\rR\vparallelism\x12\x1b\n" +
+	"\tis_source\x18\x03 \x01(\bR\bisSource\x12\x1f\n" +
+	"\vhas_results\x18\x04 \x01(\bR\n" +
+	"hasResults\x12(\n" +
+	"\x10has_dead_letters\x18\x05 \x01(\bR\x0ehasDeadLetters\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xb8\x05\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12\x18\n" +
@@ -302,22 +456,25 @@ func file_furrow_v1_pipeline_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_pipeline_proto_rawDescData
 }
 
-var file_furrow_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_furrow_v1_pipeline_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_furrow_v1_pipeline_proto_goTypes = []any{
-	(*PipelineSpec)(nil), // 0: furrow.v1.PipelineSpec
-	(*StageSpec)(nil),    // 1: furrow.v1.StageSpec
-	nil,                  // 2: furrow.v1.StageSpec.ConstraintsEntry
-	nil,                  // 3: furrow.v1.StageSpec.ConfigEntry
+	(*PipelineSpec)(nil),   // 0: furrow.v1.PipelineSpec
+	(*PipelineLayout)(nil), // 1: furrow.v1.PipelineLayout
+	(*TaskGroup)(nil),      // 2: furrow.v1.TaskGroup
+	(*StageSpec)(nil),      // 3: furrow.v1.StageSpec
+	nil,                    // 4: furrow.v1.StageSpec.ConstraintsEntry
+	nil,                    // 5: furrow.v1.StageSpec.ConfigEntry
 }
 var file_furrow_v1_pipeline_proto_depIdxs = []int32{
-	1, // 0: furrow.v1.PipelineSpec.stages:type_name -> furrow.v1.StageSpec
-	2, // 1: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
-	3, // 2: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 0: furrow.v1.PipelineSpec.stages:type_name -> furrow.v1.StageSpec
+	2, // 1: furrow.v1.PipelineLayout.groups:type_name -> furrow.v1.TaskGroup
+	4, // 2: furrow.v1.StageSpec.constraints:type_name -> furrow.v1.StageSpec.ConstraintsEntry
+	5, // 3: furrow.v1.StageSpec.config:type_name -> furrow.v1.StageSpec.ConfigEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_proto_init() }
@@ -331,7 +488,7 @@ func file_furrow_v1_pipeline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_pipeline_proto_rawDesc), len(file_furrow_v1_pipeline_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

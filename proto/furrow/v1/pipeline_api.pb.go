@@ -33,6 +33,8 @@ type Pipeline struct {
 	Spec     *PipelineSpec `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Set by GetPipeline: the node has no contact with a quorum, which may have deleted the pipeline.
 	IsUnconfirmed bool `protobuf:"varint,6,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// Set by GetPipeline and ListPipelines, once an update has changed the graph. Until then each stage is one task group.
+	Layout *PipelineLayout `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Set by ListPipelines, on request.
 	Health        *Health `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -109,6 +111,13 @@ func (x *Pipeline) GetIsUnconfirmed() bool {
 		return x.IsUnconfirmed
 	}
 	return false
+}
+
+func (x *Pipeline) GetLayout() *PipelineLayout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
 }
 
 func (x *Pipeline) GetHealth() *Health {
@@ -190,9 +199,11 @@ type UpdatePipelineRequest struct {
 	// If not zero, the update applies only to this revision.
 	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// If not zero, the request applies only to the pipeline with this id.
-	Id            uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
+	// The removed stages whose state may be discarded.
+	DiscardedStages []string `protobuf:"bytes,60,rep,name=discarded_stages,json=discardedStages,proto3" json:"discarded_stages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpdatePipelineRequest) Reset() {
@@ -258,6 +269,13 @@ func (x *UpdatePipelineRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *UpdatePipelineRequest) GetDiscardedStages() []string {
+	if x != nil {
+		return x.DiscardedStages
+	}
+	return nil
 }
 
 type GetPipelineRequest struct {
@@ -1032,27 +1050,29 @@ var File_furrow_v1_pipeline_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x18furrow/v1/pipeline.proto\"\xe6\x01\n" +
+	"\x1cfurrow/v1/pipeline_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x18furrow/v1/pipeline.proto\"\x99\x02\n" +
 	"\bPipeline\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12+\n" +
 	"\x04spec\x18\x05 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12%\n" +
-	"\x0eis_unconfirmed\x18\x06 \x01(\bR\risUnconfirmed\x12)\n" +
+	"\x0eis_unconfirmed\x18\x06 \x01(\bR\risUnconfirmed\x121\n" +
+	"\x06layout\x18< \x01(\v2\x19.furrow.v1.PipelineLayoutR\x06layout\x12)\n" +
 	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"w\n" +
 	"\x15SubmitPipelineRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x12\n" +
 	"\x04yaml\x18\x02 \x01(\tR\x04yaml\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"\xa3\x01\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\"\xce\x01\n" +
 	"\x15UpdatePipelineRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x12\n" +
 	"\x04yaml\x18\x02 \x01(\tR\x04yaml\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\x04R\x02id\"R\n" +
+	"\x02id\x18\x05 \x01(\x04R\x02id\x12)\n" +
+	"\x10discarded_stages\x18< \x03(\tR\x0fdiscardedStages\"R\n" +
 	"\x12GetPipelineRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
@@ -1147,22 +1167,24 @@ var file_furrow_v1_pipeline_api_proto_goTypes = []any{
 	(*MoveTaskRequest)(nil),           // 13: furrow.v1.MoveTaskRequest
 	(*MoveTaskResponse)(nil),          // 14: furrow.v1.MoveTaskResponse
 	(*PipelineSpec)(nil),              // 15: furrow.v1.PipelineSpec
-	(*Health)(nil),                    // 16: furrow.v1.Health
+	(*PipelineLayout)(nil),            // 16: furrow.v1.PipelineLayout
+	(*Health)(nil),                    // 17: furrow.v1.Health
 }
 var file_furrow_v1_pipeline_api_proto_depIdxs = []int32{
 	15, // 0: furrow.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	16, // 1: furrow.v1.Pipeline.health:type_name -> furrow.v1.Health
-	15, // 2: furrow.v1.SubmitPipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
-	15, // 3: furrow.v1.UpdatePipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
-	0,  // 4: furrow.v1.ListPipelinesResponse.pipelines:type_name -> furrow.v1.Pipeline
-	8,  // 5: furrow.v1.PipelineStatus.tasks:type_name -> furrow.v1.TaskStatus
-	16, // 6: furrow.v1.PipelineStatus.health:type_name -> furrow.v1.Health
-	16, // 7: furrow.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 1: furrow.v1.Pipeline.layout:type_name -> furrow.v1.PipelineLayout
+	17, // 2: furrow.v1.Pipeline.health:type_name -> furrow.v1.Health
+	15, // 3: furrow.v1.SubmitPipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
+	15, // 4: furrow.v1.UpdatePipelineRequest.spec:type_name -> furrow.v1.PipelineSpec
+	0,  // 5: furrow.v1.ListPipelinesResponse.pipelines:type_name -> furrow.v1.Pipeline
+	8,  // 6: furrow.v1.PipelineStatus.tasks:type_name -> furrow.v1.TaskStatus
+	17, // 7: furrow.v1.PipelineStatus.health:type_name -> furrow.v1.Health
+	17, // 8: furrow.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_pipeline_api_proto_init() }

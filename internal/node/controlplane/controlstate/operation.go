@@ -54,7 +54,7 @@ var failures = [...]errcode.Error{
 	pipelineNotFound: {Code: errcode.NotFound, Message: "the pipeline does not exist"},
 	pipelineExists:   {Code: errcode.AlreadyExists, Message: "the pipeline already exists"},
 	revisionChanged:  {Code: errcode.Conflict, Message: "the pipeline has another revision"},
-	topologyChanged:  {Code: errcode.InvalidSpec, Message: "names, inputs and parallelism cannot change"},
+	topologyChanged:  {Code: errcode.InvalidSpec, Message: "the stages cannot change in this way"},
 	taskNotFound:     {Code: errcode.NotFound, Message: "the task does not exist"},
 	epochChanged:     {Code: errcode.Conflict, Message: "the task has another epoch"},
 	witnessesChanged: {Code: errcode.Conflict, Message: "the task has reached that witness generation with another set"},

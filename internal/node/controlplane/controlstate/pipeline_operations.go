@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -45,11 +47,14 @@ func (s *State) checkNewPipeline(pipeline *Pipeline) verdict {
 	return succeeded
 }
 
-// UpdatePipeline replaces the spec of a pipeline whose revision is Revision with one of the same topology.
+// UpdatePipeline replaces the definition of a pipeline whose revision is Revision, and creates the unplaced tasks of
+// its added and rescaled stages.
 type UpdatePipeline struct {
 	ID       ident.PipelineID
 	Revision uint64
 	Spec     *furrowv1.PipelineSpec
+	// Consumers is layout.Update.Consumers.
+	Consumers []*controlstatepb.Consumers
 }
 
 func (o UpdatePipeline) String() string {
@@ -64,13 +69,55 @@ func (o UpdatePipeline) apply(state *State) verdict {
 		return pipelineNotFound
 	case pipeline.Revision != o.Revision:
 		return revisionChanged
-	case !hasSameTopology(pipeline.Spec, o.Spec):
-		return topologyChanged
 	}
 	updated := *pipeline
-	updated.Spec, updated.Revision = state.interner.internSpec(o.Spec), o.Revision+1
+	updated.Spec, updated.Layout, updated.Revision = o.Spec, nil, o.Revision+1
+	if pipeline.Layout != nil || !hasSameTopology(pipeline.Spec, o.Spec) {
+		if state.ProtocolVersion() < layout.ProtocolVersion || o.Spec.GetName() != pipeline.Spec.GetName() || !updated.isAddressable() {
+			return topologyChanged
+		}
+		var err error
+		updated.Spec, updated.Layout, err = pipeline.GetGraph().ApplyUpdate(layout.Update{Definition: o.Spec, Revision: updated.Revision, Consumers: o.Consumers})
+		if err != nil {
+			return topologyChanged
+		}
+	}
+	updated.Spec = state.interner.internSpec(updated.Spec)
 	if state.ProtocolVersion() >= RetiredCodeProtocolVersion {
 		state.retireCode(pipeline, &updated)
+	}
+	state.storePipeline(updated)
+	for _, id := range updated.listAllTaskIDs() {
+		if id.StageIndex() >= len(pipeline.Spec.GetStages()) {
+			state.storeTask(Task{ID: id, MinRevision: updated.Revision})
+		}
+	}
+	return succeeded
+}
+
+// ReleaseTask reports that a task of a retired stage has ended, and that nothing needs its log any more. The last
+// release deletes the tasks of the stage.
+type ReleaseTask struct{ Task ident.TaskID }
+
+func (o ReleaseTask) String() string             { return fmt.Sprintf("release task %s", o.Task) }
+func (o ReleaseTask) addKeys(keys *ConflictKeys) { keys.addWrite(hashPipeline(o.Task.Pipeline())) }
+
+func (o ReleaseTask) apply(state *State) verdict {
+	if _, found := state.Task(o.Task); !found {
+		return taskNotFound
+	}
+	pipeline, _ := state.Pipeline(o.Task.Pipeline())
+	graph := pipeline.GetGraph()
+	if graph.Stages[o.Task.StageIndex()].EndVersion == 0 {
+		return invalidArgument
+	}
+	updated := *pipeline
+	updated.Spec = &furrowv1.PipelineSpec{Name: pipeline.Spec.GetName()}
+	updated.Spec.Stages, updated.Layout = graph.ReleaseTask(o.Task)
+	if updated.IsStageDeleted(o.Task.StageIndex()) {
+		for _, id := range graph.ListTasks(o.Task.StageIndex()) {
+			state.deleteTask(id)
+		}
 	}
 	state.storePipeline(updated)
 	return succeeded

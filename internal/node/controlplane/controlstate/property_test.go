@@ -22,8 +22,9 @@ func listOperations() []Operation {
 	for id := ident.PipelineID(1); id <= 2; id++ {
 		task := ident.NewTaskID(id, 0, 0)
 		operations = append(operations,
-			CreatePipeline{id, newSpec("p", 2)}, CreatePipeline{id, newSpec("q", 2)}, UpdatePipeline{id, 1, newSpec("p", 2)},
-			UpdatePipeline{id, 1, newSpecWithCode("b")}, UpdatePipeline{id, 2, newSpecWithCode("c")}, SetMinRevision{task, 1, 2},
+			CreatePipeline{id, newSpec("p", 2)}, CreatePipeline{id, newSpec("q", 2)}, UpdatePipeline{id, 1, newSpec("p", 2), nil},
+			UpdatePipeline{id, 1, newSpecWithCode("b"), nil}, UpdatePipeline{id, 2, newSpecWithCode("c"), nil}, SetMinRevision{task, 1, 2},
+			UpdatePipeline{id, 1, newSpec("p", 3), nil}, ReleaseTask{task},
 			SetPaused{id, true}, DeletePipeline{id}, ReadPipeline{id},
 			Assign{task, 0, upMember, "b", "c", false}, Assign{task, 1, downMember, "a", "", false}, Assign{task, 1, upMember, "b", "", true},
 			SetStandby{task, 1, "c", "b", 5}, SetLoad{task, 1, 50},

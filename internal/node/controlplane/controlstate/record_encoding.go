@@ -38,7 +38,7 @@ func decodeNode(encoded *controlstatepb.Node) *Node {
 func (p *Pipeline) encode() *controlstatepb.Pipeline {
 	return &controlstatepb.Pipeline{
 		Id: uint64(p.ID), Spec: p.Spec, Revision: p.Revision, IsPaused: p.IsPaused, Version: p.Version,
-		CodeRevisions: p.CodeRevisions, RetiredCode: p.RetiredCode,
+		CodeRevisions: p.CodeRevisions, RetiredCode: p.RetiredCode, Layout: p.Layout,
 	}
 }
 
@@ -46,6 +46,7 @@ func decodePipeline(encoded *controlstatepb.Pipeline) *Pipeline {
 	return &Pipeline{
 		ID:            ident.PipelineID(encoded.GetId()),
 		Spec:          encoded.GetSpec(),
+		Layout:        encoded.GetLayout(),
 		Revision:      encoded.GetRevision(),
 		CodeRevisions: encoded.GetCodeRevisions(),
 		RetiredCode:   encoded.GetRetiredCode(),

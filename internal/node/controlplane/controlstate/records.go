@@ -59,8 +59,11 @@ type Node struct {
 
 // Pipeline is the immutable record of a submitted pipeline.
 type Pipeline struct {
-	ID   ident.PipelineID
+	ID ident.PipelineID
+	// Spec has every stage that the pipeline has ever had. spec.GetDefinition omits the retired ones.
 	Spec *furrowv1.PipelineSpec
+	// Layout is nil until an update changes the graph. See GetGraph.
+	Layout *controlstatepb.Layout
 	// Revision starts at 1 and is raised by UpdatePipeline.
 	Revision uint64
 	// CodeRevisions holds, for each stage, the revision since which it has had its code. If empty, that is Revision.

@@ -51,7 +51,9 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return CreatePipeline{ID: pipeline.ID, Spec: pipeline.Spec}
 	case *controlstatepb.Operation_UpdatePipeline:
 		pipeline := decodePipeline(kind.UpdatePipeline)
-		return UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: pipeline.Spec}
+		return UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: pipeline.Spec, Consumers: kind.UpdatePipeline.GetConsumers()}
+	case *controlstatepb.Operation_ReleaseTask:
+		return ReleaseTask{Task: ident.TaskID(kind.ReleaseTask)}
 	case *controlstatepb.Operation_SetPaused:
 		return SetPaused{ID: ident.PipelineID(kind.SetPaused.GetId()), IsPaused: kind.SetPaused.GetIsPaused()}
 	case *controlstatepb.Operation_DeletePipeline:
@@ -137,8 +139,12 @@ func (o CreatePipeline) encode() *controlstatepb.Operation {
 }
 
 func (o UpdatePipeline) encode() *controlstatepb.Operation {
-	pipeline := &controlstatepb.Pipeline{Id: uint64(o.ID), Revision: o.Revision, Spec: o.Spec}
+	pipeline := &controlstatepb.Pipeline{Id: uint64(o.ID), Revision: o.Revision, Spec: o.Spec, Consumers: o.Consumers}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_UpdatePipeline{UpdatePipeline: pipeline}}
+}
+
+func (o ReleaseTask) encode() *controlstatepb.Operation {
+	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_ReleaseTask{ReleaseTask: uint64(o.Task)}}
 }
 
 func (o SetPaused) encode() *controlstatepb.Operation {

@@ -66,6 +66,9 @@ func (s *State) retireCode(previous, updated *Pipeline) {
 		}
 		updated.CodeRevisions = append(updated.CodeRevisions, codeRevision)
 	}
+	for len(updated.CodeRevisions) < len(updated.Spec.GetStages()) {
+		updated.CodeRevisions = append(updated.CodeRevisions, updated.Revision)
+	}
 	for _, id := range previous.listAllTaskIDs() {
 		if neverAssigned, result := s.matchTask(id, 0); result == succeeded {
 			neverAssigned.MinRevision = updated.Revision

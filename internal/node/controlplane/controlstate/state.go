@@ -151,18 +151,23 @@ func (s *State) indexPipeline(pipeline *Pipeline) {
 
 func (s *State) deletePipeline(pipeline *Pipeline) {
 	for _, task := range s.TasksOfPipeline(pipeline.ID) {
-		s.tasksByOwner.remove(task.Owner.Name, task.ID)
-		s.tasksByStandby.remove(task.Standby, task.ID)
-		if task.SecondStandby != "" {
-			s.tasksBySecondStandby.remove(task.SecondStandby, task.ID)
-		}
-		delete(s.shadowedTasks, task.ID)
-		s.change.Tasks = append(s.change.Tasks, task.ID)
+		s.deleteTask(task.ID)
 	}
-	delete(s.tasksByPipeline, pipeline.ID)
 	s.pipelines.remove(pipeline.ID)
 	s.pipelinesByName.remove(pipeline.Spec.GetName())
 	s.change.Pipelines = append(s.change.Pipelines, pipeline.ID)
+}
+
+func (s *State) deleteTask(id ident.TaskID) {
+	task, _ := s.Task(id)
+	s.tasksByPipeline.remove(id.Pipeline(), id)
+	s.tasksByOwner.remove(task.Owner.Name, id)
+	s.tasksByStandby.remove(task.Standby, id)
+	if task.SecondStandby != "" {
+		s.tasksBySecondStandby.remove(task.SecondStandby, id)
+	}
+	delete(s.shadowedTasks, id)
+	s.change.Tasks = append(s.change.Tasks, id)
 }
 
 // loadTask returns the replicated record of a task.

@@ -41,12 +41,14 @@ func FormatResultID(task ident.TaskID, output Output, sequence uint64) string {
 
 // Subscription is a consumer's stream of results from one task.
 type Subscription struct {
+	control     proxy.Control
 	task        ident.TaskID
 	idPrefix    steplog.MessageIDPrefix
 	deliver     func(results []Result, endSequence uint64, err error)
 	endSequence uint64
 	missedCount uint64
 	cancelOpen  func()
+	hasEnded    bool
 	// stream is nil until the consumer's cursor is open.
 	stream *proxy.Subscription
 }
@@ -55,10 +57,10 @@ type Subscription struct {
 // cursor if that is nil. A new consumer's cursor precedes the oldest result that is not acknowledged by all others.
 //
 // endSequence is the last result that is known to be committed. results is empty only with an error, which ends the
-// subscription, and in the first call if no result is waiting.
+// subscription, in the first call if no result is waiting, and when HasEnded becomes true.
 func (g *Gateway) Consume(task ident.TaskID, output Output, consumer string, afterSequence *uint64, deliver func(results []Result, endSequence uint64, err error)) *Subscription {
 	edge := steplog.Edge(output)
-	s := &Subscription{task: task, idPrefix: steplog.NewMessageIDPrefix(task, edge), deliver: deliver}
+	s := &Subscription{control: g.control, task: task, idPrefix: steplog.NewMessageIDPrefix(task, edge), deliver: deliver}
 	if err := checkName("consumer", consumer); err != nil {
 		s.cancelOpen = g.failLater(err, s.fail)
 		return s
@@ -87,6 +89,9 @@ func (g *Gateway) Consume(task ident.TaskID, output Output, consumer string, aft
 // one since. It is valid from the first delivery.
 func (s *Subscription) MissedCount() uint64 { return s.missedCount }
 
+// HasEnded reports whether the last result of a retired task has been delivered.
+func (s *Subscription) HasEnded() bool { return s.hasEnded }
+
 // Release grants credit for results of the given total Size, which the caller has passed on.
 func (s *Subscription) Release(bytes int) {
 	if s.stream != nil {
@@ -109,7 +114,8 @@ func (s *Subscription) receiveBatch(batch proxy.Batch) {
 	case batch.TrimmedSequence != 0:
 		s.fail(errcode.New(errcode.Conflict, "task %s has trimmed the results up to sequence %d, which all its consumers acknowledged",
 			s.task, batch.TrimmedSequence))
-	case len(batch.Messages) > 0:
+	case len(batch.Messages) > 0 || s.stream.HasEnded() && !s.hasEnded:
+		s.hasEnded = s.stream.HasEnded()
 		results := make([]Result, len(batch.Messages))
 		for index, message := range batch.Messages {
 			id := s.idPrefix.FormatID(message.Sequence)
@@ -122,6 +128,9 @@ func (s *Subscription) receiveBatch(batch proxy.Batch) {
 
 func (s *Subscription) fail(err error) {
 	s.Close()
+	if s.control.State().IsTaskDeleted(s.task) {
+		s.hasEnded, err = true, nil
+	}
 	s.deliver(nil, s.endSequence, err)
 }
 
@@ -141,5 +150,10 @@ func (g *Gateway) setCursor(task ident.TaskID, cursor *steplogpb.Cursor, done fu
 		return g.failLater(err, done)
 	}
 	content := &proxypb.Request{Operation: &proxypb.Request_SetCursor{SetCursor: cursor}}
-	return g.sendRequest(task, content, func(_ *proxypb.Reply, err error) { done(err) })
+	return g.sendRequest(task, content, func(_ *proxypb.Reply, err error) {
+		if g.control.State().IsTaskDeleted(task) { // All its results were acknowledged.
+			err = nil
+		}
+		done(err)
+	})
 }

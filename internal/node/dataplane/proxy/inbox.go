@@ -1,11 +1,13 @@
 package proxy
 
 import (
+	"maps"
 	"math"
 	"slices"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 )
@@ -26,6 +28,10 @@ type Inbox struct {
 	windowBytes int
 	onChange    func()
 
+	// layout is the one from which inputs was derived.
+	layout *controlstatepb.Layout
+	// start holds the positions of the last Seek, or is nil before the first.
+	start      steplog.InputPositions
 	inputs     []*input
 	byUpstream map[ident.TaskID]*input
 	// ready holds every input that has a message, in the order of their turns.
@@ -44,9 +50,9 @@ type input struct {
 	// retention is the upstream's last request for a release.
 	retention *proxypb.Retention
 	// hasGap means that a trim moved position, so that the buffer does not continue what the task has consumed.
-	hasGap  bool
-	refusal error
-	isReady bool
+	hasGap              bool
+	refusal             error
+	isReady, isReadable bool
 }
 
 // Input is a message with its origin.
@@ -58,23 +64,45 @@ type Input struct {
 
 // NewInbox returns the Inbox of consumer. It receives nothing before the first Seek.
 func (p *Proxy) NewInbox(consumer ident.TaskID) *Inbox {
-	upstreams := p.config.Control.State().UpstreamTasks(consumer)
-	b := &Inbox{
-		proxy:       p,
-		consumer:    consumer,
-		windowBytes: max(minWindowBytes, inboxBytes/max(2, len(upstreams))),
-		onChange:    func() {},
-		byUpstream:  make(map[ident.TaskID]*input, len(upstreams)),
-	}
-	for _, upstream := range upstreams {
-		in := &input{
-			upstream: upstream,
-			idPrefix: steplog.NewMessageIDPrefix(upstream, steplog.EdgeTo(consumer)),
-		}
-		b.inputs = append(b.inputs, in)
-		b.byUpstream[upstream] = in
-	}
+	b := &Inbox{proxy: p, consumer: consumer, onChange: func() {}}
+	b.FollowLayout()
 	return b
+}
+
+// FollowLayout adds the upstream tasks that updates have connected to the task, and removes the deleted ones. A closed
+// edge keeps its subscription, which carries the release of its last messages.
+func (b *Inbox) FollowLayout() {
+	pipeline, found := b.proxy.config.Control.State().Pipeline(b.consumer.Pipeline())
+	if !found || b.byUpstream != nil && pipeline.Layout == b.layout {
+		return
+	}
+	upstreams := pipeline.GetGraph().ListSenders(b.consumer.StageIndex())
+	previous, known := b.inputs, b.byUpstream
+	b.layout, b.inputs, b.byUpstream = pipeline.Layout, nil, make(map[ident.TaskID]*input, len(upstreams))
+	b.windowBytes = max(minWindowBytes, inboxBytes/max(2, len(upstreams)))
+	for _, upstream := range upstreams {
+		in := known[upstream]
+		if in == nil {
+			in = &input{upstream: upstream, idPrefix: steplog.NewMessageIDPrefix(upstream, steplog.EdgeTo(b.consumer))}
+			if b.start != nil {
+				b.seekInput(in)
+			}
+		}
+		b.inputs, b.byUpstream[upstream] = append(b.inputs, in), in
+	}
+	for _, in := range previous {
+		if b.byUpstream[in.upstream] == nil {
+			in.close()
+		}
+	}
+}
+
+// SetReadable restricts TakeAny to the given upstream tasks, which must be sorted. The others fill their buffers.
+func (b *Inbox) SetReadable(upstreams []ident.TaskID) {
+	for _, in := range b.inputs {
+		_, in.isReadable = slices.BinarySearch(upstreams, in.upstream)
+		b.markReady(in)
+	}
 }
 
 // Acquire makes the Inbox that of the task's owner in epoch. onChange runs after each delivery.
@@ -96,14 +124,20 @@ func (b *Inbox) HasUpstream() bool { return len(b.inputs) > 0 }
 
 // Seek makes the message after each position the next one of its upstream task. It keeps what is buffered, if it can.
 func (b *Inbox) Seek(positions steplog.InputPositions) {
+	b.start = steplog.InputPositions{}
+	maps.Copy(b.start, positions)
 	for _, in := range b.inputs {
-		target := positions[in.upstream]
-		if !in.skipTo(target) {
-			b.resubscribe(in, target)
-		}
-		in.position, in.hasGap = target, false
-		b.markReady(in)
+		b.seekInput(in)
 	}
+}
+
+func (b *Inbox) seekInput(in *input) {
+	target := b.start[in.upstream]
+	if !in.skipTo(target) {
+		b.resubscribe(in, target)
+	}
+	in.position, in.hasGap = target, false
+	b.markReady(in)
 }
 
 // resubscribe discards the buffer of in, and requests the messages after position.
@@ -139,11 +173,14 @@ func (b *Inbox) IsExhausted(upstream ident.TaskID) bool {
 	return in != nil && in.subscription != nil && in.subscription.isEndKnown && in.position.Sequence == in.subscription.EndSequence()
 }
 
-// TakeAny removes the next message. Upstream tasks that have one take turns.
+// TakeAny removes the next message of a readable upstream task. Upstream tasks that have one take turns.
 func (b *Inbox) TakeAny() (Input, bool) {
 	for len(b.ready) > 0 {
 		in := b.ready[0]
 		b.ready, in.isReady = b.ready[1:], false
+		if !in.isReadable {
+			continue
+		}
 		if next, found := b.TakeFrom(in.upstream); found {
 			b.markReady(in)
 			return next, true

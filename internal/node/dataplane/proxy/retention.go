@@ -8,6 +8,7 @@ import (
 
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/platform"
 )
 
 const (
@@ -27,6 +28,8 @@ type outgoingEdge struct {
 	sessions []*session
 	// end is the last message that was adopted or has committed.
 	end steplog.Position
+	// isFinal means that end is the last message of a client edge, forever.
+	isFinal bool
 	// releasedSequence is the last message that no consumer needs again. After a failover it is 0 until the consumer
 	// subscribes, which prevents any further trim.
 	releasedSequence uint64
@@ -97,6 +100,38 @@ func (o *Outbox) Release(id steplog.Edge, position steplog.Position) {
 	o.trimLog()
 }
 
+// ReleaseDeletedConsumers releases the edges of the tasks that no longer exist. They had consumed their end markers.
+func (o *Outbox) ReleaseDeletedConsumers() {
+	for _, edge := range platform.ListSortedValues(o.edges) {
+		if !edge.id.IsClientEdge() && o.proxy.config.Control.State().IsTaskDeleted(edge.id.Consumer(o.task.Pipeline())) {
+			o.Release(edge.id, edge.end)
+		}
+	}
+}
+
+// HasUnreleasedTaskEdge reports whether a consuming task may still need a committed message.
+func (o *Outbox) HasUnreleasedTaskEdge() bool {
+	for _, edge := range o.edges {
+		if !edge.id.IsClientEdge() && edge.hasUnreleased() {
+			return true
+		}
+	}
+	return false
+}
+
+// EndClientEdges tells the subscribers to results and dead letters that the committed ones are the last.
+func (o *Outbox) EndClientEdges() {
+	for _, id := range []steplog.Edge{steplog.ResultEdge, steplog.DeadLetterEdge} {
+		if edge := o.getEdge(id); !edge.isFinal {
+			edge.isFinal = true
+			for _, session := range edge.sessions {
+				session.needsConfirmation = true
+				o.scheduleSession(session)
+			}
+		}
+	}
+}
+
 // SetCheckpointIndex records that the checkpoint which starts at index has committed.
 func (o *Outbox) SetCheckpointIndex(index uint64) {
 	o.checkpointIndex = index
@@ -130,7 +165,8 @@ func (o *Outbox) RequestRelease(isBlocked bool) {
 
 	middleIndex := (o.log.FirstIndex() + o.log.CommitIndex()) / 2
 	for _, session := range o.sessions {
-		if session.consumerEpoch != 0 && session.edge.hasUnreleased() && (isBlocked || session.edge.retainIndex <= middleIndex) {
+		// A standby is asked too: it may have become the owner, and its only message that said so may be lost.
+		if !session.edge.id.IsClientEdge() && session.edge.hasUnreleased() && (isBlocked || session.edge.retainIndex <= middleIndex) {
 			session.retention, session.needsProgress = retention, true
 			o.scheduleSession(session)
 		}

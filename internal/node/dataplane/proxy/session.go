@@ -180,12 +180,12 @@ func (s *session) buildDelivery() *proxypb.Delivery {
 	delivery := &proxypb.Delivery{TrimmedSequence: s.feed.trimmedSequence, NeedsProgress: s.needsProgress, Retention: s.retention}
 	s.feed.trimmedSequence, s.needsConfirmation, s.needsProgress, s.retention = 0, false, false, nil
 	if s.outbox.isCommitted {
-		delivery.EndSequence = new(s.edge.end.Sequence)
+		delivery.EndSequence, delivery.IsFinal = new(s.edge.end.Sequence), s.edge.isFinal
 	}
 	for start := s.sentBytes; s.hasSendableMessage() && s.sentBytes-start < deliveryBytes; {
 		delivery.Parts = append(delivery.Parts, s.takePart())
 	}
-	if len(delivery.Parts) > 0 || delivery.TrimmedSequence != 0 {
+	if len(delivery.Parts) > 0 || delivery.TrimmedSequence != 0 || delivery.IsFinal && !delivery.NeedsProgress {
 		s.requiredCount = s.deliveryCount + 1
 		delivery.NeedsProgress = delivery.NeedsProgress || s.hasCreditedMessage() && !s.hasSendableMessage()
 	}
@@ -195,7 +195,7 @@ func (s *session) buildDelivery() *proxypb.Delivery {
 // takePart returns the next part of the feed's first message, and charges it to the credit.
 func (s *session) takePart() *proxypb.Part {
 	message := s.feed.queue[0]
-	part := &proxypb.Part{Sequence: message.Sequence, Index: message.Index, Epoch: message.Epoch}
+	part := &proxypb.Part{Sequence: message.Sequence, Index: message.Index, Epoch: message.Epoch, IsControl: message.IsControl}
 	part.IsReference = s.canSendReference(message)
 	if part.IsReference {
 		s.sentBytes += uint64(message.Size())

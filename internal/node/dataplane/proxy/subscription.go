@@ -56,6 +56,7 @@ type Subscription struct {
 	assembler       assembler
 	endSequence     uint64
 	isEndKnown      bool
+	isEndFinal      bool
 	unconsumedBytes int
 	// payloadIndex is the last record that this node was wrongly assumed to hold.
 	payloadIndex uint64
@@ -88,6 +89,11 @@ func (p *Proxy) Subscribe(config SubscriptionConfig) *Subscription {
 
 // EndSequence returns the highest sequence number of the edge that is known to be committed.
 func (s *Subscription) EndSequence() uint64 { return max(s.endSequence, s.assembler.position.Sequence) }
+
+// HasEnded reports whether the last message that a client edge will ever have was passed to Receive.
+func (s *Subscription) HasEnded() bool {
+	return s.isEndFinal && s.assembler.position.Sequence >= s.endSequence
+}
 
 func (s *Subscription) isReceiving() bool {
 	return s.deliveryCount == 0 || s.assembler.position.Sequence < s.endSequence && s.receivedBytes < s.grantedBytes
@@ -198,6 +204,7 @@ func (s *Subscription) handleDelivery(delivery *proxypb.Delivery) {
 func (s *Subscription) acceptDelivery(delivery *proxypb.Delivery) {
 	batch := Batch{Retention: delivery.Retention, Err: DecodeError(delivery.Error)}
 	s.endSequence, s.isEndKnown = max(s.endSequence, delivery.GetEndSequence()), delivery.EndSequence != nil
+	s.isEndFinal = s.isEndFinal || delivery.IsFinal
 	if delivery.TrimmedSequence > s.assembler.position.Sequence {
 		batch.TrimmedSequence = delivery.TrimmedSequence
 		s.assembler.position = steplog.Position{Sequence: delivery.TrimmedSequence}

@@ -56,9 +56,9 @@ func newCollector(env platform.Env, control Control, outbox *outbox, replicas *r
 	return c
 }
 
-func (c *collector) isDeleted(pipeline ident.PipelineID) bool {
-	_, found := c.deletionTimes[pipeline]
-	return found
+func (c *collector) isDeleted(task ident.TaskID) bool {
+	_, found := c.deletionTimes[task.Pipeline()]
+	return found || c.control.State().IsTaskDeleted(task)
 }
 
 func (c *collector) handleControlChange(change controlstate.Change) {
@@ -66,7 +66,7 @@ func (c *collector) handleControlChange(change controlstate.Change) {
 		c.fullSweepDeadline = 0 // This node was away, so it may have missed any Release.
 		c.alarm.FireWithin(reviewDelay)
 	}
-	if slices.ContainsFunc(change.Pipelines, c.isUnknown) {
+	if slices.ContainsFunc(change.Pipelines, c.isUnknown) || slices.ContainsFunc(change.Tasks, c.isDeleted) {
 		c.mayHoldUnknownPipeline = true
 		c.alarm.FireWithin(reviewDelay)
 	}
@@ -140,6 +140,9 @@ func (c *collector) confirmDeletions() {
 	c.mayHoldUnknownPipeline = false
 	for _, task := range c.listStoredTasks() {
 		pipeline := task.Pipeline()
+		if c.control.State().IsTaskDeleted(task) {
+			c.deleteTask(task)
+		}
 		if !c.isUnknown(pipeline) {
 			continue
 		}
@@ -160,10 +163,14 @@ func (c *collector) deletePipeline(pipeline ident.PipelineID) {
 	c.deletionTimes[pipeline] = c.env.Clock.Now()
 	for _, task := range c.listStoredTasks() {
 		if task.Pipeline() == pipeline {
-			c.replicas.Delete(task)
-			c.witnesses.Delete(task)
+			c.deleteTask(task)
 		}
 	}
+}
+
+func (c *collector) deleteTask(task ident.TaskID) {
+	c.replicas.Delete(task)
+	c.witnesses.Delete(task)
 }
 
 func (c *collector) isUnknown(pipeline ident.PipelineID) bool {

@@ -217,7 +217,7 @@ func (s *server) serveProbe(origin request, reservation *replogpb.Reservation) {
 
 // rejectIfDeleted takes the place of the fence epochs that were deleted with a pipeline.
 func (s *server) rejectIfDeleted(origin request) (isRejected bool) {
-	isRejected = s.collector.isDeleted(origin.task.Pipeline())
+	isRejected = s.collector.isDeleted(origin.task)
 	if isRejected {
 		s.sendRejection(origin, &replogpb.Rejection{})
 	}

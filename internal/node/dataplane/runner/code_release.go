@@ -14,7 +14,7 @@ const (
 	releaseTimeout = 30 * time.Second
 )
 
-// codeReleaser tells the control plane which retired code the tasks of this node no longer need.
+// codeReleaser tells the control plane which retired code the tasks of this node no longer need, and which of them have ended.
 type codeReleaser struct {
 	control     Control
 	alarm       *platform.Alarm
@@ -38,10 +38,19 @@ func (r *codeReleaser) releaseCode(task *ownedTask) {
 	task.minRevision = revision
 	if record, found := r.control.State().Task(task.id); found && slices.ContainsFunc(task.pipeline.RetiredCode, record.MayNeedCode) {
 		task.writer.AfterCommit(func() {
-			r.pending = append(r.pending, controlstate.SetMinRevision{Task: task.id, Epoch: task.epoch, Revision: revision})
-			r.alarm.FireWithin(releaseDelay)
+			r.queueOperation(controlstate.SetMinRevision{Task: task.id, Epoch: task.epoch, Revision: revision})
 		})
 	}
+}
+
+func (r *codeReleaser) releaseTask(task *ownedTask) {
+	task.logEvent("task released")
+	r.queueOperation(controlstate.ReleaseTask{Task: task.id})
+}
+
+func (r *codeReleaser) queueOperation(operation controlstate.Operation) {
+	r.pending = append(r.pending, operation)
+	r.alarm.FireWithin(releaseDelay)
 }
 
 func (r *codeReleaser) proposePending() {

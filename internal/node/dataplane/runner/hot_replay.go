@@ -87,6 +87,7 @@ func (h *hotReplay) advanceReplay() {
 	if pipeline.Revision < replay.history.MaxRevision {
 		return
 	}
+	replay.inbox.FollowLayout()
 	code, err := selectReplayCode(pipeline, replay.id, replay.history.StepRevisions)
 	switch {
 	case err != nil || !replay.instance.adoptCode(code):

@@ -21,6 +21,9 @@ type instance struct {
 }
 
 func launchInstance(launcher executor.Launcher, id ident.TaskID, pipeline *controlstate.Pipeline, code stageCode) *instance {
+	if code.stage.Handler == "" && len(code.stage.Command) == 0 {
+		return &instance{Instance: codelessInstance{}, stageCode: code, isReady: true, traits: executor.Traits{IsStateless: true}}
+	}
 	definition := &furrowv1.PipelineSpec{Name: pipeline.Spec.Name, Stages: slices.Clone(pipeline.Spec.Stages)}
 	definition.Stages[id.StageIndex()] = code.stage
 	launched := &instance{stageCode: code, onLaunch: func() {}}

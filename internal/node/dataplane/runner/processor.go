@@ -32,6 +32,7 @@ type processor struct {
 	encoder  stepEncoder
 	inputs   *inputSelector
 	backlog  backlog
+	handover handover
 	// batchSteps starts at 1, so that a slow handler's first output is not delayed by a large batch.
 	batchSteps int
 	unlogged   *unloggedBatch
@@ -46,7 +47,7 @@ func newProcessor(task *ownedTask, instance *instance, replayed backlog) *proces
 	return &processor{
 		task:       task,
 		instance:   instance,
-		encoder:    newStepEncoder(task.id, task.pipeline.Spec, instance),
+		encoder:    stepEncoder{router: task.router, instance: instance},
 		inputs:     newInputSelector(task, instance),
 		backlog:    replayed,
 		batchSteps: 1,
@@ -85,6 +86,10 @@ func (p *processor) advanceProcessing() {
 
 func (p *processor) startBatch(limit batchLimit) {
 	task := p.task
+	if task.router.isForwarding() && hasMovableState(task.writer.State()) {
+		p.moveState()
+		return
+	}
 	stage := task.getStage()
 	needsSnapshot := stage.CheckpointEveryStep && !p.instance.traits.IsStateless
 	if needsSnapshot {
@@ -94,18 +99,26 @@ func (p *processor) startBatch(limit batchLimit) {
 		p.batchSteps = 1
 	}
 	batch := p.inputs.takeBatch(p.batchSteps, limit)
-	if len(batch) == 0 {
-		return
-	}
-	if stage.DeadLetter && batch[0].attemptCount >= stage.MaxAttempts {
+	switch {
+	case len(batch) == 0:
+	case batch[0].control != nil:
+		p.consumeControl(batch[0])
+	case task.router.isForwarding():
+		p.forwardBatch(batch)
+	case stage.DeadLetter && batch[0].attemptCount >= stage.MaxAttempts:
 		p.appendDeadLetter(batch[0])
-		return
+	default:
+		p.runBatch(batch, needsSnapshot)
 	}
+}
 
+func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
+	task := p.task
 	steps := make([]executor.Step, len(batch))
 	wallTime := time.Unix(0, task.env.Clock.WallTime().UnixNano()).UTC() // As a replay will see it.
 	for index, pending := range batch {
 		steps[index] = executor.Step{Message: pending.message, Time: wallTime, Seed: task.env.Random.Uint64(), Epoch: task.log.Ballot()}
+		steps[index].Readers = task.router.readerNames
 		if p.instance.traits.IsKeyed {
 			steps[index].Store = task.keyed
 		}

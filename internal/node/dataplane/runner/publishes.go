@@ -47,6 +47,11 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 		return
 	}
 
+	if !isLogged && q.task.router.hasEnded() {
+		c.failIfOwner(q.task.router.newEndError())
+		return
+	}
+
 	duplicateCount := min(last.GetSequence()+1-publish.FirstSequence, uint64(len(publish.Messages)))
 	for _, message := range publish.Messages[duplicateCount:] {
 		hash := producerhash.Extend(last.GetHash(), string(message.Key), message.Payload)
@@ -134,6 +139,16 @@ func (q *publishQueue) takeMessage() *steplogpb.Published {
 
 // rewind returns the messages that a failed instance had taken.
 func (q *publishQueue) rewind() { q.takenCount = 0 }
+
+// failQueued discards the messages, none of which is part of a running batch.
+func (q *publishQueue) failQueued(err error) {
+	for _, queued := range q.messages {
+		for _, c := range queued.calls {
+			c.failIfOwner(err)
+		}
+	}
+	*q = *newPublishQueue(q.task)
+}
 
 // markLogged removes the oldest message, whose step is the last record of the log.
 func (q *publishQueue) markLogged() {

@@ -175,7 +175,8 @@ func (r *replayer) replayBatch() {
 		batchBytes += getMessageSize(message)
 	}
 	if len(steps) == 0 {
-		if r.isFinal && r.isBehindCheckpoint() || !r.isFinal && r.history.IsContinuous() && r.inbox.Err() != nil {
+		isInputGone := r.inbox.Err() != nil || r.host.getPipeline().IsStageDeleted(r.awaitedUpstream.StageIndex())
+		if r.isFinal && r.isBehindCheckpoint() || !r.isFinal && r.history.IsContinuous() && isInputGone {
 			r.inbox.Seek(r.history.FindReplayStart())
 			r.host.restartReplay()
 		}
@@ -212,7 +213,8 @@ func (r *replayer) takeMessage(step *steplogpb.Step) (message task.Message, foun
 		case next.Sequence < logged.Sequence: // Its step needs no replay.
 		case next.Position == logged:
 			r.awaitedUpstream = 0
-			return newUpstreamMessage(r.host.getPipeline().Spec, next), true, nil
+			message, _ := decodeInput(r.host.getPipeline().Spec, next)
+			return message, true, nil
 		default:
 			return task.Message{}, false, errcode.New(errcode.DataUnavailable,
 				"the log of task %s holds the input %+v, expected %+v: it has lost a committed entry", upstream, next.Position, logged)

@@ -11,6 +11,8 @@ type pendingStep struct {
 	message task.Message
 	// step has only the identity of the input.
 	step *steplogpb.Step
+	// control is not nil if the input is meant for the runtime.
+	control *steplogpb.Control
 	// writes holds the changes of keyed state, once the step has run.
 	writes []*steplogpb.KeyedWrite
 	// attemptCount is the number of failed attempts so far.
@@ -39,8 +41,8 @@ func newInputSelector(owner *ownedTask, instance *instance) *inputSelector {
 	}
 }
 
-// takeBatch returns the next inputs. An input that has failed before is a batch by itself. A timer can only be first,
-// because any earlier step of the batch could cancel it.
+// takeBatch returns the next inputs. A control message, or an input that has failed before, is a batch by itself. A
+// timer can only be first, because any earlier step of the batch could cancel it.
 func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep {
 	var batch []*pendingStep
 	for len(batch) < maxSteps && limit.byteCount > 0 {
@@ -57,6 +59,8 @@ func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep
 		next.attemptCount = s.task.writer.State().CountAttempts(next.message.ID, s.instance.revision)
 		if next.attemptCount > 0 {
 			next.step.RetriedMessageId = next.message.ID
+		}
+		if next.attemptCount > 0 || next.control != nil {
 			if len(batch) == 0 {
 				return []*pendingStep{next}
 			}
@@ -99,7 +103,8 @@ func (s *inputSelector) takeNext(isFirst bool) *pendingStep {
 	if input, found := s.task.inbox.TakeAny(); found {
 		reference := &steplogpb.Input{Task: uint64(input.Upstream), Position: input.Encode()}
 		step := &steplogpb.Step{Input: &steplogpb.Step_Upstream{Upstream: reference}}
-		return &pendingStep{message: newUpstreamMessage(s.task.pipeline.Spec, input), step: step}
+		message, control := decodeInput(s.task.pipeline.Spec, input)
+		return &pendingStep{message: message, control: control, step: step}
 	}
 	if published := s.task.requests.publishes.takeMessage(); published != nil {
 		step := &steplogpb.Step{Input: &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: published.Producer}}}

@@ -40,6 +40,8 @@ type TaskStatus struct {
 	RecoveryTime time.Duration
 	// StatelessRevision is the last revision of the pipeline at which the task ran without state in this epoch, or 0.
 	StatelessRevision uint64
+	// KeyedRevision is the last one at which it ran with only keyed state, or 0.
+	KeyedRevision uint64
 	// CallTime is how long the present call of the task's code has run, or zero between calls.
 	CallTime time.Duration
 	// DeadLetterCount and Consumers are set if HasCounts.
@@ -63,6 +65,7 @@ func (t *ownedTask) getStatus() TaskStatus {
 		HasCounts:         t.writer != nil,
 		RecoveryTime:      t.recoveryTime,
 		StatelessRevision: t.supervisor.statelessRevision,
+		KeyedRevision:     t.supervisor.keyedRevision,
 	}
 	status.State, status.Reason = t.describeState(log)
 	if t.writer != nil {
@@ -85,7 +88,7 @@ func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 		return supervisor.state, supervisor.reason
 	case log.Code == errcode.DataUnavailable:
 		return StateDataUnavailable, log.Reason
-	case inputError != nil && t.writer != nil && !supervisor.replayer.isBehindCheckpoint():
+	case inputError != nil && t.writer != nil && !t.router.hasEnded() && !supervisor.replayer.isBehindCheckpoint():
 		return StateDataUnavailable, inputError.Error()
 	case log.Code != "" && log.Code != errcode.Backpressure:
 		return StateBlocked, log.Reason
@@ -93,6 +96,8 @@ func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 		return supervisor.state, supervisor.reason
 	case !t.isLogOpen || t.writer == nil:
 		return StateRecovering, "the log is in phase " + log.Phase
+	case t.router.hasEnded():
+		return StateRunning, ""
 	case supervisor.instance == nil || !supervisor.instance.isReady:
 		return StateRecovering, "the task's code is starting"
 	case supervisor.replayer != nil:

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -17,8 +18,19 @@ import (
 
 // The constructors of messages are shared by first execution and replay, so that a message always has the same id.
 
-func newUpstreamMessage(pipeline *furrowv1.PipelineSpec, input proxy.Input) task.Message {
-	return task.Message{ID: input.ID, Key: input.Key, Payload: input.Payload, Stage: pipeline.Stages[input.Upstream.StageIndex()].Name}
+// decodeInput returns the message of an upstream task, or the one that it has forwarded. control is not nil if the input
+// is meant for the runtime instead, and empty if it cannot be decoded.
+func decodeInput(pipeline *furrowv1.PipelineSpec, input proxy.Input) (message task.Message, control *steplogpb.Control) {
+	if input.IsControl {
+		if control = new(steplogpb.Control); control.UnmarshalVT(input.Payload) != nil {
+			control.Reset()
+		}
+		if forwarded := control.GetForwarded(); forwarded != nil {
+			return task.Message{ID: forwarded.Id, Key: input.Key, Payload: forwarded.Payload, Stage: forwarded.Stage}, nil
+		}
+	}
+	stageName := spec.GetDefinedName(pipeline.Stages[input.Upstream.StageIndex()])
+	return task.Message{ID: input.ID, Key: input.Key, Payload: input.Payload, Stage: stageName}, control
 }
 
 // newPublishedMessage includes the running hash in the id, because a producer may reuse the sequence number of a
@@ -34,7 +46,7 @@ func newPublishedMessage(id ident.TaskID, published *steplogpb.Published) task.M
 
 func newTimerMessage(id ident.TaskID, timer *steplogpb.Timer) task.Message {
 	key, name := decodeTimerName(timer.Name)
-	return task.Message{ID: fmt.Sprintf("%s/timer/%s/%d", id, timer.Name, timer.Index), Key: key, Timer: name}
+	return task.Message{ID: cmp.Or(timer.MessageId, fmt.Sprintf("%s/timer/%s/%d", id, timer.Name, timer.Index)), Key: key, Timer: name}
 }
 
 func getMessageSize(message task.Message) int {
@@ -59,20 +71,8 @@ func decodeStep(record steplog.Record, message task.Message) executor.Step {
 
 // stepEncoder turns the results of one instance into log records.
 type stepEncoder struct {
-	pipelineID ident.PipelineID
-	stages     []*furrowv1.StageSpec
-	// readers holds the indexes of the stages that read this task's stage.
-	readers  []int
+	router   *router
 	instance *instance
-}
-
-func newStepEncoder(id ident.TaskID, pipeline *furrowv1.PipelineSpec, instance *instance) stepEncoder {
-	return stepEncoder{
-		pipelineID: id.Pipeline(),
-		stages:     pipeline.Stages,
-		readers:    spec.ListReaders(pipeline, id.StageIndex()),
-		instance:   instance,
-	}
 }
 
 // encodeResult completes step, which has only its input. It omits what only a replay would read, if there is none.
@@ -124,7 +124,7 @@ func (e stepEncoder) encodeOutputs(outputs []executor.Output) []*steplogpb.Outpu
 		slot := &storage[index]
 		slot.output.Key, slot.output.Payload, slot.output.Routes = []byte(output.Key), output.Payload, slot.routes[:0]
 		route := &slot.firstRoute
-		e.visitEdges(output, func(edge steplog.Edge) {
+		e.router.visitEdges(output.Stage, output.Key, func(edge steplog.Edge) {
 			if len(slot.output.Routes) > 0 {
 				route = &steplogpb.Route{}
 			}
@@ -133,15 +133,4 @@ func (e stepEncoder) encodeOutputs(outputs []executor.Output) []*steplogpb.Outpu
 		encoded[index] = &slot.output
 	}
 	return encoded
-}
-
-func (e stepEncoder) visitEdges(output executor.Output, visit func(steplog.Edge)) {
-	if len(e.readers) == 0 {
-		visit(steplog.ResultEdge)
-	}
-	for _, stageIndex := range e.readers {
-		if stage := e.stages[stageIndex]; output.Stage == "" || output.Stage == stage.Name {
-			visit(steplog.EdgeTo(ident.NewTaskID(e.pipelineID, stageIndex, task.SelectPartition(output.Key, int(stage.Parallelism)))))
-		}
-	}
 }

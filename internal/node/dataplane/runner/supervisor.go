@@ -38,6 +38,8 @@ type supervisor struct {
 	isHalted bool
 	// statelessRevision is the last revision whose code was stateless, with no task state in the log, or 0.
 	statelessRevision uint64
+	// keyedRevision is the same for keyed code.
+	keyedRevision uint64
 }
 
 // newSupervisor continues with the instance and the replay that a standby has prepared, if any. The first instance gets
@@ -119,6 +121,10 @@ func (s *supervisor) provideHistory(history *steplog.History, isFinal bool) {
 func (s *supervisor) advanceInstance() {
 	task := s.task
 	switch {
+	case task.router.hasEnded() && s.state != StateDataUnavailable:
+		if s.state, s.reason, s.isHalted = "", "", false; s.instance != nil {
+			s.stop()
+		}
 	case s.isHalted || s.restartAlarm.IsPending():
 	case s.instance == nil:
 		// A checkpoint in progress is completed first, so that the next instance starts from it.
@@ -129,19 +135,21 @@ func (s *supervisor) advanceInstance() {
 	case s.instance.err != nil:
 		s.handleInstanceError("start the task", s.instance.err)
 	case !s.instance.isReady:
-	case s.processor != nil:
-		s.processor.advanceProcessing()
 	case s.instance.traits.IsKeyed && task.control.State().ProtocolVersion() < keyedProtocolVersion:
 		s.handleInstanceError("start the task", errKeyedProtocolVersion)
-	case !s.instance.traits.IsKeyed && task.keyed != nil && task.keyed.CountLiveBytes() > 0:
+	case !s.instance.traits.IsKeyed && task.keyed != nil && task.keyed.CountLiveBytes() > 0 && !task.router.isForwarding():
 		s.haltTask(StateFailed, fmt.Sprintf("the code of revision %d is not keyed, but the task has keyed state; the state is kept: "+
 			"update the pipeline with keyed code to resume, or submit a new pipeline to run without it", s.instance.revision))
+	case s.processor != nil:
+		s.processor.advanceProcessing()
 	case s.replayer.advanceReplay():
 		s.processor = newProcessor(task, s.instance, s.replayer.backlog)
 		s.replayer, s.trials, s.state, s.reason = nil, replayTrials{}, "", ""
 		s.processor.advanceProcessing()
 	}
-	if s.processor != nil && s.instance.traits.IsStateless && !s.instance.traits.IsKeyed {
+	if s.processor != nil && s.instance.traits.IsKeyed {
+		s.keyedRevision = s.instance.revision
+	} else if s.processor != nil && s.instance.traits.IsStateless {
 		s.statelessRevision = s.instance.revision
 	}
 }

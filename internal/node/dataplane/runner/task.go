@@ -25,8 +25,9 @@ type ownedTask struct {
 	minRevision uint64
 
 	log *replog.Log
-	// writer, keyed, compactor, checkpointer and timerClock are nil until the adopted log has been read.
+	// writer, router, keyed, compactor, checkpointer and timerClock are nil until the adopted log has been read.
 	writer       *steplog.Writer
+	router       *router
 	keyed        *keyedStore
 	compactor    *compactor
 	checkpointer *checkpointer
@@ -65,6 +66,7 @@ func startTask(shared *dependencies, record *controlstate.Task, pipeline *contro
 	if t.inbox == nil {
 		t.inbox = t.proxy.NewInbox(t.id)
 	}
+	t.inbox.FollowLayout()
 	t.inbox.Watch(t.scheduleAdvance)
 	t.requests = newRequestServer(t)
 	t.throttle = newThrottle(t)
@@ -171,6 +173,7 @@ func (t *ownedTask) finishRecovery(history *steplog.History, err error) {
 	t.checkpointer = newCheckpointer(t, history.CheckpointBytes)
 	t.timerClock = newTimerClock(t)
 	t.outbox.Open(history.State)
+	t.router = newRouter(t)
 	t.releaseAfterCommit(history.CheckpointIndex, history.FindReplayStart())
 	t.requests.start()
 	t.supervisor.provideHistory(history, true)
@@ -218,6 +221,11 @@ func (t *ownedTask) OnFenced() { t.close() }
 func (t *ownedTask) updatePipeline(pipeline *controlstate.Pipeline) {
 	isNewRevision := pipeline.Revision != t.pipeline.Revision
 	t.pipeline = pipeline
+	t.inbox.FollowLayout()
+	t.throttle.analyzeStage()
+	if t.router != nil {
+		t.router.followPipeline()
+	}
 	if isNewRevision {
 		t.supervisor.handleNewRevision()
 	}
@@ -237,7 +245,10 @@ func (t *ownedTask) advanceTask() {
 		t.onAssigned = nil
 		resume()
 	}
-	if t.compactor != nil {
+	if t.router != nil {
+		t.router.advanceRouting()
+	}
+	if t.compactor != nil && !t.router.isForwarding() {
 		t.compactor.advanceCompaction() // It precedes the steps, which would take the whole send window.
 	}
 	t.supervisor.advanceInstance()
@@ -270,6 +281,7 @@ func (t *ownedTask) close() {
 	t.throttle.stop()
 	if t.timerClock != nil {
 		t.timerClock.alarm.Stop()
+		t.router.releaseAlarm.Stop()
 		t.checkpointer.unsent.discard()
 	}
 	t.supervisor.stop()

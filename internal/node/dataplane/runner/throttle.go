@@ -36,11 +36,8 @@ type throttle struct {
 }
 
 func newThrottle(task *ownedTask) *throttle {
-	readers := make([][]int, len(task.pipeline.Spec.Stages))
-	for index := range readers {
-		readers[index] = spec.ListReaders(task.pipeline.Spec, index)
-	}
-	t := &throttle{task: task, stage: flowcontrol.AnalyzeStage(readers, task.id.StageIndex()), expansion: 1}
+	t := &throttle{task: task, expansion: 1}
+	t.analyzeStage()
 	t.alarm = platform.NewAlarm(task.env.Clock, func() {
 		if t.isBlocked {
 			task.outbox.RequestRelease(true)
@@ -48,6 +45,14 @@ func newThrottle(task *ownedTask) *throttle {
 		}
 	})
 	return t
+}
+
+func (t *throttle) analyzeStage() {
+	readers := make([][]int, len(t.task.pipeline.Spec.Stages))
+	for index := range readers {
+		readers[index] = spec.ListReaders(t.task.pipeline.Spec, index)
+	}
+	t.stage = flowcontrol.AnalyzeStage(readers, t.task.id.StageIndex())
 }
 
 // batchLimit bounds the inputs of one batch. The zero value admits none.

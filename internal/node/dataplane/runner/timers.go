@@ -24,6 +24,7 @@ type timerQueue struct {
 
 type queuedTimer struct {
 	name      string
+	messageID string
 	stepIndex uint64
 	deadline  time.Duration
 	heapIndex int
@@ -33,7 +34,7 @@ type queuedTimer struct {
 func newTimerQueue(clock platform.Clock, logged []*steplogpb.Timer, unloggedTime time.Duration, onExpiry func()) *timerQueue {
 	q := &timerQueue{clock: clock, alarm: platform.NewAlarm(clock, onExpiry), byName: map[string]*queuedTimer{}}
 	for _, timer := range logged {
-		q.push(timer.Name, timer.Index, time.Duration(max(0, timer.DelayNanoseconds)-timer.ElapsedNanoseconds)-unloggedTime)
+		q.push(timer.Name, timer.MessageId, timer.Index, time.Duration(max(0, timer.DelayNanoseconds)-timer.ElapsedNanoseconds)-unloggedTime)
 	}
 	return q
 }
@@ -45,7 +46,7 @@ func (q *timerQueue) applyChanges(record steplog.Record) {
 			q.remove(previous)
 		}
 		if !change.IsCanceled {
-			q.push(change.Name, record.Index, time.Duration(change.DelayNanoseconds))
+			q.push(change.Name, change.MessageId, record.Index, time.Duration(change.DelayNanoseconds))
 		}
 	}
 }
@@ -61,11 +62,11 @@ func (q *timerQueue) takeExpired() *steplogpb.Timer {
 		return nil
 	}
 	q.remove(earliest)
-	return &steplogpb.Timer{Name: earliest.name, Index: earliest.stepIndex}
+	return &steplogpb.Timer{Name: earliest.name, MessageId: earliest.messageID, Index: earliest.stepIndex}
 }
 
-func (q *timerQueue) push(name string, stepIndex uint64, delay time.Duration) {
-	timer := &queuedTimer{name: name, stepIndex: stepIndex, deadline: q.clock.Now() + min(delay, maxTimerDelay)}
+func (q *timerQueue) push(name, messageID string, stepIndex uint64, delay time.Duration) {
+	timer := &queuedTimer{name: name, messageID: messageID, stepIndex: stepIndex, deadline: q.clock.Now() + min(delay, maxTimerDelay)}
 	q.byName[name] = timer
 	heap.Push(&q.heap, timer)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
 	"furrow.example/furrow/internal/node/dataplane/replog"
 )
 
@@ -24,7 +25,7 @@ type History struct {
 	Steps []Record
 	// StepRevisions holds the distinct pipeline revisions of Steps, in log order.
 	StepRevisions []uint64
-	// MaxRevision is the highest revision whose code took the snapshot or ran one of Steps.
+	// MaxRevision is the highest revision whose code took the snapshot or ran one of Steps, or whose layout the task has used.
 	MaxRevision uint64
 	// TrailingSnapshotCount is the number of complete checkpoints of a continuous history that follow its last step.
 	TrailingSnapshotCount uint32
@@ -104,6 +105,7 @@ func (h *History) addEntry(entry replog.Entry) error {
 		}
 	}
 	h.State.apply(record)
+	h.MaxRevision = max(h.MaxRevision, layout.GetRevision(h.State.layoutVersion))
 	return nil
 }
 

@@ -94,6 +94,8 @@ type Message struct {
 	Position
 	Key     string
 	Payload []byte
+	// IsControl means that Payload is a steplogpb.Control.
+	IsControl bool
 }
 
 // Size returns the bytes that the message counts for in queues and credits.

@@ -23,7 +23,7 @@ func (r Record) Messages(yield func(Edge, Message) bool) {
 		key := string(output.Key)
 		for _, route := range output.Routes {
 			position := Position{Sequence: route.Sequence, Index: r.Index, Epoch: r.Epoch}
-			if !yield(Edge(route.Edge), Message{Position: position, Key: key, Payload: output.Payload}) {
+			if !yield(Edge(route.Edge), Message{Position: position, Key: key, Payload: output.Payload, IsControl: output.IsControl}) {
 				return
 			}
 		}

@@ -26,6 +26,10 @@ type State struct {
 	hasStarted              bool
 	inputCount, outputCount uint64
 	keyedStartIndex         uint64
+
+	layoutVersion uint64
+	// endVersions holds the version of the last end marker of each upstream task that has sent one.
+	endVersions map[ident.TaskID]uint64
 }
 
 // CopyInputs returns the position of the last consumed message of each upstream task.
@@ -39,6 +43,9 @@ func (s *State) Output(edge Edge) Position { return s.outputs[edge] }
 
 // ListTimers returns the pending timers, sorted by name.
 func (s *State) ListTimers() []*steplogpb.Timer { return s.timers.listTimers() }
+
+// HasTimers reports whether a timer is pending.
+func (s *State) HasTimers() bool { return len(s.timers.byName) > 0 }
 
 // HasUnexpiredTimers reports whether logging elapsed time may bring a pending timer closer to its expiry.
 func (s *State) HasUnexpiredTimers() bool { return s.timers.hasUnexpired() }
@@ -71,9 +78,18 @@ func (s *State) OutputCount() uint64 { return s.outputCount }
 // KeyedStartIndex returns the log index from which the records define the task's keyed state, or 0 if it never had any.
 func (s *State) KeyedStartIndex() uint64 { return s.keyedStartIndex }
 
+// LayoutVersion returns the version of the pipeline's layout by which the task routes its outputs.
+func (s *State) LayoutVersion() uint64 { return s.layoutVersion }
+
+// GetEndVersion returns the layout version of the last end marker that the task has consumed from upstream, or 0.
+func (s *State) GetEndVersion(upstream ident.TaskID) uint64 { return s.endVersions[upstream] }
+
 func (s *State) apply(record Record) {
 	if s.keyedStartIndex = max(s.keyedStartIndex, record.KeyedStartIndex); s.keyedStartIndex == 0 && len(record.KeyedWrites) > 0 {
 		s.keyedStartIndex = record.Index
+	}
+	if record.ClearsKeyedState {
+		s.keyedStartIndex = 0
 	}
 	s.timers.advanceClock(record.ElapsedNanoseconds)
 	switch {
@@ -93,12 +109,15 @@ func (s *State) apply(record Record) {
 
 func (s *State) applyStep(record Record) {
 	step := record.Step
-	s.hasStarted = true
+	s.hasStarted = s.hasStarted || step.Input != nil
+	s.layoutVersion = max(s.layoutVersion, step.LayoutVersion)
 	delete(s.failures, step.RetriedMessageId)
 	switch input := step.Input.(type) {
 	case *steplogpb.Step_Upstream:
-		s.inputCount++
-		s.inputs[ident.TaskID(input.Upstream.Task)] = DecodePosition(input.Upstream.Position)
+		if !step.HasControlInput {
+			s.inputCount++
+		}
+		s.applyInput(input.Upstream)
 	case *steplogpb.Step_Published:
 		s.inputCount++
 		if producer := input.Published.Producer; producer != nil {
@@ -108,8 +127,10 @@ func (s *State) applyStep(record Record) {
 		s.timers.removeTimer(input.Timer.Name)
 	}
 
-	s.outputCount += uint64(len(step.Outputs))
 	for _, output := range step.Outputs {
+		if !output.IsControl {
+			s.outputCount++
+		}
 		for _, route := range output.Routes {
 			position := Position{Sequence: route.Sequence, Index: record.Index, Epoch: record.Epoch}
 			s.outputs[Edge(route.Edge)] = position
@@ -119,4 +140,11 @@ func (s *State) applyStep(record Record) {
 		}
 	}
 	s.timers.applyChanges(record)
+}
+
+func (s *State) applyInput(input *steplogpb.Input) {
+	s.inputs[ident.TaskID(input.Task)] = DecodePosition(input.Position)
+	if input.EndVersion != 0 {
+		s.endVersions[ident.TaskID(input.Task)] = input.EndVersion
+	}
 }

@@ -23,9 +23,11 @@ func (s *State) encode() *steplogpb.State {
 		InputCount:          s.inputCount,
 		OutputCount:         s.outputCount,
 		KeyedStartIndex:     s.keyedStartIndex,
+		LayoutVersion:       s.layoutVersion,
 	}
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
-		encoded.Inputs = append(encoded.Inputs, &steplogpb.Input{Task: uint64(upstream), Position: s.inputs[upstream].Encode()})
+		encoded.Inputs = append(encoded.Inputs,
+			&steplogpb.Input{Task: uint64(upstream), Position: s.inputs[upstream].Encode(), EndVersion: s.endVersions[upstream]})
 	}
 	for _, cursor := range s.ListCursors() {
 		encoded.Cursors = append(encoded.Cursors,
@@ -52,9 +54,11 @@ func decodeState(encoded *steplogpb.State) *State {
 		inputCount:      encoded.GetInputCount(),
 		outputCount:     encoded.GetOutputCount(),
 		keyedStartIndex: encoded.GetKeyedStartIndex(),
+		layoutVersion:   encoded.GetLayoutVersion(),
+		endVersions:     map[ident.TaskID]uint64{},
 	}
 	for _, input := range encoded.GetInputs() {
-		state.inputs[ident.TaskID(input.Task)] = DecodePosition(input.Position)
+		state.applyInput(input)
 	}
 	for _, cursor := range encoded.GetCursors() {
 		state.storeCursor(cursor, cursor.MissedCount)

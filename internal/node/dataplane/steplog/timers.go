@@ -16,7 +16,7 @@ type timerTable struct {
 }
 
 type pendingTimer struct {
-	name                      string
+	name, messageID           string
 	stepIndex                 uint64
 	setClock, delay, unixTime int64
 }
@@ -25,7 +25,7 @@ func decodeTimers(encoded []*steplogpb.Timer) timerTable {
 	table := timerTable{byName: map[string]pendingTimer{}}
 	for _, timer := range encoded {
 		table.addTimer(pendingTimer{
-			name: timer.Name, stepIndex: timer.Index,
+			name: timer.Name, messageID: timer.MessageId, stepIndex: timer.Index,
 			setClock: -timer.ElapsedNanoseconds, delay: timer.DelayNanoseconds, unixTime: timer.SetUnixNanoseconds,
 		})
 	}
@@ -35,7 +35,7 @@ func decodeTimers(encoded []*steplogpb.Timer) timerTable {
 func (t *timerTable) listTimers() (timers []*steplogpb.Timer) {
 	for _, timer := range platform.ListSortedValues(t.byName) {
 		timers = append(timers, &steplogpb.Timer{
-			Name: timer.name, Index: timer.stepIndex,
+			Name: timer.name, MessageId: timer.messageID, Index: timer.stepIndex,
 			ElapsedNanoseconds: t.clock - timer.setClock, DelayNanoseconds: timer.delay, SetUnixNanoseconds: timer.unixTime,
 		})
 	}
@@ -54,7 +54,7 @@ func (t *timerTable) applyChanges(record Record) {
 		t.removeTimer(change.Name)
 		if !change.IsCanceled {
 			t.addTimer(pendingTimer{
-				name: change.Name, stepIndex: record.Index,
+				name: change.Name, messageID: change.MessageId, stepIndex: record.Index,
 				setClock: t.clock, delay: change.DelayNanoseconds, unixTime: record.Step.UnixNanoseconds,
 			})
 		}

@@ -39,6 +39,9 @@ func (s *Service) describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pi
 		tasksByStage[task.ID.StageIndex()] = append(tasksByStage[task.ID.StageIndex()], task)
 	}
 	for index, stage := range pipeline.Spec.GetStages() {
+		if pipeline.IsStageDeleted(index) {
+			continue
+		}
 		summary := &furrowv1.StageSummary{
 			Name: stage.GetName(), Inputs: stage.GetInputs(), Parallelism: stage.GetParallelism(),
 			Activity: newActivity(), Health: s.explainHealth(tasksByStage[index]),

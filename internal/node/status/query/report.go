@@ -79,6 +79,7 @@ func encodeStatus(status health.TaskStatus) *querypb.TaskStatus {
 		HasCounts:         status.HasCounts,
 		RecoveryMs:        uint64(status.RecoveryTime.Milliseconds()),
 		StatelessRevision: status.StatelessRevision,
+		KeyedRevision:     status.KeyedRevision,
 	}
 }
 

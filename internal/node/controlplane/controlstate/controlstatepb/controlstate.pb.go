@@ -149,6 +149,7 @@ type Operation struct {
 	//	*Operation_SetStandby
 	//	*Operation_SetWitnesses
 	//	*Operation_RevokeToken
+	//	*Operation_ReleaseTask
 	//	*Operation_SetMinRevision
 	//	*Operation_SetDegraded
 	//	*Operation_SetRecovery
@@ -329,6 +330,15 @@ func (x *Operation) GetRevokeToken() string {
 	return ""
 }
 
+func (x *Operation) GetReleaseTask() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ReleaseTask); ok {
+			return x.ReleaseTask
+		}
+	}
+	return 0
+}
+
 func (x *Operation) GetSetMinRevision() *SetMinRevision {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetMinRevision); ok {
@@ -420,6 +430,10 @@ type Operation_RevokeToken struct {
 	RevokeToken string `protobuf:"bytes,14,opt,name=revoke_token,json=revokeToken,proto3,oneof"`
 }
 
+type Operation_ReleaseTask struct {
+	ReleaseTask uint64 `protobuf:"fixed64,60,opt,name=release_task,json=releaseTask,proto3,oneof"`
+}
+
 type Operation_SetMinRevision struct {
 	SetMinRevision *SetMinRevision `protobuf:"bytes,20,opt,name=set_min_revision,json=setMinRevision,proto3,oneof"`
 }
@@ -461,6 +475,8 @@ func (*Operation_SetStandby) isOperation_Kind() {}
 func (*Operation_SetWitnesses) isOperation_Kind() {}
 
 func (*Operation_RevokeToken) isOperation_Kind() {}
+
+func (*Operation_ReleaseTask) isOperation_Kind() {}
 
 func (*Operation_SetMinRevision) isOperation_Kind() {}
 
@@ -1125,6 +1141,9 @@ type Pipeline struct {
 	Version       uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	CodeRevisions []uint64               `protobuf:"varint,10,rep,packed,name=code_revisions,json=codeRevisions,proto3" json:"code_revisions,omitempty"`
 	RetiredCode   []*StageCode           `protobuf:"bytes,11,rep,name=retired_code,json=retiredCode,proto3" json:"retired_code,omitempty"`
+	Layout        *Layout                `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
+	// Only in UpdatePipeline.
+	Consumers     []*Consumers `protobuf:"bytes,61,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1223,20 @@ func (x *Pipeline) GetCodeRevisions() []uint64 {
 func (x *Pipeline) GetRetiredCode() []*StageCode {
 	if x != nil {
 		return x.RetiredCode
+	}
+	return nil
+}
+
+func (x *Pipeline) GetLayout() *Layout {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
+func (x *Pipeline) GetConsumers() []*Consumers {
+	if x != nil {
+		return x.Consumers
 	}
 	return nil
 }
@@ -1783,7 +1816,7 @@ var File_furrow_controlstate_v1_controlstate_proto protoreflect.FileDescriptor
 
 const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
-	")furrow/controlstate/v1/controlstate.proto\x12\x16furrow.controlstate.v1\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x18furrow/v1/pipeline.proto\"D\n" +
+	")furrow/controlstate/v1/controlstate.proto\x12\x16furrow.controlstate.v1\x1a#furrow/controlstate/v1/layout.proto\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x18furrow/v1/pipeline.proto\"D\n" +
 	"\x05Batch\x12;\n" +
 	"\brequests\x18\x01 \x03(\v2\x1f.furrow.controlstate.v1.RequestR\brequests\"\x81\x01\n" +
 	"\aRequest\x12\x0e\n" +
@@ -1791,7 +1824,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\xdd\b\n" +
+	"operations\"\x82\t\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -1810,7 +1843,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\vset_standby\x18\f \x01(\v2\".furrow.controlstate.v1.AssignmentH\x00R\n" +
 	"setStandby\x12K\n" +
 	"\rset_witnesses\x18\r \x01(\v2$.furrow.controlstate.v1.SetWitnessesH\x00R\fsetWitnesses\x12#\n" +
-	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12R\n" +
+	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12#\n" +
+	"\frelease_task\x18< \x01(\x06H\x00R\vreleaseTask\x12R\n" +
 	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevision\x12H\n" +
 	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegraded\x12H\n" +
 	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecoveryB\x06\n" +
@@ -1878,7 +1912,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\aversion\x18\f \x01(\x04R\aversion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x03\n" +
 	"\bPipeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x1a\n" +
@@ -1887,7 +1921,9 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12%\n" +
 	"\x0ecode_revisions\x18\n" +
 	" \x03(\x04R\rcodeRevisions\x12D\n" +
-	"\fretired_code\x18\v \x03(\v2!.furrow.controlstate.v1.StageCodeR\vretiredCode\"\xa4\x01\n" +
+	"\fretired_code\x18\v \x03(\v2!.furrow.controlstate.v1.StageCodeR\vretiredCode\x126\n" +
+	"\x06layout\x18< \x01(\v2\x1e.furrow.controlstate.v1.LayoutR\x06layout\x12?\n" +
+	"\tconsumers\x18= \x03(\v2!.furrow.controlstate.v1.ConsumersR\tconsumers\"\xa4\x01\n" +
 	"\tStageCode\x12\x1f\n" +
 	"\vstage_index\x18\x01 \x01(\rR\n" +
 	"stageIndex\x12%\n" +
@@ -1975,7 +2011,9 @@ var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*TaskList_Task)(nil),       // 20: furrow.controlstate.v1.TaskList.Task
 	(*identpb.Member)(nil),      // 21: furrow.ident.v1.Member
 	(*v1.PipelineSpec)(nil),     // 22: furrow.v1.PipelineSpec
-	(*v1.StageSpec)(nil),        // 23: furrow.v1.StageSpec
+	(*Layout)(nil),              // 23: furrow.controlstate.v1.Layout
+	(*Consumers)(nil),           // 24: furrow.controlstate.v1.Consumers
+	(*v1.StageSpec)(nil),        // 25: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
@@ -2006,22 +2044,24 @@ var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	18, // 25: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
 	22, // 26: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
 	13, // 27: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	23, // 28: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	21, // 29: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	19, // 30: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	20, // 31: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	21, // 32: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	11, // 33: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	12, // 34: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	14, // 35: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	15, // 36: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	15, // 37: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	5,  // 38: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 28: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
+	24, // 29: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
+	25, // 30: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	21, // 31: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	19, // 32: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	20, // 33: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	21, // 34: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	11, // 35: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	12, // 36: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	14, // 37: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	15, // 38: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	15, // 39: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	5,  // 40: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -2029,6 +2069,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 	if File_furrow_controlstate_v1_controlstate_proto != nil {
 		return
 	}
+	file_furrow_controlstate_v1_layout_proto_init()
 	file_furrow_controlstate_v1_controlstate_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_Join)(nil),
 		(*Operation_MarkDown)(nil),
@@ -2045,6 +2086,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetStandby)(nil),
 		(*Operation_SetWitnesses)(nil),
 		(*Operation_RevokeToken)(nil),
+		(*Operation_ReleaseTask)(nil),
 		(*Operation_SetMinRevision)(nil),
 		(*Operation_SetDegraded)(nil),
 		(*Operation_SetRecovery)(nil),

@@ -538,7 +538,9 @@ type Delivery struct {
 	NeedsProgress   bool       `protobuf:"varint,7,opt,name=needs_progress,json=needsProgress,proto3" json:"needs_progress,omitempty"`
 	Retention       *Retention `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The subscription is refused.
-	Error         *identpb.Error `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
+	Error *identpb.Error `protobuf:"bytes,9,opt,name=error,proto3" json:"error,omitempty"`
+	// The edge is read by clients, and never has a message after end_sequence.
+	IsFinal       bool `protobuf:"varint,10,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +638,13 @@ func (x *Delivery) GetError() *identpb.Error {
 	return nil
 }
 
+func (x *Delivery) GetIsFinal() bool {
+	if x != nil {
+		return x.IsFinal
+	}
+	return false
+}
+
 // Part is a message, a reference to one, or a range of a large payload.
 type Part struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -648,6 +657,7 @@ type Part struct {
 	Payload       []byte `protobuf:"bytes,6,opt,name=payload,proto3" json:"payload,omitempty"`
 	PayloadOffset uint64 `protobuf:"varint,7,opt,name=payload_offset,json=payloadOffset,proto3" json:"payload_offset,omitempty"`
 	IsContinued   bool   `protobuf:"varint,8,opt,name=is_continued,json=isContinued,proto3" json:"is_continued,omitempty"`
+	IsControl     bool   `protobuf:"varint,9,opt,name=is_control,json=isControl,proto3" json:"is_control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +744,13 @@ func (x *Part) GetPayloadOffset() uint64 {
 func (x *Part) GetIsContinued() bool {
 	if x != nil {
 		return x.IsContinued
+	}
+	return false
+}
+
+func (x *Part) GetIsControl() bool {
+	if x != nil {
+		return x.IsControl
 	}
 	return false
 }
@@ -1398,7 +1415,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0econsumer_epoch\x18\x06 \x01(\x04R\rconsumerEpoch\x12:\n" +
 	"\x19checkpoint_interval_bytes\x18\a \x01(\rR\x17checkpointIntervalBytes\"1\n" +
 	"\vUnsubscribe\x12\"\n" +
-	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\"\x88\x03\n" +
+	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\"\xa3\x03\n" +
 	"\bDelivery\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\x06R\fsubscription\x12\x1e\n" +
 	"\n" +
@@ -1410,8 +1427,10 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x10trimmed_sequence\x18\x06 \x01(\x04R\x0ftrimmedSequence\x12%\n" +
 	"\x0eneeds_progress\x18\a \x01(\bR\rneedsProgress\x128\n" +
 	"\tretention\x18\b \x01(\v2\x1a.furrow.proxy.v1.RetentionR\tretention\x12,\n" +
-	"\x05error\x18\t \x01(\v2\x16.furrow.ident.v1.ErrorR\x05errorB\x0f\n" +
-	"\r_end_sequence\"\xe7\x01\n" +
+	"\x05error\x18\t \x01(\v2\x16.furrow.ident.v1.ErrorR\x05error\x12\x19\n" +
+	"\bis_final\x18\n" +
+	" \x01(\bR\aisFinalB\x0f\n" +
+	"\r_end_sequence\"\x86\x02\n" +
 	"\x04Part\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -1420,7 +1439,9 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12%\n" +
 	"\x0epayload_offset\x18\a \x01(\x04R\rpayloadOffset\x12!\n" +
-	"\fis_continued\x18\b \x01(\bR\visContinued\"i\n" +
+	"\fis_continued\x18\b \x01(\bR\visContinued\x12\x1d\n" +
+	"\n" +
+	"is_control\x18\t \x01(\bR\tisControl\"i\n" +
 	"\tRetention\x12%\n" +
 	"\x0eretained_bytes\x18\x01 \x01(\x03R\rretainedBytes\x125\n" +
 	"\bpressure\x18\x02 \x01(\x0e2\x19.furrow.proxy.v1.PressureR\bpressure\"\x1e\n" +

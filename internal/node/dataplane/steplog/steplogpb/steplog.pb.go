@@ -197,8 +197,10 @@ type Record struct {
 	IsStaged bool `protobuf:"varint,31,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"`
 	// If not 0, the new State.keyed_start_index.
 	KeyedStartIndex uint64 `protobuf:"varint,32,opt,name=keyed_start_index,json=keyedStartIndex,proto3" json:"keyed_start_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// All entries of keyed state have moved to other tasks.
+	ClearsKeyedState bool `protobuf:"varint,60,opt,name=clears_keyed_state,json=clearsKeyedState,proto3" json:"clears_keyed_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -306,6 +308,13 @@ func (x *Record) GetKeyedStartIndex() uint64 {
 		return x.KeyedStartIndex
 	}
 	return 0
+}
+
+func (x *Record) GetClearsKeyedState() bool {
+	if x != nil {
+		return x.ClearsKeyedState
+	}
+	return false
 }
 
 // KeyedWrite sets or deletes an entry of keyed state.
@@ -438,7 +447,7 @@ func (x *Position) GetEpoch() uint64 {
 	return 0
 }
 
-// Step is one call of the task's handler.
+// Step is one call of the task's handler, or one action of the runtime in a change of the pipeline's layout.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Input:
@@ -458,6 +467,10 @@ type Step struct {
 	NeedsReplay bool `protobuf:"varint,10,opt,name=needs_replay,json=needsReplay,proto3" json:"needs_replay,omitempty"`
 	// The id of the input, if earlier attempts failed. The step deletes their Failure.
 	RetriedMessageId string `protobuf:"bytes,11,opt,name=retried_message_id,json=retriedMessageId,proto3" json:"retried_message_id,omitempty"`
+	// If not 0, later steps route their outputs by this version of the layout. The step has no input.
+	LayoutVersion uint64 `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	// The input is an end marker or moved state.
+	HasControlInput bool `protobuf:"varint,61,opt,name=has_control_input,json=hasControlInput,proto3" json:"has_control_input,omitempty"`
 	// The executor.Evidence of a step that needs replay, and the CRC-32 of its executor.Traits.Runtime.
 	SnapshotCount   uint32 `protobuf:"varint,20,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	EffectsChecksum uint32 `protobuf:"fixed32,21,opt,name=effects_checksum,json=effectsChecksum,proto3" json:"effects_checksum,omitempty"`
@@ -589,6 +602,20 @@ func (x *Step) GetRetriedMessageId() string {
 	return ""
 }
 
+func (x *Step) GetLayoutVersion() uint64 {
+	if x != nil {
+		return x.LayoutVersion
+	}
+	return 0
+}
+
+func (x *Step) GetHasControlInput() bool {
+	if x != nil {
+		return x.HasControlInput
+	}
+	return false
+}
+
 func (x *Step) GetSnapshotCount() uint32 {
 	if x != nil {
 		return x.SnapshotCount
@@ -648,9 +675,11 @@ func (*Step_Timer) isStep_Input() {}
 
 // Input refers to a message in the log of an upstream task.
 type Input struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
-	Position      *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Task     uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
+	Position *Position              `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The version of the message, if it is an end marker. In a State, that of the last end marker.
+	EndVersion    uint64 `protobuf:"varint,3,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +726,13 @@ func (x *Input) GetPosition() *Position {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *Input) GetEndVersion() uint64 {
+	if x != nil {
+		return x.EndVersion
+	}
+	return 0
 }
 
 // Producer is the last message of a producer.
@@ -912,10 +948,12 @@ func (x *RecordedValue) GetError() []byte {
 
 // Output is an emitted message. It is stored once, however many edges carry it.
 type Output struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Payload       []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
-	Routes        []*Route               `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Payload []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	Routes  []*Route               `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The payload is a Control.
+	IsControl     bool `protobuf:"varint,4,opt,name=is_control,json=isControl,proto3" json:"is_control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,6 +1007,13 @@ func (x *Output) GetRoutes() []*Route {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *Output) GetIsControl() bool {
+	if x != nil {
+		return x.IsControl
+	}
+	return false
 }
 
 // Route is the sequence number of an output on one edge.
@@ -1030,8 +1075,10 @@ type TimerChange struct {
 	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	DelayNanoseconds int64                  `protobuf:"varint,2,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
 	IsCanceled       bool                   `protobuf:"varint,3,opt,name=is_canceled,json=isCanceled,proto3" json:"is_canceled,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The id of the expiry, if the timer has moved from another task.
+	MessageId     string `protobuf:"bytes,4,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TimerChange) Reset() {
@@ -1085,7 +1132,14 @@ func (x *TimerChange) GetIsCanceled() bool {
 	return false
 }
 
-// Timer is a pending timer. As the input of a step it has only name and index.
+func (x *TimerChange) GetMessageId() string {
+	if x != nil {
+		return x.MessageId
+	}
+	return ""
+}
+
+// Timer is a pending timer. As the input of a step it has only name, index and message_id.
 type Timer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1095,7 +1149,8 @@ type Timer struct {
 	SetUnixNanoseconds int64 `protobuf:"fixed64,3,opt,name=set_unix_nanoseconds,json=setUnixNanoseconds,proto3" json:"set_unix_nanoseconds,omitempty"`
 	DelayNanoseconds   int64 `protobuf:"varint,4,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
 	// A lower bound of the time since the timer was set.
-	ElapsedNanoseconds int64 `protobuf:"varint,5,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
+	ElapsedNanoseconds int64  `protobuf:"varint,5,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
+	MessageId          string `protobuf:"bytes,6,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1163,6 +1218,13 @@ func (x *Timer) GetElapsedNanoseconds() int64 {
 		return x.ElapsedNanoseconds
 	}
 	return 0
+}
+
+func (x *Timer) GetMessageId() string {
+	if x != nil {
+		return x.MessageId
+	}
+	return ""
 }
 
 // Cursor is the last message that a named consumer has acknowledged.
@@ -1575,6 +1637,7 @@ type State struct {
 	ForgottenProducers  []string               `protobuf:"bytes,11,rep,name=forgotten_producers,json=forgottenProducers,proto3" json:"forgotten_producers,omitempty"`
 	HasDeletedProducers bool                   `protobuf:"varint,40,opt,name=has_deleted_producers,json=hasDeletedProducers,proto3" json:"has_deleted_producers,omitempty"`
 	DeadLetters         []*DeadLetter          `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	LayoutVersion       uint64                 `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
 	KeyedStartIndex uint64 `protobuf:"varint,30,opt,name=keyed_start_index,json=keyedStartIndex,proto3" json:"keyed_start_index,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1702,6 +1765,13 @@ func (x *State) GetDeadLetters() []*DeadLetter {
 	return nil
 }
 
+func (x *State) GetLayoutVersion() uint64 {
+	if x != nil {
+		return x.LayoutVersion
+	}
+	return 0
+}
+
 func (x *State) GetKeyedStartIndex() uint64 {
 	if x != nil {
 		return x.KeyedStartIndex
@@ -1722,7 +1792,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xbe\x04\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xec\x04\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -1737,7 +1807,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	" \x01(\x03R\x12elapsedNanoseconds\x12@\n" +
 	"\fkeyed_writes\x18\x1e \x03(\v2\x1d.furrow.steplog.v1.KeyedWriteR\vkeyedWrites\x12\x1b\n" +
 	"\tis_staged\x18\x1f \x01(\bR\bisStaged\x12*\n" +
-	"\x11keyed_start_index\x18  \x01(\x04R\x0fkeyedStartIndex\"g\n" +
+	"\x11keyed_start_index\x18  \x01(\x04R\x0fkeyedStartIndex\x12,\n" +
+	"\x12clears_keyed_state\x18< \x01(\bR\x10clearsKeyedState\"g\n" +
 	"\n" +
 	"KeyedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -1748,7 +1819,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xef\x05\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xc2\x06\n" +
 	"\x04Step\x126\n" +
 	"\bupstream\x18\x01 \x01(\v2\x18.furrow.steplog.v1.InputH\x00R\bupstream\x12<\n" +
 	"\tpublished\x18\x02 \x01(\v2\x1c.furrow.steplog.v1.PublishedH\x00R\tpublished\x120\n" +
@@ -1762,15 +1833,19 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\fneeds_replay\x18\n" +
 	" \x01(\bR\vneedsReplay\x12,\n" +
 	"\x12retried_message_id\x18\v \x01(\tR\x10retriedMessageId\x12%\n" +
+	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12*\n" +
+	"\x11has_control_input\x18= \x01(\bR\x0fhasControlInput\x12%\n" +
 	"\x0esnapshot_count\x18\x14 \x01(\rR\rsnapshotCount\x12)\n" +
 	"\x10effects_checksum\x18\x15 \x01(\aR\x0feffectsChecksum\x12%\n" +
 	"\x0estate_checksum\x18\x16 \x01(\aR\rstateChecksum\x12)\n" +
 	"\x10runtime_checksum\x18\x17 \x01(\aR\x0fruntimeChecksum\x12!\n" +
 	"\ftoken_offset\x18\x0f \x01(\x04R\vtokenOffsetB\a\n" +
-	"\x05input\"T\n" +
+	"\x05input\"u\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
-	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\"\xd6\x01\n" +
+	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1f\n" +
+	"\vend_version\x18\x03 \x01(\x04R\n" +
+	"endVersion\"\xd6\x01\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -1785,25 +1860,31 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0epayload_output\x18\x04 \x01(\rR\rpayloadOutput\";\n" +
 	"\rRecordedValue\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\fR\x05error\"f\n" +
+	"\x05error\x18\x02 \x01(\fR\x05error\"\x85\x01\n" +
 	"\x06Output\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x120\n" +
-	"\x06routes\x18\x03 \x03(\v2\x18.furrow.steplog.v1.RouteR\x06routes\"7\n" +
+	"\x06routes\x18\x03 \x03(\v2\x18.furrow.steplog.v1.RouteR\x06routes\x12\x1d\n" +
+	"\n" +
+	"is_control\x18\x04 \x01(\bR\tisControl\"7\n" +
 	"\x05Route\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"o\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x8e\x01\n" +
 	"\vTimerChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x11delay_nanoseconds\x18\x02 \x01(\x03R\x10delayNanoseconds\x12\x1f\n" +
 	"\vis_canceled\x18\x03 \x01(\bR\n" +
-	"isCanceled\"\xc1\x01\n" +
+	"isCanceled\x12\x1d\n" +
+	"\n" +
+	"message_id\x18\x04 \x01(\tR\tmessageId\"\xe0\x01\n" +
 	"\x05Timer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x120\n" +
 	"\x14set_unix_nanoseconds\x18\x03 \x01(\x10R\x12setUnixNanoseconds\x12+\n" +
 	"\x11delay_nanoseconds\x18\x04 \x01(\x03R\x10delayNanoseconds\x12/\n" +
-	"\x13elapsed_nanoseconds\x18\x05 \x01(\x03R\x12elapsedNanoseconds\"\xb3\x01\n" +
+	"\x13elapsed_nanoseconds\x18\x05 \x01(\x03R\x12elapsedNanoseconds\x12\x1d\n" +
+	"\n" +
+	"message_id\x18\x06 \x01(\tR\tmessageId\"\xb3\x01\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x127\n" +
@@ -1835,7 +1916,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xcb\x05\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xf2\x05\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -1852,7 +1933,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	" \x01(\x04R\voutputCount\x12/\n" +
 	"\x13forgotten_producers\x18\v \x03(\tR\x12forgottenProducers\x122\n" +
 	"\x15has_deleted_producers\x18( \x01(\bR\x13hasDeletedProducers\x12@\n" +
-	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12*\n" +
+	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12%\n" +
+	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12*\n" +
 	"\x11keyed_start_index\x18\x1e \x01(\x04R\x0fkeyedStartIndexBAZ?furrow.example/furrow/internal/node/dataplane/steplog/steplogpbb\x06proto3"
 
 var (

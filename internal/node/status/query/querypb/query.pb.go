@@ -349,6 +349,7 @@ type TaskStatus struct {
 	HasCounts         bool                   `protobuf:"varint,11,opt,name=has_counts,json=hasCounts,proto3" json:"has_counts,omitempty"`
 	RecoveryMs        uint64                 `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
 	StatelessRevision uint64                 `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
+	KeyedRevision     uint64                 `protobuf:"varint,60,opt,name=keyed_revision,json=keyedRevision,proto3" json:"keyed_revision,omitempty"`
 	// Absent at protocol version 1.
 	Health        *v1.Health     `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	Consumers     []*v1.Consumer `protobuf:"bytes,51,rep,name=consumers,proto3" json:"consumers,omitempty"`
@@ -478,6 +479,13 @@ func (x *TaskStatus) GetStatelessRevision() uint64 {
 	return 0
 }
 
+func (x *TaskStatus) GetKeyedRevision() uint64 {
+	if x != nil {
+		return x.KeyedRevision
+	}
+	return 0
+}
+
 func (x *TaskStatus) GetHealth() *v1.Health {
 	if x != nil {
 		return x.Health
@@ -532,7 +540,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\x12(\n" +
 	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12&\n" +
 	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
-	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\"\xb0\x04\n" +
+	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\"\xd7\x04\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -551,7 +559,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"has_counts\x18\v \x01(\bR\thasCounts\x12\x1f\n" +
 	"\vrecovery_ms\x18\f \x01(\x04R\n" +
 	"recoveryMs\x12-\n" +
-	"\x12stateless_revision\x18\r \x01(\x04R\x11statelessRevision\x12)\n" +
+	"\x12stateless_revision\x18\r \x01(\x04R\x11statelessRevision\x12%\n" +
+	"\x0ekeyed_revision\x18< \x01(\x04R\rkeyedRevision\x12)\n" +
 	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\x121\n" +
 	"\tconsumers\x183 \x03(\v2\x13.furrow.v1.ConsumerR\tconsumers\x12!\n" +
 	"\fdetection_ms\x184 \x01(\x04R\vdetectionMsB:Z8furrow.example/furrow/internal/node/status/query/querypbb\x06proto3"

@@ -406,6 +406,13 @@ func (m *TaskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyedRevision))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.DetectionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DetectionMs))
 		i--
@@ -768,6 +775,9 @@ func (m *TaskStatus) SizeVT() (n int) {
 	}
 	if m.DetectionMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DetectionMs))
+	}
+	if m.KeyedRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyedRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1930,6 +1940,25 @@ func (m *TaskStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DetectionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyedRevision", wireType)
+			}
+			m.KeyedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyedRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
