@@ -7,9 +7,10 @@ build:
 
 GORELEASER ?= $(or $(shell command -v goreleaser),$(TOOLS)/goreleaser)
 
-# Writes archives and Debian packages to dist/. A commit without a version tag gives a snapshot version.
+# Writes archives, Debian packages and the Go module to dist/. A commit without a version tag gives a snapshot version.
 release: $(GORELEASER)
 	$(GORELEASER) release --clean $(if $(shell git tag --points-at HEAD --list 'v*'),,--snapshot)
+	deploy/generate-go-proxy.sh dist/goproxy
 
 # The output is discarded, so optimization is disabled. That saves a third of the CPU time.
 cross-build:

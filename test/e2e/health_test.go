@@ -40,6 +40,8 @@ func TestHealth(t *testing.T) {
 	c.waitUntil("node1 answers", func() bool { _, err := c.tryCommand("", "cluster", "status"); return err == nil })
 	require.Regexp(t, `(?m)^node1 +up .*\nnode2 +silent .*\nnode3 +silent `, c.runCommand("", "node", "list"))
 	require.NotContains(t, c.scrapeMetrics(c.nodes[0], c.createToken("monitor")), "furrow_cluster_nodes")
+	c.nodes = c.nodes[:1]
+	c.requireAlerts(`group by (alertname) (ALERTS{alertstate="firing", alertname="FurrowNoQuorum"})`, `alertname="FurrowNoQuorum"`)
 }
 
 // findWorstMetric returns the label "health" that `topk(1, furrow_pipeline_health{pipeline=...})` selects.
@@ -69,6 +71,9 @@ func testInterfacesAgreeOnHealth(t *testing.T, c *cluster) {
 	require.NoError(t, json.Unmarshal([]byte(c.postJSON(token, "GetOverview", "{}", http.StatusOK)), &overview))
 	listText, statusText := c.runCommand("", "pipeline", "list"), c.runCommand("", "cluster", "status")
 	require.Contains(t, statusText, "(1 failed, 1 stalled, 1 dead_lettering)")
+	c.requireAlerts(`group by (alertname, pipeline) (ALERTS{alertstate="firing", pipeline=~"idle|held|pinned|broken|lossy"})`,
+		`alertname="FurrowPipelineStopped", pipeline="pinned"`, `alertname="FurrowPipelineStopped", pipeline="broken"`,
+		`alertname="FurrowPipelineDeadLettering", pipeline="lossy"`)
 	for name, state := range map[string]string{"idle": "healthy", "held": "paused", "pinned": "stalled", "broken": "failed", "lossy": "dead_lettering"} {
 		expected := queryJSON[pipelineHealth](c, "pipeline", "status", name)
 		require.Equal(t, state, expected.Health.State, name)
@@ -92,6 +97,7 @@ func testConsumerList(t *testing.T, c *cluster) {
 	})
 	c.runCommand("", "consume", "counted", "--consumer", "reprot", "--count", "2")
 	require.NotContains(t, c.lastOutput, "missed")
+	require.Regexp(t, `"missedCount": ?"2"`, c.postJSON(c.createToken("admin"), "Fetch", `{"pipeline": "counted", "consumer": "report", "waitMs": 5000}`, http.StatusOK))
 	c.runCommand("", "consume", "counted", "--consumer", "report")
 	require.Contains(t, c.lastOutput, `warning: consumer "report" missed the first 2 messages of output/0`)
 	c.runCommand("", "consume", "counted", "--consumer", "report")

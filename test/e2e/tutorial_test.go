@@ -26,15 +26,19 @@ func TestTutorialFromPackage(t *testing.T) {
 	followTutorial(t, directory, "Install from a package")
 }
 
-func TestTutorialFromGitURL(t *testing.T) {
-	// A new repository holds the working tree, so that the test covers uncommitted changes.
-	repository := t.TempDir()
+// commitWorkingTree returns a new bare repository, so that a test covers uncommitted changes.
+func commitWorkingTree(t *testing.T) (repository string) {
+	repository = t.TempDir()
 	runProgram(t, repository, "git", "init", "--bare")
 	for _, arguments := range [][]string{{"add", "--all"}, {"commit", "--message", "Working tree"}} {
 		options := []string{"--git-dir", repository, "--work-tree", ".", "-c", "user.name=Test", "-c", "user.email=test@furrow.example"}
 		runProgram(t, repositoryRoot, "git", append(options, arguments...)...)
 	}
-	t.Setenv("FURROW_URL", "file://"+repository)
+	return repository
+}
+
+func TestTutorialFromGitURL(t *testing.T) {
+	t.Setenv("FURROW_URL", "file://"+commitWorkingTree(t))
 	followTutorial(t, t.TempDir(), "Install from source")
 }
 

@@ -100,7 +100,7 @@ func ComputeBackpressureBytes(capacityBytes int64) int64 {
 
 // describeSampledNodes trusts the record of a node without a sample only while a quorum maintains the records.
 func (s *Service) describeSampledNodes() []*furrowv1.Node {
-	nodes, linkedCount, isConnected := s.DescribeNodes(), 0, s.control.IsConnected()
+	nodes, isConnected := s.DescribeNodes(), s.control.IsConnected()
 	for _, node := range nodes {
 		if report, isSampled := s.sampler.findReport(node.GetName()); isSampled {
 			ApplyReport(node, report)
@@ -108,11 +108,26 @@ func (s *Service) describeSampledNodes() []*furrowv1.Node {
 			node.Status = nodeUnknown
 		}
 		node.Address = ""
-		if node.GetHasUsage() && node.GetName() != s.env.Self.Name && linkedCount < maxLinkedNodeCount {
-			linkedCount++
+	}
+	s.removeUnlinkedAddresses(nodes)
+	return nodes
+}
+
+// removeUnlinkedAddresses keeps the API addresses of a few other nodes that answer. It takes them from each zone in
+// turn, because a zone fails together.
+func (s *Service) removeUnlinkedAddresses(nodes []*furrowv1.Node) {
+	var candidates []*furrowv1.Node
+	ranks, zoneCounts := map[*furrowv1.Node]int{}, map[string]int{}
+	for _, node := range nodes {
+		if node.GetHasUsage() && node.GetName() != s.env.Self.Name {
+			candidates, ranks[node] = append(candidates, node), zoneCounts[node.GetZone()]
+			zoneCounts[node.GetZone()]++
 		} else {
 			node.ApiAddress = ""
 		}
 	}
-	return nodes
+	slices.SortStableFunc(candidates, func(a, b *furrowv1.Node) int { return cmp.Compare(ranks[a], ranks[b]) })
+	for _, node := range candidates[min(len(candidates), maxLinkedNodeCount):] {
+		node.ApiAddress = ""
+	}
 }

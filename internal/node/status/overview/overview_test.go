@@ -109,3 +109,19 @@ func BenchmarkOverviewOf5000Tasks(b *testing.B) {
 		fleet.GetOverview(pollInterval, firstPipeline)
 	}
 }
+
+func TestLinkedNodesAreInDistinctZones(t *testing.T) {
+	fleet := overviewtest.NewFleet(600, 1)
+	var overview *furrowv1.Overview
+	for range 24 {
+		overview = fleet.GetOverview(pollInterval, nil)
+	}
+	linkCounts := map[string]int{}
+	for _, node := range overview.GetNodes() {
+		if node.GetApiAddress() != "" {
+			linkCounts[node.GetZone()]++
+			require.Equal(t, 1, linkCounts[node.GetZone()])
+		}
+	}
+	require.Len(t, linkCounts, 5)
+}

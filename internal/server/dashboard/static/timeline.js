@@ -38,14 +38,19 @@ function renderChart(events) {
 
 const describeCause = ({ kind, node }) => (kind === "moved" ? `Planned move from ${node}` : `${node} ${kind}`);
 
-const listNames = (names = [], count) => `${names.join(", ")}${count > names.length ? ` and ${count - names.length} more` : ""}`;
+function renderNames(names = [], count) {
+  const renderName = (name, index) => [" ", createElement("span", { class: "task-name" }, name, index + 1 < names.length && ",")];
+  return [names.map(renderName), count > names.length && ` and ${count - names.length} more`];
+}
 
 function describeMoves({ movedTaskCount, movedTasks, newOwners, hasMoreOwners }) {
   const owners = `${newOwners.join(", ")}${hasMoreOwners ? " and others" : ""}`;
-  return `${formatQuantity(movedTaskCount, "task")} moved to ${owners}: ${listNames(movedTasks, movedTaskCount)}`;
+  return [`${formatQuantity(movedTaskCount, "task")} moved to ${owners}:`, renderNames(movedTasks, movedTaskCount)];
 }
 
-const describeStranded = (event) => `${formatQuantity(event.strandedTaskCount, "task")} without an owner: ${listNames(event.strandedTasks, event.strandedTaskCount)}`;
+function describeStranded({ strandedTaskCount, strandedTasks }) {
+  return [`${formatQuantity(strandedTaskCount, "task")} without an owner:`, renderNames(strandedTasks, strandedTaskCount)];
+}
 
 function describeOutage({ outageMs, isOutagePartial }) {
   return outageMs ? `outage ${isOutagePartial ? "at least " : ""}${formatDuration(outageMs)}` : "outage unknown";
