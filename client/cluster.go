@@ -57,6 +57,12 @@ func (c *Client) DrainNode(ctx context.Context, name string) error {
 	return err
 }
 
+// CancelDrain makes the named node eligible for work again. Its tasks return by rebalancing.
+func (c *Client) CancelDrain(ctx context.Context, name string) error {
+	_, err := callMutation(ctx, c, c.rpc.CancelDrain, &furrowv1.CancelDrainRequest{Name: name, RequestId: rand.Text()})
+	return err
+}
+
 // RevokeNode locks the named node out of the cluster permanently.
 func (c *Client) RevokeNode(ctx context.Context, name string) error {
 	_, err := callMutation(ctx, c, c.rpc.RevokeNode, &furrowv1.RevokeNodeRequest{Name: name, RequestId: rand.Text()})

@@ -16,11 +16,14 @@ import (
 const drainPollInterval = time.Second
 
 func newDrainCommand(connector *connector) *cobra.Command {
-	var isDetached bool
+	var isDetached, isCancellation bool
 	command := &cobra.Command{
 		Use: "drain NAME", Short: "Move all work off a node, and wait until it can be switched off", Args: requireArguments(1),
 		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
 			name := in.arguments[0]
+			if isCancellation {
+				return in.printOnSuccess(in.client.CancelDrain(ctx, name), "Node %s is not draining, and accepts work.", name)
+			}
 			if err := in.client.DrainNode(ctx, name); err != nil || isDetached {
 				return in.printOnSuccess(err, "Node %s is draining.", name)
 			}
@@ -28,6 +31,8 @@ func newDrainCommand(connector *connector) *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&isDetached, "detach", false, "return as soon as the drain has started")
+	command.Flags().BoolVar(&isCancellation, "cancel", false, "end the drain, so that the node accepts work again")
+	command.MarkFlagsMutuallyExclusive("detach", "cancel")
 	return command
 }
 
@@ -35,7 +40,8 @@ func waitUntilDrained(ctx context.Context, in *invocation, name string) error {
 	for lastProgress := ""; ; {
 		reasons, err := pollDrain(ctx, in, name)
 		if ctx.Err() != nil {
-			return fmt.Errorf("node %s is still draining (%w); see `furrow cluster status`", name, ctx.Err())
+			return fmt.Errorf("node %s is still draining (%w); see `furrow cluster status`, or end the drain with `furrow node drain %[1]s --cancel`",
+				name, ctx.Err())
 		}
 		if err != nil || len(reasons) == 0 {
 			return err
@@ -64,7 +70,7 @@ func pollDrain(ctx context.Context, in *invocation, name string) ([]string, erro
 	if slices.ContainsFunc(members, func(member *furrowv1.Node) bool { return member.GetName() == name && member.GetStatus() != "up" }) {
 		return []string{"the node is down, and its drain continues if it returns without a restart"}, nil
 	}
-	return nil, fmt.Errorf("node %s is no longer draining according to node %s; a restart or removal ends a drain", name, status.GetNode())
+	return nil, fmt.Errorf("node %s is no longer draining according to node %s; a restart, a removal or --cancel ends a drain", name, status.GetNode())
 }
 
 // listDependencies describes what depends on the named node. A task that is under-replicated, or whose owner did not

@@ -76,9 +76,18 @@ func testDrainNamesAPinnedTask(t *testing.T, c *cluster) {
 	c.runCommand("{name: pinned, stages: [{name: spray, handler: identity, constraints: {class: sprayer}}]}", "pipeline", "submit", "-")
 	c.waitUntilHealthy("pinned")
 	const reason = `it cannot leave node "tractor", because no node that is up has the labels class=sprayer; add such a node or update the pipeline`
-	c.startProcess("drain", "node", "drain", "tractor", "--timeout", waitTimeout.String())
+	drain := c.startProcess("drain", "node", "drain", "tractor", "--timeout", waitTimeout.String())
 	c.waitUntil("the drain names the task", func() bool { return strings.Contains(c.readFile("drain.log"), "pinned/spray/0: "+reason) })
 	require.Regexp(t, `(?m)^pinned +spray +0 +tractor +running +\S+ +`+reason, c.runCommand("", "cluster", "status"))
+	c.requireFailure("end the drain with `furrow node drain tractor --cancel`", "", "node", "drain", "tractor", "--timeout", "3s")
+
+	c.runCommand("", "node", "drain", "tractor", "--cancel")
+	require.Error(t, drain.Wait())
+	require.Contains(t, c.readFile("drain.log"), "no longer draining")
+	require.Regexp(t, `(?m)^tractor +up `, c.runCommand("", "node", "list"))
+	c.runCommand("{name: later, stages: [{name: spray, handler: identity, constraints: {class: sprayer}}]}", "pipeline", "submit", "-")
+	c.waitUntilHealthy("later")
+	c.requireFailure("NOT_FOUND", "", "node", "drain", "tracter", "--cancel")
 }
 
 func TestSubmissionAtTheStartOfAPartitionReachesTheMajority(t *testing.T) {

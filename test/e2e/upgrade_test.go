@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -92,6 +93,11 @@ func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
 	waitForRecovery(1)
 
 	upgradeNodes(old.nodes[:3], 1)
+	askUpgradedNode := func(arguments ...string) string {
+		return upgraded.runCommand("", append(arguments, "--address", old.nodes[0].APIAddress)...)
+	}
+	version := regexp.QuoteMeta(strings.Fields(askUpgradedNode("version"))[1])
+	require.Regexp(t, `VERSION\n(node[123] .* `+version+`\n){3}(node[45] .* -\n){2}$`, askUpgradedNode("node", "list"))
 	exchangeBacklog(upgraded, 2100, 100)
 	upgraded.applyLedger("update", "live", 2, true)
 	waitForRecovery(2)

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -74,6 +75,24 @@ func (s *server) DrainNode(
 ) (*connect.Response[furrowv1.DrainNodeResponse], error) {
 	name := request.Msg.GetName()
 	requestID := hashRequestID("drain "+name, request.Msg.GetRequestId())
+	err := s.changeMember(ctx, name, requestID, func(member ident.Member) controlstate.Operation { return controlstate.Drain{Member: member} })
+	return respondToMutation(&furrowv1.DrainNodeResponse{}, err)
+}
+
+func (s *server) CancelDrain(
+	ctx context.Context, request *connect.Request[furrowv1.CancelDrainRequest],
+) (*connect.Response[furrowv1.CancelDrainResponse], error) {
+	name := request.Msg.GetName()
+	requestID := hashRequestID("cancel drain "+name, request.Msg.GetRequestId())
+	err := s.requireProtocolVersion(ctx, controlstate.CancelDrainProtocolVersion, "cancellation of a drain")
+	if err == nil {
+		err = s.changeMember(ctx, name, requestID, func(member ident.Member) controlstate.Operation { return controlstate.CancelDrain{Member: member} })
+	}
+	return respondToMutation(&furrowv1.CancelDrainResponse{}, err)
+}
+
+// changeMember submits an operation on the current incarnation of the named node.
+func (s *server) changeMember(ctx context.Context, name string, requestID uint64, newOperation func(ident.Member) controlstate.Operation) error {
 	node, err := readState(ctx, s, func(state *controlstate.State) (*controlstate.Node, error) {
 		node, found := state.Node(name)
 		// A retry can arrive after the drained node has left.
@@ -83,9 +102,9 @@ func (s *server) DrainNode(
 		return node, nil
 	})
 	if node != nil {
-		err = s.submitOperation(ctx, requestID, controlstate.Drain{Member: node.Member})
+		err = s.submitOperation(ctx, requestID, newOperation(node.Member))
 	}
-	return respondToMutation(&furrowv1.DrainNodeResponse{}, err)
+	return err
 }
 
 func (s *server) RevokeNode(

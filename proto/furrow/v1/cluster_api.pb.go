@@ -966,6 +966,94 @@ func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
 	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{12}
 }
 
+type CancelDrainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelDrainRequest) Reset() {
+	*x = CancelDrainRequest{}
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelDrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelDrainRequest) ProtoMessage() {}
+
+func (x *CancelDrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelDrainRequest.ProtoReflect.Descriptor instead.
+func (*CancelDrainRequest) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CancelDrainRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CancelDrainRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type CancelDrainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelDrainResponse) Reset() {
+	*x = CancelDrainResponse{}
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelDrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelDrainResponse) ProtoMessage() {}
+
+func (x *CancelDrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelDrainResponse.ProtoReflect.Descriptor instead.
+func (*CancelDrainResponse) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{14}
+}
+
 type RevokeNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -976,7 +1064,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_furrow_v1_cluster_api_proto_msgTypes[13]
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1076,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_cluster_api_proto_msgTypes[13]
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1089,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{13}
+	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RevokeNodeRequest) GetName() string {
@@ -1026,7 +1114,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_furrow_v1_cluster_api_proto_msgTypes[14]
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1126,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_cluster_api_proto_msgTypes[14]
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1139,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{14}
+	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{16}
 }
 
 type RevokeTokenRequest struct {
@@ -1065,7 +1153,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_furrow_v1_cluster_api_proto_msgTypes[15]
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1165,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_cluster_api_proto_msgTypes[15]
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1178,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{15}
+	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RevokeTokenRequest) GetTokenId() string {
@@ -1115,7 +1203,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_furrow_v1_cluster_api_proto_msgTypes[16]
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1215,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_cluster_api_proto_msgTypes[16]
+	mi := &file_furrow_v1_cluster_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1228,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{16}
+	return file_furrow_v1_cluster_api_proto_rawDescGZIP(), []int{18}
 }
 
 var File_furrow_v1_cluster_api_proto protoreflect.FileDescriptor
@@ -1236,7 +1324,12 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\"\x13\n" +
-	"\x11DrainNodeResponse\"F\n" +
+	"\x11DrainNodeResponse\"G\n" +
+	"\x12CancelDrainRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x15\n" +
+	"\x13CancelDrainResponse\"F\n" +
 	"\x11RevokeNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1260,7 +1353,7 @@ func file_furrow_v1_cluster_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_cluster_api_proto_rawDescData
 }
 
-var file_furrow_v1_cluster_api_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_furrow_v1_cluster_api_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_furrow_v1_cluster_api_proto_goTypes = []any{
 	(*DiscoverRequest)(nil),         // 0: furrow.v1.DiscoverRequest
 	(*DiscoverResponse)(nil),        // 1: furrow.v1.DiscoverResponse
@@ -1275,23 +1368,25 @@ var file_furrow_v1_cluster_api_proto_goTypes = []any{
 	(*Node)(nil),                    // 10: furrow.v1.Node
 	(*DrainNodeRequest)(nil),        // 11: furrow.v1.DrainNodeRequest
 	(*DrainNodeResponse)(nil),       // 12: furrow.v1.DrainNodeResponse
-	(*RevokeNodeRequest)(nil),       // 13: furrow.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),      // 14: furrow.v1.RevokeNodeResponse
-	(*RevokeTokenRequest)(nil),      // 15: furrow.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),     // 16: furrow.v1.RevokeTokenResponse
-	nil,                             // 17: furrow.v1.Node.LabelsEntry
-	(*TaskStatus)(nil),              // 18: furrow.v1.TaskStatus
-	(*PipelineHealth)(nil),          // 19: furrow.v1.PipelineHealth
-	(*Spool)(nil),                   // 20: furrow.v1.Spool
+	(*CancelDrainRequest)(nil),      // 13: furrow.v1.CancelDrainRequest
+	(*CancelDrainResponse)(nil),     // 14: furrow.v1.CancelDrainResponse
+	(*RevokeNodeRequest)(nil),       // 15: furrow.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),      // 16: furrow.v1.RevokeNodeResponse
+	(*RevokeTokenRequest)(nil),      // 17: furrow.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),     // 18: furrow.v1.RevokeTokenResponse
+	nil,                             // 19: furrow.v1.Node.LabelsEntry
+	(*TaskStatus)(nil),              // 20: furrow.v1.TaskStatus
+	(*PipelineHealth)(nil),          // 21: furrow.v1.PipelineHealth
+	(*Spool)(nil),                   // 22: furrow.v1.Spool
 }
 var file_furrow_v1_cluster_api_proto_depIdxs = []int32{
-	18, // 0: furrow.v1.ClusterStatus.waiting_tasks:type_name -> furrow.v1.TaskStatus
-	18, // 1: furrow.v1.ClusterStatus.under_replicated_tasks:type_name -> furrow.v1.TaskStatus
-	18, // 2: furrow.v1.ClusterStatus.draining_tasks:type_name -> furrow.v1.TaskStatus
-	19, // 3: furrow.v1.ClusterStatus.unhealthy_pipelines:type_name -> furrow.v1.PipelineHealth
-	20, // 4: furrow.v1.ClusterStatus.spools:type_name -> furrow.v1.Spool
+	20, // 0: furrow.v1.ClusterStatus.waiting_tasks:type_name -> furrow.v1.TaskStatus
+	20, // 1: furrow.v1.ClusterStatus.under_replicated_tasks:type_name -> furrow.v1.TaskStatus
+	20, // 2: furrow.v1.ClusterStatus.draining_tasks:type_name -> furrow.v1.TaskStatus
+	21, // 3: furrow.v1.ClusterStatus.unhealthy_pipelines:type_name -> furrow.v1.PipelineHealth
+	22, // 4: furrow.v1.ClusterStatus.spools:type_name -> furrow.v1.Spool
 	10, // 5: furrow.v1.ListNodesResponse.nodes:type_name -> furrow.v1.Node
-	17, // 6: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
+	19, // 6: furrow.v1.Node.labels:type_name -> furrow.v1.Node.LabelsEntry
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1314,7 +1409,7 @@ func file_furrow_v1_cluster_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_cluster_api_proto_rawDesc), len(file_furrow_v1_cluster_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

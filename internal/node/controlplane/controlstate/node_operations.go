@@ -66,17 +66,28 @@ func (o Drain) String() string             { return fmt.Sprintf("drain node %s",
 func (o Drain) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Member.Name)) }
 
 func (o Drain) apply(state *State) verdict {
-	node, found := state.Node(o.Member.Name)
-	switch {
-	case !found:
-		return nodeNotFound
-	case node.Member != o.Member:
-		return nodeRejoined
-	case node.Status == NodeDown:
-		return nodeIsDown
+	node, result := state.matchLiveNode(o.Member)
+	if result == succeeded {
+		state.setNodeStatus(*node, NodeDraining)
 	}
-	state.setNodeStatus(*node, NodeDraining)
-	return succeeded
+	return result
+}
+
+// CancelDrainProtocolVersion introduced CancelDrain.
+const CancelDrainProtocolVersion = 2
+
+// CancelDrain makes a Draining member Up. It succeeds without effect if the member is Up or Degraded.
+type CancelDrain struct{ Member ident.Member }
+
+func (o CancelDrain) String() string             { return fmt.Sprintf("cancel the drain of node %s", o.Member) }
+func (o CancelDrain) addKeys(keys *ConflictKeys) { keys.addWrite(hashNode(o.Member.Name)) }
+
+func (o CancelDrain) apply(state *State) verdict {
+	node, result := state.matchLiveNode(o.Member)
+	if result == succeeded && node.Status == NodeDraining {
+		state.setNodeStatus(*node, NodeUp)
+	}
+	return result
 }
 
 // SetDegraded changes a member from Up to Degraded or back. It succeeds without effect if the member has another
@@ -157,6 +168,19 @@ func (s *State) matchNode(member ident.Member, joinCount uint64) (*Node, verdict
 		return nil, nodeNotFound
 	case node.Member != member || node.JoinCount != joinCount:
 		return nil, nodeRejoined
+	}
+	return node, succeeded
+}
+
+func (s *State) matchLiveNode(member ident.Member) (*Node, verdict) {
+	node, found := s.Node(member.Name)
+	switch {
+	case !found:
+		return nil, nodeNotFound
+	case node.Member != member:
+		return nil, nodeRejoined
+	case node.Status == NodeDown:
+		return nil, nodeIsDown
 	}
 	return node, succeeded
 }

@@ -76,7 +76,8 @@ func TestFailedPreconditionChangesNothing(t *testing.T) {
 		},
 		errcode.Conflict: {
 			Join{Node{Member: restarted, JoinCount: 1}}, MarkDown{upMember, 2}, MarkDown{restarted, 1}, Drain{restarted},
-			Drain{downMember}, Remove{upMember, 1}, Remove{downMember, 2}, UpdatePipeline{1, 2, newSpec("p", 2), nil},
+			Drain{downMember}, CancelDrain{downMember}, CancelDrain{restarted},
+			Remove{upMember, 1}, Remove{downMember, 2}, UpdatePipeline{1, 2, newSpec("p", 2), nil},
 			Assign{Task: sourceTask, Epoch: 0}, SetStandby{Task: sourceTask, Epoch: 2},
 			setWitness(sourceTask, 1, 1, upMember), setWitness(sourceTask, 1, 2, downMember),
 			SetWitnesses{[]TaskWitnessChange{{sourceTask, 1, 3}, {sinkTasks[0], 1, 1}}, []ident.Member{downMember}},

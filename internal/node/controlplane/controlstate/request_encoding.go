@@ -37,6 +37,8 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return MarkDown{Member: ident.DecodeMember(kind.MarkDown.GetMember()), JoinCount: kind.MarkDown.GetJoinCount()}
 	case *controlstatepb.Operation_Drain:
 		return Drain{Member: ident.DecodeMember(kind.Drain)}
+	case *controlstatepb.Operation_CancelDrain:
+		return CancelDrain{Member: ident.DecodeMember(kind.CancelDrain)}
 	case *controlstatepb.Operation_SetDegraded:
 		change := kind.SetDegraded
 		return SetDegraded{Member: ident.DecodeMember(change.GetMember()), Version: change.GetVersion(), IsDegraded: change.GetIsDegraded()}
@@ -113,6 +115,10 @@ func (o MarkDown) encode() *controlstatepb.Operation {
 
 func (o Drain) encode() *controlstatepb.Operation {
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_Drain{Drain: encodeRequiredMember(o.Member)}}
+}
+
+func (o CancelDrain) encode() *controlstatepb.Operation {
+	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_CancelDrain{CancelDrain: encodeRequiredMember(o.Member)}}
 }
 
 func (o SetDegraded) encode() *controlstatepb.Operation {

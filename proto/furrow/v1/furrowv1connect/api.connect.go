@@ -47,6 +47,9 @@ const (
 	FurrowServiceListNodesProcedure = "/furrow.v1.FurrowService/ListNodes"
 	// FurrowServiceDrainNodeProcedure is the fully-qualified name of the FurrowService's DrainNode RPC.
 	FurrowServiceDrainNodeProcedure = "/furrow.v1.FurrowService/DrainNode"
+	// FurrowServiceCancelDrainProcedure is the fully-qualified name of the FurrowService's CancelDrain
+	// RPC.
+	FurrowServiceCancelDrainProcedure = "/furrow.v1.FurrowService/CancelDrain"
 	// FurrowServiceRevokeNodeProcedure is the fully-qualified name of the FurrowService's RevokeNode
 	// RPC.
 	FurrowServiceRevokeNodeProcedure = "/furrow.v1.FurrowService/RevokeNode"
@@ -131,6 +134,8 @@ type FurrowServiceClient interface {
 	ListNodes(context.Context, *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error)
 	// DrainNode starts to move all work off a node.
 	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.DrainNodeResponse], error)
+	// CancelDrain makes a draining node eligible for work again.
+	CancelDrain(context.Context, *connect.Request[v1.CancelDrainRequest]) (*connect.Response[v1.CancelDrainResponse], error)
 	// RevokeNode locks a node's credentials out of the cluster permanently.
 	RevokeNode(context.Context, *connect.Request[v1.RevokeNodeRequest]) (*connect.Response[v1.RevokeNodeResponse], error)
 	// RevokeToken invalidates an API token permanently, and ends its requests in progress.
@@ -224,6 +229,12 @@ func NewFurrowServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+FurrowServiceDrainNodeProcedure,
 			connect.WithSchema(furrowServiceMethods.ByName("DrainNode")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelDrain: connect.NewClient[v1.CancelDrainRequest, v1.CancelDrainResponse](
+			httpClient,
+			baseURL+FurrowServiceCancelDrainProcedure,
+			connect.WithSchema(furrowServiceMethods.ByName("CancelDrain")),
 			connect.WithClientOptions(opts...),
 		),
 		revokeNode: connect.NewClient[v1.RevokeNodeRequest, v1.RevokeNodeResponse](
@@ -375,6 +386,7 @@ type furrowServiceClient struct {
 	recoverCluster    *connect.Client[v1.RecoverClusterRequest, v1.RecoverClusterResponse]
 	listNodes         *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
 	drainNode         *connect.Client[v1.DrainNodeRequest, v1.DrainNodeResponse]
+	cancelDrain       *connect.Client[v1.CancelDrainRequest, v1.CancelDrainResponse]
 	revokeNode        *connect.Client[v1.RevokeNodeRequest, v1.RevokeNodeResponse]
 	revokeToken       *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
 	getOverview       *connect.Client[v1.GetOverviewRequest, v1.Overview]
@@ -428,6 +440,11 @@ func (c *furrowServiceClient) ListNodes(ctx context.Context, req *connect.Reques
 // DrainNode calls furrow.v1.FurrowService.DrainNode.
 func (c *furrowServiceClient) DrainNode(ctx context.Context, req *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.DrainNodeResponse], error) {
 	return c.drainNode.CallUnary(ctx, req)
+}
+
+// CancelDrain calls furrow.v1.FurrowService.CancelDrain.
+func (c *furrowServiceClient) CancelDrain(ctx context.Context, req *connect.Request[v1.CancelDrainRequest]) (*connect.Response[v1.CancelDrainResponse], error) {
+	return c.cancelDrain.CallUnary(ctx, req)
 }
 
 // RevokeNode calls furrow.v1.FurrowService.RevokeNode.
@@ -561,6 +578,8 @@ type FurrowServiceHandler interface {
 	ListNodes(context.Context, *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error)
 	// DrainNode starts to move all work off a node.
 	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.DrainNodeResponse], error)
+	// CancelDrain makes a draining node eligible for work again.
+	CancelDrain(context.Context, *connect.Request[v1.CancelDrainRequest]) (*connect.Response[v1.CancelDrainResponse], error)
 	// RevokeNode locks a node's credentials out of the cluster permanently.
 	RevokeNode(context.Context, *connect.Request[v1.RevokeNodeRequest]) (*connect.Response[v1.RevokeNodeResponse], error)
 	// RevokeToken invalidates an API token permanently, and ends its requests in progress.
@@ -650,6 +669,12 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 		FurrowServiceDrainNodeProcedure,
 		svc.DrainNode,
 		connect.WithSchema(furrowServiceMethods.ByName("DrainNode")),
+		connect.WithHandlerOptions(opts...),
+	)
+	furrowServiceCancelDrainHandler := connect.NewUnaryHandler(
+		FurrowServiceCancelDrainProcedure,
+		svc.CancelDrain,
+		connect.WithSchema(furrowServiceMethods.ByName("CancelDrain")),
 		connect.WithHandlerOptions(opts...),
 	)
 	furrowServiceRevokeNodeHandler := connect.NewUnaryHandler(
@@ -804,6 +829,8 @@ func NewFurrowServiceHandler(svc FurrowServiceHandler, opts ...connect.HandlerOp
 			furrowServiceListNodesHandler.ServeHTTP(w, r)
 		case FurrowServiceDrainNodeProcedure:
 			furrowServiceDrainNodeHandler.ServeHTTP(w, r)
+		case FurrowServiceCancelDrainProcedure:
+			furrowServiceCancelDrainHandler.ServeHTTP(w, r)
 		case FurrowServiceRevokeNodeProcedure:
 			furrowServiceRevokeNodeHandler.ServeHTTP(w, r)
 		case FurrowServiceRevokeTokenProcedure:
@@ -881,6 +908,10 @@ func (UnimplementedFurrowServiceHandler) ListNodes(context.Context, *connect.Req
 
 func (UnimplementedFurrowServiceHandler) DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.DrainNodeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.DrainNode is not implemented"))
+}
+
+func (UnimplementedFurrowServiceHandler) CancelDrain(context.Context, *connect.Request[v1.CancelDrainRequest]) (*connect.Response[v1.CancelDrainResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("furrow.v1.FurrowService.CancelDrain is not implemented"))
 }
 
 func (UnimplementedFurrowServiceHandler) RevokeNode(context.Context, *connect.Request[v1.RevokeNodeRequest]) (*connect.Response[v1.RevokeNodeResponse], error) {

@@ -153,6 +153,7 @@ type Operation struct {
 	//	*Operation_SetMinRevision
 	//	*Operation_SetDegraded
 	//	*Operation_SetRecovery
+	//	*Operation_CancelDrain
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -366,6 +367,15 @@ func (x *Operation) GetSetRecovery() *SetRecovery {
 	return nil
 }
 
+func (x *Operation) GetCancelDrain() *identpb.Member {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_CancelDrain); ok {
+			return x.CancelDrain
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -446,6 +456,10 @@ type Operation_SetRecovery struct {
 	SetRecovery *SetRecovery `protobuf:"bytes,40,opt,name=set_recovery,json=setRecovery,proto3,oneof"`
 }
 
+type Operation_CancelDrain struct {
+	CancelDrain *identpb.Member `protobuf:"bytes,31,opt,name=cancel_drain,json=cancelDrain,proto3,oneof"`
+}
+
 func (*Operation_Join) isOperation_Kind() {}
 
 func (*Operation_MarkDown) isOperation_Kind() {}
@@ -483,6 +497,8 @@ func (*Operation_SetMinRevision) isOperation_Kind() {}
 func (*Operation_SetDegraded) isOperation_Kind() {}
 
 func (*Operation_SetRecovery) isOperation_Kind() {}
+
+func (*Operation_CancelDrain) isOperation_Kind() {}
 
 // Admission names one join of one member.
 type Admission struct {
@@ -1824,7 +1840,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\x82\t\n" +
+	"operations\"\xc0\t\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -1847,7 +1863,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\frelease_task\x18< \x01(\x06H\x00R\vreleaseTask\x12R\n" +
 	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevision\x12H\n" +
 	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegraded\x12H\n" +
-	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecoveryB\x06\n" +
+	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecovery\x12<\n" +
+	"\fcancel_drain\x18\x1f \x01(\v2\x17.furrow.ident.v1.MemberH\x00R\vcancelDrainB\x06\n" +
 	"\x04kind\"[\n" +
 	"\tAdmission\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
@@ -2032,36 +2049,37 @@ var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	9,  // 13: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
 	7,  // 14: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
 	6,  // 15: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
-	21, // 16: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	21, // 17: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	21, // 18: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
-	21, // 19: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
-	5,  // 20: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
-	21, // 21: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
-	17, // 22: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	21, // 23: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	21, // 24: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	18, // 25: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	22, // 26: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	13, // 27: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	23, // 28: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
-	24, // 29: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
-	25, // 30: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	21, // 31: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	19, // 32: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	20, // 33: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	21, // 34: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	11, // 35: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	12, // 36: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	14, // 37: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	15, // 38: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	15, // 39: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	5,  // 40: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	21, // 16: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
+	21, // 17: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	21, // 18: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	21, // 19: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
+	21, // 20: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
+	5,  // 21: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
+	21, // 22: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	17, // 23: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	21, // 24: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	21, // 25: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	18, // 26: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	22, // 27: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	13, // 28: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	23, // 29: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
+	24, // 30: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
+	25, // 31: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	21, // 32: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	19, // 33: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	20, // 34: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	21, // 35: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	11, // 36: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	12, // 37: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	14, // 38: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	15, // 39: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	15, // 40: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	5,  // 41: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -2090,6 +2108,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetMinRevision)(nil),
 		(*Operation_SetDegraded)(nil),
 		(*Operation_SetRecovery)(nil),
+		(*Operation_CancelDrain)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
