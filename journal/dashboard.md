@@ -40,8 +40,8 @@ queries, took 4.6 ms on a loaded AMD EPYC (`go test -bench . ./internal/node/sta
 
 - The timeline compares successive control records, and so needs no message. It has ages, not times, because nodes may
   not know the date. It is lost when the serving node restarts.
-- No node knows when a fault began. The page therefore shows only the time from the assignment until the task runs, as
-  the new owner measured it, and says so. The testbed measures whole failovers.
+- No node knows when a fault began, so the page at first showed only the time from the assignment until the task ran.
+  It now [includes the detection](pipeline-health.md#the-length-of-an-outage).
 - No framework: each view is a function from the response to DOM nodes, and a small patch function keeps the focus and
   scroll positions. Trusted Types without a policy make the browser refuse `innerHTML` and the like.
 - `furrow dev` could print a URL with the token in its fragment, but its output often goes to a log. It writes a

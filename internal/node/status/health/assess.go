@@ -63,7 +63,8 @@ func assessTask(subject Subject, status TaskStatus) *furrowv1.Health {
 		health = subject.assessDeadLetters(status, deadLetterConsumer)
 	case inputLag >= toleratedDelay && inputLag >= outputLag:
 		cause := fmt.Sprintf("%d messages wait, which takes %s at the present rate", status.BacklogCount, FormatDuration(inputLag))
-		health = subject.newHealth(Late, cause, "raise the stage's `parallelism`, or use a faster node: "+subject.formatTaskCommand("move", "--to", "NODE"))
+		health = subject.newHealth(Late, cause,
+			"raise the stage's `parallelism` if the messages have many keys, or use a faster node: "+subject.formatTaskCommand("move", "--to", "NODE"))
 	case outputLag >= toleratedDelay:
 		health = subject.newHealth(Late, lateConsumer.DescribeBacklog(), subject.formatConsumerRemedy(lateConsumer))
 	case deadLetterConsumer != nil:

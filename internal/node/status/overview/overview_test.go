@@ -112,6 +112,9 @@ func BenchmarkOverviewOf5000Tasks(b *testing.B) {
 
 func TestLinkedNodesAreInDistinctZones(t *testing.T) {
 	fleet := overviewtest.NewFleet(600, 1)
+	for _, name := range []string{"rover1", "rover100", "rover101", "rover102"} {
+		fleet.FailNode(name) // Of the next five names, rover10 and rover106 share a zone.
+	}
 	var overview *furrowv1.Overview
 	for range 24 {
 		overview = fleet.GetOverview(pollInterval, nil)
