@@ -42,10 +42,18 @@ func callIdempotent[Request, Response any](
 func callWithRetries[Request, Response any](
 	ctx context.Context, c *Client, send procedure[Request, Response], request *Request, isRetryable func(error) bool,
 ) (*Response, error) {
+	return callSelectedNode(ctx, c, c.FindLiveNode, send, request, isRetryable)
+}
+
+// callSelectedNode calls selectNode before each attempt.
+func callSelectedNode[Request, Response any](
+	ctx context.Context, c *Client, selectNode func(context.Context) (string, error), send procedure[Request, Response], request *Request,
+	isRetryable func(error) bool,
+) (*Response, error) {
 	var lastError error
 	for retries := (retrySchedule{client: c}); ; {
 		var response *Response
-		address, err := c.FindLiveNode(ctx)
+		address, err := selectNode(ctx)
 		if err == nil {
 			response, err = callNode(ctx, c, address, send, request)
 		}

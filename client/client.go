@@ -4,7 +4,7 @@
 // silent. Calls retry until their context ends, so give them a deadline. Errors carry a code; see errcode.Of.
 //
 // A Producer stores each message exactly once, and a Consumer returns each result exactly once, both in order per
-// partition, whichever nodes fail meanwhile.
+// partition, whichever nodes fail meanwhile. A SpoolProducer needs only the node on its own vehicle.
 package client
 
 import (
@@ -29,6 +29,7 @@ type Client struct {
 	config      Config
 	rpc         furrowv1connect.FurrowServiceClient
 	artifactRPC furrowv1connect.ArtifactServiceClient
+	spoolRPC    furrowv1connect.SpoolServiceClient
 	transport   *radioquic.HTTP3Transport
 	endpoints   *endpointSet
 	revocations *revocationList
@@ -69,6 +70,7 @@ func New(config Config) (*Client, error) {
 	c.rpc = furrowv1connect.NewFurrowServiceClient(exchangeRouter{}, "https://"+pki.APIServerName,
 		connect.WithAcceptCompression("gzip", nil, nil))
 	c.artifactRPC = furrowv1connect.NewArtifactServiceClient(exchangeRouter{}, "https://"+pki.APIServerName)
+	c.spoolRPC = furrowv1connect.NewSpoolServiceClient(exchangeRouter{}, "https://"+pki.APIServerName, connect.WithAcceptCompression("gzip", nil, nil))
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }

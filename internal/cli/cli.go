@@ -56,6 +56,7 @@ func NewCommand(handlers task.Registry) *cobra.Command {
 		newInitCommand(), newTokenCommand(connector), newAgentCommand(handlers), newDevCommand(),
 		newClusterCommand(connector), newNodeCommand(connector), newPipelineCommand(connector, handlers), newTaskCommand(connector),
 		newPublishCommand(connector), newProducerCommand(connector), newConsumeCommand(connector), newConsumerCommand(connector), newVersionCommand(),
+		newSpoolCommand(connector),
 	)
 	return root
 }

@@ -74,6 +74,7 @@ func printClusterStatus(command *cobra.Command, status *furrowv1.ClusterStatus) 
 	command.Printf("Pipelines:    %d%s\n", status.GetPipelineCount(), formatHealthCounts(status.GetUnhealthyPipelines()))
 	command.Printf("Tasks:        %d (%d waiting, %d under-replicated)\n",
 		status.GetTaskCount(), len(status.GetWaitingTasks()), len(status.GetUnderReplicatedTasks()))
+	printSpoolSummary(command, status.GetSpools())
 	for _, pipeline := range status.GetUnhealthyPipelines() {
 		printHealth(command, pipeline.GetName(), pipeline.GetHealth())
 	}

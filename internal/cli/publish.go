@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -20,9 +21,11 @@ import (
 type publisher struct {
 	*invocation
 	lineFormat
-	config        client.ProducerConfig
-	paths         []string
-	isKeyFileName bool
+	config          client.ProducerConfig
+	paths           []string
+	isKeyFileName   bool
+	isSpooling      bool
+	minSpooledCount uint64
 
 	producer          *client.Producer
 	publishedCount    atomic.Uint64
@@ -38,13 +41,17 @@ func newPublishCommand(connector *connector) *cobra.Command {
 		Long: "Publish each line of standard input, or each file, as a message. The exit status is 0 when all are\n" +
 			"fsynced on three nodes.\n\nWith --producer, repeating an interrupted command with the same input adds no duplicates.\n" +
 			"Add --append for a source that cannot repeat its input.\n" +
-			"After the first acknowledgement the command retries without limit, unless --timeout is given.",
+			"After the first acknowledgement the command retries without limit, unless --timeout is given.\n\n" +
+			"With --spool, the exit status is 0 when all are fsynced on one node, which needs no other for that, and uploads them later.",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if p.isKeyFileName && len(p.paths) == 0 {
 				return newUsageError(command, errors.New("--key-from-name requires --file"))
 			}
 			if command.Flags().Changed("producer") && p.config.Name == "" { // A repetition would add duplicates.
 				return errcode.New(errcode.InvalidArgument, "--producer is empty; give an id, or omit the flag for a new producer")
+			}
+			if p.minSpooledCount > 0 && !p.isSpooling {
+				return newUsageError(command, errors.New("--min-spooled requires --spool"))
 			}
 			if len(p.paths) > 0 && len(arguments) > 1 {
 				return nil // The shell expanded --file *.png.
@@ -56,6 +63,8 @@ func newPublishCommand(connector *connector) *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&p.config.Name, "producer", "", "`ID` that makes the command safe to repeat (default: a new producer)")
 	flags.BoolVar(&p.config.Append, "append", false, "continue after the stored messages of --producer, instead of repeating them")
+	flags.BoolVar(&p.isSpooling, "spool", false, "hand the messages to the node at --address (default "+client.DefaultSpoolAddress+"), even while it is out of range")
+	flags.Uint64Var(&p.minSpooledCount, "min-spooled", 0, "fail with SPOOL_LOST unless the node has this `COUNT` of messages from earlier runs of --producer")
 	flags.StringVar(&p.config.Stage, "stage", "", "`NAME` of the source stage, if the pipeline has several")
 	flags.StringVar(&p.key, "key", "", "`KEY` of the messages")
 	flags.StringVar(&p.keySeparator, "key-separator", "", "split each line into key and payload at the first `SEPARATOR`")
@@ -69,6 +78,9 @@ func newPublishCommand(connector *connector) *cobra.Command {
 
 func (p *publisher) run(ctx context.Context, in *invocation) error {
 	p.invocation, p.config.Pipeline, p.paths = in, in.arguments[0], slices.Concat(p.paths, in.arguments[1:])
+	if p.isSpooling {
+		return p.runSpooler(ctx, in.Flag("address").Value.String())
+	}
 	err := p.waitWhileProgressing(ctx, func(ctx context.Context) (err error) {
 		p.producer, err = p.client.NewProducer(ctx, p.config)
 		return err
@@ -158,8 +170,13 @@ func (p *publisher) publishInput(ctx context.Context) error {
 		}
 		return err
 	}
+	return p.readInput(p.InOrStdin(), publish)
+}
+
+// readInput passes each file to publish or, if there is none, each line of lines.
+func (p *publisher) readInput(lines io.Reader, publish func(client.Message) error) error {
 	if len(p.paths) == 0 {
-		return p.readMessages(p.InOrStdin(), publish)
+		return p.readMessages(lines, publish)
 	}
 	for _, path := range p.paths {
 		content, err := readFile(p.Command, path, task.MaxMessageBytes)

@@ -64,13 +64,22 @@ func (c benchmarkCluster) runCommand(b *testing.B, input []byte, output io.Write
 	require.NoError(b, command.Run(), "%s", &errorOutput)
 }
 
+func (c benchmarkCluster) newTransport(b *testing.B) *http.Transport {
+	authorities := x509.NewCertPool()
+	require.True(b, authorities.AppendCertsFromPEM([]byte(c.ClientConfig().Authority)))
+	return &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}}
+}
+
 // readMetrics returns each metric summed over its labels and over all nodes.
 func (c benchmarkCluster) readMetrics(b *testing.B) map[string]float64 {
-	config, authorities := c.ClientConfig(), x509.NewCertPool()
-	require.True(b, authorities.AppendCertsFromPEM([]byte(config.Authority)))
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authorities}, DisableKeepAlives: true}
+	return c.readNodeMetrics(b, c.ClientConfig().Addresses...)
+}
+
+func (c benchmarkCluster) readNodeMetrics(b *testing.B, addresses ...string) map[string]float64 {
+	config, transport := c.ClientConfig(), c.newTransport(b)
+	defer transport.CloseIdleConnections()
 	totals := map[string]float64{}
-	for _, address := range config.Addresses {
+	for _, address := range addresses {
 		request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, "https://"+address+"/metrics", nil)
 		require.NoError(b, err)
 		request.Header.Set("Authorization", "Bearer "+config.Token)

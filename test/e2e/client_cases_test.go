@@ -42,6 +42,15 @@ func TestClients(t *testing.T) {
 		{"unusual text survives", identity, testUnusualText, nil},
 		{"errors have the same codes", identity, testClientErrorCodes, nil},
 		{"partitions share a fetch", identity, testFetchIsShared, []string{"Go", "CLI"}},
+		{"spool skips repeated input", identity, throughSpool(testRepeatedPrefix), nil},
+		{"spool refuses other input under a used name", identity, throughSpool(testOtherInputIsRefused), nil},
+		{"spool appends after its position", identity, throughSpool(testAppend), nil},
+		{"spool refuses a replaced run", identity, throughSpool(testReplacedRun), nil},
+		{"spool keeps unusual text", identity, throughSpool(testUnusualText), nil},
+		{"spool refuses a binary key", identity, throughSpool(testBinaryKeyIsRefused), []string{"JSON"}},
+		{"spool errors have the same codes", identity, throughSpool(testClientErrorCodes), nil},
+		{"spool ends with its pipeline", identity, throughSpool(testProducerOfDeletedPipeline), nil},
+		{"spool keeps the largest message", identity, throughSpool(testLargestMessage), nil},
 	} {
 		for _, using := range clientInterfaces {
 			if !slices.Contains(test.excluded, using.name) {
@@ -54,6 +63,28 @@ func TestClients(t *testing.T) {
 			}
 		}
 	}
+}
+
+func throughSpool(run func(*testing.T, *clientFixture)) func(*testing.T, *clientFixture) {
+	return func(t *testing.T, f *clientFixture) {
+		f.isSpooling = true
+		run(t, f)
+	}
+}
+
+// testRepeatedPrefix is testRepeatedInput for a spool, which numbers the messages of all partitions together.
+func testRepeatedPrefix(t *testing.T, f *clientFixture) {
+	messages := newFrames(1, 100, 0, 1, 2)
+	for _, count := range []int{140, 300, 300} {
+		require.NoError(t, f.publishMessages(repeatMode, messages[:count]))
+	}
+	f.requireMessages(messages)
+}
+
+func testLargestMessage(t *testing.T, f *clientFixture) {
+	messages := []testMessage{{[]byte("key"), bytes.Repeat([]byte("17 bytes of text."), 1<<20)[:16<<20]}}
+	require.NoError(t, f.publishMessages(anonymousMode, messages))
+	f.requireMessages(messages)
 }
 
 func testRepeatedInput(t *testing.T, f *clientFixture) {

@@ -12,20 +12,23 @@ import (
 type clientInterface struct {
 	name         string
 	openProducer func(*cluster, sessionConfig) (producerDriver, error)
+	// openSpool returns a producer that spools on the node at the first address.
+	openSpool    func(*cluster, sessionConfig) (producerDriver, error)
 	openConsumer func(*cluster, sessionConfig) (consumerDriver, error)
 }
 
 var clientInterfaces = []clientInterface{
-	{"Go", openGoProducer, openGoConsumer},
-	{"Python", openPythonProducer, openPythonConsumer},
-	{"CLI", openCLIProducer, openCLIConsumer},
-	{"JSON", openJSONProducer, openJSONConsumer},
+	{"Go", openGoProducer, openGoSpool, openGoConsumer},
+	{"Python", openPythonProducer, openPythonSpool, openPythonConsumer},
+	{"CLI", openCLIProducer, openCLISpool, openCLIConsumer},
+	{"JSON", openJSONProducer, openJSONSpool, openJSONConsumer},
 }
 
 // sessionConfig describes a producer or a consumer.
 type sessionConfig struct {
 	Pipeline, Name      string
 	Append, DeadLetters bool
+	MinSpooledCount     uint64
 	// Addresses are the only nodes that the client uses, in order of preference.
 	Addresses        []string
 	Token, Authority string
@@ -93,6 +96,28 @@ func openGoConsumer(c *cluster, config sessionConfig) (consumerDriver, error) {
 	consumer, err := newGoClient(c, config).NewConsumer(c.newBoundedContext(), consumerConfig)
 	return goDriver{cluster: c, consumer: consumer}, err
 }
+
+type goSpoolDriver struct {
+	*cluster
+	producer *client.SpoolProducer
+}
+
+func openGoSpool(c *cluster, config sessionConfig) (producerDriver, error) {
+	producer, err := newGoClient(c, config).NewSpoolProducer(c.newBoundedContext(), client.SpoolConfig{
+		Address: config.Addresses[0], Pipeline: config.Pipeline, Name: config.Name, Append: config.Append, MinSpooledCount: config.MinSpooledCount,
+	})
+	return goSpoolDriver{c, producer}, err
+}
+
+func (d goSpoolDriver) publishMessages(messages []testMessage, _ bool) error {
+	var converted []client.Message
+	for _, message := range messages {
+		converted = append(converted, client.Message{Key: string(message.Key), Payload: message.Payload})
+	}
+	return d.producer.Spool(d.newBoundedContext(), converted...)
+}
+
+func (d goSpoolDriver) closeProducer() error { return d.producer.Close(d.newBoundedContext()) }
 
 func (d goDriver) publishMessages(messages []testMessage, _ bool) error {
 	ctx := d.newBoundedContext()

@@ -18,6 +18,8 @@ type clientFixture struct {
 	client    clientInterface
 	config    sessionConfig
 	stageKeys string
+	// isSpooling makes producers publish through the spool of the first node.
+	isSpooling bool
 }
 
 func newClientFixture(t *testing.T, shared *cluster, using clientInterface, pipeline, stageKeys string) *clientFixture {
@@ -59,6 +61,9 @@ var (
 func (f *clientFixture) openProducer(mode producerMode) (producerDriver, error) {
 	config := f.config
 	config.Name, config.Append = mode.name, mode.isAppending
+	if f.isSpooling {
+		return f.client.openSpool(f.cluster, config)
+	}
 	return f.client.openProducer(f.cluster, config)
 }
 

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -21,12 +23,16 @@ type jsonPosition struct {
 
 // jsonResponse has the fields of all procedures that a jsonDriver calls.
 type jsonResponse struct {
-	Message       string
-	ID            string
-	IsUnconfirmed bool
-	Position      jsonPosition
-	Positions     []jsonPosition
-	Results       []struct {
+	Message           string
+	ID                string
+	IsUnconfirmed     bool
+	Position          jsonPosition
+	Positions         []jsonPosition
+	PipelineID        string
+	SpooledCount      uint64 `json:"spooledCount,string"`
+	AcknowledgedCount json.Number
+	Hash              uint64 `json:"hash,string"`
+	Results           []struct {
 		ID, Stage, Key     string
 		Partition          int
 		Sequence           uint64 `json:"sequence,string"`
@@ -40,6 +46,8 @@ type jsonDriver struct {
 	config  sessionConfig
 	http    *http.Client
 	address string
+	// service replaces FurrowService, if it is set.
+	service string
 	// target holds the fields that every request repeats.
 	target    jsonObject
 	positions []jsonPosition
@@ -65,7 +73,7 @@ func (d *jsonDriver) callProcedure(procedure string, fields jsonObject) (decoded
 	require.NoError(d.t, err)
 	var status int
 	d.waitUntil(procedure+" has a final answer", func() bool {
-		url := "https://" + d.address + "/furrow.v1.FurrowService/" + procedure
+		url := "https://" + d.address + "/furrow.v1." + cmp.Or(d.service, "FurrowService") + "/" + procedure
 		request, err := http.NewRequestWithContext(d.t.Context(), http.MethodPost, url, bytes.NewReader(body))
 		require.NoError(d.t, err)
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + d.config.Token}}
@@ -144,5 +152,37 @@ func (d *jsonDriver) acknowledgeResults(results []testResult) error {
 		cursors = append(cursors, jsonObject{"stage": result.Stage, "partition": result.Partition, "sequence": result.Sequence, "resultId": result.ID})
 	}
 	_, err := d.callProcedure("Acknowledge", jsonObject{"cursors": cursors})
+	return err
+}
+
+type jsonSpoolDriver struct {
+	*jsonDriver
+	position jsonPosition
+}
+
+func openJSONSpool(c *cluster, config sessionConfig) (producerDriver, error) {
+	d := &jsonSpoolDriver{jsonDriver: &jsonDriver{cluster: c, config: config, http: c.newHTTPClient(), address: config.Addresses[0], service: "SpoolService"}}
+	d.target = jsonObject{"pipeline": config.Pipeline, "producer": cmp.Or(config.Name, rand.Text())}
+	response, err := d.callProcedure("Spool", jsonObject{"minSpooledCount": config.MinSpooledCount})
+	if d.target["pipelineId"] = response.PipelineID; config.Append {
+		d.position = jsonPosition{response.SpooledCount, response.Hash}
+	}
+	return d, err
+}
+
+func (d *jsonSpoolDriver) publishMessages(messages []testMessage, _ bool) error {
+	var batch []jsonObject
+	for _, message := range messages {
+		batch = append(batch, jsonObject{"key": string(message.Key), "payload": message.Payload})
+	}
+	response, err := d.callProcedure("Spool", jsonObject{"messages": batch, "firstSequence": d.position.Sequence + 1, "minSpooledCount": d.position.Sequence})
+	if err == nil {
+		d.position.Sequence = response.SpooledCount
+	}
+	return err
+}
+
+func (d *jsonSpoolDriver) closeProducer() error {
+	_, err := d.callProcedure("Spool", jsonObject{"minSpooledCount": d.position.Sequence, "isFinal": d.config.Name == ""})
 	return err
 }

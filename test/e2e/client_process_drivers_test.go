@@ -60,6 +60,12 @@ func openPythonProducer(c *cluster, config sessionConfig) (producerDriver, error
 	return driver, err
 }
 
+func openPythonSpool(c *cluster, config sessionConfig) (producerDriver, error) {
+	driver := startPythonDriver(c, config)
+	_, err := driver.callMethod("open_spool", nil)
+	return driver, err
+}
+
 func openPythonConsumer(c *cluster, config sessionConfig) (consumerDriver, error) {
 	return startPythonDriver(c, config), nil
 }
@@ -110,14 +116,22 @@ func startCLIDriver(c *cluster, config sessionConfig, arguments ...string) cliDr
 }
 
 func openCLIProducer(c *cluster, config sessionConfig) (producerDriver, error) {
-	arguments := []string{"publish", "--key-separator", "\t"}
+	return startCLIProducer(c, config), nil
+}
+
+func openCLISpool(c *cluster, config sessionConfig) (producerDriver, error) {
+	return startCLIProducer(c, config, "--spool", "--address", config.Addresses[0], "--min-spooled", fmt.Sprint(config.MinSpooledCount)), nil
+}
+
+func startCLIProducer(c *cluster, config sessionConfig, flags ...string) cliDriver {
+	arguments := append([]string{"publish", "--key-separator", "\t"}, flags...)
 	if config.Name != "" {
 		arguments = append(arguments, "--producer", config.Name)
 	}
 	if config.Append {
 		arguments = append(arguments, "--append")
 	}
-	return startCLIDriver(c, config, arguments...), nil
+	return startCLIDriver(c, config, arguments...)
 }
 
 func openCLIConsumer(c *cluster, config sessionConfig) (consumerDriver, error) {

@@ -36,7 +36,8 @@ func (s *server) Spool(ctx context.Context, request *connect.Request[furrowv1.Sp
 		return nil
 	})
 	return buildResponse(&furrowv1.SpoolResponse{
-		SpooledCount: position.SpooledCount, Hash: position.Hash, AcknowledgedCount: position.AcknowledgedCount, PipelineId: uint64(pipeline.ID),
+		SpooledCount: position.SpooledCount, Hash: position.Hash, AcknowledgedCount: position.AcknowledgedCount,
+		PipelineId: uint64(pipeline.ID), Stage: decoded.Stage,
 	}, err)
 }
 
@@ -70,7 +71,11 @@ func (s *server) findStoredPipeline(ctx context.Context, name string, id uint64)
 		return nil
 	})
 	if pipeline == nil && err == nil {
-		return s.findBoundPipeline(ctx, name, id)
+		pipeline, err = s.findBoundPipeline(ctx, name, id)
+	}
+	if id != 0 && errcode.Of(err) == errcode.NotFound {
+		err = errcode.New(errcode.NotFound, "pipeline %.200q was deleted, which discarded its unconsumed messages; "+
+			"those that were not uploaded stay on node %q, see `furrow spool list`", name, s.node.Env.Self.Name)
 	}
 	return pipeline, err
 }

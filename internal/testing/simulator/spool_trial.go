@@ -63,7 +63,7 @@ func (t *spoolTrial) run(seed uint64) (err error) {
 	t.producer = t.cluster.NewSpoolProducer(t.host.Name, t.pipeline)
 	t.producer.ForgetsPosition = random.IntN(3) == 0
 	t.cluster.OnEvent(func(host, message string) {
-		t.hasReport = t.hasReport || host == t.host.Name && message == "spool needs an operator"
+		t.hasReport = t.hasReport || host == t.host.Name && message == spool.OperatorLogMessage
 	})
 	t.faults.repeatDuringRounds(spoolInterval, t.spoolMessage)
 	t.faults.repeatDuringRounds(spoolFaultInterval, func() {

@@ -143,9 +143,11 @@ type SpoolResponse struct {
 	Hash         uint64 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	// How many of them have been uploaded and fsynced on three nodes.
 	AcknowledgedCount uint64 `protobuf:"varint,3,opt,name=acknowledged_count,json=acknowledgedCount,proto3" json:"acknowledged_count,omitempty"`
-	PipelineId        uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Later requests repeat these two, so that they reach the same stage.
+	PipelineId    uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	Stage         string `protobuf:"bytes,5,opt,name=stage,proto3" json:"stage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SpoolResponse) Reset() {
@@ -204,6 +206,13 @@ func (x *SpoolResponse) GetPipelineId() uint64 {
 		return x.PipelineId
 	}
 	return 0
+}
+
+func (x *SpoolResponse) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
 }
 
 type ListSpoolsRequest struct {
@@ -622,13 +631,14 @@ const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"pipelineId\x12*\n" +
 	"\x11min_spooled_count\x18\b \x01(\x04R\x0fminSpooledCount\x12\x19\n" +
 	"\bis_final\x18\t \x01(\bR\aisFinalB\x10\n" +
-	"\x0e_previous_hash\"\x98\x01\n" +
+	"\x0e_previous_hash\"\xae\x01\n" +
 	"\rSpoolResponse\x12#\n" +
 	"\rspooled_count\x18\x01 \x01(\x04R\fspooledCount\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12-\n" +
 	"\x12acknowledged_count\x18\x03 \x01(\x04R\x11acknowledgedCount\x12\x1f\n" +
 	"\vpipeline_id\x18\x04 \x01(\x04R\n" +
-	"pipelineId\".\n" +
+	"pipelineId\x12\x14\n" +
+	"\x05stage\x18\x05 \x01(\tR\x05stage\".\n" +
 	"\x11ListSpoolsRequest\x12\x19\n" +
 	"\bis_local\x18\x01 \x01(\bR\aisLocal\"c\n" +
 	"\x12ListSpoolsResponse\x12(\n" +

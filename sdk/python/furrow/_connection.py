@@ -1,5 +1,6 @@
 """Idempotent calls of the Connect JSON API, with failover between nodes."""
 
+import copy
 import http.client
 import json
 import queue
@@ -65,6 +66,15 @@ class Connection:
         if self._http is not None:
             self._http.close()
         self._http = None
+
+    def copy_for_node(self, address: str) -> "Connection":
+        """Return a connection with the same credentials that uses only the node at address."""
+        host, _, port = address.rpartition(":")
+        if not host or not port.isdecimal():
+            raise FurrowError("INVALID_ARGUMENT", f"address {address!r} is not HOST:PORT")
+        pinned = copy.copy(self)
+        pinned._addresses, pinned._use_discovery, pinned._http = deque([address]), False, None
+        return pinned
 
     def call_procedure(self, procedure: str, request: dict[str, Any], timeout_seconds: float | None = None) -> Any:
         """Repeat request, on other nodes if necessary, until it has a final answer or the timeout has passed."""
@@ -174,7 +184,8 @@ class Connection:
         self._revocations.verify_peer(self._peer_certificate)
 
     def _send_request(self, connection: http.client.HTTPConnection, procedure: str, request: dict[str, Any]) -> Any:
-        connection.request("POST", f"/furrow.v1.FurrowService/{procedure}", json.dumps(request).encode(), self._headers)
+        path = f"/furrow.v1.{procedure}" if "/" in procedure else f"/furrow.v1.FurrowService/{procedure}"
+        connection.request("POST", path, json.dumps(request).encode(), self._headers)
         response = connection.getresponse()
         body = response.read()
         if response.status == http.HTTPStatus.OK:

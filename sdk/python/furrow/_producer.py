@@ -1,60 +1,38 @@
 """Publishes messages once, and reports success only for those that are stored."""
 
-import base64
 import logging
 import secrets
-import struct
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from itertools import accumulate
-from typing import NamedTuple
 
 from furrow._connection import Connection, FurrowError
-from furrow._context import encode_payload
+from furrow._messages import MESSAGE_OVERHEAD_BYTES, Message, Position, encode_message, format_messages
 from furrow._xxhash import compute_hash
 
-_MAX_PAYLOAD_BYTES = 16 << 20
-_MAX_KEY_BYTES = 4 << 10
 _BATCH_BYTES = 256 << 10
-_MESSAGE_OVERHEAD_BYTES = 64
 # The messages are stored by the end of a run, so an unreachable cluster delays it only this long.
 _CLOSE_TIMEOUT_SECONDS = 3.0
 
 
-class _Message(NamedTuple):
-    key: bytes
-    payload: bytes
-
-
-class _Position(NamedTuple):
-    """Identifies a prefix of a producer's messages to one partition."""
-
-    sequence: int = 0
-    running_hash: int = 0
-
-    def add_message(self, message: _Message) -> "_Position":
-        header = struct.pack("<QQ", self.running_hash, len(message.key))
-        return _Position(self.sequence + 1, compute_hash(header + message.key + message.payload))
-
-
-def _decode_position(fields: dict[str, str]) -> _Position:
-    return _Position(int(fields.get("sequence", 0)), int(fields.get("hash", 0)))
+def _decode_position(fields: dict[str, str]) -> Position:
+    return Position(int(fields.get("sequence", 0)), int(fields.get("hash", 0)))
 
 
 @dataclass
 class _Partition:
     index: int
-    stored: _Position
+    stored: Position
     # How far this run has repeated the stored messages; None if there are no more to repeat.
-    repeated: _Position | None
+    repeated: Position | None
     # The messages that follow stored.
-    pending: list[_Message] = field(default_factory=list)
+    pending: list[Message] = field(default_factory=list)
     has_acknowledgement: bool = False
 
-    def list_positions(self) -> list[_Position]:
+    def list_positions(self) -> list[Position]:
         """Return stored, and the position after each pending message. Hashing is slow, so nodes usually do it."""
-        return list(accumulate(self.pending, _Position.add_message, initial=self.stored))
+        return list(accumulate(self.pending, Position.add_message, initial=self.stored))
 
 
 class Producer:
@@ -70,7 +48,7 @@ class Producer:
         self.is_unconfirmed = bool(bound.get("isUnconfirmed"))
         self._target = {"pipeline": pipeline, "pipelineId": self._pipeline_id, "stage": stage, "producer": self._name}
         self._partitions = [
-            _Partition(index, stored, repeated=_Position() if stored.sequence and not append else None)
+            _Partition(index, stored, repeated=Position() if stored.sequence and not append else None)
             for index, stored in enumerate(self._get_stored_positions())
         ]
         self._pending_bytes = 0
@@ -95,13 +73,13 @@ class Producer:
         """Add a message to the next batch. It is known to be stored only after flush, or the end of the with block."""
         if self._has_failed_send:
             raise FurrowError("CONFLICT", "messages of a failed call are pending; call flush to retry them")
-        message = _encode_message(key, payload)
+        message = encode_message(key, payload)
         partition = self._partitions[compute_hash(message.key) % len(self._partitions)]
         if partition.repeated is not None:
             self._repeat_message(partition, partition.repeated.add_message(message))
             return
         partition.pending.append(message)
-        self._pending_bytes += len(message.key) + len(message.payload) + _MESSAGE_OVERHEAD_BYTES
+        self._pending_bytes += len(message.key) + len(message.payload) + MESSAGE_OVERHEAD_BYTES
         if self._pending_bytes >= _BATCH_BYTES:
             self._send_pending()
 
@@ -117,7 +95,7 @@ class Producer:
                     partition, f"the {partition.repeated.sequence} of this run cannot be verified"
                 )
 
-    def _repeat_message(self, partition: _Partition, position: _Position) -> None:
+    def _repeat_message(self, partition: _Partition, position: Position) -> None:
         partition.repeated = None if position == partition.stored else position
         if partition.repeated is not None and position.sequence >= partition.stored.sequence:
             raise self._create_mismatch(partition, "those of this run differ")
@@ -143,10 +121,7 @@ class Producer:
             **self._target,
             "firstSequence": partition.stored.sequence + 1,
             "previousHash": str(partition.stored.running_hash),
-            "messages": [
-                {"key": key.decode(), "payload": base64.b64encode(payload).decode()}
-                for key, payload in partition.pending
-            ],
+            "messages": format_messages(partition.pending),
         }
         try:
             response = self._connection.call_procedure("Publish", request)
@@ -170,7 +145,7 @@ class Producer:
         partition.stored = stored
         return True
 
-    def _get_stored_positions(self) -> list[_Position]:
+    def _get_stored_positions(self) -> list[Position]:
         return list(map(_decode_position, self._connection.call_procedure("GetProducer", self._target)["positions"]))
 
     @contextmanager
@@ -210,15 +185,3 @@ class Producer:
                 raise
             return False
         return not pipeline.get("isUnconfirmed")
-
-
-def _encode_message(key: str, payload: bytes | str) -> _Message:
-    try:
-        encoded_key = key.encode()
-    except UnicodeEncodeError:
-        raise FurrowError("INVALID_ARGUMENT", f"message key {key!r} is not valid UTF-8") from None
-    message = _Message(encoded_key, encode_payload(payload))
-    for name, value, limit in (("payload", message.payload, _MAX_PAYLOAD_BYTES), ("key", message.key, _MAX_KEY_BYTES)):
-        if len(value) > limit:
-            raise FurrowError("TOO_LARGE", f"message {name} of {len(value)} bytes exceeds the limit of {limit}")
-    return message

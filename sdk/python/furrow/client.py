@@ -5,7 +5,7 @@ import os
 import time
 import warnings
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -13,8 +13,9 @@ from typing import Any, NamedTuple
 from furrow._config_file import read_config_file
 from furrow._connection import Connection, FurrowError
 from furrow._producer import Producer
+from furrow._spool import DEFAULT_SPOOL_ADDRESS, SpoolProducer
 
-__all__ = ["Client", "Consumer", "FurrowError", "Producer", "Result"]
+__all__ = ["Client", "Consumer", "FurrowError", "Producer", "Result", "SpoolProducer"]
 
 
 class Result(NamedTuple):
@@ -121,6 +122,27 @@ class Client:
         producer = Producer(self._connection, pipeline, stage, name, append)
         yield producer
         producer._finish_run()
+
+    @contextmanager
+    def open_spool(
+        self,
+        pipeline: str,
+        name: str = "",
+        *,
+        stage: str = "",
+        append: bool = False,
+        address: str = DEFAULT_SPOOL_ADDRESS,
+        min_spooled_count: int = 0,
+    ) -> Iterator[SpoolProducer]:
+        """Start a run of a producer that needs only the node at address, by default the one on this machine.
+
+        name and append are as in open_producer, but a name belongs to that node. min_spooled_count is the spooled_count
+        of an earlier run, if the program has kept it on another disk; SPOOL_LOST is raised if the node has fewer.
+        """
+        with closing(self._connection.copy_for_node(address)) as connection:
+            producer = SpoolProducer(connection, pipeline, stage, name, append, min_spooled_count)
+            yield producer
+            producer._finish_run()
 
     def create_consumer(self, pipeline: str, name: str, *, stage: str = "", dead_letters: bool = False) -> Consumer:
         """Read the results, or the dead letters, of stage or of all stages that have any."""

@@ -29,9 +29,20 @@ class Driver:
     def open_producer(self, _):
         block = self.client.open_producer(self.config["Pipeline"], self.config["Name"], append=self.config["Append"])
         self.producer = self.producer_block.enter_context(block)
+        self.send_all = self.producer.publish_all
+
+    def open_spool(self, _):
+        block = self.client.open_spool(
+            self.config["Pipeline"],
+            self.config["Name"],
+            append=self.config["Append"],
+            address=self.config["Addresses"][0],
+            min_spooled_count=self.config["MinSpooledCount"],
+        )
+        self.send_all = self.producer_block.enter_context(block).spool_all
 
     def publish_messages(self, messages):
-        self.producer.publish_all(map(decode_message, messages))
+        self.send_all(map(decode_message, messages))
 
     def close_producer(self, _):
         self.producer_block.close()

@@ -81,7 +81,7 @@ func (s *Service) reportLoss(kind string, target *spoolpb.Target, format string,
 
 // hold closes the spool, and stops its upload until an operator's command.
 func (s *spool) hold(cause string) {
-	s.env.Logger.Error("spool needs an operator", "spool", formatID(s.id), "pipeline", s.state.Target.GetPipeline(), "cause", cause)
+	s.env.Logger.Error(OperatorLogMessage, "spool", formatID(s.id), "pipeline", s.state.Target.GetPipeline(), "cause", cause)
 	s.uploader.stop()
 	s.state.IsClosed, s.state.HoldCause = true, cause
 	s.writeState()

@@ -18,6 +18,9 @@ const (
 	StateLoss      = "loss"
 )
 
+// OperatorLogMessage is logged, with the attribute "cause", when a spool is held or a loss is reported.
+const OperatorLogMessage = "spool needs an operator"
+
 // NeedsOperator reports whether a spool stays in its state until an operator's command.
 func NeedsOperator(status *furrowv1.Spool) bool {
 	return status.GetState() == StateHeld || status.GetState() == StateLoss

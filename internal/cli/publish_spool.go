@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"furrow.example/furrow/client"
+	"furrow.example/furrow/internal/server/api/wire"
+)
+
+// spooler is one run of the publish command with --spool.
+type spooler struct {
+	*publisher
+	producer *client.SpoolProducer
+	// spooledCount is that of producer, for the goroutine that reports a signal.
+	spooledCount atomic.Uint64
+}
+
+func (p *publisher) runSpooler(ctx context.Context, address string) error {
+	s := &spooler{publisher: p}
+	err := s.callProducer(ctx, func(ctx context.Context) (err error) {
+		s.producer, err = p.client.NewSpoolProducer(ctx, client.SpoolConfig{
+			Address: address, Pipeline: p.config.Pipeline, Stage: p.config.Stage, Name: p.config.Name, Append: p.config.Append,
+			MinSpooledCount: p.minSpooledCount,
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	initialCount := s.spooledCount.Load()
+
+	// A read of standard input cannot be interrupted, so it must not delay the report of a signal.
+	result := make(chan error, 1)
+	go func() { result <- s.spoolInput(ctx) }()
+	select {
+	case err = <-result:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	summary := fmt.Sprintf("Messages spooled: %d", s.spooledCount.Load()-initialCount)
+	if p.config.Name != "" {
+		summary += fmt.Sprintf(" (%d in all runs of %s)", s.spooledCount.Load(), p.config.Name)
+	}
+	if err != nil {
+		return fmt.Errorf("%w\n%s", err, summary)
+	}
+	p.Printf("%s. They are on one node until it has uploaded them.\n", summary)
+	return nil
+}
+
+func (s *spooler) callProducer(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	err := call(ctx)
+	if s.producer != nil {
+		s.spooledCount.Store(s.producer.SpooledCount())
+	}
+	return err
+}
+
+func (s *spooler) spoolInput(ctx context.Context) error {
+	var producerError error
+	input := flushingReader{s.InOrStdin(), func() error {
+		if !s.producer.IsRepeating() {
+			producerError = s.callProducer(ctx, s.producer.Flush)
+		}
+		return producerError
+	}}
+	inputError := s.readInput(input, func(message client.Message) error {
+		if err := wire.ValidateMessage(message.Key, message.Payload); err != nil {
+			return err
+		}
+		if producerError == nil { // A scanner passes on an incomplete line after an error of its reader.
+			producerError = s.callProducer(ctx, func(ctx context.Context) error { return s.producer.Enqueue(ctx, message) })
+		}
+		return producerError
+	})
+	if producerError != nil {
+		return producerError
+	}
+	// The messages that precede an invalid one are still spooled.
+	return cmp.Or(inputError, s.callProducer(ctx, s.producer.Close))
+}
+
+// flushingReader calls flush before each read, so that no message stays in memory while the input pauses.
+type flushingReader struct {
+	input io.Reader
+	flush func() error
+}
+
+func (r flushingReader) Read(buffer []byte) (int, error) {
+	if err := r.flush(); err != nil {
+		return 0, err
+	}
+	return r.input.Read(buffer)
+}

@@ -1,0 +1,45 @@
+"""Published messages, and the positions that identify a sequence of them."""
+
+import base64
+import struct
+from typing import NamedTuple
+
+from furrow._connection import FurrowError
+from furrow._context import encode_payload
+from furrow._xxhash import compute_hash
+
+_MAX_PAYLOAD_BYTES = 16 << 20
+_MAX_KEY_BYTES = 4 << 10
+MESSAGE_OVERHEAD_BYTES = 64
+
+
+class Message(NamedTuple):
+    key: bytes
+    payload: bytes
+
+
+class Position(NamedTuple):
+    """Identifies a prefix of a producer's messages to one partition or spool."""
+
+    sequence: int = 0
+    running_hash: int = 0
+
+    def add_message(self, message: Message) -> "Position":
+        header = struct.pack("<QQ", self.running_hash, len(message.key))
+        return Position(self.sequence + 1, compute_hash(header + message.key + message.payload))
+
+
+def encode_message(key: str, payload: bytes | str) -> Message:
+    try:
+        encoded_key = key.encode()
+    except UnicodeEncodeError:
+        raise FurrowError("INVALID_ARGUMENT", f"message key {key!r} is not valid UTF-8") from None
+    message = Message(encoded_key, encode_payload(payload))
+    for name, value, limit in (("payload", message.payload, _MAX_PAYLOAD_BYTES), ("key", message.key, _MAX_KEY_BYTES)):
+        if len(value) > limit:
+            raise FurrowError("TOO_LARGE", f"message {name} of {len(value)} bytes exceeds the limit of {limit}")
+    return message
+
+
+def format_messages(messages: list[Message]) -> list[dict[str, str]]:
+    return [{"key": key.decode(), "payload": base64.b64encode(payload).decode()} for key, payload in messages]

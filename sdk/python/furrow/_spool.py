@@ -1,0 +1,121 @@
+"""Hands messages to one node, which needs no other node to accept them, and uploads them once and in order."""
+
+import secrets
+from collections.abc import Iterable
+from typing import Any
+
+from furrow._connection import Connection, FurrowError
+from furrow._messages import MESSAGE_OVERHEAD_BYTES, Message, Position, encode_message, format_messages
+
+DEFAULT_SPOOL_ADDRESS = "127.0.0.1:7401"
+# This keeps a request below the limit of 10,000 messages.
+_BATCH_BYTES = 512 << 10
+
+
+class SpoolProducer:
+    """Spools messages for one stage. See Client.open_spool.
+
+    A spooled message is fsynced on one node. It is acknowledged only later, when three nodes have fsynced it.
+    """
+
+    def __init__(
+        self, connection: Connection, pipeline: str, stage: str, name: str, append: bool, min_spooled_count: int
+    ) -> None:
+        if min_spooled_count and not name:
+            raise FurrowError("INVALID_ARGUMENT", f"min_spooled_count {min_spooled_count} needs a producer name")
+        self._connection, self._is_named, self._min_spooled_count = connection, bool(name), min_spooled_count
+        self._target = {"pipeline": pipeline, "stage": stage, "producer": name or secrets.token_hex(16)}
+        self._spooled = Position()
+        self._send_messages([])
+        # How far this run has repeated the spooled messages; None if there are no more to repeat.
+        self._repeated = Position() if self._spooled.sequence and not append else None
+        self._pending: list[Message] = []
+        self._pending_bytes = 0
+        self._is_outcome_unknown = False
+
+    @property
+    def spooled_count(self) -> int:
+        """The number of messages that are known to be spooled under this producer's name, in all of its runs."""
+        return self._spooled.sequence
+
+    def get_acknowledged_count(self) -> int:
+        """Ask the node how many of those messages three nodes have fsynced."""
+        return int(self._send_request({}).get("acknowledgedCount", 0))
+
+    def spool(self, payload: bytes | str, key: str = "") -> None:
+        """Return when the message is fsynced on the node. See flush for the errors."""
+        self.spool_all([(key, payload)])
+
+    def spool_all(self, messages: Iterable[tuple[str, bytes | str]]) -> None:
+        """Spool (key, payload) pairs in batches, and return when all are fsynced on the node."""
+        for key, payload in messages:
+            self.enqueue(payload, key)
+        self.flush()
+
+    def enqueue(self, payload: bytes | str, key: str = "") -> None:
+        """Add a message to the next batch. It is known to be spooled only after flush, or the end of the with block."""
+        if self._is_outcome_unknown:
+            raise FurrowError("CONFLICT", "messages of a failed call are pending; call flush to retry them")
+        message = encode_message(key, payload)
+        if self._repeated is not None:
+            position = self._repeated.add_message(message)
+            self._repeated = None if position == self._spooled else position
+            if self._repeated is not None and position.sequence >= self._spooled.sequence:
+                raise self._create_mismatch(position)
+            return
+        self._pending.append(message)
+        self._pending_bytes += len(message.key) + len(message.payload) + MESSAGE_OVERHEAD_BYTES
+        if self._pending_bytes >= _BATCH_BYTES:
+            self.flush()
+
+    def flush(self) -> None:
+        """Return when all enqueued messages are spooled.
+
+        After SPOOL_FULL, the messages beyond spooled_count are dropped, and later ones may succeed. After any other
+        error they stay pending, and the next flush retries them. SPOOL_LOST is permanent: open the spool again.
+        """
+        if self._repeated is not None and self._repeated.sequence:
+            raise self._create_mismatch(self._repeated)
+        if not self._pending:
+            return
+        self._is_outcome_unknown = True
+        try:
+            self._send_messages(self._pending)
+        except FurrowError as error:
+            if error.code == "SPOOL_FULL":
+                self._send_messages([])  # An earlier attempt may have spooled the first of the refused messages.
+                self._clear_pending()
+            raise
+        self._clear_pending()
+
+    def _clear_pending(self) -> None:
+        self._pending, self._pending_bytes, self._is_outcome_unknown = [], 0, False
+
+    def _create_mismatch(self, repeated: Position) -> FurrowError:
+        return FurrowError(
+            "PRODUCER_MISMATCH",
+            f"producer {self._target['producer']!r} has {self._spooled.sequence} messages spooled, and the "
+            f"{repeated.sequence} of this run are not the same; repeat the complete input with enqueue or one "
+            "spool_all, or open the spool with append=True for new messages",
+        )
+
+    def _send_messages(self, messages: list[Message]) -> None:
+        response = self._send_request(
+            {
+                "firstSequence": self._spooled.sequence + 1,
+                "previousHash": str(self._spooled.running_hash),
+                "messages": format_messages(messages),
+            }
+        )
+        self._target.update(pipelineId=response["pipelineId"], stage=response["stage"])
+        self._spooled = Position(int(response.get("spooledCount", 0)), int(response.get("hash", 0)))
+
+    def _send_request(self, fields: dict[str, Any]) -> Any:
+        min_spooled_count = max(self._min_spooled_count, self._spooled.sequence)
+        return self._connection.call_procedure(
+            "SpoolService/Spool", {**self._target, "minSpooledCount": min_spooled_count, **fields}
+        )
+
+    def _finish_run(self) -> None:
+        self.flush()
+        self._send_request({"isFinal": not self._is_named})
