@@ -52,6 +52,9 @@ type Coverage struct {
 	EntryReads               int64 `json:"entry_reads"`
 	SubmissionsWithoutQuorum int64 `json:"submissions_without_quorum"`
 	AlteredDisks             int64 `json:"altered_disks"`
+	// LostSpooledMessages of the SpooledMessages were lost or held after a fault of their only disk.
+	SpooledMessages     int64 `json:"spooled_messages"`
+	LostSpooledMessages int64 `json:"lost_spooled_messages"`
 }
 
 // Checker consumes one history. It is not safe for concurrent use.
@@ -87,6 +90,12 @@ func (c *Checker) Observe(record Record) {
 		c.quorum.observePublish(event)
 	case *Acknowledged:
 		c.flow.acknowledge(event.Message)
+	case *Spooled:
+		c.flow.observeSpooled(event.Message)
+	case *SpoolDestroyed:
+		c.flow.destroySpool(event)
+	case *SpoolReported:
+		c.flow.spools.observeReport(record.Node, event)
 	case *ProducerStopped:
 		c.flow.stopProducer(event)
 	case *ClientFailed:
@@ -144,6 +153,7 @@ func (c *Checker) observeFault(node string, event *Faulted) {
 			c.countBeforeAlteredDisk = c.findings.countSafetyViolations()
 		}
 		c.findings.coverage.AlteredDisks++
+		c.flow.spools.observeAlteredDisk(node)
 	}
 }
 
@@ -163,6 +173,7 @@ func (c *Checker) Violations() []Violation { return c.findings.violations }
 func (c *Checker) Finish() []Violation {
 	c.quorum.setUnaffected(nil)
 	c.flow.finish()
+	c.flow.spools.finish()
 	f := &c.findings
 	f.reportUnexcusedLosses()
 	if count := f.countSafetyViolations() - c.countBeforeAlteredDisk; f.coverage.AlteredDisks > 0 && count > 0 {

@@ -89,5 +89,5 @@ func (c *Checker) ListExcesses() []Excess {
 	for _, pipeline := range slices.Sorted(maps.Keys(table.pipelines)) {
 		excesses = append(excesses, *table.pipelines[pipeline])
 	}
-	return excesses
+	return append(excesses, c.flow.spools.listExcesses()...)
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -17,6 +18,7 @@ type flow struct {
 	senders []sender
 	// emissions holds, by digest, every message that may still be received for the first time or acknowledged.
 	emissions map[uint64]*emission
+	spools    *spoolChecks
 }
 
 // sender is the state of one Endpoint.
@@ -49,6 +51,9 @@ type slot struct {
 	accepted *emission
 	// referenceCount is the number of edges that hold the slot, plus one until a published message is acknowledged.
 	referenceCount int
+	isSpooled      bool
+	// loss, unless nil, may have destroyed the message before its upload.
+	loss *spoolLoss
 }
 
 // emission is one version of a message.
@@ -60,6 +65,8 @@ type emission struct {
 	keyedStep   *keyedStep
 	rank        instanceRank
 	syncedNodes []string
+	// hasSpoolCopy is set by the first fsync of a spooling producer's message, which is not one of the required copies.
+	hasSpoolCopy bool
 	// slot is nil until the emitting step is fixed.
 	slot *slot
 }
@@ -77,7 +84,7 @@ func (o emissionOrder) isBefore(other emissionOrder) bool {
 }
 
 func newFlow(findings *findings) *flow {
-	f := &flow{findings: findings, emissions: map[uint64]*emission{}}
+	f := &flow{findings: findings, emissions: map[uint64]*emission{}, spools: newSpoolChecks(findings)}
 	for id := range findings.topology.Endpoints {
 		history := stepHistory{tentative: map[uint64][]*step{}}
 		f.senders = append(f.senders, sender{edges: map[EndpointID][]*slot{}, lastConsumed: map[EndpointID]emissionOrder{}, history: history})
@@ -118,7 +125,11 @@ func (f *flow) stopProducer(event *ProducerStopped) {
 }
 
 func (f *flow) observeSync(node string, digest uint64) {
-	if synced := f.emissions[digest]; synced != nil && !slices.Contains(synced.syncedNodes, node) {
+	switch synced := f.emissions[digest]; {
+	case synced == nil:
+	case f.topology.Endpoints[synced.message.Sender].IsSpooling && !synced.hasSpoolCopy:
+		synced.hasSpoolCopy = true
+	case !slices.Contains(synced.syncedNodes, node):
 		synced.syncedNodes = append(synced.syncedNodes, node)
 	}
 }
@@ -229,6 +240,7 @@ func (f *flow) consume(reader EndpointID, message Message) {
 		return
 	}
 	from := &f.senders[message.Sender]
+	f.skipOptionalSlots(message.Sender, reader, message.Sequence)
 	edge, version := from.edges[reader], f.emissions[message.Digest]
 	index := slices.IndexFunc(edge, func(queued *slot) bool {
 		if from.keyed != nil {
@@ -255,8 +267,10 @@ func (f *flow) consume(reader EndpointID, message Message) {
 	copy(edge[1:], edge[:index])
 	edge[0] = nil
 	from.edges[reader] = edge[1:]
-	if reader != consumer {
+	if consumed.loss == nil && reader != consumer {
 		f.senders[reader].queuedInputCount--
+	} else if consumed.loss != nil && consumed.isSpooled {
+		consumed.loss.missingCount--
 	}
 	f.coverage.EdgeMessages++
 	f.coverage.EdgeBytes += int64(message.Size)
@@ -310,7 +324,7 @@ func (f *flow) isDrained() bool {
 			return false
 		}
 	}
-	return true
+	return !slices.ContainsFunc(f.spools.losses, (*spoolLoss).isUnexplained)
 }
 
 // finish fixes the history of each task's newest instance, and reports every message that remains on an edge.
@@ -335,6 +349,7 @@ func (f *flow) finish() {
 			f.reportLoss(pipeline, Liveness, "%v did not finish its schedule", id)
 		}
 		for _, reader := range slices.Sorted(maps.Keys(from.edges)) {
+			f.skipOptionalSlots(id, reader, math.MaxUint64)
 			f.reportUndelivered(id, reader, from.edges[reader])
 		}
 		for len(from.slots) > 0 {

@@ -44,6 +44,19 @@ type Published struct {
 // Acknowledged is recorded when the client library reports a published message as durable.
 type Acknowledged struct{ Message Message }
 
+// Spooled is recorded when the client library reports a published message as fsynced on the producer's own node.
+type Spooled struct{ Message Message }
+
+// SpoolDestroyed is recorded by a producer when, by the fault log, the disk of its node was rolled back, corrupted or lost.
+type SpoolDestroyed struct {
+	Producer   EndpointID
+	Node       string
+	IsNodeGone bool
+}
+
+// SpoolReported is recorded when a node tells its operator that spooled messages are held or may be lost.
+type SpoolReported struct{ Detail string }
+
 // ProducerStopped is recorded at the end of a producer's schedule. Only probes are published afterwards.
 type ProducerStopped struct {
 	Producer EndpointID

@@ -15,6 +15,8 @@ type Stage struct {
 	Inputs        []int
 	Parallelism   int
 	ProducerCount int
+	// SpoolingProducerCount further producers publish through the spool of a node.
+	SpoolingProducerCount int
 	// IsKeyed means that the tasks keep their state in entries under the keys of their inputs.
 	IsKeyed bool
 }
@@ -28,6 +30,8 @@ type Endpoint struct {
 	// Index is the partition of a task, or the number of a producer within its stage.
 	Index      int
 	IsProducer bool
+	// IsSpooling means that the producer publishes through a spool.
+	IsSpooling bool
 }
 
 // Topology numbers the tasks and producers of a run. It is immutable.
@@ -51,7 +55,10 @@ func NewTopology(pipelines []Pipeline) *Topology {
 			endpoint := Endpoint{Pipeline: pipelineIndex, Stage: stageIndex}
 			layouts[stageIndex].tasks = topology.addEndpoints(endpoint, stage.Parallelism)
 			endpoint.IsProducer = true
-			layouts[stageIndex].producers = topology.addEndpoints(endpoint, stage.ProducerCount)
+			layouts[stageIndex].producers = topology.addEndpoints(endpoint, stage.ProducerCount+stage.SpoolingProducerCount)
+			for _, id := range layouts[stageIndex].producers[stage.ProducerCount:] {
+				topology.Endpoints[id].IsSpooling = true
+			}
 			for _, input := range stage.Inputs {
 				layouts[input].readers = append(layouts[input].readers, stageIndex)
 			}

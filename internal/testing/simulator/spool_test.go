@@ -171,7 +171,9 @@ func TestDiskMarksReportARollbackThatNoTaskHasSeen(t *testing.T) {
 	c.requireFrames(uploaded)
 	image := c.drone.CopyDisk()
 	intercept := c.World.Intercept
-	c.World.Intercept = func(packet sim.Packet) bool { return packet.From.Name != c.drone.Name || packet.Class != platform.ClassBulk }
+	c.World.Intercept = func(packet sim.Packet) bool {
+		return packet.From.Name != c.drone.Name || packet.Class != platform.ClassBulk
+	}
 	c.capture(60, 0)
 
 	c.drone.RestoreDisk(image)

@@ -49,7 +49,9 @@ func runScenario(t *testing.T, arguments ...string) (result report.Report) {
 	require.Empty(t, result.Violations)
 	require.Zero(t, result.UnrecoveredTasks)
 	require.Zero(t, result.FailoverDetails.Unfinished)
-	require.Equal(t, result.Messages.Scheduled, result.Messages.Acknowledged)
+	if result.Checked.LostSpooledMessages == 0 {
+		require.Equal(t, result.Messages.Scheduled, result.Messages.Acknowledged)
+	}
 	require.Positive(t, result.Checked.DurabilitySamples)
 	return result
 }
@@ -111,6 +113,19 @@ func TestKeyedStagesFailOverWithTheirEntries(t *testing.T) {
 	result := runScenario(t, "testdata/keyed.yaml")
 	require.Greater(t, result.Checked.EntryReads, result.Messages.Scheduled)
 	require.Positive(t, result.Startup.FillSeconds)
+}
+
+func TestSpoolsSurviveRebootsAndReportLostDisks(t *testing.T) {
+	skipIfShort(t)
+	result := runScenario(t, "testdata/spool.yaml")
+	var pipelinesWithLosses []string
+	for _, excess := range result.BeyondPromises {
+		require.NotEmpty(t, excess.Error)
+		pipelinesWithLosses = append(pipelinesWithLosses, excess.Pipeline)
+	}
+	require.Equal(t, []string{"stale-0", "empty-0"}, pipelinesWithLosses)
+	require.Greater(t, result.Spool.Latency.Max, 5000.0, "messages waited in a spool")
+	require.Greater(t, result.Messages.Spooled, result.Messages.Acknowledged)
 }
 
 func TestInvalidArgumentsAreErrors(t *testing.T) {

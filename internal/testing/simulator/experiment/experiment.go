@@ -78,6 +78,9 @@ func checkSupport(definition *scenario.Scenario) error {
 		}
 	}
 	for _, pipeline := range definition.Pipelines {
+		if pipeline.ProducerClass != "" {
+			problems = append(problems, fmt.Errorf("producer_class of pipeline %s is not simulated", pipeline.Name))
+		}
 		var inputs []string
 		for _, stage := range pipeline.Stages {
 			if !slices.Equal(stage.Inputs, inputs) || *stage.OutputsPerInput != 1 || stage.StartupTime != 0 {

@@ -29,6 +29,7 @@ func (i *injector) scheduleLeave(n *node, random *rand.Rand, upSince time.Durati
 			return
 		}
 		i.addNode(n.class, n.zone, n.machine, false, func(added *node) {
+			added.producers, n.producers = n.producers, nil
 			i.admitNodes(added)
 			i.scheduleLeave(added, random, i.now())
 		})

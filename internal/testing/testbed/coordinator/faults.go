@@ -177,6 +177,7 @@ func (i *injector) endFault(ended *fault) {
 	for _, n := range ended.nodes {
 		if n.isRetired {
 			i.enqueueCall(&n.calls, n.machine, "RetireNode", n.name)
+			i.updateProducers(n, false)
 		}
 	}
 	if ended.onEnd != nil {

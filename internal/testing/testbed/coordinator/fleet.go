@@ -102,6 +102,7 @@ func (f *fleet) stopIfRequired(n *node) {
 	if n.isRunning && mode != 0 {
 		n.isRunning, n.hasJoined = false, false
 		f.enqueueCall(&n.calls, n.machine, "StopNode", worker.NodeStop{Name: n.name, Mode: mode})
+		f.updateProducers(n, false)
 	}
 }
 
@@ -124,6 +125,7 @@ func (f *fleet) startNode(at time.Duration, n *node) {
 	}
 	n.isRunning, n.nextDisk, n.returnedAt = true, "", at
 	f.enqueueCall(&n.calls, n.machine, "StartNode", start)
+	f.updateProducers(n, start.Disk != "")
 }
 
 func (f *fleet) updateConditions(n *node) {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"furrow.example/furrow/checker"
 	"furrow.example/furrow/internal/network/portlease"
 	"furrow.example/furrow/internal/testing/testbed/nodeproc"
 	"furrow.example/furrow/internal/testing/testbed/radio"
@@ -25,6 +26,8 @@ type node struct {
 	machine   *machine
 	addresses portlease.NodeAddresses
 	random    *rand.Rand
+	// producers publish through the node's spool.
+	producers []checker.EndpointID
 
 	// faults holds the active faults in the order of their start. Any of them may overlap.
 	faults []*fault

@@ -68,7 +68,8 @@ func (f *fleet) recordUnaffectedPipelines(at time.Duration) {
 		}
 	}
 	f.unaffectedPipelines = slices.DeleteFunc(f.unaffectedPipelines, func(pipeline int) bool {
-		return f.clients.hasFault(pipeline) || slices.ContainsFunc(f.plan.Topology.ListPipelineTasks(pipeline), f.hasAffectedHolder)
+		return f.clients.hasFault(pipeline) || f.hasAffectedProducer(pipeline) ||
+			slices.ContainsFunc(f.plan.Topology.ListPipelineTasks(pipeline), f.hasAffectedHolder)
 	})
 	f.recordEvent(at, "", &checker.Unaffected{Pipelines: slices.Clone(f.unaffectedPipelines)})
 }

@@ -131,6 +131,7 @@ func (r *run) applyLoad() error {
 		warmup := measure.Period{Start: warmupStart, End: start}
 		r.fleet.baseline = warmup.SelectLastThird()
 		r.evaluation.meter.SetWarmup(warmup)
+		r.fleet.placeProducers()
 		r.injector.runAt(start, r.startMeasurement)
 		r.injector.scheduleFaults(start)
 		r.injector.scheduleChurn(start)

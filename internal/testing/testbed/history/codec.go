@@ -29,6 +29,9 @@ var eventTypes = []reflect.Type{
 	reflect.TypeFor[checker.Exited](),
 	reflect.TypeFor[checker.DiskUsed](),
 	reflect.TypeFor[checker.ClientFailed](),
+	reflect.TypeFor[checker.Spooled](),
+	reflect.TypeFor[checker.SpoolDestroyed](),
+	reflect.TypeFor[checker.SpoolReported](),
 	reflect.TypeFor[Trace](),
 	reflect.TypeFor[Status](),
 	reflect.TypeFor[VotersChanged](),
@@ -100,6 +103,8 @@ func (c *coder) codeEvent(event any) {
 		c.codeMessage(&event.Message)
 		c.codeFlags(&event.YieldsResult)
 	case *checker.Acknowledged:
+		c.codeMessage(&event.Message)
+	case *checker.Spooled:
 		c.codeMessage(&event.Message)
 	case *checker.Delivered:
 		codeIntegers(c, &event.Pipeline)

@@ -30,6 +30,8 @@ func (t *messageTracker) observe(record checker.Record) {
 		}
 	case *checker.ProducerStopped:
 		t.measured.Scheduled += int64(event.UnpublishedCount)
+	case *checker.Spooled:
+		t.selectCounts(event.Message).Spooled++
 	case *checker.Acknowledged:
 		t.selectCounts(event.Message).Acknowledged++
 	case *checker.Delivered:

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"slices"
 
+	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/testing/testbed/history"
 	"furrow.example/furrow/internal/testing/testbed/workload"
 )
@@ -26,6 +28,13 @@ func (h *traceHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
 func (h *traceHandler) WithGroup(string) slog.Handler { return h }
 
 func (h *traceHandler) Handle(_ context.Context, record slog.Record) error {
+	if record.Message == spool.OperatorLogMessage {
+		for attribute := range record.Attrs {
+			if attribute.Key == "cause" {
+				h.recorder.Record(&checker.SpoolReported{Detail: attribute.Value.String()})
+			}
+		}
+	}
 	if !slices.Contains(history.TraceMessages, record.Message) {
 		return nil
 	}

@@ -25,6 +25,8 @@ type Conditions struct {
 	// BitsPerSecond is the radio's bandwidth in each direction. Zero means unlimited.
 	BitsPerSecond int64
 	Fades         Fades
+	// IsLocal makes the radio a program on the machine of its peers. Their links neither count nor affect its packets.
+	IsLocal bool
 }
 
 // Fades describe periods in which a radio neither sends nor receives. The time between two fades is exponentially

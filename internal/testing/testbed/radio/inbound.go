@@ -38,6 +38,14 @@ func (r *Radio) propagateDatagram(destination *port, datagram udpbatch.Packet, r
 	for sender, ok := parseHeader(data); ok; sender, ok = parseHeader(data) {
 		payload := data[headerBytes : headerBytes+sender.payloadBytes]
 		data = data[headerBytes+sender.payloadBytes:]
+		if sender.isLocal {
+			r.isLocalPeer[datagram.Source] = true
+			if p := newPacket(payload, datagram.Source); !destination.offer(p) {
+				p.release()
+			}
+			continue
+		}
+		delete(r.isLocalPeer, datagram.Source) // Another client may have the port now.
 		if r.random.Float64() < max(sender.loss, r.conditions.Loss) {
 			r.stats.DroppedPackets++
 			continue

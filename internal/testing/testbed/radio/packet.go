@@ -10,7 +10,7 @@ import (
 
 const (
 	headerMagic = 0x52_44_49_4f
-	headerBytes = 22
+	headerBytes = 23
 	// maxTrainLength packets to one address share a datagram of the underlying socket, each behind its own header.
 	maxTrainLength = 6
 	datagramBytes  = maxTrainLength * (headerBytes + MTU)
@@ -24,6 +24,7 @@ type header struct {
 	jitter        time.Duration
 	loss          float64
 	payloadBytes  int
+	isLocal       bool
 }
 
 func (h header) appendTo(buffer []byte) []byte {
@@ -32,7 +33,11 @@ func (h header) appendTo(buffer []byte) []byte {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(duration.Microseconds()))
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(h.loss)))
-	return binary.BigEndian.AppendUint16(buffer, uint16(h.payloadBytes))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(h.payloadBytes))
+	if h.isLocal {
+		return append(buffer, 1)
+	}
+	return append(buffer, 0)
 }
 
 func parseHeader(data []byte) (parsed header, ok bool) {
@@ -45,6 +50,7 @@ func parseHeader(data []byte) (parsed header, ok bool) {
 		jitter:        time.Duration(binary.BigEndian.Uint32(data[12:])) * time.Microsecond,
 		loss:          float64(math.Float32frombits(binary.BigEndian.Uint32(data[16:]))),
 		payloadBytes:  int(binary.BigEndian.Uint16(data[20:])),
+		isLocal:       data[22] == 1,
 	}
 	return parsed, parsed.payloadBytes <= min(MTU, len(data)-headerBytes)
 }

@@ -46,19 +46,22 @@ type Radio struct {
 	isDisconnected  bool
 	blockedInbound  map[netip.AddrPort]bool
 	blockedOutbound map[netip.AddrPort]bool
-	ports           []*port
-	uplink          linkQueue
-	inbound         inboundPath
-	stats           Stats
+	// isLocalPeer holds whether the last packet from an address came from a local radio.
+	isLocalPeer map[netip.AddrPort]bool
+	ports       []*port
+	uplink      linkQueue
+	inbound     inboundPath
+	stats       Stats
 }
 
 // New returns a connected radio. seed determines its fades, losses and jitter.
 func New(seed uint64, conditions Conditions) *Radio {
 	r := &Radio{
-		origin:  time.Now(),
-		random:  rand.New(rand.NewPCG(seed, 1)),
-		fades:   fadeSchedule{random: rand.New(rand.NewPCG(seed, 2))},
-		inbound: inboundPath{lastArrivals: map[netip.AddrPort]time.Duration{}, wakeTime: never},
+		origin:      time.Now(),
+		isLocalPeer: map[netip.AddrPort]bool{},
+		random:      rand.New(rand.NewPCG(seed, 1)),
+		fades:       fadeSchedule{random: rand.New(rand.NewPCG(seed, 2))},
+		inbound:     inboundPath{lastArrivals: map[netip.AddrPort]time.Duration{}, wakeTime: never},
 	}
 	r.SetConditions(conditions)
 	return r
@@ -124,6 +127,9 @@ func (r *Radio) transmitPacket(payloadSize int, destination netip.AddrPort) (sen
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	size := computeWireSize(payloadSize, destination)
+	if size <= MTU && (r.conditions.IsLocal || r.isLocalPeer[destination]) {
+		return header{payloadBytes: payloadSize, isLocal: true}, true
+	}
 	if r.isDisconnected || size > MTU {
 		r.stats.DroppedPackets++
 		return header{}, false

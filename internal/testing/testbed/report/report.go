@@ -43,6 +43,8 @@ type Report struct {
 	MeasuredSeconds    float64      `json:"measured_seconds"`
 	Control            Control      `json:"control"`
 	Faults             []Fault      `json:"faults"`
+	// Spool is nil unless a pipeline has a producer_class.
+	Spool *Spool `json:"spool,omitempty"`
 
 	Machines        []Machine        `json:"machines"`
 	Startup         Startup          `json:"startup"`
@@ -66,8 +68,19 @@ type Distribution struct {
 // Messages counts published messages and their results.
 type Messages struct {
 	Scheduled    int64 `json:"scheduled"`
+	Spooled      int64 `json:"spooled"`
 	Acknowledged int64 `json:"acknowledged"`
 	Results      int64 `json:"results"`
+}
+
+// Spool divides the latencies by whether their pipeline has a producer_class.
+type Spool struct {
+	// SpoolLatency ends when a message is spooled, and Latency at its results.
+	SpoolLatency Distribution `json:"spool_ms"`
+	Latency      Distribution `json:"latency_ms"`
+	// The other pipelines' results arrived either while a backlog of a spool did, or at other times.
+	OtherLatencyDuringUploads Distribution `json:"other_latency_during_uploads_ms"`
+	OtherLatency              Distribution `json:"other_latency_ms"`
 }
 
 // Radio holds the numerator and the denominator of the radio amplification.

@@ -41,7 +41,7 @@ func (r *Report) listFigures() []figure {
 			busiest = machine
 		}
 	}
-	return []figure{
+	figures := []figure{
 		{"failover_ms", r.Failover.String()},
 		{"phases, p50", strings.Join(phases, ", ")},
 		{"latency_ms", r.Latency.String()},
@@ -59,6 +59,13 @@ func (r *Report) listFigures() []figure {
 		{"cpu_seconds", fmt.Sprintf("%.1f in %.1f s  (busiest host: %.0f%% of %d cores)",
 			r.CPUSeconds, r.MeasuredSeconds, 100*busiest.MeanCPU, busiest.CoreCount)},
 	}
+	if r.Spool != nil {
+		figures = append(figures,
+			figure{"spooled", fmt.Sprintf("%d messages, of which %d were lost or held with their disk", r.Checked.SpooledMessages, r.Checked.LostSpooledMessages)},
+			figure{"spool_ms", r.Spool.SpoolLatency.String()}, figure{"spooled latency_ms", r.Spool.Latency.String()},
+			figure{"other_latency_ms", r.Spool.OtherLatency.String()}, figure{"the same during uploads", r.Spool.OtherLatencyDuringUploads.String()})
+	}
+	return figures
 }
 
 // FormatVerdict returns the last line of the summary.

@@ -71,14 +71,16 @@ type Fades struct {
 
 // Pipeline is Count copies of one graph of stages, and their load.
 type Pipeline struct {
-	Name        string     `yaml:"name"`
-	Count       int        `yaml:"count"`
-	InputRate   float64    `yaml:"input_rate"`
-	RateSkew    float64    `yaml:"rate_skew"`
-	Producers   int        `yaml:"producers"`
-	Keys        Keys       `yaml:"keys"`
-	MessageSize RandomSize `yaml:"message_size"`
-	Stages      []Stage    `yaml:"stages"`
+	Name      string  `yaml:"name"`
+	Count     int     `yaml:"count"`
+	InputRate float64 `yaml:"input_rate"`
+	RateSkew  float64 `yaml:"rate_skew"`
+	Producers int     `yaml:"producers"`
+	// ProducerClass, unless empty, is the class of the nodes through whose spools the producers publish.
+	ProducerClass string     `yaml:"producer_class"`
+	Keys          Keys       `yaml:"keys"`
+	MessageSize   RandomSize `yaml:"message_size"`
+	Stages        []Stage    `yaml:"stages"`
 }
 
 // Keys is a Zipf distribution over Count message keys.

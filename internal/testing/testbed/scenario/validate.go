@@ -97,6 +97,7 @@ func (v *validator) validatePipeline(path string, pipeline Pipeline) {
 	v.require(isFiniteNonNegative(pipeline.InputRate), "%s.input_rate %v is out of range", path, pipeline.InputRate)
 	v.require(isFiniteNonNegative(pipeline.RateSkew), "%s.rate_skew %v is out of range", path, pipeline.RateSkew)
 	v.require(pipeline.Producers > 0, "%s.producers %d must be positive", path, pipeline.Producers)
+	v.require(pipeline.ProducerClass == "" || v.classSizes[pipeline.ProducerClass] > 0, "%s.producer_class %q has no nodes", path, pipeline.ProducerClass)
 	v.require(pipeline.Keys.Count > 0, "%s.keys.count %d must be positive", path, pipeline.Keys.Count)
 	v.require(isFiniteNonNegative(pipeline.Keys.Skew), "%s.keys.skew %v is out of range", path, pipeline.Keys.Skew)
 	v.require(len(pipeline.Stages) > 0, "%s.stages is empty", path)

@@ -33,13 +33,15 @@ type load struct {
 
 	// These maps do not change after connect.
 	producers map[checker.EndpointID]*producer
+	// spoolers run those of producers that publish through a spool.
+	spoolers  map[checker.EndpointID]*spooler
 	consumers map[int]*consumer
 }
 
 func newLoad(lifetime context.Context, plan *workload.Plan, seed uint64, clock *runClock, recorder workload.Recorder) *load {
 	return &load{
 		lifetime: lifetime, plan: plan, seed: seed, clock: clock, recorder: recorder,
-		producers: map[checker.EndpointID]*producer{}, consumers: map[int]*consumer{},
+		producers: map[checker.EndpointID]*producer{}, spoolers: map[checker.EndpointID]*spooler{}, consumers: map[int]*consumer{},
 	}
 }
 
@@ -63,7 +65,11 @@ func (l *load) connect(access Access, isHosted func(pipeline int) bool) error {
 	for index, endpoint := range l.plan.Topology.Endpoints {
 		if id := checker.EndpointID(index); endpoint.IsProducer && isHosted(endpoint.Pipeline) {
 			l.producers[id] = newProducer(l, id)
-			connectClient(l.plan.Topology.FormatEndpoint(id), index, l.producers[id].open)
+			if endpoint.IsSpooling {
+				l.spoolers[id] = newSpooler(l.producers[id], access)
+			} else {
+				connectClient(l.plan.Topology.FormatEndpoint(id), index, l.producers[id].open)
+			}
 		}
 	}
 	for index, pipeline := range l.plan.Pipelines {
@@ -95,6 +101,10 @@ func (l *load) start(period LoadPeriod) {
 	for id, started := range l.producers {
 		own := period
 		own.Start += period.RampTime * time.Duration(id) / time.Duration(len(l.plan.Topology.Endpoints))
+		if spooler := l.spoolers[id]; spooler != nil {
+			spooler.start(own)
+			continue
+		}
 		go l.runClient(l.plan.Topology.Endpoints[id].Pipeline, l.plan.Topology.FormatEndpoint(id), func() error { return started.run(own) })
 	}
 }

@@ -85,6 +85,15 @@ type LoadConditions struct {
 	IsConsumerStalled bool
 }
 
+// ProducerHost is the node of a spooling producer, after a start, a stop or the retirement of that node.
+type ProducerHost struct {
+	Producer checker.EndpointID
+	Node     string
+	// APIAddress is empty while the node has no process.
+	APIAddress                string
+	IsDiskAltered, IsNodeGone bool
+}
+
 // Probes asks for one probe message to each of Tasks.
 type Probes struct {
 	Tasks       []checker.EndpointID

@@ -65,3 +65,10 @@ func (s *schedule) takeDue(now time.Duration) (workload.Publication, bool) {
 	s.position, s.interval = messageTime, s.generator.DrawInterval()
 	return s.generator.DrawMessage(messageTime), true
 }
+
+// skipUntil omits the messages that are due at now.
+func (s *schedule) skipUntil(now time.Duration) {
+	for messageTime, hasMessage := s.findMessageTime(); hasMessage && messageTime <= now; messageTime, hasMessage = s.findMessageTime() {
+		s.position, s.interval = messageTime, s.generator.DrawInterval()
+	}
+}

@@ -138,6 +138,12 @@ func (s *Service) SetLoadConditions(changes []LoadConditions, _ *Empty) error {
 	return nil
 }
 
+// SetProducerHost restarts a spooling producer of this machine. Calls must not overlap, and follow StartLoad.
+func (s *Service) SetProducerHost(host ProducerHost, _ *Empty) error {
+	s.load.spoolers[host.Producer].setHost(host)
+	return nil
+}
+
 // PublishProbes schedules probe messages to tasks of this machine's pipelines.
 func (s *Service) PublishProbes(probes Probes, _ *Empty) error {
 	for _, target := range probes.Tasks {

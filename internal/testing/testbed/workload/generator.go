@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -34,11 +35,15 @@ func (p *Plan) NewGenerator(producer checker.EndpointID) *Generator {
 	endpoint := p.Topology.Endpoints[producer]
 	producerCount := 0
 	for _, stage := range p.Topology.Pipelines[endpoint.Pipeline].Stages {
-		producerCount += stage.ProducerCount
+		producerCount += cmp.Or(stage.SpoolingProducerCount, stage.ProducerCount)
 	}
 	pipeline := &p.Pipelines[endpoint.Pipeline]
+	rate := pipeline.Rate / float64(producerCount)
+	if pipeline.Template.ProducerClass != "" && !endpoint.IsSpooling {
+		rate = 0
+	}
 	return &Generator{
-		plan: p, id: producer, endpoint: endpoint, pipeline: pipeline, rate: pipeline.Rate / float64(producerCount),
+		plan: p, id: producer, endpoint: endpoint, pipeline: pipeline, rate: rate,
 		random: rand.New(rand.NewPCG(p.seed, mixHashes(p.seed, uint64(producer)))),
 	}
 }

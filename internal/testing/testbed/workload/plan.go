@@ -73,8 +73,10 @@ func convertStages(template *scenario.Pipeline) []checker.Stage {
 		for _, input := range stage.Inputs {
 			stages[index].Inputs = append(stages[index].Inputs, findStage(template, input))
 		}
-		if len(stage.Inputs) == 0 {
+		if len(stage.Inputs) == 0 && template.ProducerClass == "" {
 			stages[index].ProducerCount = template.Producers
+		} else if len(stage.Inputs) == 0 { // Probes and the fill must not wait in a spool, so they have a producer of their own.
+			stages[index].ProducerCount, stages[index].SpoolingProducerCount = 1, template.Producers
 		}
 	}
 	return stages
