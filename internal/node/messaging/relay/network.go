@@ -1,8 +1,8 @@
 // Package relay carries messages through a third node when two live nodes cannot reach each other.
 //
-// A peer that leaves messages unanswered is pinged, directly and through a few other nodes. If only a relayed ping
-// returns, messages take that path, and the peer answers along it. The same check repeats while the path is in use,
-// and ends it when the direct link works again. A working link costs no message and no timer.
+// A peer that leaves messages unanswered is pinged directly, and then through a few other nodes. If only a relayed
+// ping returns, messages take that path, and the peer answers along it. The same check repeats while the path is in use,
+// and ends it when the direct link works again. A link with traffic in both directions costs no message and no timer.
 package relay
 
 import (

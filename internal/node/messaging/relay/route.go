@@ -16,6 +16,10 @@ const (
 	silenceTimeout     = time.Second
 	// minCheckTimeout exceeds a fade of the direct link.
 	minCheckTimeout = time.Second
+	// A check tries new relays only if the known paths have not answered within knownPathResponseCount response times.
+	// Most checks concern a peer that had nothing to say, and each new relay may cost two handshakes.
+	knownPathResponseCount = 3
+	minSearchDelay         = 100 * time.Millisecond
 	// checkInterval is the least time between two checks of one route.
 	checkInterval = 3 * time.Second
 	// candidateCount is the number of new relays that one check tries.
@@ -60,7 +64,8 @@ func (r *route) noteRelayed(relay string) {
 
 func (r *route) startCheck() {
 	env := r.network.env
-	timeout := platform.ComputeTimeout(env.Network, "", 8, minCheckTimeout)
+	searchDelay := platform.ComputeTimeout(env.Network, "", knownPathResponseCount, minSearchDelay)
+	timeout := searchDelay + platform.ComputeTimeout(env.Network, "", 8, minCheckTimeout)
 	r.nextCheckTime = env.Clock.Now() + timeout + checkInterval
 	if node, found := r.network.state.Node(r.peer); !found || node.Status == controlstate.NodeDown || r.peer == env.Self.Name {
 		r.relay = ""
@@ -68,9 +73,12 @@ func (r *route) startCheck() {
 	}
 	id := env.Random.Uint64() | 1
 	r.checkID, r.workingRelay = id, ""
-	for _, relay := range r.listCandidates() {
-		r.network.sendEnvelope(r.peer, relay, platform.ClassUrgent, &relaypb.Envelope{Body: &relaypb.Envelope_Ping{Ping: id}})
-	}
+	r.sendPings(slices.Compact([]string{"", r.relay}))
+	env.Clock.AfterFunc(searchDelay, func() {
+		if r.checkID == id && r.workingRelay == "" {
+			r.sendPings(r.listCandidates())
+		}
+	})
 	env.Clock.AfterFunc(timeout, func() {
 		if r.checkID == id {
 			r.setRelay(r.workingRelay)
@@ -78,12 +86,18 @@ func (r *route) startCheck() {
 	})
 }
 
-// listCandidates returns the direct link, the current relay, and others from a random position of the membership.
-func (r *route) listCandidates() []string {
-	candidates := slices.Compact([]string{"", r.relay})
-	limit, nodes := len(candidates)+candidateCount, r.network.state.Nodes()
-	start := r.network.env.Random.IntN(len(nodes))
-	for offset := 0; offset < len(nodes) && len(candidates) < limit; offset++ {
+// sendPings uses the direct link for "".
+func (r *route) sendPings(relays []string) {
+	for _, relay := range relays {
+		r.network.sendEnvelope(r.peer, relay, platform.ClassUrgent, &relaypb.Envelope{Body: &relaypb.Envelope_Ping{Ping: r.checkID}})
+	}
+}
+
+// listCandidates returns new relays from a random position of the membership.
+func (r *route) listCandidates() (candidates []string) {
+	nodes := r.network.state.Nodes()
+	start := r.network.env.Random.IntN(max(1, len(nodes)))
+	for offset := 0; offset < len(nodes) && len(candidates) < candidateCount; offset++ {
 		node := nodes[(start+offset)%len(nodes)]
 		if name := node.Member.Name; node.Status == controlstate.NodeUp && name != r.peer && name != r.relay && name != r.network.env.Self.Name {
 			candidates = append(candidates, name)

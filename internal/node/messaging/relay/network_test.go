@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/control/controltest"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/messaging/relay/relaypb"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
+)
+
+const sendInterval = 100 * time.Millisecond
+
+// testCluster has the hosts a to e, of which only a sends messages, and only to b.
+type testCluster struct {
+	*sim.World
+	networks      map[string]*Network
+	receivedCount int
+	// contactedNames holds the receivers of the packets of a.
+	contactedNames []string
+}
+
+func startTestCluster() *testCluster {
+	c := &testCluster{World: sim.NewWorld(1), networks: map[string]*Network{}}
+	c.Link = sim.Link{Delay: 20 * time.Millisecond}
+	c.Intercept = func(packet sim.Packet) bool {
+		if packet.From.Name == "a" && !slices.Contains(c.contactedNames, packet.To) {
+			c.contactedNames = append(c.contactedNames, packet.To)
+		}
+		return true
+	}
+	authority := controltest.NewAuthority()
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		c.AddHost(name, func(env platform.Env) {
+			c.networks[name] = NewNetwork(env, authority.Join(env, controlstate.Node{}).State())
+			c.networks[name].Handle(platform.ServiceDelivery, func(ident.Member, []byte) { c.receivedCount++ })
+		}).Start()
+	}
+	c.RunFor(time.Second)
+	return c
+}
+
+// sendMessages returns the number of messages that b has received meanwhile.
+func (c *testCluster) sendMessages(duration time.Duration) (receivedCount int) {
+	c.receivedCount = 0
+	for range duration / sendInterval {
+		c.networks["a"].Send("b", platform.ServiceDelivery, platform.ClassData, &relaypb.Message{})
+		c.RunFor(sendInterval)
+	}
+	return c.receivedCount
+}
+
+func TestPeerThatNeverAnswersInvolvesNoThirdNode(t *testing.T) {
+	c := startTestCluster()
+	require.Equal(t, 300, c.sendMessages(30*time.Second))
+	require.Equal(t, []string{"b"}, c.contactedNames)
+}
+
+func TestRelayCarriesMessagesOnlyDuringACut(t *testing.T) {
+	c := startTestCluster()
+	c.Block("a", "b")
+	c.sendMessages(2500 * time.Millisecond)
+	require.Equal(t, 100, c.sendMessages(10*time.Second))
+	require.NotEqual(t, "b", c.networks["a"].findFirstHop("b"))
+
+	c.Heal()
+	c.sendMessages(5 * time.Second)
+	require.Equal(t, "b", c.networks["a"].findFirstHop("b"))
+}
