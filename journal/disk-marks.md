@@ -9,8 +9,8 @@ Simulator seed 2, and 10 of seeds 1-500: two replicas had restarted on intact di
 
 1. A shorter removal timeout. One rollback and a partition of that length would lose data silently.
 2. Store each commit index on the witnesses. That is exact only if commits wait for it, and does not cover restarted witnesses.
-3. One counter per node, stored on five observers at most once a second while the node writes. It costs 10 datagrams a
-   second per busy node, and nothing per task. It misses the last second.
+3. One counter per node, stored on five observers at most once a second while the node writes. It costs 5 datagrams a
+   second per busy node (10 while each was acknowledged), and nothing per task. It misses the last second.
 
 No rule is both exact and live: only the three replicas see a commit before its acknowledgement. Option 3 is implemented, and
 may replace an absent node's reply only after that node has been Down for 7 s. With 8 s, delivery resumed 12.8 to 15.4 s after
