@@ -27,7 +27,9 @@ func BenchmarkTaskRate(b *testing.B) {
 		{Name: "python-keyed", Command: []string{"python3", getKeyedScriptPath(b)}},
 	} {
 		b.Run(stage.Name, func(b *testing.B) { measureTaskRate(b, stage, 1) })
-		b.Run(stage.Name+"-10000-keys", func(b *testing.B) { measureTaskRate(b, stage, 10_000) })
+		for _, keyCount := range []int{10_000, 100_000} { // The directory of the last does not stay in memory.
+			b.Run(fmt.Sprintf("%s-%d-keys", stage.Name, keyCount), func(b *testing.B) { measureTaskRate(b, stage, keyCount) })
+		}
 	}
 }
 
