@@ -10,7 +10,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
-// Writes share a record up to RecordBytes and maxRecordWrites. Reading one value decodes its whole record.
+// Writes share a record up to RecordBytes and maxRecordWrites. Reading one value reads its whole record.
 const (
 	RecordBytes     = 16 << 10
 	maxRecordWrites = 32
@@ -29,7 +29,7 @@ type Directory struct {
 
 	// nextIndex is the first log entry that Load has not passed to decoder.
 	nextIndex uint64
-	decoder   steplog.Decoder
+	decoder   writeDecoder
 }
 
 type stagedWrite struct {

@@ -118,7 +118,8 @@ func (x *index) storeNextPage() {
 	pageIndex := x.recent.findPage(x.rotationID)
 	x.storeRows(x.recent.removePage(pageIndex))
 	if x.rotationID = nil; pageIndex < len(x.recent.pages) {
-		x.rotationID, _, _ = decodeRow(x.recent.pages[pageIndex])
+		firstID, _ := decodeID(x.recent.pages[pageIndex])
+		x.rotationID = bytes.Clone(firstID) // The page changes in place.
 	}
 }
 

@@ -50,22 +50,18 @@ func (d *Directory) Load(clock platform.Clock, log steplog.Reader, startIndex, l
 	}
 }
 
-// MeasureEntry returns the encoded size of an entry, or 0 if it does not exist.
-func (d *Directory) MeasureEntry(key, name string) int {
-	return int(d.index.getLocation(encodeID(key, name)).byteCount)
-}
-
 // ReadValue passes done the value of an entry, or nil if it does not exist. done may run within this call. It
-// does not run if d is damaged.
-func (d *Directory) ReadValue(log steplog.Reader, key, name string, done func([]byte, error)) {
+// does not run if d is damaged. The result is the encoded size of the entry, or 0.
+func (d *Directory) ReadValue(log steplog.Reader, key, name string, done func([]byte, error)) (byteCount int) {
 	id := encodeID(key, name)
-	index := d.index.getLocation(id).recordIndex
+	found := d.index.getLocation(id)
+	index := found.recordIndex
 	if d.IsDamaged() {
-		return
+		return 0
 	}
 	if index == 0 {
 		done(nil, nil)
-		return
+		return 0
 	}
 	ReadRecords(log, index, 1, func(records []steplog.Record, err error) {
 		if err != nil && (d.index.getLocation(id).recordIndex != index || d.IsDamaged()) { // Compaction has moved it during the read.
@@ -84,12 +80,13 @@ func (d *Directory) ReadValue(log steplog.Reader, key, name string, done func([]
 		}
 		done(nil, newMissingError(index))
 	})
+	return int(found.byteCount)
 }
 
-// ReadRecords passes done the records from index on: at least one, and further ones within about maxBytes. done may
-// run within this call.
+// ReadRecords passes done the records from index on: at least one, and further ones within about maxBytes. They may
+// have only KeyedWrites and IsStaged. done may run within this call.
 func ReadRecords(log steplog.Reader, index uint64, maxBytes int, done func([]steplog.Record, error)) {
-	var decoder steplog.Decoder
+	var decoder writeDecoder
 	var addEntries func([]replog.Entry)
 	addEntries = func(entries []replog.Entry) {
 		var records []steplog.Record
@@ -104,12 +101,12 @@ func ReadRecords(log steplog.Reader, index uint64, maxBytes int, done func([]ste
 }
 
 // decodeEntries passes use the records that entries complete. They must start at firstIndex.
-func decodeEntries(decoder *steplog.Decoder, firstIndex uint64, entries []replog.Entry, use func(steplog.Record)) (decodedCount uint64, err error) {
+func decodeEntries(decoder *writeDecoder, firstIndex uint64, entries []replog.Entry, use func(steplog.Record)) (decodedCount uint64, err error) {
 	if len(entries) == 0 || entries[0].Index != firstIndex {
 		return 0, newMissingError(firstIndex)
 	}
 	for _, entry := range entries {
-		record, isComplete, err := decoder.Decode(entry)
+		record, isComplete, err := decoder.decodeEntry(entry)
 		if err != nil {
 			return decodedCount, err
 		}

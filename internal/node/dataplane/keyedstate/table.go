@@ -10,6 +10,9 @@ import (
 // maxPageBytes is the size above which a page in memory is split. A lookup scans one page.
 const maxPageBytes = 1 << 10
 
+// varintContinuation is set in every byte of a varint but the last.
+const varintContinuation = 0x80
+
 // location describes the last write of an entry. The zero value means that the entry does not exist.
 type location struct {
 	// recordIndex is the log index of the record that holds the write, and byteCount the write's encoded size.
@@ -29,29 +32,45 @@ func encodeID[Text string | []byte](key, name Text) []byte {
 	return append(append(id, key...), name...)
 }
 
-func encodeRow(id []byte, value location) []byte {
-	row := append(binary.AppendUvarint(make([]byte, 0, len(id)+16), uint64(len(id))), id...)
+func appendRow(buffer, id []byte, value location) []byte {
+	row := append(binary.AppendUvarint(buffer, uint64(len(id))), id...)
 	return binary.AppendUvarint(binary.AppendUvarint(row, value.recordIndex), value.byteCount)
 }
 
+func decodeID(row []byte) (id []byte, idEnd int) {
+	idBytes, idStart := uint64(row[0]), 1
+	if idBytes >= varintContinuation {
+		idBytes, idStart = binary.Uvarint(row)
+	}
+	idEnd = idStart + int(idBytes)
+	return row[idStart:idEnd], idEnd
+}
+
+func skipVarint(data []byte, offset int) (end int) {
+	for data[offset] >= varintContinuation {
+		offset++
+	}
+	return offset + 1
+}
+
 func decodeRow(data []byte) (id []byte, value location, rowBytes int) {
-	idBytes, idStart := binary.Uvarint(data)
-	idEnd := idStart + int(idBytes)
+	id, idEnd := decodeID(data)
 	recordIndex, indexBytes := binary.Uvarint(data[idEnd:])
 	byteCount, countBytes := binary.Uvarint(data[idEnd+indexBytes:])
-	return data[idStart:idEnd], location{recordIndex, byteCount}, idEnd + indexBytes + countBytes
+	return id, location{recordIndex, byteCount}, idEnd + indexBytes + countBytes
 }
 
 // findInPage returns the byte range of the row of id, or the empty range at which it would be inserted.
 func findInPage(page, id []byte) (start, end int, value location) {
 	for start < len(page) {
-		rowID, value, rowBytes := decodeRow(page[start:])
+		rowID, idEnd := decodeID(page[start:])
 		if order := bytes.Compare(rowID, id); order == 0 {
+			_, value, rowBytes := decodeRow(page[start:])
 			return start, start + rowBytes, value
 		} else if order > 0 {
 			break
 		}
-		start += rowBytes
+		start = skipVarint(page, skipVarint(page, start+idEnd))
 	}
 	return start, start, location{}
 }
@@ -59,7 +78,7 @@ func findInPage(page, id []byte) (start, end int, value location) {
 // findPage returns the index of the page to which id belongs, or 0 if there is no page.
 func (t *table) findPage(id []byte) (pageIndex int) {
 	return sort.Search(max(0, len(t.pages)-1), func(index int) bool {
-		firstID, _, _ := decodeRow(t.pages[index+1])
+		firstID, _ := decodeID(t.pages[index+1])
 		return bytes.Compare(firstID, id) > 0
 	})
 }
@@ -75,21 +94,20 @@ func (t *table) getLocation(id []byte) (value location) {
 func (t *table) swapLocation(id []byte, value location) (previous location) {
 	var row []byte
 	if value != (location{}) {
-		row = encodeRow(id, value)
+		row = appendRow(make([]byte, 0, 64), id, value) // The constant capacity keeps a short row on the stack.
 	}
 	if len(t.pages) == 0 {
-		t.pages, t.byteCount = splitPage(row, maxPageBytes), len(row)
+		t.pages, t.byteCount = splitPage(bytes.Clone(row), maxPageBytes), len(row)
 		return location{}
 	}
 	pageIndex := t.findPage(id)
 	page := t.pages[pageIndex]
 	start, end, previous := findInPage(page, id)
-	if t.byteCount += len(row) - (end - start); len(row) == end-start {
-		copy(page[start:], row)
-	} else if parts := splitPage(slices.Concat(page[:start], row, page[end:]), maxPageBytes); len(parts) == 1 {
-		t.pages[pageIndex] = parts[0]
+	t.byteCount += len(row) - (end - start)
+	if page = slices.Replace(page, start, end, row...); 0 < len(page) && len(page) <= maxPageBytes {
+		t.pages[pageIndex] = page
 	} else {
-		t.pages = slices.Replace(t.pages, pageIndex, pageIndex+1, parts...)
+		t.pages = slices.Replace(t.pages, pageIndex, pageIndex+1, splitPage(page, maxPageBytes)...)
 	}
 	return previous
 }

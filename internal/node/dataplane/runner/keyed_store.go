@@ -50,21 +50,23 @@ func (s *keyedStore) Read(from uint64, maxBytes int, done func([]replog.Entry)) 
 
 // ReadValues reads the prefix of ids that reaches maxBatchBytes.
 func (s *keyedStore) ReadValues(ids []executor.EntryID, done func([][]byte)) {
-	pendingCount := 0
-	for byteCount := 0; pendingCount < len(ids) && byteCount < maxBatchBytes; pendingCount++ {
-		byteCount += s.MeasureEntry(ids[pendingCount].Key, ids[pendingCount].Name)
+	values, pendingCount := make([][]byte, 0, len(ids)), 1 // The loop counts as one read.
+	finishRead := func() {
+		if pendingCount--; pendingCount == 0 {
+			done(values)
+		}
 	}
-	values := make([][]byte, pendingCount)
-	for index := range values {
-		s.ReadValue(s, ids[index].Key, ids[index].Name, func(value []byte, err error) {
-			values[index] = value
-			if err != nil {
+	for index, byteCount := 0, 0; index < len(ids) && byteCount < maxBatchBytes; index++ {
+		values, pendingCount = append(values, nil), pendingCount+1
+		byteCount += s.ReadValue(s, ids[index].Key, ids[index].Name, func(value []byte, err error) {
+			if values[index] = value; err != nil {
 				s.onDataLoss(err)
-			} else if pendingCount--; pendingCount == 0 {
-				done(values)
+			} else {
+				finishRead()
 			}
 		})
 	}
+	finishRead()
 }
 
 func encodeKeyedWrites(key string, writes []executor.EntryWrite) (encoded []*steplogpb.KeyedWrite) {
