@@ -93,8 +93,12 @@ type failoverMeasurement struct {
 
 // measureFailovers runs all selected systems and links at the same time, so that they share the host's conditions.
 func measureFailovers(ctx context.Context, o *options) (measurements []*failoverMeasurement) {
-	for _, link := range links {
-		for _, s := range systems {
+	selectedLinks, selectedSystems := links, systems
+	if o.variesStateSize {
+		selectedLinks, selectedSystems = links[1:], listStateSystems()
+	}
+	for _, link := range selectedLinks {
+		for _, s := range selectedSystems {
 			m := &failoverMeasurement{Name: "failover/" + link.name + "/" + s.name, system: s, link: link.Link, remainingCount: o.sampleCount}
 			if o.failoverTimeout > 0 {
 				m.deadline = time.Now().Add(o.failoverTimeout)

@@ -20,8 +20,8 @@ const (
 	furrowAPIPort  = ":7401"
 )
 
-// startFurrow starts an agent on each node, founds the cluster, and waits for all members and voters.
-func startFurrow(ctx context.Context, c *cluster, agentFlags ...string) error {
+// startFurrow starts the agent at agentPath on each node, founds the cluster, and waits for all members and voters.
+func startFurrow(ctx context.Context, c *cluster, agentPath string, agentFlags ...string) error {
 	founder := c.nodes[0]
 	commands := [][]string{{"init", "--address", founder.address + furrowAPIPort}}
 	for _, n := range c.nodes {
@@ -48,7 +48,7 @@ func startFurrow(ctx context.Context, c *cluster, agentFlags ...string) error {
 		if n != founder {
 			arguments = append(arguments, "--join", founder.address+furrowNodePort)
 		}
-		if err = c.startProcess(ctx, n, c.furrowPath, arguments...); err == nil && n == founder {
+		if err = c.startProcess(ctx, n, agentPath, arguments...); err == nil && n == founder {
 			err = retryOperation(ctx, "bootstrap", func(ctx context.Context) error {
 				return connection.Bootstrap(ctx, n.address+furrowAPIPort, authority)
 			})
@@ -92,14 +92,14 @@ type furrowPipeline struct {
 	acknowledgedCount atomic.Uint64
 }
 
-func createFurrowPipeline(ctx context.Context, c *cluster, name, handler string) (p *furrowPipeline, err error) {
+func createFurrowPipeline(ctx context.Context, c *cluster, name string, definition *furrowv1.StageSpec) (p *furrowPipeline, err error) {
 	p = &furrowPipeline{cluster: c, name: name}
 	if p.connection, err = connectFurrow(ctx, c); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	spec := &furrowv1.PipelineSpec{Name: name, Stages: []*furrowv1.StageSpec{{Name: handler, Handler: handler}}}
+	spec := &furrowv1.PipelineSpec{Name: name, Stages: []*furrowv1.StageSpec{definition}}
 	if _, err := p.connection.SubmitPipeline(ctx, spec, ""); err != nil {
 		return nil, err
 	}
@@ -125,10 +125,15 @@ func (p *furrowPipeline) waitForTask(ctx context.Context) (task *furrowv1.TaskSt
 }
 
 func startFurrowStage(ctx context.Context, c *cluster, outputs *recorder) (stage, error) {
-	if err := startFurrow(ctx, c); err != nil {
+	if err := startFurrow(ctx, c, c.furrowPath); err != nil {
 		return nil, err
 	}
-	p, err := createFurrowPipeline(ctx, c, "failover", "count")
+	return startFurrowLoad(ctx, c, &furrowv1.StageSpec{Name: "count", Handler: "count"}, outputs)
+}
+
+// startFurrowLoad submits a counting stage, publishes to it, and records its outputs.
+func startFurrowLoad(ctx context.Context, c *cluster, definition *furrowv1.StageSpec, outputs *recorder) (*furrowPipeline, error) {
+	p, err := createFurrowPipeline(ctx, c, "failover", definition)
 	if err != nil {
 		return nil, err
 	}
@@ -172,11 +177,11 @@ func (*furrowPipeline) finishFault(context.Context, *node) error { return nil }
 
 func startFurrowPublishers(ctx context.Context, c *cluster, count int) (publishers []publisher, err error) {
 	// Nothing consumes the results, so the default disk limit would apply backpressure.
-	if err := startFurrow(ctx, c, "--disk-limit", "16GiB"); err != nil {
+	if err := startFurrow(ctx, c, c.furrowPath, "--disk-limit", "16GiB"); err != nil {
 		return nil, err
 	}
 	for index := range count {
-		p, err := createFurrowPipeline(ctx, c, fmt.Sprint("pipeline", index), "identity")
+		p, err := createFurrowPipeline(ctx, c, fmt.Sprint("pipeline", index), &furrowv1.StageSpec{Name: "identity", Handler: "identity"})
 		if err != nil {
 			return nil, err
 		}

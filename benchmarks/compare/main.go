@@ -17,6 +17,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"furrow.example/furrow/agent"
 )
 
 type options struct {
@@ -25,11 +27,14 @@ type options struct {
 	filter                                      regexp.Regexp
 	sampleCount, cpuCount, repeatCount          int
 	windowCount                                 int
-	keepsLogs                                   bool
+	keepsLogs, variesStateSize                  bool
 	failoverTimeout, throughputDuration         time.Duration
 }
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == "agent" {
+		os.Exit(agent.Main(paddedHandlers))
+	}
 	run := runComparison
 	subcommands := map[string]func() error{workerCommand: runJetStreamWorker, restateServiceCommand: runRestateService}
 	if len(os.Args) > 1 && subcommands[os.Args[1]] != nil {
@@ -54,6 +59,7 @@ func parseOptions() (*options, error) {
 	flag.StringVar(&o.throughputDirectory, "throughput-directory", "/var/tmp", "`directory`, on a real disk, for the nodes' data in throughput runs")
 	flag.IntVar(&o.windowCount, "jetstream-window", 2048, "unacknowledged messages per JetStream stream in throughput runs")
 	flag.BoolVar(&o.keepsLogs, "keep-logs", false, "also keep the logs of clusters that did not fail")
+	flag.BoolVar(&o.variesStateSize, "state-sizes", false, "measure only Furrow's failover, with 64 KiB to 256 MiB of state, and plot it")
 	flag.Parse()
 	if o.furrowPath == "" || o.outputDirectory == "" {
 		return nil, errors.New("-furrow and -output are required")
@@ -84,7 +90,11 @@ func runComparison() error {
 	if err := results.writeJSON(o.outputDirectory); err != nil {
 		return err
 	}
-	results.Throughput = measureThroughputs(ctx, o)
+	if !o.variesStateSize {
+		results.Throughput = measureThroughputs(ctx, o)
+	} else if err := writeStatePlot(filepath.Join(o.outputDirectory, "failover-by-state-size.svg"), results.Failover); err != nil {
+		return err
+	}
 	if len(results.Failover)+len(results.Throughput) == 0 {
 		return fmt.Errorf("-run %q selects no measurement", &o.filter)
 	}
