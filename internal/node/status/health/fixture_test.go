@@ -8,11 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
@@ -34,9 +32,10 @@ func startFixture(t *testing.T, nodeCount int, detectSettings string) *fixture {
 	cluster, err := simulator.StartCluster(simulator.Options{
 		Seed: 1, NodeCount: nodeCount,
 		Handlers: task.Registry{"reject": task.Stateless(func(task.Context, task.Message) error { return errors.New("no EXIF position") })},
-		WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
-			return delayingLauncher{launcher, clock}
-		},
+		WrapLauncher: simulator.DelayTasks(func(_ string, stage *furrowv1.StageSpec) simulator.TaskDelays {
+			stepTime, _ := time.ParseDuration(stage.Config["step_time"])
+			return simulator.TaskDelays{StepTime: stepTime}
+		}),
 	})
 	require.NoError(t, err)
 	f := &fixture{Cluster: cluster, t: t, viewer: "n1"}
@@ -85,27 +84,4 @@ func (f *fixture) requireHealth(delay time.Duration, state, causePattern, remedy
 func (f *fixture) requireHealthy(delay time.Duration) {
 	f.t.Helper()
 	f.requireHealth(delay, "healthy", "^$", "^$")
-}
-
-type delayingLauncher struct {
-	executor.Launcher
-	clock platform.Clock
-}
-
-func (l delayingLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(executor.Traits, error)) executor.Instance {
-	instance := l.Launcher.Launch(id, pipeline, ready)
-	if stepTime, err := time.ParseDuration(pipeline.GetStages()[id.StageIndex()].GetConfig()["step_time"]); err == nil {
-		return delayingInstance{instance, l.clock, stepTime}
-	}
-	return instance
-}
-
-type delayingInstance struct {
-	executor.Instance
-	clock    platform.Clock
-	stepTime time.Duration
-}
-
-func (i delayingInstance) Process(steps []executor.Step, done func([]executor.Result, error)) {
-	i.clock.AfterFunc(i.stepTime*time.Duration(len(steps)), func() { i.Instance.Process(steps, done) })
 }

@@ -156,7 +156,7 @@ func BenchmarkLoss(b *testing.B) {
 
 // BenchmarkScenario runs files of the testbed, with which its figures can be compared.
 func BenchmarkScenario(b *testing.B) {
-	for _, name := range []string{"gray_failures", "overload", "double_loss"} {
+	for _, name := range []string{"gray_failures", "overload", "double_loss", "large_state"} {
 		runBenchmark(b, name, "../../../../scenarios/"+name+".yaml", func(*experiment.Experiment) {})
 	}
 }

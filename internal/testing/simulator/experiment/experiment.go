@@ -83,9 +83,9 @@ func checkSupport(definition *scenario.Scenario) error {
 		}
 		var inputs []string
 		for _, stage := range pipeline.Stages {
-			if !slices.Equal(stage.Inputs, inputs) || *stage.OutputsPerInput != 1 || stage.StartupTime != 0 {
+			if !slices.Equal(stage.Inputs, inputs) || *stage.OutputsPerInput != 1 {
 				problems = append(problems, fmt.Errorf(
-					"stage %s is not simulated: expected inputs %v, outputs_per_input 1 and no startup_time", stage.Name, inputs))
+					"stage %s is not simulated: expected inputs %v and outputs_per_input 1", stage.Name, inputs))
 			}
 			inputs = []string{stage.Name}
 		}
@@ -100,8 +100,9 @@ func (e *Experiment) startCluster() (err error) {
 	link := convertNetwork(e.scenario.Network)
 	options := simulator.Options{
 		Seed: e.scenario.Seed, NodeCount: e.scenario.CountNodes(), ZoneCount: e.scenario.Zones,
-		Handlers: task.Registry{stageHandler: e.newStageTask},
-		Link:     sim.Link{Delay: link.Delay, Jitter: link.Jitter, Loss: link.Loss, BytesPerSecond: link.BytesPerSecond, HasTransport: true},
+		Handlers:     task.Registry{stageHandler: e.newStageTask},
+		WrapLauncher: simulator.DelayTasks(e.getTaskDelays),
+		Link:         sim.Link{Delay: link.Delay, Jitter: link.Jitter, Loss: link.Loss, BytesPerSecond: link.BytesPerSecond, HasTransport: true},
 	}
 	var classes []*scenario.NodeClass
 	for _, class := range e.scenario.Nodes {

@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 	"furrow.example/furrow/internal/testing/testbed/workload"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
 
@@ -44,16 +46,26 @@ type stageTask struct {
 	state      []byte
 }
 
-func (e *Experiment) newStageTask(config task.Config) (task.Task, error) {
+func (e *Experiment) findTask(pipelineName, stageName string, partition int) checker.EndpointID {
 	for stageIndex := 0; ; stageIndex++ {
-		if first, _ := e.Plan.FindTask(config.Pipeline, stageIndex, 0); e.Plan.GetStage(first).Name == config.Stage {
-			id, _ := e.Plan.FindTask(config.Pipeline, stageIndex, config.Partition)
-			if layout := e.Plan.GetKeyedLayout(id); layout.EntryBytes > 0 {
-				return (&stageTask{experiment: e, id: id}).withKeyedState(layout), nil
-			}
-			return &stageTask{experiment: e, id: id, state: make([]byte, max(1, e.Plan.GetStage(id).StateSize))}, nil
+		if first, _ := e.Plan.FindTask(pipelineName, stageIndex, 0); e.Plan.GetStage(first).Name == stageName {
+			id, _ := e.Plan.FindTask(pipelineName, stageIndex, partition)
+			return id
 		}
 	}
+}
+
+func (e *Experiment) getTaskDelays(pipelineName string, stage *furrowv1.StageSpec) simulator.TaskDelays {
+	definition := e.Plan.GetStage(e.findTask(pipelineName, stage.Name, 0))
+	return simulator.TaskDelays{StartupTime: definition.StartupTime, StepTime: definition.CPUTime}
+}
+
+func (e *Experiment) newStageTask(config task.Config) (task.Task, error) {
+	id := e.findTask(config.Pipeline, config.Stage, config.Partition)
+	if layout := e.Plan.GetKeyedLayout(id); layout.EntryBytes > 0 {
+		return (&stageTask{experiment: e, id: id}).withKeyedState(layout), nil
+	}
+	return &stageTask{experiment: e, id: id, state: make([]byte, max(1, e.Plan.GetStage(id).StateSize))}, nil
 }
 
 func (t *stageTask) Process(ctx task.Context, message task.Message) error {
