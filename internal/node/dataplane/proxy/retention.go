@@ -139,7 +139,7 @@ func (o *Outbox) SetCheckpointIndex(index uint64) {
 }
 
 // NeedsCheckpointToTrim reports whether the task's own checkpoint, and no consumer, limits the trim of its log.
-func (o *Outbox) NeedsCheckpointToTrim() bool { return o.findRetainIndex() > max(1, o.checkpointIndex) }
+func (o *Outbox) NeedsCheckpointToTrim() bool { return o.FindRetainIndex() > max(1, o.checkpointIndex) }
 
 // IsTrimmedToCheckpoint reports whether no consumer retains an entry before the last committed checkpoint.
 func (o *Outbox) IsTrimmedToCheckpoint() bool { return o.log.FirstIndex() >= o.checkpointIndex }
@@ -193,8 +193,8 @@ func (o *Outbox) FindSlowestEdge() (id steplog.Edge, found bool) {
 	return slowest.id, true
 }
 
-// findRetainIndex returns the first index that a consumer may still need.
-func (o *Outbox) findRetainIndex() uint64 {
+// FindRetainIndex returns the first index that a consumer may still need.
+func (o *Outbox) FindRetainIndex() uint64 {
 	if id, found := o.FindSlowestEdge(); found {
 		return o.edges[id].retainIndex
 	}
@@ -202,7 +202,7 @@ func (o *Outbox) findRetainIndex() uint64 {
 }
 
 func (o *Outbox) trimLog() {
-	if index := min(o.checkpointIndex, o.findRetainIndex()); index > o.log.FirstIndex() {
+	if index := min(o.checkpointIndex, o.FindRetainIndex()); index > o.log.FirstIndex() {
 		o.log.Trim(index)
 	}
 }

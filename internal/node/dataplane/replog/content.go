@@ -14,6 +14,8 @@ type content struct {
 	// firstIndex-1 <= commitIndex <= lastIndex. local stores every entry after commitIndex, and of the others those
 	// that it got as a follower or from repair.
 	firstIndex, commitIndex, lastIndex uint64
+	// obsoleteIndex is the last argument of Log.DeferRepair.
+	obsoleteIndex uint64
 
 	local *replica.Replica
 	// synced is the part of local that is fsynced. needsSync is set while local has entries that no Sync covers.

@@ -17,7 +17,7 @@ func (l *Log) ListHolders() (complete, former []ident.Member) {
 		complete = append(complete, l.env.Self)
 	}
 	for _, f := range l.followers {
-		if l.findRepairIndex(f) >= closedEnd {
+		if !l.lacksClosedEntries(f) {
 			complete = append(complete, f.member)
 		}
 	}
@@ -34,15 +34,15 @@ func (l *Log) ListHolders() (complete, former []ident.Member) {
 	return complete, former
 }
 
-// findRepairIndex returns the first index that f lacks.
+// findRepairIndex returns the first index that the repair has yet to copy to f.
 func (c *content) findRepairIndex(f *follower) uint64 {
-	return c.layout.FindMissing(f.held, c.firstIndex)
+	return c.layout.FindMissing(f.held, c.findRepairStart())
 }
 
-// findNamedEnd returns the first untrimmed index for which the manifest does not name the disk of member, or the start
+// findNamedEnd returns the first index of a repair for which the manifest does not name the disk of member, or the start
 // of the last segment.
 func (c *content) findNamedEnd(member ident.Member) uint64 {
-	index := c.firstIndex
+	index := c.findRepairStart()
 	for index < c.layout.LastSegment().FirstIndex {
 		replicas, lastIndex := c.layout.FindSegment(index)
 		if !slices.ContainsFunc(replicas[:], member.HasSameDisk) {
@@ -57,5 +57,5 @@ func (c *content) findNamedEnd(member ident.Member) uint64 {
 // has more of the log already, or both would receive most of a large one.
 func (c *content) shouldAbandonRepair(f *follower, candidate ident.Member) bool {
 	repairIndex, closedEnd := c.findRepairIndex(f), c.layout.LastSegment().FirstIndex
-	return repairIndex < c.findNamedEnd(candidate) || c.local.ByteCount() >= largeLogBytes && repairIndex < (c.firstIndex+closedEnd)/2
+	return repairIndex < c.findNamedEnd(candidate) || c.local.ByteCount() >= largeLogBytes && repairIndex < (c.findRepairStart()+closedEnd)/2
 }

@@ -147,11 +147,22 @@ func (l *Log) countCopies() int {
 
 func (l *Log) isMove() bool { return l.countCopies() == manifest.ReplicaCount }
 
+// DeferRepair omits the entries before obsoleteIndex from repairs, until the next call. The caller must be about to trim them.
+func (l *Log) DeferRepair(obsoleteIndex uint64) {
+	if obsoleteIndex < l.obsoleteIndex {
+		l.scheduleAdvance()
+	}
+	l.obsoleteIndex = obsoleteIndex
+}
+
+// findRepairStart returns the first index that a repair copies.
+func (c *content) findRepairStart() uint64 { return max(c.firstIndex, c.obsoleteIndex) }
+
 // sendRepair fetches the closed entries that this node lacks, and sends each follower those that it lacks.
 func (l *Log) sendRepair(budgetBytes int) {
 	closedEnd := l.layout.LastSegment().FirstIndex - 1
 	// Each segment has its own fetch, so that one without a reachable replica does not block the others.
-	for index := l.layout.FindMissing(l.localExtents(), l.firstIndex); index <= closedEnd; {
+	for index := l.layout.FindMissing(l.localExtents(), l.findRepairStart()); index <= closedEnd; {
 		_, segmentEnd := l.layout.FindSegment(index)
 		if !l.fetcher.canStore(0) {
 			l.disks.local.requestEviction()
@@ -165,7 +176,7 @@ func (l *Log) sendRepair(budgetBytes int) {
 	l.fetcher.sendRequests()
 	for _, f := range l.followers {
 		if f.hasAnswered && f.stall.attemptCount == 0 {
-			f.isRepairWaitingForDisk = l.sendEntries(f, nil, platform.ClassBulk, l.firstIndex, closedEnd, min(budgetBytes, f.repairWindowBytes-f.repair.byteCount))
+			f.isRepairWaitingForDisk = l.sendEntries(f, nil, platform.ClassBulk, l.findRepairStart(), closedEnd, min(budgetBytes, f.repairWindowBytes-f.repair.byteCount))
 		}
 	}
 }

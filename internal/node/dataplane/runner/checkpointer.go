@@ -20,9 +20,6 @@ const (
 	retentionFactor = 8
 	// chunkBytes is the size of a snapshot's entries. A step waits for at most this much on each link.
 	chunkBytes = 32 << 10
-	// catchUpWindowBytes is how much of a snapshot is in flight while a standby needs it to become hot. That fills the
-	// uplink of a 20 Mbit/s node, with two followers and a commit time of 70 ms.
-	catchUpWindowBytes = 3 * chunkBytes
 	// failoverRoundTrips is how long after a failover no checkpoint competes with the first outputs.
 	failoverRoundTrips = 11
 )
@@ -43,6 +40,13 @@ func (b *backlog) add(revision uint64, stepCount, inputBytes int, handlerTime ti
 	b.stepCount += int64(stepCount)
 	b.inputBytes += int64(inputBytes)
 	b.handlerTime += handlerTime
+}
+
+// keepCostOf reduces inputBytes and handlerTime to those of stepCount average steps. A standby's replay spans checkpoints.
+func (b *backlog) keepCostOf(stepCount int64) {
+	if stepCount < b.stepCount {
+		b.inputBytes, b.handlerTime = b.inputBytes/b.stepCount*stepCount, b.handlerTime/time.Duration(b.stepCount)*time.Duration(stepCount)
+	}
 }
 
 // isReplayable reports whether the code that the stage has had since codeRevision reproduces all the steps.
@@ -114,30 +118,41 @@ func (c *checkpointer) isDue(replay backlog) bool {
 		return false
 	}
 	logBytes := task.writer.BytesSinceCheckpoint()
-	if c.checkNewStandby(logBytes+replay.inputBytes) || logBytes >= interval || task.throttle.isBlocked && logBytes > 0 && allowsTrim {
+	if c.checkNewStandby(replay, logBytes) || logBytes >= interval || task.throttle.isBlocked && logBytes > 0 && allowsTrim {
 		return true
 	}
 	if replay.stepCount == 0 {
 		return false
 	}
 	demand := task.inbox.GetReleaseDemand()
-	return replay.inputBytes >= interval ||
-		replay.handlerTime >= minReplayTime+time.Duration(c.checkpointBytes)*(replayTimePerMiB>>20) ||
+	return replay.inputBytes >= interval || replay.handlerTime >= c.getMaxReplayTime() ||
 		demand.IsBlocked ||
 		demand.IsDiskFilling && allowsTrim && replay.inputBytes >= interval*3/4 ||
 		demand.RetainedBytes >= retentionFactor*interval
 }
 
-// checkNewStandby reports whether a new standby becomes hot sooner from a fresh snapshot than by fetching and replaying
-// backlogBytes of steps and inputs. One that has the last checkpoint already does not.
-func (c *checkpointer) checkNewStandby(backlogBytes int64) bool {
-	if !needsHotStandby(c.checkpointBytes) {
-		return false
-	}
-	if standby := c.getStandby(); standby != c.standby {
-		c.standby, c.isStandbyWaiting = standby, standby != "" && backlogBytes >= c.checkpointBytes && !c.task.log.HasReplica(standby, c.task.log.FirstIndex())
+func (c *checkpointer) getMaxReplayTime() time.Duration {
+	return minReplayTime + time.Duration(c.checkpointBytes)*(replayTimePerMiB>>20)
+}
+
+// checkNewStandby reports whether a new standby becomes hot sooner from a fresh snapshot than from the last checkpoint. A
+// snapshot is sent twice, and at full speed takes about half as long as the replay that makes it due.
+func (c *checkpointer) checkNewStandby(replay backlog, logBytes int64) bool {
+	if c.noteStandbyChange() {
+		missingBytes := replay.inputBytes
+		if !c.task.log.HasReplica(c.standby, c.task.log.FirstIndex()) {
+			missingBytes += c.checkpointBytes + logBytes
+		}
+		c.isStandbyWaiting = missingBytes >= 2*c.checkpointBytes || 2*replay.handlerTime >= c.getMaxReplayTime()
 	}
 	return c.isStandbyWaiting
+}
+
+// noteStandbyChange reports whether the task has another standby than at the last call, which has to become hot.
+func (c *checkpointer) noteStandbyChange() bool {
+	previous := c.standby
+	c.standby = c.getStandby()
+	return c.standby != previous && c.standby != "" && needsHotStandby(c.checkpointBytes)
 }
 
 func (c *checkpointer) getStandby() string {
@@ -177,6 +192,9 @@ func (c *checkpointer) addChunkCredit(stepBytes int) {
 
 func (c *checkpointer) appendChunks() {
 	log := c.task.log
+	if c.hasUnsentChunks() && c.noteStandbyChange() {
+		c.isStandbyWaiting = true
+	}
 	isUrgent := c.hasUnsentChunks() && (log.IsDiskPressured() || c.hasReservation()) // Steps wait for the space that the checkpoint frees.
 	for c.hasUnsentChunks() && (isUrgent || c.isChunkDue()) && c.admitBytes(int64(c.unsent.remainingBytes)) {
 		data, err := c.unsent.takeChunk(chunkBytes)
@@ -189,6 +207,17 @@ func (c *checkpointer) appendChunks() {
 		c.chunkCredit = max(0, c.chunkCredit-len(data))
 		c.finishIfComplete()
 	}
+	log.DeferRepair(c.findObsoleteIndex())
+}
+
+// findObsoleteIndex returns the index to which the log will be trimmed sooner than a repair could copy it, or 0.
+func (c *checkpointer) findObsoleteIndex() uint64 {
+	task := c.task
+	isInTransit := c.hasUnsentChunks() && task.log.CommitIndex() < c.lastChunkIndex
+	if !isInTransit || !c.isStandbyWaiting || task.writer.State().KeyedStartIndex() != 0 {
+		return 0
+	}
+	return min(c.index, task.outbox.FindRetainIndex())
 }
 
 // abandonCheckpoint leaves it incomplete, as a failover does. The next instance starts from the previous one.
@@ -202,7 +231,7 @@ func (c *checkpointer) abandonCheckpoint(err error) {
 func (c *checkpointer) isChunkDue() bool {
 	log := c.task.log
 	return log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes ||
-		c.isStandbyWaiting && log.UncommittedBytes() < catchUpWindowBytes
+		c.isStandbyWaiting && log.CountFreeWindowBytes() >= 2*chunkBytes // The rest of the window is for steps.
 }
 
 func (c *checkpointer) finishIfComplete() {

@@ -29,11 +29,13 @@ type hotReplay struct {
 	replayer                *replayer
 	loadAlarm, advanceAlarm *platform.Alarm
 	cancelLoad              func()
-	hasCaughtUp             bool
+	// loadTime is when the replayer's history last had every committed step.
+	loadTime    time.Duration
+	hasCaughtUp bool
 }
 
 func startHotReplay(s *standby) *hotReplay {
-	h := &hotReplay{standby: s}
+	h := &hotReplay{standby: s, cancelLoad: func() {}}
 	h.loadAlarm, h.advanceAlarm = platform.NewAlarm(s.env.Clock, h.loadSteps), platform.NewAlarm(s.env.Clock, h.advanceReplay)
 	h.loadSteps()
 	return h
@@ -49,13 +51,23 @@ func (h *hotReplay) loadSteps() {
 	s := h.standby
 	var prefix *steplog.History
 	lastIndex := s.replica.CommitIndex()
-	if h.replayer != nil {
-		// The steps that a slow instance has yet to replay stay on disk.
-		if prefix = h.replayer.history; !h.replayer.isIdle() || lastIndex <= prefix.LastIndex {
+	if h.replayer == nil {
+		// The inputs of a history that was read before a slow launch would be trimmed by its end.
+		if s.instance == nil {
+			s.instance = launchInstance(s.launcher, s.id, h.getPipeline(), getCurrentCode(h.getPipeline(), s.id))
+		}
+		if !s.instance.isReady && s.instance.err == nil {
 			h.loadAlarm.Reset(hotReplayInterval)
-			h.advanceReplay()
 			return
 		}
+	} else if prefix = h.replayer.history; !h.replayer.isIdle() || lastIndex <= prefix.LastIndex {
+		// The steps that a slow instance has yet to replay stay on disk.
+		if lastIndex <= prefix.LastIndex {
+			h.loadTime = s.env.Clock.Now()
+		}
+		h.loadAlarm.Reset(hotReplayInterval)
+		h.advanceReplay()
+		return
 	}
 	h.cancelLoad = steplog.LoadHistory(s.env.Clock, s.replica, lastIndex, prefix, func(history *steplog.History, err error) {
 		switch {
@@ -65,17 +77,14 @@ func (h *hotReplay) loadSteps() {
 		case prefix == nil:
 			h.startReplayer(history)
 		}
+		h.loadTime = s.env.Clock.Now()
 		h.loadAlarm.Reset(hotReplayInterval)
 		h.advanceReplay()
 	})
 }
 
 func (h *hotReplay) startReplayer(history *steplog.History) {
-	s, pipeline := h.standby, h.getPipeline()
-	if s.instance == nil {
-		s.instance = launchInstance(s.launcher, s.id, pipeline, getCurrentCode(pipeline, s.id))
-	}
-	s.instance.onLaunch = h.scheduleAdvance
+	s := h.standby
 	s.seekInbox(history.FindReplayStart())
 	s.inbox.Watch(h.scheduleAdvance)
 	history.MakeContinuous()
@@ -94,11 +103,12 @@ func (h *hotReplay) advanceReplay() {
 		h.abandonReplay("the log has steps of other code")
 	case replay.instance.err != nil:
 		h.handleInstanceError("start the task", replay.instance.err)
-	case !replay.instance.isReady:
+	case !h.hasCaughtUp && replay.precedesCheckpoint(h.standby.replica.FindCheckpointIndex()):
+		h.restartReplay()
 	case !replay.isIdle():
 		replay.advanceReplay()
 	default:
-		if !h.hasCaughtUp && !replay.inbox.IsReceiving() {
+		if !h.hasCaughtUp && !replay.inbox.IsReceiving() && h.standby.env.Clock.Now()-h.loadTime <= hotReplayInterval {
 			h.hasCaughtUp = true
 			h.standby.env.Logger.Info("standby is hot", "task", replay.id.String(), "steps", replay.backlog.stepCount)
 		}

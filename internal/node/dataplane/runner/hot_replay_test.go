@@ -2,6 +2,7 @@ package runner_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,10 @@ import (
 
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/testing/simulator"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
 
@@ -105,4 +109,79 @@ func TestOnlyANewStandbyWithoutTheLogStartsFromAFreshSnapshot(t *testing.T) {
 		require.Equal(t, hasLog, f.snapshotCount == 0)
 		f.waitUntilStandbyIsReady()
 	}
+}
+
+// startSlowChain gives the middle stage stateBytes and delays, on links of 20 Mbit/s.
+func startSlowChain(t *testing.T, stateBytes int, delays simulator.TaskDelays) *fixture {
+	link := simulator.RadioLink
+	link.BytesPerSecond = 2_500_000
+	f := startFixture(t, simulator.Options{
+		Seed: 1, NodeCount: 9, Link: link,
+		WrapLauncher: simulator.DelayTasks(func(_ string, stage *furrowv1.StageSpec) simulator.TaskDelays {
+			if stage.Name != "middle" {
+				return simulator.TaskDelays{}
+			}
+			return delays
+		}),
+	}, fmt.Sprintf("handler: number, config: {state_bytes: %d}", stateBytes))
+	f.startConsumer()
+	return f
+}
+
+func (f *fixture) publishUntil(description string, paddingBytes int, condition func() bool) {
+	f.t.Helper()
+	for deadline := f.World.Now() + 30*time.Second; !condition(); f.publish(1, paddingBytes) {
+		require.Less(f.t, f.World.Now(), deadline, "timeout until "+description)
+	}
+}
+
+func TestStandbyWhoseLaunchOutlastsACheckpointIntervalBecomesHot(t *testing.T) {
+	f := startSlowChain(t, 200_000, simulator.TaskDelays{StartupTime: 6 * time.Second})
+	events := f.countEvents()
+	f.publishUntil("the standby is hot", 4000, func() bool { return events["standby is hot"] > 0 })
+	f.requireResults()
+}
+
+func TestStandbyIsNotHotBeforeItHasReplayedTheStepsOfItsCatchUp(t *testing.T) {
+	f := startSlowChain(t, 8<<20, simulator.TaskDelays{StepTime: 5 * time.Millisecond})
+	f.publish(40, 4000)
+	f.publish(500, 0)
+	f.waitUntilStandbyIsReady()
+	f.World.RunFor(10 * time.Second)
+
+	events := f.countEvents()
+	f.replayCount = 0
+	f.World.Host(f.GetTask(f.middle).Standby).Crash()
+	f.publishUntil("the next standby is hot", 0, func() bool { return events["standby is hot"] > 0 })
+	require.InDelta(t, len(f.published), f.replayCount, 100)
+}
+
+// The failover ends a checkpoint that is in progress. That must not postpone the next one, or each standby would have more
+// to replay than the last.
+func TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair(t *testing.T) {
+	const stateBytes = 4 << 20
+	f := startSlowChain(t, stateBytes, simulator.TaskDelays{StepTime: 5 * time.Millisecond})
+	f.publish(40, 4000)
+	f.waitUntilStandbyIsReady()
+	f.snapshotCount = 0
+	f.publishUntil("a periodic checkpoint starts", 0, func() bool { return f.snapshotCount > 0 })
+	f.publish(50, 0)
+
+	events, faultTime := f.countEvents(), f.World.Now()
+	repairBytes := 0
+	f.World.Intercept = func(packet sim.Packet) bool {
+		if packet.Class == platform.ClassBulk {
+			repairBytes += len(packet.Payload)
+		}
+		return true
+	}
+	f.getOwner(f.middle).Crash()
+	f.publishUntil("the log is repaired", 0, func() bool {
+		status := f.GetTaskStatus(f.middle)
+		return events["hot standby promoted"] > 0 && status.State == runner.StateRunning && !status.IsUnderReplicated && events["standby is hot"] > 0
+	})
+	require.Less(t, f.World.Now()-faultTime, 9*time.Second)
+	require.Less(t, f.GetTaskStatus(f.middle).RetainedBytes, int64(stateBytes+256<<10), "the log retains the previous checkpoint")
+	require.Less(t, repairBytes, stateBytes/8)
+	f.requireResults()
 }

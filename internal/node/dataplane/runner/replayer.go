@@ -85,6 +85,7 @@ func (r *replayer) advanceReplay() (isComplete bool) {
 			return false
 		}
 		r.host.logEvent("task replayed", "steps", r.backlog.stepCount)
+		r.backlog.keepCostOf(r.history.StepCountSinceCheckpoint)
 		r.inbox.Seek(r.history.State.CopyInputs())
 	}
 	return r.isFinal
@@ -97,8 +98,12 @@ func (r *replayer) isIdle() bool {
 
 // isBehindCheckpoint reports whether upstream tasks may have trimmed the next input. r may be nil.
 func (r *replayer) isBehindCheckpoint() bool {
-	return r != nil && r.history.IsContinuous() && r.nextStepIndex < len(r.history.Steps) &&
-		r.history.Steps[r.nextStepIndex].Index < r.history.CheckpointIndex
+	return r != nil && r.history.IsContinuous() && r.precedesCheckpoint(r.history.CheckpointIndex)
+}
+
+// precedesCheckpoint reports whether the checkpoint at index covers the next step.
+func (r *replayer) precedesCheckpoint(index uint64) bool {
+	return r.nextStepIndex < len(r.history.Steps) && r.history.Steps[r.nextStepIndex].Index < index
 }
 
 // repeatSnapshot takes a snapshot that the owner took after the last step, because a task may continue from its snapshot.
@@ -225,9 +230,6 @@ func (r *replayer) takeMessage(step *steplogpb.Step) (message task.Message, foun
 func (r *replayer) checkResults(records []steplog.Record, results []executor.Result, err error) {
 	for index, result := range results {
 		logged := records[index].Step
-		if logged.SnapshotCount > 0 && r.history.IsContinuous() {
-			r.backlog.inputBytes, r.backlog.handlerTime = 0, 0
-		}
 		if r.mayDiverge(logged) && r.history.IsContinuous() {
 			r.reportDivergence(records[index], "an update allows another state than that of a later checkpoint")
 			return

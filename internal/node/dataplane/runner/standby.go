@@ -68,7 +68,7 @@ func (s *standby) ensureSessions() {
 
 // keepInstanceLaunched holds an instance of the current revision, if the stage asks for one.
 func (s *standby) keepInstanceLaunched(pipeline *controlstate.Pipeline) {
-	if s.hot != nil && s.hot.replayer != nil {
+	if s.hot != nil {
 		return
 	}
 	code := getCurrentCode(pipeline, s.id)
@@ -94,13 +94,13 @@ func (s *standby) setTakeoverLikely(isLikely bool) {
 		s.ensureSessions()
 	}
 	switch {
-	case s.hot != nil:
+	case s.hot != nil && s.hot.replayer != nil:
 	case !isLikely:
 		s.closeInbox()
 	case len(s.control.State().UpstreamTasks(s.id)) > 0:
 		s.cancelLoad = steplog.LoadHistory(s.env.Clock, s.replica, s.replica.CommitIndex(), nil, func(history *steplog.History, err error) {
 			s.cancelLoad = func() {} // Frees the loader and its history.
-			if err == nil {
+			if err == nil && (s.hot == nil || s.hot.replayer == nil) {
 				s.seekInbox(history.FindReplayStart())
 			}
 		})

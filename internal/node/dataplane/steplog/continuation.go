@@ -5,7 +5,7 @@ type laterCheckpoint struct {
 	index, missingBytes      uint64
 	encodedBytes, stepOffset int64
 	replayStart              InputPositions
-	hasLaterSteps            bool
+	stepCount                int64
 }
 
 // MakeContinuous binds h to one instance that replays it while the log grows. LoadHistory then extends h across later
@@ -41,7 +41,7 @@ func (h *History) trackLaterCheckpoint(record Record) error {
 func (h *History) adoptLaterCheckpoint() {
 	h.CheckpointIndex, h.CheckpointBytes, h.replayStart = h.later.index, h.later.encodedBytes, h.later.replayStart
 	h.bytesSinceCheckpoint -= h.later.stepOffset + h.later.encodedBytes
-	if !h.later.hasLaterSteps {
+	if h.StepCountSinceCheckpoint = h.later.stepCount; h.later.stepCount == 0 {
 		h.TrailingSnapshotCount++
 	}
 	h.later, h.laterCheckpointCount = laterCheckpoint{}, 0

@@ -29,6 +29,8 @@ type History struct {
 	MaxRevision uint64
 	// TrailingSnapshotCount is the number of complete checkpoints of a continuous history that follow its last step.
 	TrailingSnapshotCount uint32
+	// StepCountSinceCheckpoint counts the steps after CheckpointIndex that need replay, including those removed from Steps.
+	StepCountSinceCheckpoint int64
 	// State is the effect of all records up to LastIndex.
 	State *State
 	// LastIndex is the last entry that was read.
@@ -100,7 +102,9 @@ func (h *History) addEntry(entry replog.Entry) error {
 		if record.Step.GetNeedsReplay() {
 			// A replay restores the snapshot at CheckpointIndex, and takes only the later ones again.
 			record.Step.SnapshotCount = min(record.Step.SnapshotCount, h.laterCheckpointCount) + h.TrailingSnapshotCount
-			h.TrailingSnapshotCount, h.later.hasLaterSteps = 0, true
+			h.TrailingSnapshotCount = 0
+			h.StepCountSinceCheckpoint++
+			h.later.stepCount++
 			return h.addStep(record)
 		}
 	}
