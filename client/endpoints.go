@@ -14,7 +14,8 @@ const (
 	discoveryCount      = 16
 	discoveryInterval   = 30 * time.Second
 
-	// minSilenceTimeout outlasts a keepalive interval followed by a radio fade of 300 ms.
+	maxFadeTime = 300 * time.Millisecond
+	// minSilenceTimeout outlasts a keepalive interval followed by a radio fade of maxFadeTime.
 	minSilenceTimeout = 600 * time.Millisecond
 	maxSilenceTimeout = 3 * time.Second
 

@@ -42,6 +42,7 @@ type fakeCluster struct {
 
 	mutex         sync.Mutex
 	preferredNode int
+	spareAddress  string
 	revokedNodes  []string
 	publishError  error
 	receivedCount int
@@ -282,6 +283,7 @@ func serveFakeStream[Request, Response any, ResponsePointer interface {
 			var route *furrowv1.Route
 			if !time.Now().Before(keepaliveTime) {
 				route = &furrowv1.Route{PreferredAddress: n.nodes[n.preferredNode].address, FallbackAddress: n.nodes[2].address}
+				route.SpareAddress = n.spareAddress
 				if n.prefersItself {
 					route.PreferredAddress = n.address
 				}

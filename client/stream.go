@@ -34,6 +34,7 @@ type streamSupervisor struct {
 	candidate  *streamAttempt
 	backup     *streamAttempt
 	nextBackup time.Time
+	nextSpare  time.Time
 	// Without a quorum every node is detached, and all clients search. The delay keeps their handshakes rare.
 	searchDelay time.Duration
 	nextSearch  time.Time
@@ -46,6 +47,8 @@ type streamAttempt struct {
 	gate   sendGate
 	// backupRoute is the last route that the attempt received as the backup stream. It belongs to the supervisor.
 	backupRoute *furrowv1.Route
+	// isSpare marks a candidate that maintainSpare has started. It belongs to the supervisor too.
+	isSpare bool
 }
 
 // streamEvent is a route that an attempt received, or the error that ended it.
@@ -107,6 +110,7 @@ func (s *streamSupervisor) runUntilFailure(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-recheck:
+		case <-s.maintainSpare(ctx):
 		case event := <-s.events:
 			if err := s.handleEvent(event); err != nil {
 				return err
@@ -121,6 +125,7 @@ func (s *streamSupervisor) handleEvent(event streamEvent) error {
 		s.handleBackupEvent(event)
 	case event.attempt == s.current && event.err != nil:
 		s.current, s.candidate = s.candidate, nil
+		s.adoptSpare()
 		return event.err
 	case event.attempt == s.current:
 		s.setRoute(event.route)
@@ -128,6 +133,7 @@ func (s *streamSupervisor) handleEvent(event streamEvent) error {
 		return event.err // The current node has not learned that the pipeline was deleted.
 	case event.attempt == s.candidate && (event.err != nil || event.route.GetIsDetached()):
 		s.rejectCandidate()
+	case event.attempt == s.candidate && s.candidate.isSpare && !s.handleSpareAnswer():
 	case event.attempt == s.candidate:
 		if event.route.GetPreferredAddress() == s.current.endpoint.address {
 			// The two nodes refer to each other until the view of one catches up.
@@ -135,6 +141,7 @@ func (s *streamSupervisor) handleEvent(event streamEvent) error {
 		}
 		s.drainStream(s.current)
 		s.current, s.candidate = s.candidate, nil
+		s.adoptSpare()
 		s.setRoute(event.route)
 	}
 	return nil

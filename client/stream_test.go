@@ -105,6 +105,35 @@ func TestStreamsLeaveSilentNode(t *testing.T) {
 	})
 }
 
+func TestStreamsLeaveTwoSilentNodesForTheSpare(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.runLocked(func() { cluster.spareAddress = cluster.nodes[1].address })
+		pause := measureLongestPause(t, cluster, func() {
+			cluster.nodes[0].radio.SetConnected(false)
+			cluster.nodes[2].radio.SetConnected(false)
+		})
+		require.Less(t, pause, 700*time.Millisecond)
+	})
+}
+
+func TestConsumerStaysOnANodeWhoseFadeEndsBeforeTheSpareAnswers(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.runLocked(func() { cluster.spareAddress = cluster.nodes[1].address })
+		cluster.nodes[1].radio.SetConditions(radio.Conditions{RoundTripTime: 400 * time.Millisecond})
+		var spareStreamCounts []int
+		measureLongestPause(t, cluster, func() {
+			cluster.nodes[0].radio.SetConnected(false)
+			time.AfterFunc(450*time.Millisecond, func() { cluster.nodes[0].radio.SetConnected(true) })
+			for delay := time.Duration(0); delay < 1500*time.Millisecond; delay += 50 * time.Millisecond {
+				time.AfterFunc(delay, func() {
+					cluster.runLocked(func() { spareStreamCounts = append(spareStreamCounts, cluster.nodes[1].streamCount) })
+				})
+			}
+		})
+		cluster.runLocked(func() { require.Equal(t, []int{0, partitionCount, 0}, slices.Compact(spareStreamCounts)) })
+	})
+}
+
 func TestStreamsFollowRouteWithoutPause(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		pause := measureLongestPause(t, cluster, func() { cluster.runLocked(func() { cluster.preferredNode = 1 }) })

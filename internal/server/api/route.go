@@ -69,6 +69,7 @@ func (t *routeTracker) updateRoute() {
 	}
 	preferred, fallback := t.selectNodes(t.session.task)
 	route := &furrowv1.Route{PreferredAddress: getAddress(preferred), FallbackAddress: getAddress(fallback), IsDetached: !node.Control.IsConnected()}
+	route.SpareAddress = getAddress(node.Gateway.SelectSpareNode(t.session.task))
 	if !proto.Equal(route, t.latest.Load()) {
 		t.latest.Store(route)
 		t.session.changed.notify()

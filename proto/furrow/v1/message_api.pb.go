@@ -1093,7 +1093,9 @@ type Route struct {
 	// The API address to try first if the preferred node fails.
 	FallbackAddress string `protobuf:"bytes,2,opt,name=fallback_address,json=fallbackAddress,proto3" json:"fallback_address,omitempty"`
 	// The node that sends this has lost contact with the majority of the voters, so another one may serve better.
-	IsDetached    bool `protobuf:"varint,3,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
+	IsDetached bool `protobuf:"varint,3,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
+	// The API address to try if the other two nodes are silent.
+	SpareAddress  string `protobuf:"bytes,4,opt,name=spare_address,json=spareAddress,proto3" json:"spare_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,6 +1149,13 @@ func (x *Route) GetIsDetached() bool {
 		return x.IsDetached
 	}
 	return false
+}
+
+func (x *Route) GetSpareAddress() string {
+	if x != nil {
+		return x.SpareAddress
+	}
+	return ""
 }
 
 // TaskReference names one partition of one submission of a pipeline.
@@ -1638,12 +1647,13 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\fdead_letters\x18\x03 \x01(\bR\vdeadLetters\x12\x1f\n" +
 	"\vpipeline_id\x18\x04 \x01(\x04R\n" +
 	"pipelineId\"\x18\n" +
-	"\x16DeleteConsumerResponse\"\x80\x01\n" +
+	"\x16DeleteConsumerResponse\"\xa5\x01\n" +
 	"\x05Route\x12+\n" +
 	"\x11preferred_address\x18\x01 \x01(\tR\x10preferredAddress\x12)\n" +
 	"\x10fallback_address\x18\x02 \x01(\tR\x0ffallbackAddress\x12\x1f\n" +
 	"\vis_detached\x18\x03 \x01(\bR\n" +
-	"isDetached\"\xc3\x01\n" +
+	"isDetached\x12#\n" +
+	"\rspare_address\x18\x04 \x01(\tR\fspareAddress\"\xc3\x01\n" +
 	"\rTaskReference\x12\x1f\n" +
 	"\vpipeline_id\x18\x01 \x01(\x04R\n" +
 	"pipelineId\x12\x14\n" +

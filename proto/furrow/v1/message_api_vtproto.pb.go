@@ -989,6 +989,13 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SpareAddress) > 0 {
+		i -= len(m.SpareAddress)
+		copy(dAtA[i:], m.SpareAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SpareAddress)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.IsDetached {
 		i--
 		if m.IsDetached {
@@ -1776,6 +1783,10 @@ func (m *Route) SizeVT() (n int) {
 	}
 	if m.IsDetached {
 		n += 2
+	}
+	l = len(m.SpareAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4401,6 +4412,38 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDetached = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpareAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SpareAddress = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
