@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+
 	"furrow.example/furrow/internal/base/rendezvous"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 )
@@ -29,6 +31,8 @@ type rating struct {
 type search struct {
 	task *controlstate.Task
 	role string
+	// sampleSize, if not 0, replaces the constant.
+	sampleSize int
 	// rateNode is called for eligible nodes only.
 	rateNode func(node *controlstate.Node) (result rating, isAcceptable bool)
 }
@@ -40,7 +44,7 @@ func (p *Planner) runSearch(s search) *controlstate.Node {
 	key := rendezvous.Key(rendezvous.Key(s.task.ID).Score(s.role) + s.task.Version)
 	var best cheapest
 	var ratedCount, conflictFreeCount int
-	for offset := 0; offset < len(nodes) && conflictFreeCount < sampleSize && ratedCount < maxRatedCount; offset++ {
+	for offset := 0; offset < len(nodes) && conflictFreeCount < cmp.Or(s.sampleSize, sampleSize) && ratedCount < maxRatedCount; offset++ {
 		node := nodes[permuteIndex(key, offset, len(nodes))]
 		condition := p.getCondition(node.Member.Name)
 		if condition == Failed {

@@ -20,6 +20,10 @@ const (
 	sameOwnerLoadFactor = 3
 )
 
+// newTaskSampleDivisor limits the sample for the standby of a new task to a part of the eligible nodes. Pipelines that are
+// submitted together get the same owner from concurrent planners, and must not also get the same standby.
+const newTaskSampleDivisor = 6
+
 // ChooseStandby returns the name of the best standby for task, or "" if only its owner is eligible. The task's
 // planned owner must have a record.
 func (p *Planner) ChooseStandby(task *controlstate.Task) string {
@@ -49,7 +53,11 @@ func (p *Planner) ChooseStandbyAmong(task *controlstate.Task, partner string, is
 			load: load.owned + load.standby + load.secondStandby + sameOwnerLoadFactor*sameOwnerLoads[name] + load.newStandbyCount*costStandbyPerCopy,
 		}, node != owner && name != partner && isAllowed(name)
 	}
-	if node := p.runSearch(search{task: task, role: "standby", rateNode: rateNode}); node != nil {
+	choice := search{task: task, role: "standby", rateNode: rateNode}
+	if recorded, _ := p.state.Task(task.ID); recorded.Owner.IsZero() {
+		choice.sampleSize = min(sampleSize, max(2, len(p.listEligibleNodes(stage))/newTaskSampleDivisor))
+	}
+	if node := p.runSearch(choice); node != nil {
 		return node.Member.Name
 	}
 	return ""

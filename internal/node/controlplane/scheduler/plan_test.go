@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -34,13 +35,17 @@ func computeOperations(state *controlstate.State, failedNode string, fillPlan fu
 
 // buildFieldState places 1,000 pipelines on 600 nodes. Each 20 are planned on the same view, as by concurrent voters.
 func buildFieldState(random *rand.Rand) *controlstate.State {
+	return buildSurveyState(random, 600, 50)
+}
+
+func buildSurveyState(random *rand.Rand, nodeCount, viewCount int) *controlstate.State {
 	state := controlstate.NewState()
-	for index := range 600 {
+	for index := range nodeCount {
 		node := controlstate.Node{Member: ident.Member{Name: fleettest.FormatName(index)}, Zone: fmt.Sprint(index % 12)}
 		describeFieldNode(index, &node)
 		state.Apply(controlstate.Join{Node: node})
 	}
-	for range 50 {
+	for range viewCount {
 		var operations []controlstate.Operation
 		for range 20 {
 			id := ident.NewPipelineID(random.Uint64())
@@ -133,6 +138,22 @@ func TestPlacementStaysBalancedUnderChurnWithoutRebalancing(t *testing.T) {
 	require.Less(t, placed.colocatedCount, 50)
 	require.LessOrEqual(t, placed.roleCounts[599], 2*placed.roleCounts[300])
 	require.GreaterOrEqual(t, placed.standbyCounts[300], placed.ownedCounts[300]-1)
+}
+
+// With 12 nodes in a class, concurrent planners that compare all of them choose the same owner and the same standby.
+func TestConcurrentPlansSpreadTheTasksOfOneOwnerOverItsClass(t *testing.T) {
+	var largestTakeovers []int
+	for seed := range uint64(10) {
+		state := buildSurveyState(rand.New(rand.NewPCG(seed, 0)), 60, 5)
+		taskCounts := map[[2]string]int{}
+		for _, node := range state.Nodes() {
+			for _, task := range state.TasksOwnedBy(node.Member.Name) {
+				taskCounts[[2]string{task.Owner.Name, task.Standby}]++
+			}
+		}
+		largestTakeovers = append(largestTakeovers, slices.Max(slices.Collect(maps.Values(taskCounts))))
+	}
+	require.LessOrEqual(t, slices.Max(largestTakeovers), 8, "tasks that one failure moves to one node")
 }
 
 func BenchmarkPlanFailover(b *testing.B) {
