@@ -101,12 +101,22 @@ var catalog = []defect{
 		file:     "internal/node/dataplane/runner/hot_replay.go",
 		original: "\t\treplay.advanceReplay()",
 		mutated:  "\t\treplay.nextStepIndex = len(replay.history.Steps); replay.advanceReplay()",
-		check:    check{"internal/testing/simulator", randomTrials, "P2: .* did not start from the state"},
+		check:    check{"internal/testing/simulator", "TestHotStandbysUnderRandomFaults", "P2: .* did not start from the state"},
+	},
+	{
+		name:     "P2 emit an output of a standby's replay",
+		file:     "internal/node/dataplane/runner/supervisor.go",
+		original: "\t\ts.processor = newProcessor(",
+		mutated: `if h := s.replayer.history; h.IsContinuous() && len(h.Steps) > 0 {
+				task.writer.Append(&steplogpb.Record{Step: &steplogpb.Step{Outputs: h.Steps[0].Step.Outputs}})
+			}
+			s.processor = newProcessor(`,
+		check: check{"internal/testing/simulator", "TestHotStandbysUnderRandomFaults", "P2: an output of a replay"},
 	},
 	{
 		name:     "P2 trim before the consumer's checkpoint",
 		file:     "internal/node/dataplane/proxy/retention.go",
-		original: "min(o.checkpointIndex, o.findRetainIndex())",
+		original: "min(o.checkpointIndex, o.FindRetainIndex())",
 		mutated:  "o.checkpointIndex",
 		check:    check{"internal/testing/simulator", randomTrials, "has trimmed the inputs"},
 	},

@@ -75,6 +75,9 @@ func (h *history) findStep(payload []byte) *step {
 
 // acceptOutput records that payload was received, and returns the step that produced it.
 func (h *history) acceptOutput(payload []byte) *step {
+	if len(payload) == 0 { // The handlers emit no payload in replay.
+		panic("P2: an output of a replay was delivered")
+	}
 	producer := h.findStep(payload)
 	if producer.input == nil {
 		return producer

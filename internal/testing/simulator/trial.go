@@ -10,9 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/task"
 )
 
@@ -51,6 +53,7 @@ type trial struct {
 	checkProgress func() error
 	checkRecords  func(isComplete bool)
 
+	wrapLauncher  func(platform.Clock, executor.Launcher) executor.Launcher
 	hasSmallDisks bool
 	// pendingActionDeadline is when the last operator action has been answered or has timed out.
 	pendingActionDeadline time.Duration
@@ -83,7 +86,7 @@ func (t *trial) start(seed uint64, random *rand.Rand, drawFile func(*rand.Rand) 
 	if random.IntN(100) == 0 {
 		nodeCount = fifteenVoterNodeCount
 	}
-	if t.cluster, err = StartCluster(Options{Seed: seed, NodeCount: nodeCount, Handlers: handlers}); err != nil {
+	if t.cluster, err = StartCluster(Options{Seed: seed, NodeCount: nodeCount, Handlers: handlers, WrapLauncher: t.wrapLauncher}); err != nil {
 		return err
 	}
 	t.counts[fmt.Sprintf("clusters of %02d nodes", nodeCount)]++
@@ -114,12 +117,16 @@ func (t *trial) runRounds() error {
 	return nil
 }
 
-func (t *trial) run(seed uint64) error {
+func (t *trial) useChecksOfFixedGraph() {
 	t.checkProgress = func() error { return cmp.Or(t.checkDelivered(), t.checkTimersExpired()) }
 	t.checkRecords = func(isComplete bool) {
 		t.checkResults()
 		t.checkHistory(isComplete)
 	}
+}
+
+func (t *trial) run(seed uint64) error {
+	t.useChecksOfFixedGraph()
 	random := rand.New(rand.NewPCG(seed, 1))
 	if err := t.start(seed, random, drawPipelineFile); err != nil {
 		return err

@@ -100,6 +100,18 @@ func TestGraphChangesUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestHotStandbysUnderRandomFaults(t *testing.T) {
+	totals, seedCount := runTrials(t, simulator.RunStandbyTrial)
+	if seedCount >= defaultSeedCount {
+		for _, name := range []string{
+			"fault at: standby is hot", "fault at: hot standby promoted", "fault: lost disk", "fault: stale quorum",
+			"fault: damaged records", "hot standby promoted on a stale disk",
+		} {
+			require.Positive(t, totals[name], name)
+		}
+	}
+}
+
 func TestSeedReproducesTheRun(t *testing.T) {
 	for seed := range uint64(5) {
 		require.Equal(t, simulator.RunTrial(seed), simulator.RunTrial(seed), "seed %d", seed)

@@ -15,8 +15,8 @@ const (
 	PriorityTakeover RecoveryPriority = iota
 	// PriorityRepair is a copy of entries that have fewer than three live replicas.
 	PriorityRepair
-	// PriorityCache is the inputs that a standby keeps for a later takeover.
-	PriorityCache
+	// PriorityCatchUp is the inputs that a standby replays to become hot.
+	PriorityCatchUp
 	// PriorityMove is a copy of entries that have three live replicas.
 	PriorityMove
 )

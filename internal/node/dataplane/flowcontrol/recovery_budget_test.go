@@ -8,7 +8,7 @@ import (
 )
 
 func TestRecoveryBudgetServesOnePriorityAtATime(t *testing.T) {
-	priorities := []RecoveryPriority{PriorityTakeover, PriorityRepair, PriorityCache, PriorityMove}
+	priorities := []RecoveryPriority{PriorityTakeover, PriorityRepair, PriorityCatchUp, PriorityMove}
 	var budget RecoveryBudget
 	for index, priority := range priorities {
 		deadline := time.Duration(index+1) * time.Second

@@ -73,7 +73,7 @@ func (d *downlinkScheduler) advance() {
 		}
 	}
 	if len(d.catchUps) > 0 {
-		d.budget.RecordTransfer(0, flowcontrol.PriorityCache, now, now+2*downlinkPollInterval)
+		d.budget.RecordTransfer(0, flowcontrol.PriorityCatchUp, now, now+2*downlinkPollInterval)
 	}
 	if !d.isIdle() {
 		d.alarm.Reset(downlinkPollInterval)
