@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/node/dataplane/runner"
@@ -32,6 +33,71 @@ func TestRunningTasksReplaceFollowersWithoutAQuorum(t *testing.T) {
 	require.NoError(t, c.WaitUntilHealthy())
 	c.requireDelivery()
 	require.Len(t, c.DrawActiveNode().Control.State().Pipelines(), 1)
+}
+
+// crashVoters crashes a majority of the voters, or all that are no replica.
+func (c *chain) crashVoters(crashesAll bool) {
+	voters := listNames(c.DrawActiveNode().Control.State().Voters())
+	crashed := excludeNames(voters, slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas)...)
+	if !crashesAll {
+		crashed = crashed[:len(voters)/2+1]
+	}
+	c.crashNodes(crashed...)
+}
+
+// findRunningNode returns the node that runs a task, whatever the control state says.
+func (c *chain) findRunningNode(id ident.TaskID) string {
+	for _, active := range c.ListActiveNodes() {
+		if slices.ContainsFunc(active.Runner.ListStatuses(), func(status runner.TaskStatus) bool { return status.Task == id }) {
+			return active.Env.Self.Name
+		}
+	}
+	c.t.Fatalf("no node runs task %s", id)
+	return ""
+}
+
+func TestTasksFailOverWithoutAQuorum(t *testing.T) {
+	for seed := range uint64(4) {
+		c := startChain(t, seed, 60)
+		c.crashVoters(seed%2 == 1)
+		c.crashNodes(c.getOwner(c.source), c.getOwner(c.sink))
+		_, err := c.Submit(formatChain("refused"))
+		require.Equal(t, errcode.NoQuorum, errcode.Of(err))
+		c.requireDelivery()
+
+		// The task's record names neither the lost owner nor, in general, its successor.
+		c.World.RunFor(3 * time.Second)
+		c.crashNodes(c.findRunningNode(c.source))
+		c.requireDelivery()
+
+		c.startNodes(c.listNodes()...)
+		require.NoError(t, c.WaitUntilHealthy())
+		c.requireDelivery()
+		require.Len(t, c.DrawActiveNode().Control.State().Pipelines(), 1)
+	}
+}
+
+func TestVerdictAtTheLossOfTheQuorumStopsNoTask(t *testing.T) {
+	for seed := range uint64(4) {
+		c := startChain(t, seed, 60)
+		owner, hasVerdict := c.getOwner(c.source), false
+		c.OnEvent(func(_, message string) { hasVerdict = hasVerdict || message == "node failed" })
+		c.World.Isolate(owner)
+		for !hasVerdict {
+			c.World.RunFor(time.Millisecond)
+		}
+		c.World.RunFor(25 * time.Millisecond) // The intent has left, and no reply of a voter has arrived.
+		c.crashVoters(false)
+		c.World.RunFor(200 * time.Millisecond)
+		c.World.Rejoin(owner)
+
+		c.requireDelivery()
+		require.NotEqual(t, owner, c.findRunningNode(c.source))
+		for _, active := range c.ListActiveNodes() {
+			record, _ := active.Control.State().Task(c.source)
+			require.Equal(t, owner, record.Owner.Name)
+		}
+	}
 }
 
 func (c *chain) forceRecovery() (possibleLosses string) {

@@ -13,16 +13,13 @@ const ClaimProtocolVersion = 2
 // ComputeNextRange returns the first multiple of BallotRange above ballot.
 func ComputeNextRange(ballot uint64) uint64 { return (ballot/BallotRange + 1) * BallotRange }
 
-// GetWitnessBallot returns the start of the range that the task's witness set has opened, or 0 without HasClaims.
-func (t *Task) GetWitnessBallot() uint64 {
-	if !t.HasClaims {
-		return 0
-	}
-	return t.Witnesses.Generation
-}
-
 // GetBaseBallot returns the start of the current range. It belongs to the owner.
-func (t *Task) GetBaseBallot() uint64 { return max(t.Epoch, t.GetWitnessBallot()) }
+func (t *Task) GetBaseBallot() uint64 {
+	if !t.HasClaims {
+		return t.Epoch
+	}
+	return max(t.Epoch, t.Witnesses.Generation)
+}
 
 // GetPreviousBaseBallot returns a lower bound of the ballots of the owner before the task's last Assign that no earlier
 // owner has reached.

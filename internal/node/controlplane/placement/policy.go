@@ -59,6 +59,13 @@ func (p *Policy) refreshMembership() {
 	}
 }
 
+// CanOwn reports whether this node meets the requirements of task.
+func (p *Policy) CanOwn(task *controlstate.Task) bool {
+	own, found := p.state.Node(p.env.Self.Name)
+	planner := NewPlanner(p.state, func(string) Condition { return Stable })
+	return found && planner.FindUnmetRequirement(task, []*controlstate.Node{own}) == ""
+}
+
 // ListUpNodes returns the nodes that may be given roles, sorted by name.
 func ListUpNodes(state *controlstate.State) []*controlstate.Node {
 	nodes := make([]*controlstate.Node, 0, len(state.Nodes()))

@@ -5,6 +5,7 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 
 	"furrow.example/furrow/errcode"
@@ -65,6 +66,8 @@ func New(env platform.Env, control proxy.Control, detector Detector, logs Replic
 		Service:   platform.ServiceGateway,
 		OnMessage: g.handleMessage,
 		OnMove:    g.handleMove,
+
+		ListAddressedTasks: func() []ident.TaskID { return slices.Collect(maps.Keys(g.queues)) },
 	})
 	return g
 }

@@ -27,12 +27,7 @@ import (
 type Control interface {
 	State() *controlstate.State
 	Watch(listener func(controlstate.Change))
-}
-
-// Location is a task's owner. Node is empty while the task is unplaced or unknown.
-type Location struct {
-	Node  string
-	Epoch uint64
+	IsConnected() bool
 }
 
 // Config connects a Proxy to the component that uses it.
@@ -45,15 +40,18 @@ type Config struct {
 	OnMessage func(from ident.Member, envelope *proxypb.Envelope)
 	// OnMove, if not nil, runs when a task's Location may have changed.
 	OnMove func(task ident.TaskID)
+	// ListAddressedTasks, if not nil, returns the tasks whose Location is needed without a Subscription.
+	ListAddressedTasks func() []ident.TaskID
 }
 
 // Proxy locates tasks, and keeps subscriptions attached to their current owners.
 type Proxy struct {
 	env    platform.Env
 	config Config
-	// announced holds the locations that peers have reported and the control state has not reached yet.
-	announced     map[ident.TaskID]Location
+
+	announced     map[ident.TaskID]announcement
 	subscriptions map[ident.TaskID][]*Subscription
+	lookupCount   int
 }
 
 // New returns a Proxy that handles the messages of config.Service.
@@ -61,41 +59,13 @@ func New(env platform.Env, config Config) *Proxy {
 	p := &Proxy{
 		env:           env,
 		config:        config,
-		announced:     map[ident.TaskID]Location{},
+		announced:     map[ident.TaskID]announcement{},
 		subscriptions: map[ident.TaskID][]*Subscription{},
 	}
 	platform.HandleMessages(env, config.Service, p.handleMessage)
 	config.Control.Watch(p.handleChange)
+	env.Clock.AfterFunc(lookupInterval, p.sendLookups)
 	return p
-}
-
-// Locate returns the newest owner of task that this node has heard of.
-func (p *Proxy) Locate(task ident.TaskID) Location {
-	record, found := p.config.Control.State().Task(task)
-	if !found {
-		return Location{}
-	}
-	if announced := p.announced[task]; announced.Epoch > record.Epoch {
-		return announced
-	}
-	return Location{Node: record.Owner.Name, Epoch: record.Epoch}
-}
-
-// Announce tells a service of the named node where task is, ahead of that node's control state.
-func (p *Proxy) Announce(task ident.TaskID, node string, service platform.Service) {
-	location := p.Locate(task)
-	p.env.Network.Send(node, service, platform.ClassUrgent, &proxypb.Envelope{
-		Task:  uint64(task),
-		Epoch: location.Epoch,
-		Body:  &proxypb.Envelope_Location{Location: &proxypb.Location{Node: location.Node}},
-	})
-}
-
-// RecordTakeover makes this node the location of task from epoch on, ahead of its own control state.
-func (p *Proxy) RecordTakeover(task ident.TaskID, epoch uint64) {
-	p.announced[task] = Location{Node: p.env.Self.Name, Epoch: epoch}
-	p.followTask(task)
-	p.Announce(task, p.env.Self.Name, platform.ServiceGateway)
 }
 
 // SendToOwner addresses envelope to task at location, and sends it unless the task is unplaced.
@@ -110,17 +80,7 @@ func (p *Proxy) handleMessage(from ident.Member, envelope *proxypb.Envelope) {
 	task := ident.TaskID(envelope.Task)
 	switch body := envelope.Body.(type) {
 	case *proxypb.Envelope_Location:
-		if _, found := p.config.Control.State().Task(task); found && envelope.Epoch > p.Locate(task).Epoch {
-			p.announced[task] = Location{Node: body.Location.Node, Epoch: envelope.Epoch}
-			p.followTask(task)
-			return
-		}
-		// The owner may have received a Subscribe before it learned of its assignment.
-		for _, subscription := range p.subscriptions[task] {
-			if subscription.location.Epoch == envelope.Epoch && subscription.deliveryCount == 0 {
-				subscription.sendSubscribe()
-			}
-		}
+		p.handleAnnouncement(task, envelope.Epoch, body.Location)
 	case *proxypb.Envelope_Delivery:
 		for _, subscription := range p.subscriptions[task] {
 			if subscription.id == body.Delivery.Subscription {
@@ -135,19 +95,7 @@ func (p *Proxy) handleMessage(from ident.Member, envelope *proxypb.Envelope) {
 }
 
 func (p *Proxy) handleChange(change controlstate.Change) {
-	for _, task := range change.Tasks {
-		if record, found := p.config.Control.State().Task(task); !found || record.Epoch >= p.announced[task].Epoch {
-			delete(p.announced, task)
-		}
-		p.followTask(task)
-	}
-	// A node that has announced its takeover may fail before any assignment has committed.
-	for _, task := range slices.Sorted(maps.Keys(p.announced)) {
-		if node := p.announced[task].Node; node != p.env.Self.Name && slices.Contains(change.Nodes, node) {
-			delete(p.announced, task)
-			p.followTask(task)
-		}
-	}
+	p.expireAnnouncements(change)
 	// Owners drop the subscriptions of a silent node that was declared failed. Its next join changes its record.
 	if slices.Contains(change.Nodes, p.env.Self.Name) {
 		for _, task := range slices.Sorted(maps.Keys(p.subscriptions)) {

@@ -67,6 +67,7 @@ type Control interface {
 	Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
 	ConfirmDeleted(id ident.PipelineID, done func(isDeleted bool))
 	IsMember() bool
+	IsConnected() bool
 }
 
 // Detector is the part of the failure detector that logs use.
@@ -86,4 +87,5 @@ type DiskMarks interface {
 type Placement interface {
 	RankFollowers(task ident.TaskID, current []ident.Member, isExcluded func(ident.Member) bool) []ident.Member
 	ChooseWitnesses() []ident.Member
+	CanOwn(task *controlstate.Task) bool
 }

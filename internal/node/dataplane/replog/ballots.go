@@ -12,10 +12,10 @@ import (
 // higher one whenever a claim has passed it. Replicas are fenced by epoch alone, so no commit waits for a ballot.
 
 const (
-	// maxClaimOffset leaves the owner the end of each range, so that it can outbid every claim.
+	// maxClaimOffset leaves the assigned owner the end of each range, so that it can outbid every claim.
 	maxClaimOffset = controlstate.BallotRange * 3 / 4
 	// rangeRenewalOffset is the ballot in a range from which an owner opens the next one.
-	rangeRenewalOffset = controlstate.BallotRange / 2
+	rangeRenewalOffset = controlstate.BallotRange / 4
 )
 
 // bid is an owner's request for a higher ballot.
@@ -42,39 +42,46 @@ func (l *Log) advanceBallot() {
 	if ballot <= l.ballot {
 		return
 	}
-	isPublished := c.isPublished()
+	c.findDurableVersion() // The next manifest discards the replies for this one.
 	if l.ballot = ballot; c.bid != nil && c.bid.ballot <= ballot {
 		c.bid = nil
 	}
 	l.logEvent("ballot raised", "ballot", ballot)
-	if isPublished {
+	if c.isPublished() {
 		l.publishManifest(l.layout)
 	}
-	if l.phase != phaseOpen || c.needsNewRange() {
+	if c.next == nil && (l.phase != phaseOpen || c.needsNewRange()) {
 		l.service.reviewAlarm.FireWithin(reviewDelay)
 	}
 }
 
-// findGainedBallot returns the highest ballot with which this owner may write.
-//
-// The start of the current range needs no bid once a manifest of this owner is durable, or it has replaced the
-// witnesses: no earlier owner can then commit in another segment, and no claimant of a lower range will be assigned.
+// findGainedBallot returns the highest ballot with which this owner may write. The range that its own witness replacement
+// has opened needs no bid, because it has closed the previous one.
 func (c *witnessClient) findGainedBallot() uint64 {
 	ballot := c.ballot
-	if c.isAssigned && (c.ballot >= c.assignedEpoch || c.findDurableVersion().Epoch >= c.epoch) {
-		ballot = max(ballot, c.getBaseBallot())
+	if c.hasClaims {
+		ballot = max(ballot, c.current.Generation)
 	}
-	if c.bid != nil && c.hasWriteQuorum(c.bid.witnessRound) && c.bid.replies.HasFenceQuorum(c.newEvidence(c.bid.witnessRound)) {
+	if c.bid != nil && c.hasFenceQuorum(c.bid.witnessRound, c.bid.ballot) {
 		ballot = max(ballot, c.bid.ballot)
 	}
 	return ballot
 }
 
+// isClaimed reports whether ballot precedes this node's assignment.
+func (c *witnessClient) isClaimed(ballot uint64) bool { return ballot < c.assignedEpoch }
+
+// getBaseBallot returns the start of the range in which this owner bids.
 func (c *witnessClient) getBaseBallot() uint64 {
-	if !c.hasClaims {
-		return c.assignedEpoch
+	if !c.isAssigned {
+		return controlstate.ComputeNextRange(c.epoch) - controlstate.BallotRange
 	}
 	return max(c.assignedEpoch, c.current.Generation)
+}
+
+// getClosingBallot returns the end of that range, which no claim can pass.
+func (c *witnessClient) getClosingBallot() uint64 {
+	return c.getBaseBallot() + controlstate.BallotRange - 1
 }
 
 // getHighestBallot includes the ballot that was only requested.
@@ -89,26 +96,35 @@ func (c *witnessClient) needsNewRange() bool {
 	return c.hasClaims && c.ballot >= c.getBaseBallot()+rangeRenewalOffset
 }
 
-// confirmAssignment records that consensus has made this node the owner.
+// mayLeaveWitnesses is false while a claimant could still commit through the current witnesses, unseen by the next ones.
+func (c *witnessClient) mayLeaveWitnesses() bool {
+	return !c.hasClaims || !c.hasMembers() || c.isSalvaging || c.ballot == c.getClosingBallot()
+}
+
+// confirmAssignment records that consensus has made this node the owner. A claimant must still bid for its epoch, because
+// another one may have taken over from it.
 func (c *witnessClient) confirmAssignment() {
 	c.isAssigned = true
+	c.startBid(c.assignedEpoch)
 	c.outbidClaim(c.rejectingFence)
 }
 
-// outbidClaim starts a bid above claimed, if that is a claim in the current range or an earlier one that has passed this
-// owner. It reports whether the owner can continue.
+// outbidClaim starts a bid above claimed, if that has passed this owner. It reports whether the owner can continue. One
+// without an assignment always can, because that will give it a new range.
 func (c *witnessClient) outbidClaim(claimed uint64) bool {
-	if !c.hasClaims || c.fence != nil || c.latest == nil || !c.hasMembers() || claimed+1 >= controlstate.ComputeNextRange(c.getBaseBallot()) {
+	if !c.hasClaims || c.fence != nil || c.latest == nil || !c.hasMembers() || c.isAssigned && claimed >= c.getClosingBallot() {
 		return false
 	}
-	if c.isAssigned && claimed > c.getHighestBallot() {
+	if claimed > c.getHighestBallot() && (c.isAssigned || claimed < c.getBaseBallot()+maxClaimOffset) {
 		c.startBid(claimed + 1)
 	}
 	return true
 }
 
-func (c *witnessClient) startBid(minBallot uint64) {
-	c.bid = &bid{witnessRound: newWitnessRound(c.current.WitnessSet), ballot: max(minBallot, c.getBaseBallot())}
+func (c *witnessClient) startBid(ballot uint64) {
+	if ballot > c.getHighestBallot() {
+		c.bid = &bid{witnessRound: newWitnessRound(c.current.WitnessSet), ballot: ballot}
+	}
 }
 
 // handleRejection reports whether the owner can continue after a rejection.
@@ -128,16 +144,19 @@ func (c *witnessClient) handleRejection(rejection *replogpb.Rejection) bool {
 	return c.outbidClaim(fence)
 }
 
-// handleBidReply ends the owner if a claimant has taken over. A lower manifest of a claimant was never durable,
-// because this owner's last bid would have found it.
+// handleBidReply ends the owner if another node has taken over. A lower manifest of another node was never durable,
+// because this owner's last bid or its first fence would have found it.
 func (c *witnessClient) handleBidReply(from ident.Member, stored *manifest.Manifest) {
 	c.bid.replies.Record(from)
-	c.isSuperseded = c.isSuperseded || stored != nil && stored.Version.IsAfter(c.latest.Version)
+	c.isSuperseded = c.isSuperseded || stored != nil && stored.Version.Epoch > c.ballot
 }
 
 func (c *witnessClient) sendBid() {
 	if c.bid != nil && c.startAttempt(&c.bid.request) {
-		request := &replogpb.FenceWitness{Ballot: c.bid.ballot, Claimant: c.claimant}
+		request := &replogpb.FenceWitness{Ballot: c.bid.ballot}
+		if c.bid.ballot != c.assignedEpoch {
+			request.Claimant = c.claimant
+		}
 		for _, member := range c.bid.replies.ListRecipients() {
 			c.sendMessage(member.Name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_FenceWitness{FenceWitness: request}})
 		}

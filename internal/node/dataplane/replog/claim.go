@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 )
 
 // A prepared takeover leaves one round for after the verdict, and runs that beside consensus.
@@ -12,53 +13,58 @@ import (
 //     Neither stops the owner, whose commits involve no witness. Most suspicions end here, and the owner outbids the claim.
 //  2. At the verdict, it fences a replica, runs the task with the ballot as its epoch, and sends its manifest together
 //     with the first entries.
-//  3. It commits once its assignment shows that the witnesses were still those that it asked.
+//  3. It commits when that manifest is durable. Consensus records the new owner, before or afterwards.
 
 // claim is the state of a Log that started before its assignment.
 type claim struct {
 	// previous is the task's record at the claim, and expected the one after the assignment.
 	previous, expected *controlstate.Task
-	// isProposed means that a voter has reached its verdict and proposed the assignment.
-	isProposed bool
+	// hasVerdict means that the owner counts as failed.
+	hasVerdict bool
 }
 
 // WatchTakeovers adds a listener that must Open the log of a task whose assignment to this node has not committed yet.
-// It gets the record that the task will then have.
-func (s *Service) WatchTakeovers(listener func(expected *controlstate.Task)) {
+// It gets the record that the task will then have, and the claimed ballot.
+func (s *Service) WatchTakeovers(listener func(expected *controlstate.Task, ballot uint64)) {
 	s.takeoverListeners = append(s.takeoverListeners, listener)
 }
 
-// ClaimLog prepares the failover that would turn a task's record into expected. isProposed starts that failover.
-func (s *Service) ClaimLog(record, expected *controlstate.Task, isProposed bool) {
+// ClaimLog prepares the failover that would turn a task's record into expected. hasVerdict starts that failover.
+func (s *Service) ClaimLog(record, expected *controlstate.Task, hasVerdict bool) {
+	s.claimLog(record, expected, record.Owner.Name, hasVerdict)
+}
+
+func (s *Service) claimLog(record, expected *controlstate.Task, suspect string, hasVerdict bool) {
 	log := s.logs[record.ID]
 	if log != nil && log.isPreparing() && !log.isClaimValid(expected) {
 		log.Close()
 		log = nil
 	}
 	if log == nil {
-		log = s.startClaim(record, expected)
+		log = s.startClaim(record, expected, suspect)
 	}
 	if log == nil || !log.isPreparing() {
 		return
 	}
-	log.claim.expected, log.claim.isProposed = expected, log.claim.isProposed || isProposed
+	log.claim.expected, log.claim.hasVerdict = expected, log.claim.hasVerdict || hasVerdict
 	log.assumeKnownManifest()
 	log.scheduleAdvance()
 }
 
-// startClaim returns nil if the task must wait for its assignment.
-func (s *Service) startClaim(record, expected *controlstate.Task) *Log {
+// startClaim returns nil if the task must wait for its assignment. That includes a second takeover by this node, because
+// its subscribers would not notice one with the same expected epoch.
+func (s *Service) startClaim(record, expected *controlstate.Task, suspect string) *Log {
 	local := s.replicas.GetOrCreate(record.ID)
 	ballot := max(record.GetBaseBallot(), local.Accepted().Epoch) + 1
 	if record.Standby != s.env.Self.Name {
 		ballot++ // The standby has probably made a claim of its own.
 	}
 	if !record.HasClaims || record.Witnesses.Generation == 0 || isSalvage(expected) || local.IsFenced(ballot) ||
-		ballot > record.GetBaseBallot()+maxClaimOffset {
+		ballot > record.GetBaseBallot()+maxClaimOffset || s.renewer.isRequesting(expected) {
 		return nil
 	}
 	log := newLog(s, expected, ballot, nil)
-	log.claim, log.selector.suspect = &claim{previous: record}, record.Owner.Name
+	log.claim, log.selector.suspect = &claim{previous: record}, suspect
 	log.startFailover()
 	for _, name := range [...]string{expected.Standby, expected.SecondStandby} {
 		if standby, found := s.control.State().Node(name); found {
@@ -88,10 +94,16 @@ func (l *Log) canTakeOver(task *controlstate.Task) bool {
 	return l.isPreparing() && l.isClaimValid(task) && l.witnesses.isFenceComplete()
 }
 
-// reportTakeover lets the task start. The listeners run outside of advanceProtocol, as for an assignment.
-func (l *Log) reportTakeover() {
+// advanceClaim lets the task start. The listeners run outside of advanceProtocol, as for an assignment.
+func (l *Log) advanceClaim() {
+	if !l.isPreparing() {
+		return
+	}
+	if l.witnesses.isFenceComplete() {
+		l.local.NoteManifest(l.witnesses.latest) // The suspect may have been replaced already.
+	}
 	isReady := func() bool {
-		return l.phase == phaseFencing && l.isPreparing() && l.claim.isProposed && l.canTakeOver(l.claim.expected)
+		return l.phase == phaseFencing && l.isPreparing() && l.claim.hasVerdict && l.canTakeOver(l.claim.expected)
 	}
 	if !isReady() {
 		return
@@ -99,7 +111,7 @@ func (l *Log) reportTakeover() {
 	l.env.Clock.AfterFunc(0, func() {
 		for _, listener := range l.service.takeoverListeners {
 			if isReady() {
-				listener(l.claim.expected)
+				listener(l.claim.expected, l.epoch)
 			}
 		}
 	})
@@ -119,7 +131,7 @@ func (l *Log) takeOver(observer Observer) {
 // withdrawClaims ends the claims on the logs of the named node.
 func (s *Service) withdrawClaims(owner string) {
 	for _, log := range slices.DeleteFunc(s.listLogs(), func(log *Log) bool { return !log.isPreparing() }) {
-		if log.claim.previous.Owner.Name == owner && !log.claim.isProposed {
+		if log.claim.previous.Owner.Name == owner && !log.claim.hasVerdict {
 			log.withdrawClaim()
 		}
 	}
@@ -134,6 +146,9 @@ func (l *Log) withdrawClaim() {
 
 // reportClaim tells the owner to outbid a claim that has ended, so that its next change of followers need not.
 func (l *Log) reportClaim() {
+	if fence := l.witnesses.rejectingFence; fence < controlstate.ComputeNextRange(l.epoch) {
+		l.local.Accept(manifest.Version{Epoch: fence}) // The next claim starts above it.
+	}
 	if record, found := l.service.control.State().Task(l.task); found && record.Epoch < l.assignedEpoch {
 		l.service.server.collector.sendInquiry(record, max(l.epoch, l.witnesses.rejectingFence))
 	}

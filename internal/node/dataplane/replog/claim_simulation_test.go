@@ -16,7 +16,7 @@ func TestRandomFaultsWithClaims(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(t, seed, []func(*sim.Host){damageRecords})
-			s.extraFaults = []func(*sim.Host){s.claimLog, s.claimLog, s.claimLog, s.freezeView}
+			s.extraFaults = []func(*sim.Host){s.claimLog, s.claimLog, s.claimLog, s.freezeView, s.freezeAllViews}
 			// In some seeds the cluster is upgraded on the way.
 			s.enablesClaims = s.DrawChance(0.8)
 			s.After(s.DrawDuration(faultRoundDuration), func() { s.enablesClaims = true })
@@ -50,6 +50,13 @@ func (s *simulation) claimLog(host *sim.Host) {
 			}
 		})
 	})
+}
+
+// freezeAllViews leaves the takeovers to the replicas.
+func (s *simulation) freezeAllViews(*sim.Host) {
+	for _, host := range s.Hosts() {
+		s.freezeView(host)
+	}
 }
 
 func (s *simulation) freezeView(host *sim.Host) { s.nodes[host.Name].control.SetConnected(false) }

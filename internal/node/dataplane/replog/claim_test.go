@@ -47,11 +47,12 @@ func TestPreparedTakeoverCommitsOneRoundAfterTheVerdict(t *testing.T) {
 	verdictTime := c.Now()
 	second := first.history.takeOverOn("n1", spare)
 	second.appendEntries(1, 100)
-	first.history.assign("n1", spare)
 	second.waitUntilCommitted(time.Second)
 	require.Less(t, c.Now()-verdictTime, testRound+testRoundTrip/2)
 	second.requireComplete()
 
+	first.history.assign("n1", spare)
+	c.RunFor(time.Second)
 	second.waitUntilRepaired(5 * time.Second)
 	require.GreaterOrEqual(t, second.log.Ballot(), first.history.getRecord().Epoch)
 }
@@ -84,16 +85,14 @@ func TestOwnerOutbidsAClaimToReplaceAFollower(t *testing.T) {
 	require.Same(t, owner, owner.history.findOwner())
 }
 
-func TestClaimantCommitsOnlyAfterItHasRequestedItsAssignment(t *testing.T) {
+func TestClaimantRequestsTheAssignmentThatNoVoterHasProposed(t *testing.T) {
 	c, first, spare := startWithClaims(t)
 	second := first.history.takeOverOn("n1", spare)
-	second.appendEntries(1, 100)
-	c.RunFor(renewalDelay / 2)
-	require.False(t, second.isOpen)
+	second.commitEntries(1, 100)
 
-	second.waitUntilCommitted(2 * renewalDelay)
+	c.RunFor(2 * renewalDelay)
 	require.Same(t, second, first.history.findOwner())
-	c.waitUntil(time.Second, "the first owner ends", func() bool { return first.isFenced })
+	require.True(t, first.isFenced)
 }
 
 func TestEntriesThatCommitAfterTheClaimAreAdopted(t *testing.T) {
@@ -148,4 +147,107 @@ func TestOwnerOpensANewRangeBeforeItsBallotsRunOut(t *testing.T) {
 	}
 	owner.commitEntries(1, 100)
 	require.Same(t, owner, owner.history.findOwner())
+}
+
+// startWithClaimsAndSeparateWitnesses returns a log on n0, n1 and n2 whose witnesses are oldWitnesses, and whose owner
+// learns of no successor through a replica.
+func startWithClaimsAndSeparateWitnesses(t *testing.T) (*cluster, *testOwner) {
+	c, owner := startWithSeparateWitnesses(t)
+	owner = owner.history.reopenWithClaims()
+	c.RunFor(5 * time.Second)
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		isReplicaRejection := message.GetRejection() != nil && message.GetRejection().WitnessFence == 0
+		return packet.To != "n0" || !isReplicaRejection
+	})
+	return c, owner
+}
+
+func (c *cluster) freezeViews(names ...string) {
+	for _, name := range names {
+		c.nodes[name].control.SetConnected(false)
+	}
+}
+
+func TestClaimantCannotCommitThroughReplacedWitnesses(t *testing.T) {
+	c, owner := startWithClaimsAndSeparateWitnesses(t)
+	h, ownerCount := owner.history, len(owner.history.owners)
+	c.freezeViews(append([]string{"n1"}, oldWitnesses...)...)
+	c.Block("n0", "n1")
+	c.preferWitnesses("n0", newWitnesses...)
+	c.RunFor(time.Second)
+	require.Equal(t, newWitnesses[0], h.getRecord().Witnesses.Members[0].Name)
+
+	// The former witnesses still store a manifest that names n1.
+	owner.commitEntries(1, 100)
+	h.claimOn("n1", "n3", true)
+	c.RunFor(time.Second)
+	require.Len(t, h.owners, ownerCount)
+}
+
+func TestOwnerCannotLeaveWitnessesThatHaveItsSuccessor(t *testing.T) {
+	c, first := startWithClaimsAndSeparateWitnesses(t)
+	c.freezeViews("n1")
+	c.Block("n1", "n0")
+	first.history.takeOverOn("n1", "n3").commitEntries(1, 100)
+
+	c.preferWitnesses("n0", newWitnesses...)
+	c.RunFor(time.Second)
+	require.Equal(t, oldWitnesses[0], first.history.getRecord().Witnesses.Members[0].Name)
+	require.True(t, first.isFenced)
+}
+
+func TestAssignedClaimantEndsIfAnotherHasTakenOverFromIt(t *testing.T) {
+	c, first := startWithClaimsAndSeparateWitnesses(t)
+	h := first.history
+	c.Host("n0").Crash()
+	second := h.takeOverOn("n1", "n3")
+	second.commitEntries(1, 100)
+	c.freezeViews("n3")
+	c.Block("n3", "n1")
+	h.takeOverOn("n3", "n7").commitEntries(1, 100)
+
+	h.assign("n1", "n2")
+	c.RunFor(5 * testRound)
+	h.checkDisks()
+	require.True(t, second.isFenced)
+}
+
+func TestClaimNeedsEveryOneOfThreeWitnesses(t *testing.T) {
+	c, first := startWithClaimsAndSeparateWitnesses(t)
+	ownerCount := len(first.history.owners)
+	c.Block("n1", oldWitnesses[0])
+	first.history.claimOn("n1", "n3", true)
+	c.RunFor(time.Second)
+	require.Len(t, first.history.owners, ownerCount)
+}
+
+func TestReplicasTakeOverFromASilentOwnerWithoutAQuorum(t *testing.T) {
+	c, first := startWithClaimsAndSeparateWitnesses(t)
+	h := first.history
+	c.freezeViews(c.listOtherNodes()...)
+	c.RunFor(time.Minute)
+	require.Same(t, first, h.owners[len(h.owners)-1])
+
+	for range 3 {
+		lost, ownerCount := h.owners[len(h.owners)-1], len(h.owners)
+		c.Host(lost.log.env.Self.Name).Crash()
+		c.RunFor(5 * time.Second)
+		require.Len(t, h.owners, ownerCount+1)
+		h.owners[ownerCount].commitEntries(1, 100)
+		h.owners[ownerCount].requireComplete()
+		c.Host(lost.log.env.Self.Name).Start()
+		c.freezeViews(lost.log.env.Self.Name)
+	}
+}
+
+func TestIsolatedReplicaClaimsNothing(t *testing.T) {
+	c, owner := startWithClaimsAndSeparateWitnesses(t)
+	ballot := owner.log.Ballot()
+	c.freezeViews("n1")
+	c.Isolate("n1")
+	c.RunFor(time.Minute)
+	c.Heal()
+	c.RunFor(time.Minute)
+	require.Equal(t, ballot, owner.log.Ballot())
+	require.False(t, owner.isFenced)
 }

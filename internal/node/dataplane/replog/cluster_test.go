@@ -133,7 +133,7 @@ func startLog(t testing.TB, nodeCount, entryCount int) (*cluster, *testOwner) {
 func (c *cluster) addNode() string {
 	name, zone := fmt.Sprintf("n%d", len(c.Hosts())), fmt.Sprintf("z%d", len(c.Hosts())%4)
 	c.AddHost(name, func(env platform.Env) {
-		control := c.authority.Join(env, controlstate.Node{Zone: zone})
+		control := c.authority.Join(env, controlstate.Node{Zone: zone, Handlers: []string{"identity"}})
 		health := viewDetector{control}
 		policy := &testPolicy{Policy: placement.New(env, control, health)}
 		node := &testNode{env: env, control: control, policy: policy, service: New(env, control, health, policy, diskmark.New(env, control.State()))}
@@ -144,7 +144,9 @@ func (c *cluster) addNode() string {
 				}
 			}
 		})
-		node.service.WatchTakeovers(func(expected *controlstate.Task) { c.histories[expected.ID.Partition()].openOnce(node, expected) })
+		node.service.WatchTakeovers(func(expected *controlstate.Task, _ uint64) {
+			c.histories[expected.ID.Partition()].openOnce(node, expected)
+		})
 		c.nodes[name], c.runs = node, append(c.runs, env.Self)
 	}).Start()
 	return name

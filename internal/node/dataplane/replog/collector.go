@@ -100,7 +100,7 @@ func (c *collector) releaseManifests() {
 		case !found:
 			c.mayHoldUnknownPipeline = true
 		case !slices.ContainsFunc(task.Witnesses.Members, isSelf):
-			c.witnesses.Release(id, task.Witnesses.Generation, task.GetWitnessBallot())
+			c.witnesses.Release(id, task.Witnesses.Generation)
 		}
 	}
 }

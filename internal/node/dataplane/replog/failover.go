@@ -232,7 +232,7 @@ func (l *Log) finishCopying() {
 
 func (l *Log) finishPublishing() {
 	// A manifest that was written again for a higher ballot names the same segment.
-	if !l.witnesses.isAssigned || l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
+	if l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
 		return
 	}
 	l.phase, l.isSalvaging, l.selector.suspect = phaseOpen, false, ""

@@ -39,7 +39,10 @@ func (l *Log) maintainFollowers() {
 
 // replaceFollowers brings the number of working followers to count.
 func (l *Log) replaceFollowers(count int) {
-	if l.phase == phaseOpen && l.selector.hasUnconfirmedTimeout(l.followers) && !l.hearsWitnessMajority() {
+	// An owner may be able to send to most witnesses but not hear them. They would store its manifest, which would leave
+	// the log on nodes that the next owner cannot reach.
+	if l.phase == phaseOpen && l.selector.hasUnconfirmedTimeout(l.followers) &&
+		!l.peers.hearsMajority(l.witnesses.current.Members, l.detector.FollowerTimeout()) {
 		return
 	}
 	chosen := l.selector.chooseReplacements(l.followers, count, count > followerCount && !l.failover.isCreation)
@@ -56,18 +59,6 @@ func (l *Log) replaceFollowers(count int) {
 	} else {
 		l.followers = chosen
 	}
-}
-
-// hearsWitnessMajority is false for an owner that can send to most witnesses but not hear them. They would store its
-// manifest, which would leave the log on nodes that the next owner cannot reach.
-func (l *Log) hearsWitnessMajority() bool {
-	members, answerCount := l.witnesses.current.Members, 0
-	for _, member := range members {
-		if member.Name == l.env.Self.Name || l.hasAnsweredRecently(member.Name) {
-			answerCount++
-		}
-	}
-	return 2*answerCount > len(members)
 }
 
 // watchProgress repeats an empty write to a follower that misses the follower timeout, and probes its possible

@@ -93,9 +93,6 @@ func (h *history) recordAppend(owner *testOwner) {
 // recordCommit checks agreement, epoch-order, three-copies and no-loss for the entries of owner from firstIndex.
 func (h *history) recordCommit(owner *testOwner, firstIndex uint64) {
 	require.LessOrEqual(h.t, owner.log.FirstIndex(), h.firstIndex, "the first index exceeds every trim")
-	if record := h.getRecord(); record != nil && record.Epoch <= owner.log.assignedEpoch && !owner.isNamedBy(record) {
-		h.t.Fatalf("assignment: %v committed in task %v without epoch %d", owner.log.env.Self, h.task, owner.log.assignedEpoch)
-	}
 	for index := max(firstIndex, owner.log.FirstIndex()); index <= owner.commitIndex; index++ {
 		epoch, _ := owner.log.layout.FindRun(index)
 		if index <= uint64(len(h.epochs)) {

@@ -206,7 +206,7 @@ func (l *Log) scheduleAdvance() {
 // it appends, trims or reads is sent by the same call. The observer may close the Log in any of them.
 func (l *Log) advanceProtocol() {
 	for _, step := range [...]func(*Log){
-		(*Log).restoreTail, (*Log).advanceBallot, (*Log).reportFence, (*Log).reportTakeover, (*Log).advanceFailover,
+		(*Log).restoreTail, (*Log).advanceBallot, (*Log).reportFence, (*Log).advanceClaim, (*Log).advanceFailover,
 		(*Log).advanceReservation, (*Log).advanceCommit, (*Log).finishFetches, (*Log).reportCapacity,
 	} {
 		if l.phase != phaseClosed {

@@ -143,6 +143,17 @@ func (t *peerTable) isDownFor(name string, duration time.Duration) bool {
 	return isDown && t.env.Clock.Now()-downTime >= duration
 }
 
+// hearsMajority reports whether most of members have answered within the last period.
+func (t *peerTable) hearsMajority(members []ident.Member, period time.Duration) bool {
+	answerCount := 0
+	for _, member := range members {
+		if member.Name == t.env.Self.Name || t.env.Clock.Now()-t.get(member.Name).answerTime < period {
+			answerCount++
+		}
+	}
+	return 2*answerCount > len(members)
+}
+
 func (t *peerTable) noteAnswer(name string) { t.getOrCreate(name).answerTime = t.env.Clock.Now() }
 
 func (t *peerTable) noteTimeout(name string) { t.getOrCreate(name).timeoutTime = t.env.Clock.Now() }

@@ -17,11 +17,10 @@ const renewalDelay = 2 * time.Second
 // the claimant and the fenced owner try, since either may be gone. That affects all tasks of a node at once, typically
 // while consensus is slow, so they share one proposal at a time.
 type epochRenewer struct {
-	env     platform.Env
-	control Control
-	alarm   *platform.Alarm
-	// due holds the renewals that were requested at least renewalDelay ago.
-	due         []renewal
+	env         platform.Env
+	control     Control
+	alarm       *platform.Alarm
+	renewals    []*renewal
 	isProposing bool
 }
 
@@ -31,6 +30,8 @@ type renewal struct {
 	epoch uint64
 	// expected names the standbys of a claimant. If it is nil, the record must name this node as the owner.
 	expected *controlstate.Task
+	// isDue means that renewalDelay has passed.
+	isDue bool
 }
 
 func newEpochRenewer(env platform.Env, control Control) *epochRenewer {
@@ -40,16 +41,24 @@ func newEpochRenewer(env platform.Env, control Control) *epochRenewer {
 }
 
 func (r *epochRenewer) renewIfUnreplaced(task ident.TaskID, epoch uint64) {
-	r.addRenewal(renewal{task: task, epoch: epoch})
+	r.addRenewal(&renewal{task: task, epoch: epoch})
 }
 
 func (r *epochRenewer) assignIfUnchanged(epoch uint64, expected *controlstate.Task) {
-	r.addRenewal(renewal{task: expected.ID, epoch: epoch, expected: expected})
+	r.addRenewal(&renewal{task: expected.ID, epoch: epoch, expected: expected})
 }
 
-func (r *epochRenewer) addRenewal(added renewal) {
+// isRequesting reports whether a takeover of this node waits for the assignment that gives expected.
+func (r *epochRenewer) isRequesting(expected *controlstate.Task) bool {
+	return slices.ContainsFunc(r.renewals, func(other *renewal) bool {
+		return other.expected != nil && other.task == expected.ID && other.expected.Epoch == expected.Epoch
+	})
+}
+
+func (r *epochRenewer) addRenewal(added *renewal) {
+	r.renewals = append(r.renewals, added)
 	r.env.Clock.AfterFunc(renewalDelay, func() {
-		r.due = append(r.due, added)
+		added.isDue = true
 		r.alarm.FireWithin(0)
 	})
 }
@@ -59,7 +68,10 @@ func (r *epochRenewer) proposeRenewals() {
 		return
 	}
 	var operations []controlstate.Operation
-	r.due = slices.DeleteFunc(r.due, func(due renewal) (isObsolete bool) {
+	r.renewals = slices.DeleteFunc(r.renewals, func(due *renewal) (isObsolete bool) {
+		if !due.isDue {
+			return false
+		}
 		record, found := r.control.State().Task(due.task)
 		if !found || record.Epoch != due.epoch {
 			return !found || record.Epoch > due.epoch // A claimant can be fenced before its assignment.

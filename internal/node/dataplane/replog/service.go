@@ -41,9 +41,10 @@ type Service struct {
 	proposer *witnessProposer
 	renewer  *epochRenewer
 	restorer *restorer
+	watcher  *ownerWatcher
 	repairs  repairQueue
 
-	takeoverListeners []func(expected *controlstate.Task)
+	takeoverListeners []func(expected *controlstate.Task, ballot uint64)
 
 	logs      map[ident.TaskID]*Log
 	scheduled []*Log
@@ -95,6 +96,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 		followedBacklogs: flowcontrol.NewBacklogShares(),
 	}
 
+	s.watcher = startOwnerWatcher(s)
 	platform.HandleMessages(env, platform.ServiceLog, s.handleBatch)
 	env.Network.OnReconnect(s.handleReconnect)
 	control.Watch(s.handleControlChange)
@@ -167,6 +169,10 @@ func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
 				log.witnesses.outbidClaim(message.GetInquiry().GetHighestBallot())
 				log.scheduleAdvance()
 			}
+		case message.GetOwnerPoll() != nil:
+			s.watcher.handlePoll(from.Name, task)
+		case message.GetOwnerPollReply() != nil:
+			s.watcher.handlePollReply(task)
 		case message.GetEviction() != nil:
 			if log, found := s.logs[task]; found && log.assignedEpoch == message.Epoch {
 				log.handleEviction(from.Name)
@@ -245,7 +251,12 @@ func (s *Service) reviewMembers() {
 	}
 }
 
+// reviewWitnesses waits for a control quorum, because no claim succeeds while a replacement is unfinished.
 func (s *Service) reviewWitnesses() {
+	if !s.control.IsConnected() {
+		s.witnessAlarm.Reset(reviewDelay)
+		return
+	}
 	preferred := s.placement.ChooseWitnesses()
 	for _, log := range s.listLogs() {
 		log.witnesses.moveTo(preferred)

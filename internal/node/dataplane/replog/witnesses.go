@@ -78,8 +78,6 @@ func newWitnessClient(session *session, task *controlstate.Task, proposer *witne
 	return c
 }
 
-func (c *witnessClient) isClaim() bool { return c.epoch != c.assignedEpoch }
-
 // hasMembers reports whether the log has a committed witness set. No manifest is durable without one.
 func (c *witnessClient) hasMembers() bool { return c.current.Generation > 0 }
 
@@ -105,10 +103,7 @@ func (c *witnessClient) handleFenceReply(from ident.Member, reply *replogpb.Fenc
 func (c *witnessClient) isFenceComplete() bool {
 	// A claim precedes the assignment. A witness may have lost it in between, and then counted for a write.
 	c.fence.replies.DiscardEnded(c.peers.hasRestarted)
-	if c.isClaim() {
-		return c.latest != nil && c.fence.replies.HasUnconditionalQuorum()
-	}
-	return c.latest != nil && c.fence.replies.HasFenceQuorum(c.newEvidence(c.fence))
+	return c.latest != nil && c.hasFenceQuorum(c.fence, c.epoch)
 }
 
 // finishFence ends the fence round, and reports whether it could.
@@ -135,12 +130,6 @@ func (c *witnessClient) moveTo(members []ident.Member) {
 	if c.fence != nil || c.latest == nil || len(members) < witness.MinSetSize || !c.isAssigned {
 		return
 	}
-	if c.ballot < c.assignedEpoch { // The previous owner may have outbid the claim, and written a manifest that latest lacks.
-		if c.bid == nil {
-			c.startBid(0)
-		}
-		return
-	}
 	if c.next != nil && (c.next.isProposed || haveSameMembers(c.next.Members, members)) {
 		return
 	}
@@ -153,6 +142,9 @@ func (c *witnessClient) moveTo(members []ident.Member) {
 		}
 		c.env.Logger.Debug("witness change started", "task", c.task, "generation", c.lastGeneration)
 		c.next = newWitnessRound(controlstate.WitnessSet{Generation: c.lastGeneration, Members: slices.Clone(members)})
+		if !c.mayLeaveWitnesses() {
+			c.startBid(c.getClosingBallot())
+		}
 	}
 }
 
@@ -176,9 +168,7 @@ func (c *witnessClient) handleStoreReply(from ident.Member, reply *replogpb.Stor
 
 // findDurableVersion returns the version of this owner's latest durable manifest.
 func (c *witnessClient) findDurableVersion() manifest.Version {
-	// A claimant with an outdated witness set could pass a manifest whose ballot precedes the generation.
-	isBallotCurrent := c.isPublished() && (!c.hasClaims || c.latest.Version.Epoch >= c.current.Generation)
-	if isBallotCurrent && c.hasWriteQuorum(c.current) && (c.next == nil || c.hasWriteQuorum(c.next)) {
+	if c.isPublished() && c.hasWriteQuorum(c.current) && (c.next == nil || c.hasWriteQuorum(c.next)) {
 		c.durable = c.latest.Version
 	}
 	return c.durable
@@ -192,8 +182,16 @@ func (c *witnessClient) isPublished() bool {
 	return c.latest != nil && c.latest.Version.Epoch >= c.epoch
 }
 
+func (c *witnessClient) hasFenceQuorum(round *witnessRound, ballot uint64) bool {
+	if c.isClaimed(ballot) {
+		return round.replies.HasUnconditionalQuorum()
+	}
+	return round.replies.HasFenceQuorum(c.newEvidence(round))
+}
+
 func (c *witnessClient) hasWriteQuorum(round *witnessRound) bool {
-	round.hasQuorum = round.hasQuorum || round.replies.HasWriteQuorum(c.newEvidence(round))
+	round.hasQuorum = round.hasQuorum || round.replies.HasUnconditionalQuorum() ||
+		!c.isClaimed(c.ballot) && round.replies.HasWriteQuorum(c.newEvidence(round))
 	return round.hasQuorum
 }
 
@@ -212,9 +210,9 @@ func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {
 // sendRequests repeats each unfinished round to the members that have not replied or have restarted.
 func (c *witnessClient) sendRequests() {
 	c.sendBid()
-	if c.fence != nil && (!c.isClaim() || !c.isFenceComplete()) && c.startAttempt(&c.fence.request) {
+	if c.fence != nil && (!c.isClaimed(c.epoch) || !c.isFenceComplete()) && c.startAttempt(&c.fence.request) {
 		fence := &replogpb.FenceWitness{IsSalvage: c.isSalvaging}
-		if c.isClaim() {
+		if c.isClaimed(c.epoch) {
 			fence.Claimant = c.claimant
 		}
 		request := &replogpb.Message{Body: &replogpb.Message_FenceWitness{FenceWitness: fence}}
@@ -224,10 +222,10 @@ func (c *witnessClient) sendRequests() {
 		}
 	}
 	if c.isPublished() && c.hasMembers() {
-		c.sendManifest(c.current, c.ballot)
+		c.sendManifest(c.current)
 	}
-	if c.next != nil {
-		c.sendManifest(c.next, c.getHighestBallot()) // An unfinished bid must not block the way to other witnesses.
+	if c.next != nil && c.mayLeaveWitnesses() {
+		c.sendManifest(c.next)
 		if c.next.hasQuorum && !c.next.isProposable {
 			c.next.isProposable = true
 			c.proposer.scheduleProposal()
@@ -235,9 +233,9 @@ func (c *witnessClient) sendRequests() {
 	}
 }
 
-func (c *witnessClient) sendManifest(round *witnessRound, ballot uint64) {
+func (c *witnessClient) sendManifest(round *witnessRound) {
 	if !c.hasWriteQuorum(round) && c.startAttempt(&round.request) {
-		store := &replogpb.StoreManifest{Ballot: c.encodeBallot(ballot), Generation: round.Generation, Manifest: c.latest.Encode()}
+		store := &replogpb.StoreManifest{Ballot: c.encodeBallot(c.ballot), Generation: round.Generation, Manifest: c.latest.Encode()}
 		c.sendToRecipients(round, &replogpb.Message{Body: &replogpb.Message_StoreManifest{StoreManifest: store}})
 	}
 }

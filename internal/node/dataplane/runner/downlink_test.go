@@ -21,6 +21,7 @@ func TestStandbysOfANodeCatchUpInTurn(t *testing.T) {
 	standby := f.AddNode()
 	f.World.RunFor(time.Second)
 
+	events := f.countEvents() // The scheduler may give one of the roles to another node meanwhile.
 	subscriptions := map[uint64]bool{}
 	f.interceptEnvelopes(func(packet sim.Packet, envelope *proxypb.Envelope) bool {
 		if subscribe := envelope.GetSubscribe(); subscribe != nil && packet.From.Name == standby.Name {
@@ -42,7 +43,6 @@ func TestStandbysOfANodeCatchUpInTurn(t *testing.T) {
 	require.Len(t, subscriptions, 1)
 	f.waitUntil("the stalled catch-up times out", func() bool { return len(subscriptions) == 2 })
 
-	events := f.countEvents()
 	f.World.Intercept = nil
 	f.World.RunFor(3 * time.Second)
 	require.Equal(t, roleCount, events["standby is hot"])

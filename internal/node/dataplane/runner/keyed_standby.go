@@ -25,7 +25,7 @@ func newDirectorySet(shared *dependencies) *directorySet {
 // isNeeded is false for the second standby of small state, which a takeover loads within milliseconds.
 func (s *directorySet) isNeeded(record *controlstate.Task) bool {
 	name := s.env.Self.Name
-	return record.Owner != s.env.Self && (record.Standby == name || record.SecondStandby == name && record.GetRecovery().HasLargeState)
+	return !s.isOwner(record) && (record.Standby == name || record.SecondStandby == name && record.GetRecovery().HasLargeState)
 }
 
 // followLogs advances every directory that is needed, and closes the others. It reports whether any is left.

@@ -78,7 +78,7 @@ func New(env platform.Env, control Control, detector Detector, logs *replog.Serv
 func (s *Service) ListStatuses() []TaskStatus {
 	var statuses []TaskStatus
 	for _, task := range s.listOpenTasks() {
-		if task.isAssigned {
+		if task.isAcquired {
 			statuses = append(statuses, task.getStatus())
 		}
 	}
@@ -145,10 +145,10 @@ func (s *Service) reconcileTask(id ident.TaskID) {
 	s.reporter.scheduleReport()
 }
 
-// takeOverTask starts a task whose assignment to this node is still in consensus.
-func (s *Service) takeOverTask(expected *controlstate.Task) {
-	if s.tasks[expected.ID] == nil {
-		s.proxy.RecordTakeover(expected.ID, expected.Epoch)
+// takeOverTask starts a task whose assignment to this node has not committed.
+func (s *Service) takeOverTask(expected *controlstate.Task, ballot uint64) {
+	if task := s.tasks[expected.ID]; task == nil || task.isClosed && task.epoch < expected.Epoch {
+		s.proxy.RecordTakeover(expected.ID, expected.Epoch, ballot)
 		s.addTask(expected)
 	}
 }
@@ -165,11 +165,32 @@ func (s *Service) removeTask(id ident.TaskID) {
 	}
 }
 
+// handleLookup raises the ballot of a lookup whenever it passes it on, so none travels in a circle.
+func (s *Service) handleLookup(id ident.TaskID, lookup *proxypb.Lookup) {
+	if task := s.tasks[id]; task != nil && !task.isClosed && task.log.Epoch() >= lookup.Ballot {
+		service := platform.ServiceDelivery
+		if lookup.IsGateway {
+			service = platform.ServiceGateway
+		}
+		s.proxy.Announce(id, lookup.Node, service)
+	} else if owner, writerEpoch := s.logs.FindWitnessedOwner(id); writerEpoch > lookup.Ballot {
+		s.proxy.SendLookup(id, owner, &proxypb.Lookup{Node: lookup.Node, IsGateway: lookup.IsGateway, Ballot: writerEpoch})
+	}
+}
+
+// isOwner includes a takeover whose assignment has not committed.
+func (d *dependencies) isOwner(record *controlstate.Task) bool {
+	location := d.proxy.Locate(record.ID)
+	return record.Owner == d.env.Self || location.Epoch > record.Epoch && location.Node == d.env.Self.Name
+}
+
 func (s *Service) handleMessage(from ident.Member, envelope *proxypb.Envelope) {
 	id := ident.TaskID(envelope.Task)
 	task := s.tasks[id]
 	request, subscribe := envelope.GetRequest(), envelope.GetSubscribe()
 	switch {
+	case envelope.GetLookup() != nil:
+		s.handleLookup(id, envelope.GetLookup())
 	case task != nil && !task.isClosed && task.epoch == envelope.Epoch:
 		if request != nil {
 			task.requests.handleRequest(from, request)

@@ -112,7 +112,7 @@ func (s *standbySet) reconcileStandby(id ident.TaskID) {
 // isStandbyOf includes a standby that the target of a move has displaced. It succeeds that target again.
 func (s *standbySet) isStandbyOf(record *controlstate.Task) bool {
 	isDisplaced := record.SecondStandby == s.env.Self.Name && record.MoveID != 0 && s.standbys[record.ID] != nil
-	return (record.Standby == s.env.Self.Name || isDisplaced) && record.Owner != s.env.Self
+	return (record.Standby == s.env.Self.Name || isDisplaced) && !s.isOwner(record)
 }
 
 func (s *standbySet) checkOwners() {

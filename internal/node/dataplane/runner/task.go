@@ -49,8 +49,8 @@ type ownedTask struct {
 
 	acquisitionTime, recoveryTime time.Duration
 
-	// isAssigned is false while the task runs on a claim. It commits nothing until then.
-	isAssigned, isLogOpen, hasCommittedOutput, isClosed bool
+	// isAssigned is false while the task runs on a claim. isAcquired means that it is assigned or its log is open.
+	isAssigned, isAcquired, isLogOpen, hasCommittedOutput, isClosed bool
 }
 
 // startTask takes over a task. The failover of the log takes at least two round trips, so everything else starts
@@ -79,13 +79,20 @@ func startTask(shared *dependencies, record *controlstate.Task, pipeline *contro
 	return t
 }
 
-// confirmAssignment ends the deliveries to the previous owner, which could have continued until now.
 func (t *ownedTask) confirmAssignment() {
-	if !t.isAssigned && !t.isClosed {
+	if !t.isAssigned {
 		t.isAssigned = true
-		t.logEvent("task acquired", "pipeline", t.pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
-		t.inbox.Acquire(t.epoch, t.scheduleAdvance)
+		t.acquireInputs()
 		t.scheduleAdvance()
+	}
+}
+
+// acquireInputs ends the deliveries to the previous owner, which could have continued until now.
+func (t *ownedTask) acquireInputs() {
+	if !t.isAcquired && !t.isClosed {
+		t.isAcquired = true
+		t.logEvent("task acquired", "pipeline", t.pipeline.Spec.Name, "stage", t.getStage().Name, "partition", t.id.Partition())
+		t.inbox.Acquire(t.log.Epoch(), t.scheduleAdvance)
 	}
 }
 
@@ -194,6 +201,7 @@ func (t *ownedTask) releaseAfterCommit(checkpointIndex uint64, inputs steplog.In
 // OnCommit delivers and acknowledges what has committed.
 func (t *ownedTask) OnCommit(commitIndex uint64) {
 	t.isLogOpen = true
+	t.acquireInputs()
 	if t.writer != nil {
 		t.writer.Commit(commitIndex)
 		t.outbox.FinishCommit()

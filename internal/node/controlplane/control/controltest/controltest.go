@@ -112,6 +112,9 @@ func (s *Service) IsVoter() bool { return slices.Contains(s.state.Voters(), s.en
 // IsMember reports whether this incarnation is Up or Draining in its view.
 func (s *Service) IsMember() bool { return s.state.IsLive(s.env.Self) }
 
+// IsConnected ignores HasQuorum, as the real hint does for a while.
+func (s *Service) IsConnected() bool { return s.IsMember() && s.isConnected }
+
 // Propose executes operations after CommitDelay. Without a quorum it retries until timeout.
 func (s *Service) Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func([]error, error)) {
 	s.authority.ProposalCount++

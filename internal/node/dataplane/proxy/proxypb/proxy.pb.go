@@ -145,6 +145,7 @@ type Envelope struct {
 	//	*Envelope_Location
 	//	*Envelope_Request
 	//	*Envelope_Reply
+	//	*Envelope_Lookup
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -264,6 +265,15 @@ func (x *Envelope) GetReply() *Reply {
 	return nil
 }
 
+func (x *Envelope) GetLookup() *Lookup {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Lookup); ok {
+			return x.Lookup
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -296,6 +306,10 @@ type Envelope_Reply struct {
 	Reply *Reply `protobuf:"bytes,9,opt,name=reply,proto3,oneof"`
 }
 
+type Envelope_Lookup struct {
+	Lookup *Lookup `protobuf:"bytes,15,opt,name=lookup,proto3,oneof"`
+}
+
 func (*Envelope_Subscribe) isEnvelope_Body() {}
 
 func (*Envelope_Progress) isEnvelope_Body() {}
@@ -309,6 +323,8 @@ func (*Envelope_Location) isEnvelope_Body() {}
 func (*Envelope_Request) isEnvelope_Body() {}
 
 func (*Envelope_Reply) isEnvelope_Body() {}
+
+func (*Envelope_Lookup) isEnvelope_Body() {}
 
 // Subscribe asks for the messages of an edge after a position. A higher generation replaces a lower one.
 type Subscribe struct {
@@ -810,8 +826,10 @@ func (x *Retention) GetPressure() Pressure {
 
 // Location says that node owns the task in the envelope's epoch.
 type Location struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The ballot that the owner has claimed, or else its epoch. 0 also means its epoch.
+	Ballot        uint64 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +871,77 @@ func (x *Location) GetNode() string {
 	return ""
 }
 
+func (x *Location) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
+// Lookup asks a witness for an owner that the control state does not name. The witness passes it to that owner, which
+// answers with its Location.
+type Lookup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender, and whether its gateway or its tasks need the answer.
+	Node      string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	IsGateway bool   `protobuf:"varint,2,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
+	// The Location.ballot of the newest owner that the sender knows. The witness replaces it by that of the owner.
+	Ballot        uint64 `protobuf:"varint,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lookup) Reset() {
+	*x = Lookup{}
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lookup) ProtoMessage() {}
+
+func (x *Lookup) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
+func (*Lookup) Descriptor() ([]byte, []int) {
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Lookup) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Lookup) GetIsGateway() bool {
+	if x != nil {
+		return x.IsGateway
+	}
+	return false
+}
+
+func (x *Lookup) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
 // Request is an idempotent call from a gateway. Without an operation, it asks for the outcome of the request id.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -873,7 +962,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +974,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[8]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +987,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{8}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1036,7 +1125,7 @@ type DeleteProducers struct {
 
 func (x *DeleteProducers) Reset() {
 	*x = DeleteProducers{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1137,7 @@ func (x *DeleteProducers) String() string {
 func (*DeleteProducers) ProtoMessage() {}
 
 func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[9]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1150,7 @@ func (x *DeleteProducers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteProducers.ProtoReflect.Descriptor instead.
 func (*DeleteProducers) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{9}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteProducers) GetNames() []string {
@@ -1090,7 +1179,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1191,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[10]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1204,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{10}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Publish) GetProducer() string {
@@ -1178,7 +1267,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1279,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1292,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Message) GetKey() []byte {
@@ -1232,7 +1321,7 @@ type OpenCursor struct {
 
 func (x *OpenCursor) Reset() {
 	*x = OpenCursor{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1333,7 @@ func (x *OpenCursor) String() string {
 func (*OpenCursor) ProtoMessage() {}
 
 func (x *OpenCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1346,7 @@ func (x *OpenCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCursor.ProtoReflect.Descriptor instead.
 func (*OpenCursor) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpenCursor) GetEdge() uint32 {
@@ -1299,7 +1388,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1400,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1413,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1387,7 +1476,7 @@ var File_furrow_proxy_v1_proxy_proto protoreflect.FileDescriptor
 
 const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/proxy/v1/proxy.proto\x12\x0ffurrow.proxy.v1\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x1ffurrow/steplog/v1/steplog.proto\"\xcb\x03\n" +
+	"\x1bfurrow/proxy/v1/proxy.proto\x12\x0ffurrow.proxy.v1\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x1ffurrow/steplog/v1/steplog.proto\"\xfe\x03\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -1397,7 +1486,8 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\bdelivery\x18\x06 \x01(\v2\x19.furrow.proxy.v1.DeliveryH\x00R\bdelivery\x127\n" +
 	"\blocation\x18\a \x01(\v2\x19.furrow.proxy.v1.LocationH\x00R\blocation\x124\n" +
 	"\arequest\x18\b \x01(\v2\x18.furrow.proxy.v1.RequestH\x00R\arequest\x12.\n" +
-	"\x05reply\x18\t \x01(\v2\x16.furrow.proxy.v1.ReplyH\x00R\x05replyB\x06\n" +
+	"\x05reply\x18\t \x01(\v2\x16.furrow.proxy.v1.ReplyH\x00R\x05reply\x121\n" +
+	"\x06lookup\x18\x0f \x01(\v2\x17.furrow.proxy.v1.LookupH\x00R\x06lookupB\x06\n" +
 	"\x04body\"\xae\x01\n" +
 	"\tSubscribe\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x121\n" +
@@ -1444,9 +1534,15 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"is_control\x18\t \x01(\bR\tisControl\"i\n" +
 	"\tRetention\x12%\n" +
 	"\x0eretained_bytes\x18\x01 \x01(\x03R\rretainedBytes\x125\n" +
-	"\bpressure\x18\x02 \x01(\x0e2\x19.furrow.proxy.v1.PressureR\bpressure\"\x1e\n" +
+	"\bpressure\x18\x02 \x01(\x0e2\x19.furrow.proxy.v1.PressureR\bpressure\"6\n" +
 	"\bLocation\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"\xab\x03\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\"S\n" +
+	"\x06Lookup\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1d\n" +
+	"\n" +
+	"is_gateway\x18\x02 \x01(\bR\tisGateway\x12\x16\n" +
+	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xab\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\apublish\x18\x02 \x01(\v2\x18.furrow.proxy.v1.PublishH\x00R\apublish\x12#\n" +
@@ -1510,7 +1606,7 @@ func file_furrow_proxy_v1_proxy_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_proxy_v1_proxy_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(Pressure)(0),              // 0: furrow.proxy.v1.Pressure
 	(Outcome)(0),               // 1: furrow.proxy.v1.Outcome
@@ -1522,16 +1618,17 @@ var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(*Part)(nil),               // 7: furrow.proxy.v1.Part
 	(*Retention)(nil),          // 8: furrow.proxy.v1.Retention
 	(*Location)(nil),           // 9: furrow.proxy.v1.Location
-	(*Request)(nil),            // 10: furrow.proxy.v1.Request
-	(*DeleteProducers)(nil),    // 11: furrow.proxy.v1.DeleteProducers
-	(*Publish)(nil),            // 12: furrow.proxy.v1.Publish
-	(*Message)(nil),            // 13: furrow.proxy.v1.Message
-	(*OpenCursor)(nil),         // 14: furrow.proxy.v1.OpenCursor
-	(*Reply)(nil),              // 15: furrow.proxy.v1.Reply
-	(*steplogpb.Position)(nil), // 16: furrow.steplog.v1.Position
-	(*identpb.Error)(nil),      // 17: furrow.ident.v1.Error
-	(*steplogpb.Cursor)(nil),   // 18: furrow.steplog.v1.Cursor
-	(*steplogpb.Producer)(nil), // 19: furrow.steplog.v1.Producer
+	(*Lookup)(nil),             // 10: furrow.proxy.v1.Lookup
+	(*Request)(nil),            // 11: furrow.proxy.v1.Request
+	(*DeleteProducers)(nil),    // 12: furrow.proxy.v1.DeleteProducers
+	(*Publish)(nil),            // 13: furrow.proxy.v1.Publish
+	(*Message)(nil),            // 14: furrow.proxy.v1.Message
+	(*OpenCursor)(nil),         // 15: furrow.proxy.v1.OpenCursor
+	(*Reply)(nil),              // 16: furrow.proxy.v1.Reply
+	(*steplogpb.Position)(nil), // 17: furrow.steplog.v1.Position
+	(*identpb.Error)(nil),      // 18: furrow.ident.v1.Error
+	(*steplogpb.Cursor)(nil),   // 19: furrow.steplog.v1.Cursor
+	(*steplogpb.Producer)(nil), // 20: furrow.steplog.v1.Producer
 }
 var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	3,  // 0: furrow.proxy.v1.Envelope.subscribe:type_name -> furrow.proxy.v1.Subscribe
@@ -1539,31 +1636,32 @@ var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	5,  // 2: furrow.proxy.v1.Envelope.unsubscribe:type_name -> furrow.proxy.v1.Unsubscribe
 	6,  // 3: furrow.proxy.v1.Envelope.delivery:type_name -> furrow.proxy.v1.Delivery
 	9,  // 4: furrow.proxy.v1.Envelope.location:type_name -> furrow.proxy.v1.Location
-	10, // 5: furrow.proxy.v1.Envelope.request:type_name -> furrow.proxy.v1.Request
-	15, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
-	16, // 7: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
-	4,  // 8: furrow.proxy.v1.Subscribe.progress:type_name -> furrow.proxy.v1.Progress
-	16, // 9: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
-	7,  // 10: furrow.proxy.v1.Delivery.parts:type_name -> furrow.proxy.v1.Part
-	8,  // 11: furrow.proxy.v1.Delivery.retention:type_name -> furrow.proxy.v1.Retention
-	17, // 12: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
-	0,  // 13: furrow.proxy.v1.Retention.pressure:type_name -> furrow.proxy.v1.Pressure
-	12, // 14: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
-	14, // 15: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
-	18, // 16: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
-	11, // 17: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
-	13, // 18: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
-	19, // 19: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
-	1,  // 20: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	17, // 21: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	19, // 22: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	16, // 23: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	19, // 24: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	11, // 5: furrow.proxy.v1.Envelope.request:type_name -> furrow.proxy.v1.Request
+	16, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
+	10, // 7: furrow.proxy.v1.Envelope.lookup:type_name -> furrow.proxy.v1.Lookup
+	17, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
+	4,  // 9: furrow.proxy.v1.Subscribe.progress:type_name -> furrow.proxy.v1.Progress
+	17, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
+	7,  // 11: furrow.proxy.v1.Delivery.parts:type_name -> furrow.proxy.v1.Part
+	8,  // 12: furrow.proxy.v1.Delivery.retention:type_name -> furrow.proxy.v1.Retention
+	18, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
+	0,  // 14: furrow.proxy.v1.Retention.pressure:type_name -> furrow.proxy.v1.Pressure
+	13, // 15: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
+	15, // 16: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
+	19, // 17: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
+	12, // 18: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
+	14, // 19: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
+	20, // 20: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
+	1,  // 21: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	18, // 22: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	20, // 23: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	17, // 24: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	20, // 25: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }
@@ -1579,9 +1677,10 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Envelope_Location)(nil),
 		(*Envelope_Request)(nil),
 		(*Envelope_Reply)(nil),
+		(*Envelope_Lookup)(nil),
 	}
 	file_furrow_proxy_v1_proxy_proto_msgTypes[4].OneofWrappers = []any{}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[8].OneofWrappers = []any{
+	file_furrow_proxy_v1_proxy_proto_msgTypes[9].OneofWrappers = []any{
 		(*Request_Publish)(nil),
 		(*Request_GetProducer)(nil),
 		(*Request_ForgetProducer)(nil),
@@ -1590,15 +1689,15 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Request_ListProducersAfter)(nil),
 		(*Request_DeleteProducers)(nil),
 	}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[10].OneofWrappers = []any{}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[12].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[11].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_proxy_v1_proxy_proto_rawDesc), len(file_furrow_proxy_v1_proxy_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

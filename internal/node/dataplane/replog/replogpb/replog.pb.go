@@ -136,6 +136,8 @@ type Message struct {
 	//	*Message_Probe
 	//	*Message_ProbeReply
 	//	*Message_Eviction
+	//	*Message_OwnerPoll
+	//	*Message_OwnerPollReply
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -336,6 +338,24 @@ func (x *Message) GetEviction() *Eviction {
 	return nil
 }
 
+func (x *Message) GetOwnerPoll() *OwnerPoll {
+	if x != nil {
+		if x, ok := x.Body.(*Message_OwnerPoll); ok {
+			return x.OwnerPoll
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetOwnerPollReply() *OwnerPollReply {
+	if x != nil {
+		if x, ok := x.Body.(*Message_OwnerPollReply); ok {
+			return x.OwnerPollReply
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -404,6 +424,14 @@ type Message_Eviction struct {
 	Eviction *Eviction `protobuf:"bytes,20,opt,name=eviction,proto3,oneof"`
 }
 
+type Message_OwnerPoll struct {
+	OwnerPoll *OwnerPoll `protobuf:"bytes,30,opt,name=owner_poll,json=ownerPoll,proto3,oneof"`
+}
+
+type Message_OwnerPollReply struct {
+	OwnerPollReply *OwnerPollReply `protobuf:"bytes,31,opt,name=owner_poll_reply,json=ownerPollReply,proto3,oneof"`
+}
+
 func (*Message_Write) isMessage_Body() {}
 
 func (*Message_WriteReply) isMessage_Body() {}
@@ -435,6 +463,10 @@ func (*Message_Probe) isMessage_Body() {}
 func (*Message_ProbeReply) isMessage_Body() {}
 
 func (*Message_Eviction) isMessage_Body() {}
+
+func (*Message_OwnerPoll) isMessage_Body() {}
+
+func (*Message_OwnerPollReply) isMessage_Body() {}
 
 // Write stores consecutive entries of one creating epoch, possibly none, on a follower.
 type Write struct {
@@ -1176,6 +1208,80 @@ func (x *Inquiry) GetHighestBallot() uint64 {
 	return 0
 }
 
+// OwnerPoll asks a node whether it runs the task. It does not answer otherwise.
+type OwnerPoll struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerPoll) Reset() {
+	*x = OwnerPoll{}
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerPoll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerPoll) ProtoMessage() {}
+
+func (x *OwnerPoll) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerPoll.ProtoReflect.Descriptor instead.
+func (*OwnerPoll) Descriptor() ([]byte, []int) {
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{13}
+}
+
+// OwnerPollReply answers an OwnerPoll.
+type OwnerPollReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnerPollReply) Reset() {
+	*x = OwnerPollReply{}
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnerPollReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnerPollReply) ProtoMessage() {}
+
+func (x *OwnerPollReply) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnerPollReply.ProtoReflect.Descriptor instead.
+func (*OwnerPollReply) Descriptor() ([]byte, []int) {
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{14}
+}
+
 // Release is evidence that the durable manifest (ballot, counter) names the receiver for no segment.
 type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1187,7 +1293,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[13]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1305,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[13]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1318,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{13}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Release) GetBallot() uint64 {
@@ -1239,7 +1345,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[14]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1357,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[14]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1370,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{14}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Probe) GetReservation() *Reservation {
@@ -1289,7 +1395,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[15]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1407,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[15]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1420,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{15}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reservation) GetId() uint64 {
@@ -1347,7 +1453,7 @@ type Eviction struct {
 
 func (x *Eviction) Reset() {
 	*x = Eviction{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[16]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1465,7 @@ func (x *Eviction) String() string {
 func (*Eviction) ProtoMessage() {}
 
 func (x *Eviction) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[16]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1478,7 @@ func (x *Eviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Eviction.ProtoReflect.Descriptor instead.
 func (*Eviction) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{16}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{18}
 }
 
 // ProbeReply answers a Probe.
@@ -1387,7 +1493,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[17]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1505,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[17]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1518,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{17}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeReply) GetReservationId() uint64 {
@@ -1441,7 +1547,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[18]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1559,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[18]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1572,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{18}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Entries) GetEpoch() uint64 {
@@ -1507,7 +1613,7 @@ type Holdings struct {
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[19]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1625,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[19]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1638,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{19}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Holdings) GetExtents() []uint64 {
@@ -1574,7 +1680,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[20]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1692,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[20]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1705,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{20}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Version) GetEpoch() uint64 {
@@ -1630,7 +1736,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[21]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1748,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[21]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1761,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{21}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Manifest) GetVersion() *Version {
@@ -1707,7 +1813,7 @@ type ReplicaRecord struct {
 
 func (x *ReplicaRecord) Reset() {
 	*x = ReplicaRecord{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[22]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1825,7 @@ func (x *ReplicaRecord) String() string {
 func (*ReplicaRecord) ProtoMessage() {}
 
 func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[22]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1838,7 @@ func (x *ReplicaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRecord.ProtoReflect.Descriptor instead.
 func (*ReplicaRecord) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{22}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaRecord) GetFenceEpoch() uint64 {
@@ -1778,7 +1884,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[23]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1896,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[23]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1909,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{23}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WitnessRecord) GetFenceEpoch() uint64 {
@@ -1844,7 +1950,7 @@ type Manifest_Run struct {
 
 func (x *Manifest_Run) Reset() {
 	*x = Manifest_Run{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[24]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1962,7 @@ func (x *Manifest_Run) String() string {
 func (*Manifest_Run) ProtoMessage() {}
 
 func (x *Manifest_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[24]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1975,7 @@ func (x *Manifest_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest_Run.ProtoReflect.Descriptor instead.
 func (*Manifest_Run) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{21, 0}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *Manifest_Run) GetFirstIndex() uint64 {
@@ -1896,7 +2002,7 @@ type Manifest_Segment struct {
 
 func (x *Manifest_Segment) Reset() {
 	*x = Manifest_Segment{}
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[25]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2014,7 @@ func (x *Manifest_Segment) String() string {
 func (*Manifest_Segment) ProtoMessage() {}
 
 func (x *Manifest_Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_replog_v1_replog_proto_msgTypes[25]
+	mi := &file_furrow_replog_v1_replog_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2027,7 @@ func (x *Manifest_Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest_Segment.ProtoReflect.Descriptor instead.
 func (*Manifest_Segment) Descriptor() ([]byte, []int) {
-	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{21, 1}
+	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{23, 1}
 }
 
 func (x *Manifest_Segment) GetFirstIndex() uint64 {
@@ -1951,7 +2057,7 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\tlog_count\x18\n" +
 	" \x01(\rR\blogCount\x12+\n" +
 	"\x11uncommitted_bytes\x18\x04 \x01(\x03R\x10uncommittedBytes\x126\n" +
-	"\x17followed_backlog_weight\x18\x05 \x01(\x03R\x15followedBacklogWeight\"\xc7\b\n" +
+	"\x17followed_backlog_weight\x18\x05 \x01(\x03R\x15followedBacklogWeight\"\xd3\t\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +
@@ -1974,7 +2080,10 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\x05probe\x18\x10 \x01(\v2\x17.furrow.replog.v1.ProbeH\x00R\x05probe\x12?\n" +
 	"\vprobe_reply\x18\x11 \x01(\v2\x1c.furrow.replog.v1.ProbeReplyH\x00R\n" +
 	"probeReply\x128\n" +
-	"\beviction\x18\x14 \x01(\v2\x1a.furrow.replog.v1.EvictionH\x00R\bevictionB\x06\n" +
+	"\beviction\x18\x14 \x01(\v2\x1a.furrow.replog.v1.EvictionH\x00R\beviction\x12<\n" +
+	"\n" +
+	"owner_poll\x18\x1e \x01(\v2\x1b.furrow.replog.v1.OwnerPollH\x00R\townerPoll\x12L\n" +
+	"\x10owner_poll_reply\x18\x1f \x01(\v2 .furrow.replog.v1.OwnerPollReplyH\x00R\x0eownerPollReplyB\x06\n" +
 	"\x04body\"\xd7\x03\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06ballot\x18\x1e \x01(\x04R\x06ballot\x12\x18\n" +
@@ -2040,7 +2149,9 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\x06ballot\x18\x01 \x01(\x04R\x06ballot\x12#\n" +
 	"\rwitness_fence\x18\x02 \x01(\x04R\fwitnessFence\"0\n" +
 	"\aInquiry\x12%\n" +
-	"\x0ehighest_ballot\x18\x01 \x01(\x04R\rhighestBallot\";\n" +
+	"\x0ehighest_ballot\x18\x01 \x01(\x04R\rhighestBallot\"\v\n" +
+	"\tOwnerPoll\"\x10\n" +
+	"\x0eOwnerPollReply\";\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\"H\n" +
@@ -2116,7 +2227,7 @@ func file_furrow_replog_v1_replog_proto_rawDescGZIP() []byte {
 	return file_furrow_replog_v1_replog_proto_rawDescData
 }
 
-var file_furrow_replog_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_furrow_replog_v1_replog_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_furrow_replog_v1_replog_proto_goTypes = []any{
 	(*Batch)(nil),              // 0: furrow.replog.v1.Batch
 	(*Message)(nil),            // 1: furrow.replog.v1.Message
@@ -2131,20 +2242,22 @@ var file_furrow_replog_v1_replog_proto_goTypes = []any{
 	(*StoreManifestReply)(nil), // 10: furrow.replog.v1.StoreManifestReply
 	(*Rejection)(nil),          // 11: furrow.replog.v1.Rejection
 	(*Inquiry)(nil),            // 12: furrow.replog.v1.Inquiry
-	(*Release)(nil),            // 13: furrow.replog.v1.Release
-	(*Probe)(nil),              // 14: furrow.replog.v1.Probe
-	(*Reservation)(nil),        // 15: furrow.replog.v1.Reservation
-	(*Eviction)(nil),           // 16: furrow.replog.v1.Eviction
-	(*ProbeReply)(nil),         // 17: furrow.replog.v1.ProbeReply
-	(*Entries)(nil),            // 18: furrow.replog.v1.Entries
-	(*Holdings)(nil),           // 19: furrow.replog.v1.Holdings
-	(*Version)(nil),            // 20: furrow.replog.v1.Version
-	(*Manifest)(nil),           // 21: furrow.replog.v1.Manifest
-	(*ReplicaRecord)(nil),      // 22: furrow.replog.v1.ReplicaRecord
-	(*WitnessRecord)(nil),      // 23: furrow.replog.v1.WitnessRecord
-	(*Manifest_Run)(nil),       // 24: furrow.replog.v1.Manifest.Run
-	(*Manifest_Segment)(nil),   // 25: furrow.replog.v1.Manifest.Segment
-	(*identpb.Member)(nil),     // 26: furrow.ident.v1.Member
+	(*OwnerPoll)(nil),          // 13: furrow.replog.v1.OwnerPoll
+	(*OwnerPollReply)(nil),     // 14: furrow.replog.v1.OwnerPollReply
+	(*Release)(nil),            // 15: furrow.replog.v1.Release
+	(*Probe)(nil),              // 16: furrow.replog.v1.Probe
+	(*Reservation)(nil),        // 17: furrow.replog.v1.Reservation
+	(*Eviction)(nil),           // 18: furrow.replog.v1.Eviction
+	(*ProbeReply)(nil),         // 19: furrow.replog.v1.ProbeReply
+	(*Entries)(nil),            // 20: furrow.replog.v1.Entries
+	(*Holdings)(nil),           // 21: furrow.replog.v1.Holdings
+	(*Version)(nil),            // 22: furrow.replog.v1.Version
+	(*Manifest)(nil),           // 23: furrow.replog.v1.Manifest
+	(*ReplicaRecord)(nil),      // 24: furrow.replog.v1.ReplicaRecord
+	(*WitnessRecord)(nil),      // 25: furrow.replog.v1.WitnessRecord
+	(*Manifest_Run)(nil),       // 26: furrow.replog.v1.Manifest.Run
+	(*Manifest_Segment)(nil),   // 27: furrow.replog.v1.Manifest.Segment
+	(*identpb.Member)(nil),     // 28: furrow.ident.v1.Member
 }
 var file_furrow_replog_v1_replog_proto_depIdxs = []int32{
 	1,  // 0: furrow.replog.v1.Batch.messages:type_name -> furrow.replog.v1.Message
@@ -2153,37 +2266,39 @@ var file_furrow_replog_v1_replog_proto_depIdxs = []int32{
 	4,  // 3: furrow.replog.v1.Message.read:type_name -> furrow.replog.v1.Read
 	5,  // 4: furrow.replog.v1.Message.read_reply:type_name -> furrow.replog.v1.ReadReply
 	6,  // 5: furrow.replog.v1.Message.fence_replica:type_name -> furrow.replog.v1.FenceReplica
-	19, // 6: furrow.replog.v1.Message.fence_replica_reply:type_name -> furrow.replog.v1.Holdings
+	21, // 6: furrow.replog.v1.Message.fence_replica_reply:type_name -> furrow.replog.v1.Holdings
 	7,  // 7: furrow.replog.v1.Message.fence_witness:type_name -> furrow.replog.v1.FenceWitness
 	8,  // 8: furrow.replog.v1.Message.fence_witness_reply:type_name -> furrow.replog.v1.FenceWitnessReply
 	9,  // 9: furrow.replog.v1.Message.store_manifest:type_name -> furrow.replog.v1.StoreManifest
 	10, // 10: furrow.replog.v1.Message.store_manifest_reply:type_name -> furrow.replog.v1.StoreManifestReply
 	11, // 11: furrow.replog.v1.Message.rejection:type_name -> furrow.replog.v1.Rejection
 	12, // 12: furrow.replog.v1.Message.inquiry:type_name -> furrow.replog.v1.Inquiry
-	13, // 13: furrow.replog.v1.Message.release:type_name -> furrow.replog.v1.Release
-	14, // 14: furrow.replog.v1.Message.probe:type_name -> furrow.replog.v1.Probe
-	17, // 15: furrow.replog.v1.Message.probe_reply:type_name -> furrow.replog.v1.ProbeReply
-	16, // 16: furrow.replog.v1.Message.eviction:type_name -> furrow.replog.v1.Eviction
-	18, // 17: furrow.replog.v1.Write.entries:type_name -> furrow.replog.v1.Entries
-	21, // 18: furrow.replog.v1.Write.manifest:type_name -> furrow.replog.v1.Manifest
-	26, // 19: furrow.replog.v1.Write.forward_to:type_name -> furrow.ident.v1.Member
-	19, // 20: furrow.replog.v1.WriteReply.holdings:type_name -> furrow.replog.v1.Holdings
-	18, // 21: furrow.replog.v1.ReadReply.entries:type_name -> furrow.replog.v1.Entries
-	21, // 22: furrow.replog.v1.FenceWitnessReply.manifest:type_name -> furrow.replog.v1.Manifest
-	21, // 23: furrow.replog.v1.StoreManifest.manifest:type_name -> furrow.replog.v1.Manifest
-	20, // 24: furrow.replog.v1.StoreManifestReply.version:type_name -> furrow.replog.v1.Version
-	15, // 25: furrow.replog.v1.Probe.reservation:type_name -> furrow.replog.v1.Reservation
-	20, // 26: furrow.replog.v1.Manifest.version:type_name -> furrow.replog.v1.Version
-	24, // 27: furrow.replog.v1.Manifest.runs:type_name -> furrow.replog.v1.Manifest.Run
-	25, // 28: furrow.replog.v1.Manifest.segments:type_name -> furrow.replog.v1.Manifest.Segment
-	20, // 29: furrow.replog.v1.ReplicaRecord.accepted:type_name -> furrow.replog.v1.Version
-	21, // 30: furrow.replog.v1.WitnessRecord.manifest:type_name -> furrow.replog.v1.Manifest
-	26, // 31: furrow.replog.v1.Manifest.Segment.replicas:type_name -> furrow.ident.v1.Member
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	15, // 13: furrow.replog.v1.Message.release:type_name -> furrow.replog.v1.Release
+	16, // 14: furrow.replog.v1.Message.probe:type_name -> furrow.replog.v1.Probe
+	19, // 15: furrow.replog.v1.Message.probe_reply:type_name -> furrow.replog.v1.ProbeReply
+	18, // 16: furrow.replog.v1.Message.eviction:type_name -> furrow.replog.v1.Eviction
+	13, // 17: furrow.replog.v1.Message.owner_poll:type_name -> furrow.replog.v1.OwnerPoll
+	14, // 18: furrow.replog.v1.Message.owner_poll_reply:type_name -> furrow.replog.v1.OwnerPollReply
+	20, // 19: furrow.replog.v1.Write.entries:type_name -> furrow.replog.v1.Entries
+	23, // 20: furrow.replog.v1.Write.manifest:type_name -> furrow.replog.v1.Manifest
+	28, // 21: furrow.replog.v1.Write.forward_to:type_name -> furrow.ident.v1.Member
+	21, // 22: furrow.replog.v1.WriteReply.holdings:type_name -> furrow.replog.v1.Holdings
+	20, // 23: furrow.replog.v1.ReadReply.entries:type_name -> furrow.replog.v1.Entries
+	23, // 24: furrow.replog.v1.FenceWitnessReply.manifest:type_name -> furrow.replog.v1.Manifest
+	23, // 25: furrow.replog.v1.StoreManifest.manifest:type_name -> furrow.replog.v1.Manifest
+	22, // 26: furrow.replog.v1.StoreManifestReply.version:type_name -> furrow.replog.v1.Version
+	17, // 27: furrow.replog.v1.Probe.reservation:type_name -> furrow.replog.v1.Reservation
+	22, // 28: furrow.replog.v1.Manifest.version:type_name -> furrow.replog.v1.Version
+	26, // 29: furrow.replog.v1.Manifest.runs:type_name -> furrow.replog.v1.Manifest.Run
+	27, // 30: furrow.replog.v1.Manifest.segments:type_name -> furrow.replog.v1.Manifest.Segment
+	22, // 31: furrow.replog.v1.ReplicaRecord.accepted:type_name -> furrow.replog.v1.Version
+	23, // 32: furrow.replog.v1.WitnessRecord.manifest:type_name -> furrow.replog.v1.Manifest
+	28, // 33: furrow.replog.v1.Manifest.Segment.replicas:type_name -> furrow.ident.v1.Member
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_furrow_replog_v1_replog_proto_init() }
@@ -2208,6 +2323,8 @@ func file_furrow_replog_v1_replog_proto_init() {
 		(*Message_Probe)(nil),
 		(*Message_ProbeReply)(nil),
 		(*Message_Eviction)(nil),
+		(*Message_OwnerPoll)(nil),
+		(*Message_OwnerPollReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2215,7 +2332,7 @@ func file_furrow_replog_v1_replog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_replog_v1_replog_proto_rawDesc), len(file_furrow_replog_v1_replog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

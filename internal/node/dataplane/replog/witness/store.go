@@ -50,7 +50,9 @@ func (s *Store) Put(task ident.TaskID, ballot, generation uint64, written *manif
 	if ballot < record.FenceEpoch {
 		return record.FenceEpoch
 	}
-	raiseFence(record, ballot)
+	if ballot > record.FenceEpoch {
+		record.FenceEpoch, record.Claimant = ballot, 0
+	}
 	record.Generation = max(record.Generation, generation)
 	if written.Version.IsAfter(manifest.DecodeVersion(record.Manifest.GetVersion())) {
 		record.Manifest = written.Encode()
@@ -61,22 +63,17 @@ func (s *Store) Put(task ident.TaskID, ballot, generation uint64, written *manif
 }
 
 // Release takes evidence that the committed witness set with this generation excludes this node. It deletes the
-// manifest, unless it was written for that generation or a later one. The fence rises to minBallot, so that no claimant
-// with an outdated set mistakes this node for a member that has no manifest.
-func (s *Store) Release(task ident.TaskID, committedGeneration, minBallot uint64) {
+// manifest, unless it was written for that generation or a later one. The fence remains.
+func (s *Store) Release(task ident.TaskID, committedGeneration uint64) {
 	if record := s.loadRecord(task); record.Manifest != nil && committedGeneration > record.Generation {
 		record.Manifest = nil
-		raiseFence(record, minBallot)
 		s.storeRecord(task, record)
 		delete(s.tasksWithManifest, task)
 	}
 }
 
-func raiseFence(record *replogpb.WitnessRecord, ballot uint64) {
-	if ballot > record.FenceEpoch {
-		record.FenceEpoch, record.Claimant = ballot, 0
-	}
-}
+// GetManifest returns the stored manifest of task, or nil.
+func (s *Store) GetManifest(task ident.TaskID) *replogpb.Manifest { return s.loadRecord(task).Manifest }
 
 // Delete removes the manifest of task together with its fence epoch. The task must have been deleted.
 func (s *Store) Delete(task ident.TaskID) {

@@ -91,12 +91,12 @@ func TestStoreKeepsHighestManifestAndFenceEpoch(t *testing.T) {
 	require.EqualValues(t, 2, store.Put(task, 2, 3, newManifest(2, 6)))
 
 	store = Load(host.Env().Store)
-	store.Release(task, 4, 0)
+	store.Release(task, 4)
 	stored, _, isAccepted := store.Fence(task, 3, 0)
 	require.True(t, isAccepted)
 	require.EqualValues(t, 7, stored.GetVersion().GetCounter())
 
-	store.Release(task, 5, 0)
+	store.Release(task, 5)
 	require.Empty(t, store.ListTasksWithManifest())
 	require.EqualValues(t, 3, store.Put(task, 2, 6, newManifest(2, 8)))
 	_, _, isAccepted = store.Fence(task, 2, 0)
@@ -118,8 +118,6 @@ func TestStoreGrantsABallotToOneClaimant(t *testing.T) {
 	store := Load(host.Env().Store)
 	store.Put(task, 102, 100, newManifest(102, 1))
 	require.False(t, isGranted(102, 7))
-	store.Release(task, 200, 200)
-	require.False(t, isGranted(103, 7))
 }
 
 func TestWitnessThatRestartsAfterItsReplyCanBeConfirmed(t *testing.T) {
