@@ -11,7 +11,8 @@
 //   - Owner: one Log per task. failover.go opens it, replication.go commits entries, forwarding.go relieves a full
 //     uplink, follower_selector.go chooses followers, followers.go and witnesses.go replace members, repair.go restores
 //     the third copy, fetcher.go reads from other nodes, and capacity.go applies backpressure.
-//   - Standby: standby.go prepares a failover, and claim.go starts it before the assignment has committed.
+//   - Standby: standby.go prepares a failover, and claim.go runs it without an assignment. owner_watcher.go starts
+//     it while there is no control quorum. ballots.go lets a live owner outbid a claim.
 //
 // Handlers only record what they learn and schedule the Log. Once per loop iteration, Log.advanceProtocol derives every action
 // from the recorded state, and the outbox sends one batch per peer and class. Nothing runs for a log that has no
