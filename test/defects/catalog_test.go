@@ -174,11 +174,11 @@ var catalog = []defect{
 		check:    check{"internal/node/dataplane/replog", "TestReplacedOwnerCannotCommitThroughWitnessesThatLostTheFence", "Not equal"},
 	},
 	{
-		name:     "P4 count a claim on a witness that has restarted",
+		name:     "P4 let a claimant write through restarted witnesses",
 		file:     "internal/node/dataplane/replog/witnesses.go",
-		original: "c.fence.replies.DiscardEnded(c.peers.hasRestarted)",
+		original: "!c.isClaimed(c.ballot) && ",
 		mutated:  "",
-		check:    check{"internal/node/dataplane/replog", "TestClaimIsRepeatedOnWitnessesThatRestartBeforeTheAssignment", "no-loss"},
+		check:    check{"internal/node/dataplane/replog", "TestClaimantCannotCommitThroughWitnessesThatLostTheEndOfTheRange", "Should be false"},
 	},
 	{
 		name:     "P4 grant one ballot to two claimants",

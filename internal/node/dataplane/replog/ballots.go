@@ -46,6 +46,7 @@ func (l *Log) advanceBallot() {
 	if l.ballot = ballot; c.bid != nil && c.bid.ballot <= ballot {
 		c.bid = nil
 	}
+	l.local.Accept(l.nextVersion())
 	l.logEvent("ballot raised", "ballot", ballot)
 	if c.isPublished() {
 		l.publishManifest(l.layout)

@@ -251,3 +251,30 @@ func TestIsolatedReplicaClaimsNothing(t *testing.T) {
 	require.Equal(t, ballot, owner.log.Ballot())
 	require.False(t, owner.isFenced)
 }
+
+func TestClaimantCannotCommitThroughWitnessesThatLostTheEndOfTheRange(t *testing.T) {
+	c, first := startWithClaimsAndSeparateWitnesses(t)
+	h := first.history
+	c.Block("n0", "n1")
+	c.Block("n0", oldWitnesses[2])
+	c.Block("n1", "n0")
+	h.claimOn("n1", "n3", false)
+	c.RunFor(2 * testRound)
+	rollBack := c.copyDisks(oldWitnesses[:2]...)
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		return message.GetStoreManifest() == nil && (packet.To != "n0" || message.GetRejection() == nil)
+	})
+	second := h.takeOverOn("n1", "n3")
+	c.Block("n1", "n2")
+	c.authority.HasQuorum = false
+	c.preferWitnesses("n0", newWitnesses...)
+	c.RunFor(time.Second)
+	require.True(t, first.log.witnesses.mayLeaveWitnesses())
+
+	rollBack()
+	c.Block("n0", oldWitnesses[0])
+	c.Block("n0", oldWitnesses[1])
+	c.Intercept = nil
+	c.RunFor(3 * time.Second)
+	require.False(t, second.isOpen)
+}

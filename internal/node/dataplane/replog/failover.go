@@ -90,13 +90,14 @@ func (l *Log) finishFencing() {
 	highest := l.witnesses.latest
 	l.logEvent("log fenced")
 	l.phase = phaseAdopting
-	l.assumeManifest(highest, l.local.Holdings().CommitIndex)
+	holdings := l.local.ReportToFailover(l.epoch)
+	l.assumeManifest(highest, holdings.CommitIndex)
 	for _, segment := range highest.Segments {
 		for _, member := range segment.Replicas {
 			l.addHolder(member.Name)
 		}
 	}
-	l.recordFencedReplica(l.env.Self, l.local.ReportToFailover())
+	l.recordFencedReplica(l.env.Self, holdings)
 	// The manifest must stay on live witnesses even if the failover has to wait for a replica.
 	l.service.reviewAlarm.FireWithin(reviewDelay)
 }

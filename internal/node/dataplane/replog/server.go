@@ -169,7 +169,7 @@ func (s *server) serveFenceReplica(origin request) {
 		s.sendRejection(origin, &replogpb.Rejection{})
 		return
 	}
-	reply := &replogpb.Message_FenceReplicaReply{FenceReplicaReply: target.ReportToFailover().Encode()}
+	reply := &replogpb.Message_FenceReplicaReply{FenceReplicaReply: target.ReportToFailover(origin.epoch).Encode()}
 	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
 

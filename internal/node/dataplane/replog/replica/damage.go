@@ -18,9 +18,15 @@ func (r *Replica) Damaged() manifest.Extents { return r.damaged }
 
 // ReportToFailover returns a copy of the holdings whose extents include the damaged entries. Without those, the log would
 // appear to end before entries that may have committed.
-func (r *Replica) ReportToFailover() manifest.Holdings {
+//
+// It omits a commit index that may come from an owner with a ballot above epoch. The failover has then lost, and its
+// manifest may name other entries for that index.
+func (r *Replica) ReportToFailover(epoch uint64) manifest.Holdings {
 	reported := r.holdings
 	reported.Extents, reported.Damaged = slices.Clone(reported.Extents), slices.Clone(r.damaged)
 	reported.Extents.AddAll(r.damaged)
+	if r.accepted.Epoch > epoch {
+		reported.CommitIndex = max(reported.FirstIndex, 1) - 1
+	}
 	return reported
 }

@@ -81,3 +81,11 @@ func TestByteCountIsExactForEntriesOfEqualSize(t *testing.T) {
 		}
 	})
 }
+
+func TestFailoverGetsNoCommitIndexOfAHigherBallot(t *testing.T) {
+	stored := loadReplica(startHost(sim.NewWorld(1)))
+	stored.Accept(manifest.Version{Epoch: 103, Counter: 1})
+	stored.NoteCommit(101, 7)
+	require.Zero(t, stored.ReportToFailover(102).CommitIndex)
+	require.EqualValues(t, 7, stored.ReportToFailover(104).CommitIndex)
+}
