@@ -1,0 +1,82 @@
+# Prepared takeover
+
+## Problem
+
+In `field_peak` at `1d704c3`, the verdict came 387 ms after a loss and the first output 650 ms after it (p99 844). The median
+phases ended at: consensus 476, notification 506, manifest 592, commit 616. The verdict must outwait a fade. The rest is ours.
+
+Two faults had the same root. No task failed over without a control quorum. And a false verdict at the moment of a quorum loss
+stopped a healthy task, because its standby had fenced it and then waited for an assignment that could not commit.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Take over at the suspicion | Four of five fades cause one, so each task would move every 75 s. Not built. |
+| Consensus grants the standby its next epoch in advance | A used or abandoned grant needs a new command, so every fade costs consensus, and only one failover works without a quorum. Not built. |
+| One conditional manifest write, without a claim | One round, and nothing at a suspicion. But a partial write needs recovery, and the claimant does not learn the latest manifest. Not built. |
+| Claim, and the owner resumes in a new epoch | The checked model. Epochs name entries, sessions and fragments, so all of them would have to survive the change, and commits wait for a round after each fade. Not built. |
+| **Claim, and the owner raises only a ballot** | Chosen. Witnesses compare ballots; replicas and entries keep the epoch. No commit waits after a fade. |
+
+Ranges have 100 ballots instead of the model's 1,024, so that the 32 bits of a cluster generation last.
+
+It was built in two steps. The first ran everything on a claim, but committed only after the assignment had shown that the
+witnesses were unchanged. The second removed that wait. For that, an owner closes its range at the old witnesses before it leaves
+them, and a claimant bids for its assigned ballot. The first step's path is gone; it is the commit "Claim a log at the suspicion".
+
+## Gains
+
+`BenchmarkFailover/single`: 66 simulated nodes, about 250 failovers, with fades. Milliseconds.
+
+| Change | p50 | p99 | Bytes sent |
+| --- | --- | --- | --- |
+| Before, one seed | 618 | 935 | |
+| Claims | 557 | 878 | |
+| The upstream replaces a suspected follower that owns its reader | 533 | 735 | +1.8% for both |
+| The same code, four seeds | 528-535 | 769, 911, 1,000, 1,151 | 5,278 MB |
+| Commit without the assignment, the same seeds | 523-534 | 700, 712, 775, 828 | 5,308 MB |
+
+The single p99 of 735 was luck: with 250 samples, the p99 is the third slowest. I expected the last step to lower the median. It did
+not, because consensus had ended before the commit in the usual case. It removes the slow rounds of consensus from the tail.
+
+## Cost: an owner cannot leave witnesses that it cannot reach
+
+Let one side of a partition have the voters and the owner, and the other the witnesses and the standby. At most one side may continue,
+and neither can tell a partition from a loss. Before, the voters' side did. Now the witnesses' side does.
+
+`BenchmarkMassOutage`: tasks that run 20 s after a random share of 66 nodes has lost power, mean of eight trials.
+
+| Nodes lost | 13% | 30% | 40% | 50% |
+| --- | --- | --- | --- | --- |
+| Commit after the assignment | 99.9% | 95.9% | 79.8% | 52.7% |
+| Commit on the claim | 99.8% | 93.3% | 71.8% | 43.3% |
+
+So very large random outages are worse, although failover without a quorum helps in some of them. We accept that: from 30%, most
+pipelines have a stopped task either way, while a loss of voters alone now stops nothing. A promise from both followers could replace
+the old witnesses. It would help only the owners that need no new follower, and those continue anyway.
+
+No claim succeeds between the closing of a range and the commit of the next witnesses. A node therefore starts no replacement while it
+has no path to a quorum.
+
+## Without a quorum
+
+Voters reach no verdict then, and all of them may be gone. Each replica polls its owner instead, but only while its node has no path to a
+quorum, so this costs nothing otherwise. It claims only while most witnesses answer its probes. Without that condition, a drone out of
+range would use up its ballots, and disturb every log that it follows on its return.
+
+An idle subscription has no timer, and nobody knows all subscribers. So they ask a witness twice a second, which passes the question
+to the owner in its manifest. Successive claimants expect the same epoch, so locations are ordered by ballot.
+
+## What the checks found
+
+- The random trials of `replog` add competing claims, frozen views and an upgrade on the way. Seed 6,843 of the first 6,000 served a wrong
+  entry as committed. Claimant 101 had outbid claimant 102 and committed. Then 102 fenced one of its replicas, took the commit index, and applied
+  it to its own manifest. Before, a replica that accepted a fence knew nothing of any later owner. It now omits a commit index
+  from a higher ballot. Forbidding a claimant to outbid was my first idea; the old owner can cause the same.
+- Those trials first ran no replica's watcher at all, because their nodes lacked the stage's handler. A directed test showed that.
+- Eleven defects are planted in `test/defects`: those of the model that have a counterpart here, and those of the ballots. Discarding the replies
+  of restarted witnesses is no longer needed for safety, since a claimant counts on no evidence. It only repeats a useless claim early.
+
+## Not built
+
+Direct acknowledgements. The estimate is 8 ms of the median and 38 ms of the p99, for one more round in each follower replacement.
