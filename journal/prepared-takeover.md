@@ -73,6 +73,8 @@ to the owner in its manifest. Successive claimants expect the same epoch, so loc
   entry as committed. Claimant 101 had outbid claimant 102 and committed. Then 102 fenced one of its replicas, took the commit index, and applied
   it to its own manifest. Before, a replica that accepted a fence knew nothing of any later owner. It now omits a commit index
   from a higher ballot. Forbidding a claimant to outbid was my first idea; the old owner can cause the same.
+- In 3 of about 1,400 whole-node seeds, an owner never returned from its event loop. Two of its readers' owners were suspected, and it
+  replaced each by the other. A working follower is now replaced only by a node that is not suspected.
 - Those trials first ran no replica's watcher at all, because their nodes lacked the stage's handler. A directed test showed that.
 - Eleven defects are planted in `test/defects`: those of the model that have a counterpart here, and those of the ballots. Discarding the replies
   of restarted witnesses is no longer needed for safety, since a claimant counts on no evidence. It only repeats a useless claim early.

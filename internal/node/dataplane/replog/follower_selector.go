@@ -125,14 +125,14 @@ func (s *followerSelector) chooseReplacements(current []*follower, count int, is
 	// A node that is cut off would otherwise try the whole cluster in turn.
 	needsAnswer := s.hasUnconfirmedTimeout(current)
 	chosen := slices.DeleteFunc(slices.Clone(current), s.needsReplacement)
-	// One degraded node is no better than another, but it is better than a failed one.
+	// One degraded or suspected node is no better than another, but it is better than a failed one.
 	areFollowersWorking := len(current) >= count && !slices.ContainsFunc(current, s.isUnavailable)
 	isUnusable := func(candidate ident.Member) bool {
 		existing := findByName(current, candidate.Name)
 		return findByName(chosen, candidate.Name) != nil ||
 			existing != nil && existing.member == s.peers.findLatestRun(existing.member) ||
 			s.detector.Health(candidate.Name) == detector.Failed ||
-			areFollowersWorking && s.isDegraded(candidate.Name) ||
+			areFollowersWorking && (s.isDegraded(candidate.Name) || s.detector.Health(candidate.Name) == detector.Suspected) ||
 			needsAnswer && !s.hasAnsweredRecently(candidate.Name)
 	}
 	// A spare must not be silent too. The witnesses that have answered the fence are not.
