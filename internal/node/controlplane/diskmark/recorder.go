@@ -26,10 +26,9 @@ type recorder struct {
 	// alarm is pending for markInterval after each mark or retransmission.
 	alarm *platform.Alarm
 
-	counter uint64
-	// hasUnmarkedWrites concerns the current interval, and hadWrites the previous one.
-	hasUnmarkedWrites, hadWrites bool
-	observers                    []ident.Member
+	counter           uint64
+	hasUnmarkedWrites bool
+	observers         []ident.Member
 	// unacknowledged holds the observers that have not stored counter.
 	unacknowledged []ident.Member
 }
@@ -54,8 +53,7 @@ func (r *recorder) NoteWrite() {
 
 func (r *recorder) advanceMark() {
 	receivers := slices.DeleteFunc(slices.Clone(r.unacknowledged), r.isUnusable)
-	isContinuous := r.hadWrites && r.hasUnmarkedWrites
-	if r.hadWrites = r.hasUnmarkedWrites; r.hasUnmarkedWrites {
+	if r.hasUnmarkedWrites {
 		// A copy of this disk from before the mark names the previous observers, so they receive the mark too.
 		previous := r.observers
 		r.hasUnmarkedWrites, r.counter, r.observers = false, r.counter+1, r.chooseObservers()
@@ -68,7 +66,7 @@ func (r *recorder) advanceMark() {
 	}
 	r.alarm.Reset(markInterval)
 	// An observer must never have a mark that a power loss can remove from this disk.
-	envelope := &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_StoreCounter{StoreCounter: r.counter}, IsContinuous: isContinuous}
+	envelope := &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_StoreCounter{StoreCounter: r.counter}}
 	r.env.Store.Sync(func() {
 		for _, observer := range receivers {
 			sendEnvelope(r.env, observer.Name, envelope)

@@ -42,9 +42,7 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *diskmarkpb.Envelop
 		mark := &diskmarkpb.Mark{Incarnation: from.Incarnation, Counter: body.StoreCounter}
 		storeMark(s.env.Store, from.Disk, mark)
 		s.env.Store.Sync(func() {
-			if !envelope.IsContinuous {
-				sendEnvelope(s.env, from.Name, &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Stored{Stored: mark}})
-			}
+			sendEnvelope(s.env, from.Name, &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Stored{Stored: mark}})
 		})
 	case *diskmarkpb.Envelope_Stored:
 		s.handleStored(from, body.Stored)

@@ -160,17 +160,6 @@ func TestLostMarkIsRepeatedAndIdleNodeSendsNothing(t *testing.T) {
 	require.Equal(t, traffic, c.Traffic())
 }
 
-func TestWritingNodeCausesOneDatagramPerObserverAndInterval(t *testing.T) {
-	const intervalCount = 20
-	c := startCluster()
-	initialCount := c.Traffic().MessageCount
-	for range 2 * intervalCount {
-		c.services["n0"].NoteWrite()
-		c.RunFor(markInterval / 2)
-	}
-	require.InDelta(t, (intervalCount+1)*observerCount, c.Traffic().MessageCount-initialCount, observerCount)
-}
-
 func TestDownObserverIsNotReplacedByAnotherDownNode(t *testing.T) {
 	world, authority := sim.NewWorld(1), controltest.NewAuthority()
 	var subject *Service

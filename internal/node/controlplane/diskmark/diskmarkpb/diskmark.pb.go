@@ -31,9 +31,7 @@ type Envelope struct {
 	//	*Envelope_Stored
 	//	*Envelope_Query
 	//	*Envelope_Report
-	Body isEnvelope_Body `protobuf_oneof:"body"`
-	// With store_counter: the sender writes continuously, so its next mark replaces a lost one, and it needs no reply.
-	IsContinuous  bool `protobuf:"varint,5,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
+	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,13 +107,6 @@ func (x *Envelope) GetReport() *Report {
 		}
 	}
 	return nil
-}
-
-func (x *Envelope) GetIsContinuous() bool {
-	if x != nil {
-		return x.IsContinuous
-	}
-	return false
 }
 
 type isEnvelope_Body interface {
@@ -365,13 +356,12 @@ var File_furrow_diskmark_v1_diskmark_proto protoreflect.FileDescriptor
 
 const file_furrow_diskmark_v1_diskmark_proto_rawDesc = "" +
 	"\n" +
-	"!furrow/diskmark/v1/diskmark.proto\x12\x12furrow.diskmark.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xfb\x01\n" +
+	"!furrow/diskmark/v1/diskmark.proto\x12\x12furrow.diskmark.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xd6\x01\n" +
 	"\bEnvelope\x12%\n" +
 	"\rstore_counter\x18\x01 \x01(\x04H\x00R\fstoreCounter\x122\n" +
 	"\x06stored\x18\x02 \x01(\v2\x18.furrow.diskmark.v1.MarkH\x00R\x06stored\x121\n" +
 	"\x05query\x18\x03 \x01(\v2\x19.furrow.diskmark.v1.QueryH\x00R\x05query\x124\n" +
-	"\x06report\x18\x04 \x01(\v2\x1a.furrow.diskmark.v1.ReportH\x00R\x06report\x12#\n" +
-	"\ris_continuous\x18\x05 \x01(\bR\fisContinuousB\x06\n" +
+	"\x06report\x18\x04 \x01(\v2\x1a.furrow.diskmark.v1.ReportH\x00R\x06reportB\x06\n" +
 	"\x04body\"y\n" +
 	"\x04Mark\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
