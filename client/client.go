@@ -30,6 +30,7 @@ type Client struct {
 	rpc         furrowv1connect.FurrowServiceClient
 	artifactRPC furrowv1connect.ArtifactServiceClient
 	spoolRPC    furrowv1connect.SpoolServiceClient
+	stateRPC    furrowv1connect.StateServiceClient
 	transport   *radioquic.HTTP3Transport
 	endpoints   *endpointSet
 	revocations *revocationList
@@ -71,6 +72,7 @@ func New(config Config) (*Client, error) {
 		connect.WithAcceptCompression("gzip", nil, nil))
 	c.artifactRPC = furrowv1connect.NewArtifactServiceClient(exchangeRouter{}, "https://"+pki.APIServerName)
 	c.spoolRPC = furrowv1connect.NewSpoolServiceClient(exchangeRouter{}, "https://"+pki.APIServerName, connect.WithAcceptCompression("gzip", nil, nil))
+	c.stateRPC = furrowv1connect.NewStateServiceClient(exchangeRouter{}, "https://"+pki.APIServerName)
 	c.lifetime, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }

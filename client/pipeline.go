@@ -17,16 +17,35 @@ func (c *Client) SubmitPipeline(ctx context.Context, spec *furrowv1.PipelineSpec
 	return callMutation(ctx, c, c.rpc.SubmitPipeline, request)
 }
 
-// UpdatePipeline replaces the definition of the pipeline that spec names. A concurrent update causes CONFLICT. It
-// removes a stage that may have state only if discardedStages names it.
-func (c *Client) UpdatePipeline(ctx context.Context, spec *furrowv1.PipelineSpec, discardedStages ...string) (*furrowv1.Pipeline, error) {
+// SubmitPausedPipeline is SubmitPipeline for a pipeline that runs no step before ResumePipeline. See ImportState.
+func (c *Client) SubmitPausedPipeline(ctx context.Context, spec *furrowv1.PipelineSpec, requestID string) (*furrowv1.Pipeline, error) {
+	request := &furrowv1.SubmitPipelineRequest{Spec: spec, RequestId: cmp.Or(requestID, rand.Text()), IsPaused: true}
+	return callMutation(ctx, c, c.rpc.SubmitPipeline, request)
+}
+
+// UpdateOptions overrides the refusals of an update.
+type UpdateOptions struct {
+	// DiscardedStages names the stages that may be removed although they have state.
+	DiscardedStages []string
+	// SkipStartCheck replaces code without first starting it on a node.
+	SkipStartCheck bool
+}
+
+// UpdatePipeline replaces the definition of the pipeline that spec names. A concurrent update causes CONFLICT.
+func (c *Client) UpdatePipeline(ctx context.Context, spec *furrowv1.PipelineSpec) (*furrowv1.Pipeline, error) {
+	return c.UpdatePipelineWithOptions(ctx, spec, UpdateOptions{})
+}
+
+// UpdatePipelineWithOptions is UpdatePipeline with options.
+func (c *Client) UpdatePipelineWithOptions(ctx context.Context, spec *furrowv1.PipelineSpec, options UpdateOptions) (*furrowv1.Pipeline, error) {
 	current, err := c.findMutationTarget(ctx, spec.GetName())
 	if err != nil {
 		return nil, err
 	}
 	// The revision keeps a delayed attempt from undoing a later update.
 	request := &furrowv1.UpdatePipelineRequest{
-		Spec: spec, RequestId: rand.Text(), Id: current.GetId(), Revision: current.GetRevision(), DiscardedStages: discardedStages,
+		Spec: spec, RequestId: rand.Text(), Id: current.GetId(), Revision: current.GetRevision(),
+		DiscardedStages: options.DiscardedStages, SkipStartCheck: options.SkipStartCheck,
 	}
 	return callMutation(ctx, c, c.rpc.UpdatePipeline, request)
 }

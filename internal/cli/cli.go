@@ -55,6 +55,7 @@ func NewCommand(handlers task.Registry) *cobra.Command {
 	root.AddCommand(
 		newInitCommand(), newTokenCommand(connector), newAgentCommand(handlers), newDevCommand(),
 		newClusterCommand(connector), newNodeCommand(connector), newPipelineCommand(connector, handlers), newTaskCommand(connector),
+		newStateCommand(connector),
 		newPublishCommand(connector), newProducerCommand(connector), newConsumeCommand(connector), newConsumerCommand(connector), newVersionCommand(),
 		newSpoolCommand(connector),
 	)

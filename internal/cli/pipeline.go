@@ -119,11 +119,16 @@ func validatePipeline(command *cobra.Command, path string, handlers task.Registr
 
 func newSubmitCommand(connector *connector) *cobra.Command {
 	var requestID string
+	var isPaused bool
 	command := addJSONFlag(&cobra.Command{
 		Use: "submit FILE", Short: "Create a pipeline from a file, or from standard input for -", Args: requireArguments(1),
 		RunE: connector.withDefinition(func(ctx context.Context, in *invocation, definition *furrowv1.PipelineSpec) error {
 			requestID = cmp.Or(requestID, rand.Text())
-			pipeline, err := in.client.SubmitPipeline(ctx, definition, requestID)
+			submit := in.client.SubmitPipeline
+			if isPaused {
+				submit = in.client.SubmitPausedPipeline
+			}
+			pipeline, err := submit(ctx, definition, requestID)
 			if errcode.Of(err) == errcode.OutcomeUnknown {
 				return fmt.Errorf("%w\nIt is safe to repeat the command with --request-id %s", err, requestID)
 			} else if err != nil {
@@ -133,15 +138,16 @@ func newSubmitCommand(connector *connector) *cobra.Command {
 		}),
 	})
 	command.Flags().StringVar(&requestID, "request-id", "", "`ID` that makes the submission safe to repeat (default random)")
+	command.Flags().BoolVar(&isPaused, "paused", false, "run no step before 'pipeline resume', so that state can be imported")
 	return command
 }
 
 func newUpdateCommand(connector *connector) *cobra.Command {
-	var discardedStages []string
+	var options client.UpdateOptions
 	command := addJSONFlag(&cobra.Command{
 		Use: "update FILE", Short: "Change a pipeline's code, stages or parallelism, and keep its messages and state", Args: requireArguments(1),
 		RunE: connector.withDefinition(func(ctx context.Context, in *invocation, definition *furrowv1.PipelineSpec) error {
-			pipeline, err := in.client.UpdatePipeline(ctx, definition, discardedStages...)
+			pipeline, err := in.client.UpdatePipelineWithOptions(ctx, definition, options)
 			if err != nil {
 				return err
 			}
@@ -150,7 +156,8 @@ func newUpdateCommand(connector *connector) *cobra.Command {
 			})
 		}),
 	})
-	command.Flags().StringSliceVar(&discardedStages, "discard-state", nil, "allow the removal of this `STAGE`, although it has state")
+	command.Flags().StringSliceVar(&options.DiscardedStages, "discard-state", nil, "allow the removal of this `STAGE`, although it has state")
+	command.Flags().BoolVar(&options.SkipStartCheck, "skip-start-check", false, "replace code without first starting it on a node")
 	return command
 }
 

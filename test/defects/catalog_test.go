@@ -15,8 +15,8 @@ var catalog = []defect{
 	{
 		name:     "P2 end a rescaled task before it has sent its state",
 		file:     "internal/node/dataplane/runner/router.go",
-		original: "r.haveInputsEnded && (!r.isForwarding() || !hasMovableState(task.writer.State()))",
-		mutated:  "r.haveInputsEnded",
+		original: "hasMovableState(state), r.haveInputsEnded",
+		mutated:  "false, r.haveInputsEnded",
 		check:    check{"internal/testing/simulator", changeTrials, "did not start from the state|has not expired"},
 	},
 	{

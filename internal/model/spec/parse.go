@@ -57,7 +57,7 @@ func Parse(source []byte) (*File, error) {
 
 var stageKeys = []string{
 	"name", "inputs", "handler", "command", "artifact", "parallelism", "constraints", "resources", "standby", "config",
-	"checkpoint", "max_attempts", "on_failure", "timeout", "replays_revision",
+	"checkpoint", "max_attempts", "retry_delay", "on_failure", "timeout", "replays_revision",
 }
 
 func (f *File) addStage(stage fields) {
@@ -75,6 +75,7 @@ func (f *File) addStage(stage fields) {
 		Config:              stage.getTextMap("config"),
 		CheckpointEveryStep: parseChoice(stage, "checkpoint", "auto", "every_step"),
 		MaxAttempts:         parseField(stage, "max_attempts", "a positive whole number", parseCount),
+		RetryDelayMs:        parseField(stage, "retry_delay", "a duration of at least 1ms, such as 5s", parseMilliseconds),
 		DeadLetter:          parseChoice(stage, "on_failure", "stop", "dead_letter"),
 		TimeoutMs:           parseField(stage, "timeout", "a duration of at least 1ms, such as 30s", parseMilliseconds),
 		ReplaysRevision:     uint64(parseField(stage, "replays_revision", "a revision of the pipeline", parseCount)),

@@ -17,12 +17,14 @@ const (
 	// MaxFileBytes is the largest pipeline definition.
 	MaxFileBytes = 1 << 20
 
-	defaultMaxAttempts = 3
-	defaultTimeout     = 5 * time.Minute
-	maxTimeout         = 7 * 24 * time.Hour
-	maxCPU             = 1 << 16
-	minMemoryBytes     = 1_000_000
-	maxMemoryBytes     = 1 << 50
+	// With the default delays, the attempts span 21 s. One fewer, 5 s, keeps dead letters from stalling a task.
+	defaultMaxAttempts        = 4
+	defaultDeadLetterAttempts = 3
+	defaultTimeout            = 5 * time.Minute
+	maxTimeout                = 7 * 24 * time.Hour
+	maxCPU                    = 1 << 16
+	minMemoryBytes            = 1_000_000
+	maxMemoryBytes            = 1 << 50
 )
 
 var (
@@ -84,6 +86,9 @@ func normalizePipeline(pipeline *furrowv1.PipelineSpec) *violation {
 			return found.attachStage(index, stage)
 		}
 		stage.Parallelism = cmp.Or(stage.Parallelism, 1)
+		if stage.DeadLetter {
+			stage.MaxAttempts = cmp.Or(stage.MaxAttempts, defaultDeadLetterAttempts)
+		}
 		stage.MaxAttempts = cmp.Or(stage.MaxAttempts, defaultMaxAttempts)
 		stage.TimeoutMs = cmp.Or(stage.TimeoutMs, uint64(defaultTimeout.Milliseconds()))
 	}
@@ -148,6 +153,8 @@ func checkQuantities(stage *furrowv1.StageSpec) *violation {
 		return newViolation("resources", "memory of %d bytes must be between 1MB and 1PiB; write a unit, as in 256MiB", stage.MemoryBytes)
 	case stage.TimeoutMs > uint64(maxTimeout.Milliseconds()):
 		return newViolation("timeout", "timeout of %d ms exceeds %v", stage.TimeoutMs, maxTimeout)
+	case stage.RetryDelayMs > uint64(maxTimeout.Milliseconds()):
+		return newViolation("retry_delay", "retry_delay of %d ms exceeds %v", stage.RetryDelayMs, maxTimeout)
 	}
 	return nil
 }

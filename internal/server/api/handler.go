@@ -36,7 +36,7 @@ type Config struct {
 	Metrics     http.Handler
 }
 
-// server implements furrowv1connect.FurrowServiceHandler, ArtifactServiceHandler and SpoolServiceHandler.
+// server implements furrowv1connect.FurrowServiceHandler, ArtifactServiceHandler, SpoolServiceHandler and StateServiceHandler.
 type server struct {
 	loop   *eventloop.Loop
 	node   *node.Node
@@ -65,11 +65,14 @@ func NewHandler(config Config) http.Handler {
 		connect.WithReadMaxBytes(maxArtifactRequestBytes), connect.WithInterceptors(errorEncoder{})))
 	handleProtected(furrowv1connect.NewSpoolServiceHandler(s, connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
+	handleProtected(furrowv1connect.NewStateServiceHandler(s, connect.WithCompression("gzip", nil, nil),
+		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
 	// An overview is polled over the radio and is very repetitive, so it has a handler that allows gzip.
 	handleProtected(furrowv1connect.FurrowServiceGetOverviewProcedure, connect.NewUnaryHandler(
 		furrowv1connect.FurrowServiceGetOverviewProcedure, s.GetOverview,
 		connect.WithReadMaxBytes(maxOverviewRequestBytes), connect.WithInterceptors(errorEncoder{})))
-	reflector := grpcreflect.NewStaticReflector(furrowv1connect.FurrowServiceName, furrowv1connect.ArtifactServiceName, furrowv1connect.SpoolServiceName)
+	reflector := grpcreflect.NewStaticReflector(furrowv1connect.FurrowServiceName, furrowv1connect.StateServiceName,
+		furrowv1connect.ArtifactServiceName, furrowv1connect.SpoolServiceName)
 	handleProtected(grpcreflect.NewHandlerV1(reflector))
 	handleProtected(grpcreflect.NewHandlerV1Alpha(reflector))
 	handleProtected("GET "+metricsPath, config.Metrics)

@@ -36,7 +36,11 @@ func (s *server) SubmitPipeline(
 	}
 	requestID := hashRequestID("submit", request.Msg.GetRequestId())
 	id := ident.NewSubmittedPipelineID(requestID, rand.Uint64())
-	result := s.submitOperation(ctx, requestID, controlstate.CreatePipeline{ID: id, Spec: definition})
+	var pause []controlstate.Operation
+	if request.Msg.GetIsPaused() {
+		pause = append(pause, controlstate.SetPaused{ID: id, IsPaused: true})
+	}
+	result := s.submitOperation(ctx, requestID, controlstate.CreatePipeline{ID: id, Spec: definition}, pause...)
 	if result != nil && errcode.Of(result) != errcode.AlreadyExists {
 		return nil, result
 	}

@@ -46,6 +46,11 @@ func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePip
 	if err := s.replicateArtifacts(ctx, definition); err != nil {
 		return nil, err
 	}
+	if !request.GetSkipStartCheck() {
+		if err := s.checkNewCode(ctx, current, definition); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.submitOperation(ctx, hashRequestID("update "+definition.GetName(), request.GetRequestId()), update); err != nil {
 		return nil, err
 	}

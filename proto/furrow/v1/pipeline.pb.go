@@ -244,6 +244,8 @@ type StageSpec struct {
 	CheckpointEveryStep bool `protobuf:"varint,12,opt,name=checkpoint_every_step,json=checkpointEveryStep,proto3" json:"checkpoint_every_step,omitempty"`
 	// How often a message is given to the handler before it counts as failed.
 	MaxAttempts uint32 `protobuf:"varint,13,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
+	// The time before the second attempt; 0 means 1 s. Each further delay is four times as long, up to 30 s.
+	RetryDelayMs uint64 `protobuf:"varint,60,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
 	// Send a failed message to the dead-letter output instead of stopping the task.
 	DeadLetter bool `protobuf:"varint,14,opt,name=dead_letter,json=deadLetter,proto3" json:"dead_letter,omitempty"`
 	// The longest time that the handler may take for one message.
@@ -376,6 +378,13 @@ func (x *StageSpec) GetMaxAttempts() uint32 {
 	return 0
 }
 
+func (x *StageSpec) GetRetryDelayMs() uint64 {
+	if x != nil {
+		return x.RetryDelayMs
+	}
+	return 0
+}
+
 func (x *StageSpec) GetDeadLetter() bool {
 	if x != nil {
 		return x.DeadLetter
@@ -416,7 +425,7 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	"hasResults\x12(\n" +
 	"\x10has_dead_letters\x18\x05 \x01(\bR\x0ehasDeadLetters\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xb8\x05\n" +
+	"is_deleted\x18\x06 \x01(\bR\tisDeleted\"\xde\x05\n" +
 	"\tStageSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12\x18\n" +
@@ -431,7 +440,8 @@ const file_furrow_v1_pipeline_proto_rawDesc = "" +
 	" \x01(\bR\astandby\x128\n" +
 	"\x06config\x18\v \x03(\v2 .furrow.v1.StageSpec.ConfigEntryR\x06config\x122\n" +
 	"\x15checkpoint_every_step\x18\f \x01(\bR\x13checkpointEveryStep\x12!\n" +
-	"\fmax_attempts\x18\r \x01(\rR\vmaxAttempts\x12\x1f\n" +
+	"\fmax_attempts\x18\r \x01(\rR\vmaxAttempts\x12$\n" +
+	"\x0eretry_delay_ms\x18< \x01(\x04R\fretryDelayMs\x12\x1f\n" +
 	"\vdead_letter\x18\x0e \x01(\bR\n" +
 	"deadLetter\x12\x1d\n" +
 	"\n" +

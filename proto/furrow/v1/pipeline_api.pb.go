@@ -134,7 +134,9 @@ type SubmitPipelineRequest struct {
 	// The text of a pipeline file.
 	Yaml string `protobuf:"bytes,2,opt,name=yaml,proto3" json:"yaml,omitempty"`
 	// Any unique string. While the pipeline exists, a repeated request returns it and creates no second one.
-	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Create the pipeline paused, so that state can be imported before its first step.
+	IsPaused      bool `protobuf:"varint,60,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +192,13 @@ func (x *SubmitPipelineRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *SubmitPipelineRequest) GetIsPaused() bool {
+	if x != nil {
+		return x.IsPaused
+	}
+	return false
+}
+
 type UpdatePipelineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Exactly one of spec and yaml is set.
@@ -202,8 +211,10 @@ type UpdatePipelineRequest struct {
 	Id uint64 `protobuf:"varint,5,opt,name=id,proto3" json:"id,omitempty"`
 	// The removed stages whose state may be discarded.
 	DiscardedStages []string `protobuf:"bytes,60,rep,name=discarded_stages,json=discardedStages,proto3" json:"discarded_stages,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Do not start new code on a node before it replaces the old code.
+	SkipStartCheck bool `protobuf:"varint,61,opt,name=skip_start_check,json=skipStartCheck,proto3" json:"skip_start_check,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UpdatePipelineRequest) Reset() {
@@ -276,6 +287,13 @@ func (x *UpdatePipelineRequest) GetDiscardedStages() []string {
 		return x.DiscardedStages
 	}
 	return nil
+}
+
+func (x *UpdatePipelineRequest) GetSkipStartCheck() bool {
+	if x != nil {
+		return x.SkipStartCheck
+	}
+	return false
 }
 
 type GetPipelineRequest struct {
@@ -1059,12 +1077,13 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\x04spec\x18\x05 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12%\n" +
 	"\x0eis_unconfirmed\x18\x06 \x01(\bR\risUnconfirmed\x121\n" +
 	"\x06layout\x18< \x01(\v2\x19.furrow.v1.PipelineLayoutR\x06layout\x12)\n" +
-	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"w\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\x94\x01\n" +
 	"\x15SubmitPipelineRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x12\n" +
 	"\x04yaml\x18\x02 \x01(\tR\x04yaml\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"\xce\x01\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1b\n" +
+	"\tis_paused\x18< \x01(\bR\bisPaused\"\xf8\x01\n" +
 	"\x15UpdatePipelineRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x12\n" +
 	"\x04yaml\x18\x02 \x01(\tR\x04yaml\x12\x1d\n" +
@@ -1072,7 +1091,8 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12)\n" +
-	"\x10discarded_stages\x18< \x03(\tR\x0fdiscardedStages\"R\n" +
+	"\x10discarded_stages\x18< \x03(\tR\x0fdiscardedStages\x12(\n" +
+	"\x10skip_start_check\x18= \x01(\bR\x0eskipStartCheck\"R\n" +
 	"\x12GetPipelineRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +

@@ -237,6 +237,13 @@ func (m *StageSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetryDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ReplaysRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplaysRevision))
 		i--
@@ -520,6 +527,9 @@ func (m *StageSpec) SizeVT() (n int) {
 	}
 	if m.ReplaysRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplaysRevision))
+	}
+	if m.RetryDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1533,6 +1543,25 @@ func (m *StageSpec) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplaysRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMs", wireType)
+			}
+			m.RetryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

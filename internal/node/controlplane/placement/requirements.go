@@ -101,22 +101,34 @@ func selectNeighbors(neighbors []ident.TaskID, task ident.TaskID) []ident.TaskID
 // The result completes a sentence such as "no node has ...".
 func (p *Planner) FindUnmetRequirement(task *controlstate.Task, nodes []*controlstate.Node) string {
 	stage := FindStage(p.state, task.ID)
+	nodes, unmetRequirement := SelectMatchingNodes(nodes, stage)
+	if len(nodes) == 0 {
+		return unmetRequirement
+	}
+	if !slices.ContainsFunc(nodes, func(node *controlstate.Node) bool { return p.hasCapacity(node, task, stage) }) {
+		return fmt.Sprintf("unreserved cpu %g and memory %s%s", stage.GetCpu(), humanize.IBytes(stage.GetMemoryBytes()), formatQualifier(stage))
+	}
+	return ""
+}
+
+// SelectMatchingNodes returns those of nodes that have the labels and the handler of stage, or else what they lack.
+func SelectMatchingNodes(nodes []*controlstate.Node, stage *furrowv1.StageSpec) (matching []*controlstate.Node, unmetRequirement string) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *controlstate.Node) bool { return !matchesConstraints(node, stage) })
 	if len(nodes) == 0 {
-		return "the labels " + formatLabels(stage.GetConstraints())
-	}
-	qualifier := ""
-	if len(stage.GetConstraints()) > 0 {
-		qualifier = " together with the labels " + formatLabels(stage.GetConstraints())
+		return nil, "the labels " + formatLabels(stage.GetConstraints())
 	}
 	nodes = slices.DeleteFunc(nodes, func(node *controlstate.Node) bool { return !hasHandler(node, stage) })
 	if len(nodes) == 0 {
-		return fmt.Sprintf("the handler %q%s", stage.GetHandler(), qualifier)
+		return nil, fmt.Sprintf("the handler %q%s", stage.GetHandler(), formatQualifier(stage))
 	}
-	if !slices.ContainsFunc(nodes, func(node *controlstate.Node) bool { return p.hasCapacity(node, task, stage) }) {
-		return fmt.Sprintf("unreserved cpu %g and memory %s%s", stage.GetCpu(), humanize.IBytes(stage.GetMemoryBytes()), qualifier)
+	return nodes, ""
+}
+
+func formatQualifier(stage *furrowv1.StageSpec) string {
+	if len(stage.GetConstraints()) == 0 {
+		return ""
 	}
-	return ""
+	return " together with the labels " + formatLabels(stage.GetConstraints())
 }
 
 func formatLabels(labels map[string]string) string {

@@ -43,6 +43,7 @@ type Outbox struct {
 	scheduled  []*session
 	flushAlarm *platform.Alarm
 
+	isTrimSuspended       bool
 	checkpointIndex       uint64
 	nextNoticeTime        time.Duration
 	consumerIntervalBytes int64

@@ -138,6 +138,12 @@ func (o *Outbox) SetCheckpointIndex(index uint64) {
 	o.trimLog()
 }
 
+// SuspendTrim keeps all entries of the log while isSuspended.
+func (o *Outbox) SuspendTrim(isSuspended bool) {
+	o.isTrimSuspended = isSuspended
+	o.trimLog()
+}
+
 // NeedsCheckpointToTrim reports whether the task's own checkpoint, and no consumer, limits the trim of its log.
 func (o *Outbox) NeedsCheckpointToTrim() bool { return o.FindRetainIndex() > max(1, o.checkpointIndex) }
 
@@ -202,7 +208,7 @@ func (o *Outbox) FindRetainIndex() uint64 {
 }
 
 func (o *Outbox) trimLog() {
-	if index := min(o.checkpointIndex, o.FindRetainIndex()); index > o.log.FirstIndex() {
+	if index := min(o.checkpointIndex, o.FindRetainIndex()); index > o.log.FirstIndex() && !o.isTrimSuspended {
 		o.log.Trim(index)
 	}
 }

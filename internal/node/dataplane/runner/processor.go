@@ -73,7 +73,7 @@ func (p *processor) advanceProcessing() {
 	}
 	limit := task.throttle.getBatchLimit(p.inputs.countDeferredBytes())
 	switch {
-	case task.checkpointer.canStart() && (requiresCheckpoint || task.checkpointer.isDue(p.backlog)) &&
+	case task.checkpointer.canStart() && (requiresCheckpoint || task.export.needsCheckpoint() || task.checkpointer.isDue(p.backlog)) &&
 		task.checkpointer.admitBytes(task.checkpointer.checkpointBytes):
 		p.takeSnapshot(chunkBytes, func(taken snapshot) { p.appendCheckpoint(nil, taken) })
 	case requiresCheckpoint:

@@ -106,6 +106,10 @@ func (s *requestServer) executeCall(c *call) {
 		listProducers(s.task, c, operation.ListProducersAfter)
 	case *proxypb.Request_DeleteProducers:
 		deleteProducers(s.task, c, operation.DeleteProducers.GetNames())
+	case *proxypb.Request_ReadState:
+		readState(s.task, c, operation.ReadState)
+	case *proxypb.Request_WriteState:
+		writeState(s.task, c, operation.WriteState)
 	case *proxypb.Request_OpenCursor:
 		openCursor(s.task, c, operation.OpenCursor)
 	case *proxypb.Request_SetCursor:

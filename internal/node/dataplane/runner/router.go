@@ -104,6 +104,10 @@ func (r *router) hasEnded() bool { return r != nil && r.hasReached(r.getHistory(
 // isForwarding reports whether the task's stage has been rescaled. r may be nil.
 func (r *router) isForwarding() bool { return r != nil && r.getHistory().HandoverVersion != 0 }
 
+func (r *router) awaitsMovedState() bool {
+	return r.graph.AwaitsHandover(r.task.id.StageIndex(), r.task.writer.State().GetEndVersion)
+}
+
 func (r *router) newEndError() error {
 	return errcode.New(errcode.NotFound, "stage %q was removed from pipeline %q", spec.GetDefinedName(r.task.getStage()), r.task.pipeline.Spec.Name)
 }
@@ -115,8 +119,8 @@ func (r *router) advanceRouting() {
 	if task.supervisor.state == StateDataUnavailable || processor != nil && (processor.isBusy || processor.unlogged != nil) {
 		return
 	}
-	isDrained := r.haveInputsEnded && (!r.isForwarding() || !hasMovableState(task.writer.State()))
-	if version := r.graph.GetTargetVersion(task.id.StageIndex(), isDrained); version > task.writer.State().LayoutVersion() {
+	state := task.writer.State()
+	if version := r.graph.GetTargetVersion(task.id.StageIndex(), hasMovableState(state), r.haveInputsEnded); version > state.LayoutVersion() {
 		r.switchVersion(version)
 	}
 	if r.hasEnded() && !r.isCheckingRelease {

@@ -37,7 +37,7 @@ func newInputSelector(owner *ownedTask, instance *instance) *inputSelector {
 		task:       owner,
 		instance:   instance,
 		timers:     newTimerQueue(owner.env.Clock, state.ListTimers(), owner.timerClock.getUnloggedTime(), owner.scheduleAdvance),
-		needsStart: instance.traits.HasStart && !state.HasStarted(),
+		needsStart: instance.traits.HasStart && !state.HasStarted() && state.ImportPhase() == steplogpb.ImportPhase_IMPORT_PHASE_UNSPECIFIED,
 	}
 }
 

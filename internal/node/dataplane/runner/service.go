@@ -52,9 +52,10 @@ type dependencies struct {
 type Service struct {
 	*dependencies
 	// tasks keeps a fenced task until its record changes, so that no epoch is started twice.
-	tasks    map[ident.TaskID]*ownedTask
-	standbys *standbySet
-	reporter *recoveryReporter
+	tasks       map[ident.TaskID]*ownedTask
+	standbys    *standbySet
+	reporter    *recoveryReporter
+	startChecks map[uint64]*startCheck
 }
 
 // New starts the Service.
@@ -62,6 +63,7 @@ func New(env platform.Env, control Control, detector Detector, logs *replog.Serv
 	s := &Service{
 		dependencies: &dependencies{env: env, control: control, logs: logs, launcher: launcher, downlink: newDownlinkScheduler(env, logs.GetRecoveryBudget())},
 		tasks:        map[ident.TaskID]*ownedTask{},
+		startChecks:  map[uint64]*startCheck{},
 	}
 	s.directories = newDirectorySet(s.dependencies)
 	s.releaser = newCodeReleaser(env.Clock, control)

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -15,6 +16,9 @@ const (
 	minRestartDelay = 100 * time.Millisecond
 	maxRestartDelay = 30 * time.Second
 )
+
+// defaultRetryDelay follows the first failed attempt at a message. It quadruples, so that few attempts outlast an outage.
+const defaultRetryDelay = time.Second
 
 // supervisor keeps one instance of a task's code running. Each instance is launched, replayed and then processes new
 // inputs, until it fails or its code is replaced. Its successor recovers from the log, as after a failover. If the log
@@ -126,6 +130,8 @@ func (s *supervisor) advanceInstance() {
 			s.stop()
 		}
 	case s.isHalted || s.restartAlarm.IsPending():
+	case task.writer != nil && task.writer.State().ImportPhase() == steplogpb.ImportPhase_IMPORT_PHASE_STARTED:
+		s.haltTask(StateFailed, incompleteImportReason)
 	case s.instance == nil:
 		// A checkpoint in progress is completed first, so that the next instance starts from it.
 		if task.writer != nil && !task.checkpointer.hasUnsentChunks() && !task.writer.HasQueuedEntries() {
@@ -167,8 +173,8 @@ func (s *supervisor) restartInstance() {
 	})
 }
 
-// handleNewRevision retries a stopped task. A live instance is replaced at its next advance, if its code has changed.
-func (s *supervisor) handleNewRevision() {
+// retryTask restarts a stopped task. A live instance is replaced at its next advance, if its code has changed.
+func (s *supervisor) retryTask() {
 	s.trials = replayTrials{}
 	if s.instance == nil && s.state != StateDataUnavailable {
 		s.stop()
@@ -179,8 +185,14 @@ func (s *supervisor) handleNewRevision() {
 // handleMessageFailure follows the record of a failed attempt.
 func (s *supervisor) handleMessageFailure(failure *steplogpb.Failure) {
 	s.errorCount = 0
-	reason := fmt.Sprintf("attempt %d of %d at a message failed", failure.AttemptCount, s.task.getStage().MaxAttempts)
-	s.stopAndBackOff(failure.AttemptCount, StateRecovering, appendMessageFailure(reason, failure))
+	stage, delay := s.task.getStage(), time.Duration(0)
+	reason := fmt.Sprintf("attempt %d of %d at a message failed", failure.AttemptCount, stage.MaxAttempts)
+	if failure.AttemptCount < stage.MaxAttempts {
+		firstDelay := cmp.Or(time.Duration(stage.RetryDelayMs)*time.Millisecond, defaultRetryDelay)
+		delay = backoff.ComputeDelay(firstDelay, maxRestartDelay, 2*int(failure.AttemptCount-1))
+		reason += fmt.Sprintf(", and the next follows after %v", delay)
+	}
+	s.stopAndWait(delay, StateRecovering, appendMessageFailure(reason, failure))
 	s.haltIfAttemptsExhausted()
 }
 
@@ -193,10 +205,14 @@ func (s *supervisor) handleInstanceError(operation string, err error) {
 }
 
 func (s *supervisor) stopAndBackOff(failureCount uint32, state, reason string) {
+	s.stopAndWait(backoff.ComputeDelay(minRestartDelay, maxRestartDelay, int(failureCount-1)), state, reason)
+}
+
+func (s *supervisor) stopAndWait(delay time.Duration, state, reason string) {
 	s.stop()
 	s.state, s.reason = state, reason
 	s.task.env.Logger.Warn("task instance failed", "task", s.task.id.String(), "reason", reason)
-	s.restartAlarm.Reset(backoff.ComputeDelay(minRestartDelay, maxRestartDelay, int(failureCount-1)))
+	s.restartAlarm.Reset(delay)
 }
 
 func (s *supervisor) haltIfAttemptsExhausted() {

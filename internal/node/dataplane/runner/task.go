@@ -37,6 +37,9 @@ type ownedTask struct {
 	requests     *requestServer
 	supervisor   *supervisor
 	throttle     *throttle
+	// export and stateImport are the latest transfers of state, if any.
+	export      *stateExport
+	stateImport *stateImport
 
 	// localHistory is the history of the entries that this node knew to be committed before the adoption.
 	localHistory *steplog.History
@@ -235,7 +238,7 @@ func (t *ownedTask) updatePipeline(pipeline *controlstate.Pipeline) {
 		t.router.followPipeline()
 	}
 	if isNewRevision {
-		t.supervisor.handleNewRevision()
+		t.supervisor.retryTask()
 	}
 	t.scheduleAdvance()
 }
@@ -260,6 +263,7 @@ func (t *ownedTask) advanceTask() {
 		t.compactor.advanceCompaction() // It precedes the steps, which would take the whole send window.
 	}
 	t.supervisor.advanceInstance()
+	t.export.advanceExport()
 	if t.recoveryTime == 0 && t.isLogOpen && t.supervisor.processor != nil {
 		t.recoveryTime = max(time.Millisecond, t.env.Clock.Now()-t.acquisitionTime)
 	}
@@ -287,6 +291,7 @@ func (t *ownedTask) close() {
 	t.advanceAlarm.Stop()
 	t.cancelLoad()
 	t.throttle.stop()
+	t.export.close(newTransferError(t))
 	if t.timerClock != nil {
 		t.timerClock.alarm.Stop()
 		t.router.releaseAlarm.Stop()

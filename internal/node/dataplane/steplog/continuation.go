@@ -20,6 +20,8 @@ func (h *History) trackLaterCheckpoint(record Record) error {
 	switch checkpoint, chunk := record.Checkpoint, record.SnapshotChunk; {
 	case checkpoint != nil && record.Step != nil && h.isContinuous:
 		return newFormatError(record.Index, "its step has a snapshot, and cannot be replayed")
+	case record.ImportPhase != 0 && h.isContinuous:
+		return newFormatError(record.Index, "an import replaces the state that the instance has")
 	case checkpoint != nil:
 		h.laterCheckpointCount++
 		h.later = laterCheckpoint{

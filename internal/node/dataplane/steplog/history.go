@@ -8,6 +8,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
 	"furrow.example/furrow/internal/node/dataplane/replog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
 // History is what recovery needs from a log: its last complete checkpoint and the steps that followed.
@@ -21,6 +22,8 @@ type History struct {
 	// FirstChunk is the start of the snapshot, which has SnapshotBytes. NewSnapshotReader reads the rest from the log.
 	FirstChunk    []byte
 	SnapshotBytes uint64
+	// CheckpointTimers holds the timers that were pending at the snapshot.
+	CheckpointTimers []*steplogpb.Timer
 	// Steps holds the steps that need replay after the snapshot, without the payloads of their outputs.
 	Steps []Record
 	// StepRevisions holds the distinct pipeline revisions of Steps, in log order.
@@ -87,7 +90,7 @@ func (h *History) addEntry(entry replog.Entry) error {
 		h.hasCheckpoint = true
 		h.State = decodeState(record.Checkpoint.State)
 		h.HasSnapshot, h.FirstChunk = record.Checkpoint.HasSnapshot, record.Checkpoint.Data
-		h.MaxRevision = record.Checkpoint.Revision
+		h.MaxRevision, h.CheckpointTimers = record.Checkpoint.Revision, record.Checkpoint.State.GetTimers()
 		h.SnapshotBytes, h.foundSnapshotBytes = record.Checkpoint.SnapshotBytes, uint64(len(h.FirstChunk))
 		h.snapshotRecord.index, h.snapshotRecord.lastIndex = record.Index, record.LastIndex
 		h.CheckpointBytes = int64(record.EncodedBytes)

@@ -1,6 +1,7 @@
 package steplog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ type State struct {
 	keyedStartIndex         uint64
 
 	layoutVersion uint64
+	importPhase   steplogpb.ImportPhase
 	// endVersions holds the version of the last end marker of each upstream task that has sent one.
 	endVersions map[ident.TaskID]uint64
 }
@@ -81,6 +83,9 @@ func (s *State) KeyedStartIndex() uint64 { return s.keyedStartIndex }
 // LayoutVersion returns the version of the pipeline's layout by which the task routes its outputs.
 func (s *State) LayoutVersion() uint64 { return s.layoutVersion }
 
+// ImportPhase returns the progress of the last import of the task's state.
+func (s *State) ImportPhase() steplogpb.ImportPhase { return s.importPhase }
+
 // GetEndVersion returns the layout version of the last end marker that the task has consumed from upstream, or 0.
 func (s *State) GetEndVersion(upstream ident.TaskID) uint64 { return s.endVersions[upstream] }
 
@@ -91,6 +96,7 @@ func (s *State) apply(record Record) {
 	if record.ClearsKeyedState {
 		s.keyedStartIndex = 0
 	}
+	s.importPhase = cmp.Or(record.ImportPhase, s.importPhase)
 	s.timers.advanceClock(record.ElapsedNanoseconds)
 	switch {
 	case record.Step != nil:

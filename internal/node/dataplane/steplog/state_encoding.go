@@ -24,6 +24,7 @@ func (s *State) encode() *steplogpb.State {
 		OutputCount:         s.outputCount,
 		KeyedStartIndex:     s.keyedStartIndex,
 		LayoutVersion:       s.layoutVersion,
+		ImportPhase:         s.importPhase,
 	}
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
 		encoded.Inputs = append(encoded.Inputs,
@@ -55,6 +56,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		outputCount:     encoded.GetOutputCount(),
 		keyedStartIndex: encoded.GetKeyedStartIndex(),
 		layoutVersion:   encoded.GetLayoutVersion(),
+		importPhase:     encoded.GetImportPhase(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}
 	for _, input := range encoded.GetInputs() {

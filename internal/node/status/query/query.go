@@ -37,6 +37,8 @@ type Monitor interface {
 type Service struct {
 	// ReadLogs, if not nil, returns the output of a task on this node.
 	ReadLogs func(ident.TaskID, *furrowv1.TaskLogCursor) *furrowv1.TaskLogs
+	// CheckStart, if not nil, is runner.Service.CheckStart.
+	CheckStart func(checkID uint64, pipeline *furrowv1.PipelineSpec) (isFinished bool, err error)
 	// ListSpools, if not nil, returns the spools of this node.
 	ListSpools func() []*furrowv1.Spool
 

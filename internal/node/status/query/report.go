@@ -43,6 +43,13 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 	if request.GetWithSpools() && s.ListSpools != nil {
 		report.Spools = s.ListSpools()
 	}
+	if check := request.GetStartCheck(); len(check.GetPipeline().GetStages()) > 0 && s.CheckStart != nil {
+		if isFinished, err := s.CheckStart(check.GetId(), check.GetPipeline()); err != nil {
+			report.StartOutcome = &querypb.StartOutcome{Error: "task error: " + limitReason(err.Error())}
+		} else if isFinished {
+			report.StartOutcome = &querypb.StartOutcome{}
+		}
+	}
 	report.IsStandbyReady = request.StandbyTask != nil && s.runner.IsStandbyReady(ident.TaskID(request.GetStandbyTask()))
 	envelope := &querypb.Envelope{RequestId: requestID, Body: &querypb.Envelope_Report{Report: report}}
 	class := platform.ClassUrgent

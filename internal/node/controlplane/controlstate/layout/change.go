@@ -109,14 +109,15 @@ func (c *change) handOverStage(index, successorIndex int) {
 	c.openConnection(index, successorIndex, handoverVersion)
 }
 
-// connectStages closes and opens connections, so that the open ones are the inputs of the stages.
+// connectStages closes and opens connections, so that the open ones are the inputs of the stages. The
+// handover of a source closes too, so that an end marker follows the state, and another connection carries later messages.
 func (c *change) connectStages() {
 	isOpen := map[[2]int]bool{}
 	for _, connection := range c.history.Connections {
 		sender, receiver := int(connection.SenderIndex), int(connection.ReceiverIndex)
 		switch {
 		case connection.CloseVersion != 0:
-		case slices.Contains(c.spec.Stages[receiver].Inputs, c.spec.Stages[sender].Name):
+		case slices.Contains(c.spec.Stages[receiver].Inputs, c.spec.Stages[sender].Name) && !isHandover(connection):
 			isOpen[[2]int{sender, receiver}] = true
 		default:
 			connection.CloseVersion = c.version

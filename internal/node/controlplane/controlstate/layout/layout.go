@@ -6,7 +6,7 @@
 //
 //  1. A task logs the version by which it routes. The same record puts an end marker on each edge that closes.
 //  2. A task reads an edge only after the end markers of all its edges that closed when that one opened, or earlier.
-//  3. A retired task reaches its end version only after the end markers of all its inputs.
+//  3. A retired task reaches its end version only after the end markers of all its inputs, and after it has sent its state.
 //
 // An update has two versions. At the first, the tasks of a rescaled stage close their outputs, and connect to their
 // successors instead. They send their state there, and then forward their inputs. The second has all other changes.
@@ -101,20 +101,32 @@ func (g Graph) ListReadableSenders(stageIndex int, getEndVersion func(sender ide
 		if slices.ContainsFunc(unfinished, func(earlier *controlstatepb.Connection) bool { return isClosedAt(earlier, connection.OpenVersion) }) {
 			break
 		}
-		// An end marker that this node's record does not explain yet also ends the connection.
-		pending := slices.DeleteFunc(g.ListTasks(int(connection.SenderIndex)), func(sender ident.TaskID) bool {
-			return getEndVersion(sender) > connection.OpenVersion
-		})
-		if len(pending) > 0 {
+		if pending := g.listPendingSenders(connection, getEndVersion); len(pending) > 0 {
 			unfinished, senders = append(unfinished, connection), append(senders, pending...)
 		}
 	}
 	return senders
 }
 
+// AwaitsHandover reports whether a task of the stage has yet to receive some of the state of its predecessors.
+func (g Graph) AwaitsHandover(stageIndex int, getEndVersion func(sender ident.TaskID) uint64) bool {
+	return slices.ContainsFunc(g.Connections, func(connection *controlstatepb.Connection) bool {
+		return int(connection.ReceiverIndex) == stageIndex && isHandover(connection) && len(g.listPendingSenders(connection, getEndVersion)) > 0
+	})
+}
+
+// listPendingSenders also omits those whose end marker this node's record does not explain yet.
+func (g Graph) listPendingSenders(connection *controlstatepb.Connection, getEndVersion func(sender ident.TaskID) uint64) []ident.TaskID {
+	return slices.DeleteFunc(g.ListTasks(int(connection.SenderIndex)), func(sender ident.TaskID) bool {
+		return getEndVersion(sender) > connection.OpenVersion
+	})
+}
+
 // GetTargetVersion applies rule 3: it returns the version by which a task of the stage should route now.
-func (g Graph) GetTargetVersion(stageIndex int, haveInputsEnded bool) uint64 {
+func (g Graph) GetTargetVersion(stageIndex int, hasState, haveInputsEnded bool) uint64 {
 	switch endVersion := g.Stages[stageIndex].EndVersion; {
+	case hasState && g.Stages[stageIndex].HandoverVersion != 0:
+		return g.Stages[stageIndex].HandoverVersion
 	case endVersion == 0:
 		return g.Version
 	case haveInputsEnded:
@@ -123,6 +135,8 @@ func (g Graph) GetTargetVersion(stageIndex int, haveInputsEnded bool) uint64 {
 		return endVersion - 1
 	}
 }
+
+func isHandover(connection *controlstatepb.Connection) bool { return connection.OpenVersion%2 == 1 }
 
 func isClosedAt(connection *controlstatepb.Connection, version uint64) bool {
 	return connection.CloseVersion != 0 && connection.CloseVersion <= version

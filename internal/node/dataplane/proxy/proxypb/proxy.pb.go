@@ -9,6 +9,7 @@ package proxypb
 import (
 	identpb "furrow.example/furrow/internal/model/ident/identpb"
 	steplogpb "furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	v1 "furrow.example/furrow/proto/furrow/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -955,6 +956,8 @@ type Request struct {
 	//	*Request_SetCursor
 	//	*Request_ListProducersAfter
 	//	*Request_DeleteProducers
+	//	*Request_ReadState
+	//	*Request_WriteState
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1067,6 +1070,24 @@ func (x *Request) GetDeleteProducers() *DeleteProducers {
 	return nil
 }
 
+func (x *Request) GetReadState() *StateRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ReadState); ok {
+			return x.ReadState
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetWriteState() *StateRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_WriteState); ok {
+			return x.WriteState
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -1101,6 +1122,14 @@ type Request_DeleteProducers struct {
 	DeleteProducers *DeleteProducers `protobuf:"bytes,21,opt,name=delete_producers,json=deleteProducers,proto3,oneof"`
 }
 
+type Request_ReadState struct {
+	ReadState *StateRequest `protobuf:"bytes,60,opt,name=read_state,json=readState,proto3,oneof"`
+}
+
+type Request_WriteState struct {
+	WriteState *StateRequest `protobuf:"bytes,61,opt,name=write_state,json=writeState,proto3,oneof"`
+}
+
 func (*Request_Publish) isRequest_Operation() {}
 
 func (*Request_GetProducer) isRequest_Operation() {}
@@ -1114,6 +1143,10 @@ func (*Request_SetCursor) isRequest_Operation() {}
 func (*Request_ListProducersAfter) isRequest_Operation() {}
 
 func (*Request_DeleteProducers) isRequest_Operation() {}
+
+func (*Request_ReadState) isRequest_Operation() {}
+
+func (*Request_WriteState) isRequest_Operation() {}
 
 // DeleteProducers deletes the positions of producers. The reply has those that existed.
 type DeleteProducers struct {
@@ -1160,6 +1193,68 @@ func (x *DeleteProducers) GetNames() []string {
 	return nil
 }
 
+// StateRequest is one page of a transfer of furrow.v1.StateService.
+type StateRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	PageIndex  uint64                 `protobuf:"varint,2,opt,name=page_index,json=pageIndex,proto3" json:"page_index,omitempty"`
+	// Only in write_state.
+	Page          *v1.StatePage `protobuf:"bytes,3,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateRequest) Reset() {
+	*x = StateRequest{}
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateRequest) ProtoMessage() {}
+
+func (x *StateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
+func (*StateRequest) Descriptor() ([]byte, []int) {
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StateRequest) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *StateRequest) GetPageIndex() uint64 {
+	if x != nil {
+		return x.PageIndex
+	}
+	return 0
+}
+
+func (x *StateRequest) GetPage() *v1.StatePage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 // Publish carries consecutive messages of one producer.
 type Publish struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1179,7 +1274,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1286,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[11]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1299,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{11}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Publish) GetProducer() string {
@@ -1267,7 +1362,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1374,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[12]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1387,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{12}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Message) GetKey() []byte {
@@ -1321,7 +1416,7 @@ type OpenCursor struct {
 
 func (x *OpenCursor) Reset() {
 	*x = OpenCursor{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1428,7 @@ func (x *OpenCursor) String() string {
 func (*OpenCursor) ProtoMessage() {}
 
 func (x *OpenCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[13]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1441,7 @@ func (x *OpenCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenCursor.ProtoReflect.Descriptor instead.
 func (*OpenCursor) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{13}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpenCursor) GetEdge() uint32 {
@@ -1382,13 +1477,14 @@ type Reply struct {
 	// Answers OpenCursor until the first acknowledgement: the messages that were released before the cursor existed.
 	MissedCount   uint64                `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
 	Producers     []*steplogpb.Producer `protobuf:"bytes,20,rep,name=producers,proto3" json:"producers,omitempty"`
+	StatePage     *v1.StatePage         `protobuf:"bytes,60,opt,name=state_page,json=statePage,proto3" json:"state_page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1496,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[14]
+	mi := &file_furrow_proxy_v1_proxy_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1509,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{14}
+	return file_furrow_proxy_v1_proxy_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetId() uint64 {
@@ -1472,11 +1568,18 @@ func (x *Reply) GetProducers() []*steplogpb.Producer {
 	return nil
 }
 
+func (x *Reply) GetStatePage() *v1.StatePage {
+	if x != nil {
+		return x.StatePage
+	}
+	return nil
+}
+
 var File_furrow_proxy_v1_proxy_proto protoreflect.FileDescriptor
 
 const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/proxy/v1/proxy.proto\x12\x0ffurrow.proxy.v1\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x1ffurrow/steplog/v1/steplog.proto\"\xfe\x03\n" +
+	"\x1bfurrow/proxy/v1/proxy.proto\x12\x0ffurrow.proxy.v1\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x1ffurrow/steplog/v1/steplog.proto\x1a\x19furrow/v1/state_api.proto\"\xfe\x03\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -1542,7 +1645,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1d\n" +
 	"\n" +
 	"is_gateway\x18\x02 \x01(\bR\tisGateway\x12\x16\n" +
-	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xab\x03\n" +
+	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xad\x04\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
 	"\apublish\x18\x02 \x01(\v2\x18.furrow.proxy.v1.PublishH\x00R\apublish\x12#\n" +
@@ -1553,10 +1656,20 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\n" +
 	"set_cursor\x18\x06 \x01(\v2\x19.furrow.steplog.v1.CursorH\x00R\tsetCursor\x122\n" +
 	"\x14list_producers_after\x18\x14 \x01(\tH\x00R\x12listProducersAfter\x12M\n" +
-	"\x10delete_producers\x18\x15 \x01(\v2 .furrow.proxy.v1.DeleteProducersH\x00R\x0fdeleteProducersB\v\n" +
+	"\x10delete_producers\x18\x15 \x01(\v2 .furrow.proxy.v1.DeleteProducersH\x00R\x0fdeleteProducers\x12>\n" +
+	"\n" +
+	"read_state\x18< \x01(\v2\x1d.furrow.proxy.v1.StateRequestH\x00R\treadState\x12@\n" +
+	"\vwrite_state\x18= \x01(\v2\x1d.furrow.proxy.v1.StateRequestH\x00R\n" +
+	"writeStateB\v\n" +
 	"\toperation\"'\n" +
 	"\x0fDeleteProducers\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xd2\x02\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"x\n" +
+	"\fStateRequest\x12\x1f\n" +
+	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
+	"transferId\x12\x1d\n" +
+	"\n" +
+	"page_index\x18\x02 \x01(\x04R\tpageIndex\x12(\n" +
+	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\"\xd2\x02\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12(\n" +
@@ -1574,7 +1687,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12*\n" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01B\x11\n" +
-	"\x0f_after_sequence\"\xec\x02\n" +
+	"\x0f_after_sequence\"\xa1\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x18.furrow.proxy.v1.OutcomeR\aoutcome\x12,\n" +
@@ -1583,7 +1696,9 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12!\n" +
 	"\fend_sequence\x18\x06 \x01(\x04R\vendSequence\x12!\n" +
 	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x129\n" +
-	"\tproducers\x18\x14 \x03(\v2\x1b.furrow.steplog.v1.ProducerR\tproducers*P\n" +
+	"\tproducers\x18\x14 \x03(\v2\x1b.furrow.steplog.v1.ProducerR\tproducers\x123\n" +
+	"\n" +
+	"state_page\x18< \x01(\v2\x14.furrow.v1.StatePageR\tstatePage*P\n" +
 	"\bPressure\x12\x18\n" +
 	"\x14PRESSURE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10PRESSURE_FILLING\x10\x01\x12\x14\n" +
@@ -1606,7 +1721,7 @@ func file_furrow_proxy_v1_proxy_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_proxy_v1_proxy_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_furrow_proxy_v1_proxy_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(Pressure)(0),              // 0: furrow.proxy.v1.Pressure
 	(Outcome)(0),               // 1: furrow.proxy.v1.Outcome
@@ -1621,14 +1736,16 @@ var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(*Lookup)(nil),             // 10: furrow.proxy.v1.Lookup
 	(*Request)(nil),            // 11: furrow.proxy.v1.Request
 	(*DeleteProducers)(nil),    // 12: furrow.proxy.v1.DeleteProducers
-	(*Publish)(nil),            // 13: furrow.proxy.v1.Publish
-	(*Message)(nil),            // 14: furrow.proxy.v1.Message
-	(*OpenCursor)(nil),         // 15: furrow.proxy.v1.OpenCursor
-	(*Reply)(nil),              // 16: furrow.proxy.v1.Reply
-	(*steplogpb.Position)(nil), // 17: furrow.steplog.v1.Position
-	(*identpb.Error)(nil),      // 18: furrow.ident.v1.Error
-	(*steplogpb.Cursor)(nil),   // 19: furrow.steplog.v1.Cursor
-	(*steplogpb.Producer)(nil), // 20: furrow.steplog.v1.Producer
+	(*StateRequest)(nil),       // 13: furrow.proxy.v1.StateRequest
+	(*Publish)(nil),            // 14: furrow.proxy.v1.Publish
+	(*Message)(nil),            // 15: furrow.proxy.v1.Message
+	(*OpenCursor)(nil),         // 16: furrow.proxy.v1.OpenCursor
+	(*Reply)(nil),              // 17: furrow.proxy.v1.Reply
+	(*steplogpb.Position)(nil), // 18: furrow.steplog.v1.Position
+	(*identpb.Error)(nil),      // 19: furrow.ident.v1.Error
+	(*steplogpb.Cursor)(nil),   // 20: furrow.steplog.v1.Cursor
+	(*v1.StatePage)(nil),       // 21: furrow.v1.StatePage
+	(*steplogpb.Producer)(nil), // 22: furrow.steplog.v1.Producer
 }
 var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	3,  // 0: furrow.proxy.v1.Envelope.subscribe:type_name -> furrow.proxy.v1.Subscribe
@@ -1637,31 +1754,35 @@ var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	6,  // 3: furrow.proxy.v1.Envelope.delivery:type_name -> furrow.proxy.v1.Delivery
 	9,  // 4: furrow.proxy.v1.Envelope.location:type_name -> furrow.proxy.v1.Location
 	11, // 5: furrow.proxy.v1.Envelope.request:type_name -> furrow.proxy.v1.Request
-	16, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
+	17, // 6: furrow.proxy.v1.Envelope.reply:type_name -> furrow.proxy.v1.Reply
 	10, // 7: furrow.proxy.v1.Envelope.lookup:type_name -> furrow.proxy.v1.Lookup
-	17, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
+	18, // 8: furrow.proxy.v1.Subscribe.after:type_name -> furrow.steplog.v1.Position
 	4,  // 9: furrow.proxy.v1.Subscribe.progress:type_name -> furrow.proxy.v1.Progress
-	17, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
+	18, // 10: furrow.proxy.v1.Progress.released:type_name -> furrow.steplog.v1.Position
 	7,  // 11: furrow.proxy.v1.Delivery.parts:type_name -> furrow.proxy.v1.Part
 	8,  // 12: furrow.proxy.v1.Delivery.retention:type_name -> furrow.proxy.v1.Retention
-	18, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
+	19, // 13: furrow.proxy.v1.Delivery.error:type_name -> furrow.ident.v1.Error
 	0,  // 14: furrow.proxy.v1.Retention.pressure:type_name -> furrow.proxy.v1.Pressure
-	13, // 15: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
-	15, // 16: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
-	19, // 17: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
+	14, // 15: furrow.proxy.v1.Request.publish:type_name -> furrow.proxy.v1.Publish
+	16, // 16: furrow.proxy.v1.Request.open_cursor:type_name -> furrow.proxy.v1.OpenCursor
+	20, // 17: furrow.proxy.v1.Request.set_cursor:type_name -> furrow.steplog.v1.Cursor
 	12, // 18: furrow.proxy.v1.Request.delete_producers:type_name -> furrow.proxy.v1.DeleteProducers
-	14, // 19: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
-	20, // 20: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
-	1,  // 21: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	18, // 22: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	20, // 23: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	17, // 24: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	20, // 25: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	13, // 19: furrow.proxy.v1.Request.read_state:type_name -> furrow.proxy.v1.StateRequest
+	13, // 20: furrow.proxy.v1.Request.write_state:type_name -> furrow.proxy.v1.StateRequest
+	21, // 21: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
+	15, // 22: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
+	22, // 23: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
+	1,  // 24: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	19, // 25: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	22, // 26: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	18, // 27: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	22, // 28: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
+	21, // 29: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }
@@ -1688,16 +1809,18 @@ func file_furrow_proxy_v1_proxy_proto_init() {
 		(*Request_SetCursor)(nil),
 		(*Request_ListProducersAfter)(nil),
 		(*Request_DeleteProducers)(nil),
+		(*Request_ReadState)(nil),
+		(*Request_WriteState)(nil),
 	}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[11].OneofWrappers = []any{}
-	file_furrow_proxy_v1_proxy_proto_msgTypes[13].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[12].OneofWrappers = []any{}
+	file_furrow_proxy_v1_proxy_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_proxy_v1_proxy_proto_rawDesc), len(file_furrow_proxy_v1_proxy_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

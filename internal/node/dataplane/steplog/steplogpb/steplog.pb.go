@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ImportPhase is the progress of an import of a task's state.
+type ImportPhase int32
+
+const (
+	ImportPhase_IMPORT_PHASE_UNSPECIFIED ImportPhase = 0
+	ImportPhase_IMPORT_PHASE_STARTED     ImportPhase = 1
+	ImportPhase_IMPORT_PHASE_COMPLETE    ImportPhase = 2
+)
+
+// Enum value maps for ImportPhase.
+var (
+	ImportPhase_name = map[int32]string{
+		0: "IMPORT_PHASE_UNSPECIFIED",
+		1: "IMPORT_PHASE_STARTED",
+		2: "IMPORT_PHASE_COMPLETE",
+	}
+	ImportPhase_value = map[string]int32{
+		"IMPORT_PHASE_UNSPECIFIED": 0,
+		"IMPORT_PHASE_STARTED":     1,
+		"IMPORT_PHASE_COMPLETE":    2,
+	}
+)
+
+func (x ImportPhase) Enum() *ImportPhase {
+	p := new(ImportPhase)
+	*p = x
+	return p
+}
+
+func (x ImportPhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ImportPhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_furrow_steplog_v1_steplog_proto_enumTypes[0].Descriptor()
+}
+
+func (ImportPhase) Type() protoreflect.EnumType {
+	return &file_furrow_steplog_v1_steplog_proto_enumTypes[0]
+}
+
+func (x ImportPhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ImportPhase.Descriptor instead.
+func (ImportPhase) EnumDescriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{0}
+}
+
 // Entry is the data of one entry of a task's replicated log.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -197,10 +247,12 @@ type Record struct {
 	IsStaged bool `protobuf:"varint,31,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"`
 	// If not 0, the new State.keyed_start_index.
 	KeyedStartIndex uint64 `protobuf:"varint,32,opt,name=keyed_start_index,json=keyedStartIndex,proto3" json:"keyed_start_index,omitempty"`
-	// All entries of keyed state have moved to other tasks.
+	// All earlier entries of keyed state have moved to other tasks, or are replaced by an import.
 	ClearsKeyedState bool `protobuf:"varint,60,opt,name=clears_keyed_state,json=clearsKeyedState,proto3" json:"clears_keyed_state,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, the new State.import_phase.
+	ImportPhase   ImportPhase `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -315,6 +367,13 @@ func (x *Record) GetClearsKeyedState() bool {
 		return x.ClearsKeyedState
 	}
 	return false
+}
+
+func (x *Record) GetImportPhase() ImportPhase {
+	if x != nil {
+		return x.ImportPhase
+	}
+	return ImportPhase_IMPORT_PHASE_UNSPECIFIED
 }
 
 // KeyedWrite sets or deletes an entry of keyed state.
@@ -447,7 +506,7 @@ func (x *Position) GetEpoch() uint64 {
 	return 0
 }
 
-// Step is one call of the task's handler, or one action of the runtime in a change of the pipeline's layout.
+// Step is one call of the task's handler, or one action of the runtime in an import or a change of the layout.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Input:
@@ -1638,6 +1697,7 @@ type State struct {
 	HasDeletedProducers bool                   `protobuf:"varint,40,opt,name=has_deleted_producers,json=hasDeletedProducers,proto3" json:"has_deleted_producers,omitempty"`
 	DeadLetters         []*DeadLetter          `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
 	LayoutVersion       uint64                 `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	ImportPhase         ImportPhase            `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
 	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
 	KeyedStartIndex uint64 `protobuf:"varint,30,opt,name=keyed_start_index,json=keyedStartIndex,proto3" json:"keyed_start_index,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1772,6 +1832,13 @@ func (x *State) GetLayoutVersion() uint64 {
 	return 0
 }
 
+func (x *State) GetImportPhase() ImportPhase {
+	if x != nil {
+		return x.ImportPhase
+	}
+	return ImportPhase_IMPORT_PHASE_UNSPECIFIED
+}
+
 func (x *State) GetKeyedStartIndex() uint64 {
 	if x != nil {
 		return x.KeyedStartIndex
@@ -1792,7 +1859,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xec\x04\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xaf\x05\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -1808,7 +1875,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\fkeyed_writes\x18\x1e \x03(\v2\x1d.furrow.steplog.v1.KeyedWriteR\vkeyedWrites\x12\x1b\n" +
 	"\tis_staged\x18\x1f \x01(\bR\bisStaged\x12*\n" +
 	"\x11keyed_start_index\x18  \x01(\x04R\x0fkeyedStartIndex\x12,\n" +
-	"\x12clears_keyed_state\x18< \x01(\bR\x10clearsKeyedState\"g\n" +
+	"\x12clears_keyed_state\x18< \x01(\bR\x10clearsKeyedState\x12A\n" +
+	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\"g\n" +
 	"\n" +
 	"KeyedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -1916,7 +1984,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xf2\x05\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xb5\x06\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -1934,8 +2002,13 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x13forgotten_producers\x18\v \x03(\tR\x12forgottenProducers\x122\n" +
 	"\x15has_deleted_producers\x18( \x01(\bR\x13hasDeletedProducers\x12@\n" +
 	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12%\n" +
-	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12*\n" +
-	"\x11keyed_start_index\x18\x1e \x01(\x04R\x0fkeyedStartIndexBAZ?furrow.example/furrow/internal/node/dataplane/steplog/steplogpbb\x06proto3"
+	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12A\n" +
+	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12*\n" +
+	"\x11keyed_start_index\x18\x1e \x01(\x04R\x0fkeyedStartIndex*`\n" +
+	"\vImportPhase\x12\x1c\n" +
+	"\x18IMPORT_PHASE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14IMPORT_PHASE_STARTED\x10\x01\x12\x19\n" +
+	"\x15IMPORT_PHASE_COMPLETE\x10\x02BAZ?furrow.example/furrow/internal/node/dataplane/steplog/steplogpbb\x06proto3"
 
 var (
 	file_furrow_steplog_v1_steplog_proto_rawDescOnce sync.Once
@@ -1949,66 +2022,70 @@ func file_furrow_steplog_v1_steplog_proto_rawDescGZIP() []byte {
 	return file_furrow_steplog_v1_steplog_proto_rawDescData
 }
 
+var file_furrow_steplog_v1_steplog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
-	(*Entry)(nil),         // 0: furrow.steplog.v1.Entry
-	(*Fragment)(nil),      // 1: furrow.steplog.v1.Fragment
-	(*Record)(nil),        // 2: furrow.steplog.v1.Record
-	(*KeyedWrite)(nil),    // 3: furrow.steplog.v1.KeyedWrite
-	(*Position)(nil),      // 4: furrow.steplog.v1.Position
-	(*Step)(nil),          // 5: furrow.steplog.v1.Step
-	(*Input)(nil),         // 6: furrow.steplog.v1.Input
-	(*Producer)(nil),      // 7: furrow.steplog.v1.Producer
-	(*Published)(nil),     // 8: furrow.steplog.v1.Published
-	(*RecordedValue)(nil), // 9: furrow.steplog.v1.RecordedValue
-	(*Output)(nil),        // 10: furrow.steplog.v1.Output
-	(*Route)(nil),         // 11: furrow.steplog.v1.Route
-	(*TimerChange)(nil),   // 12: furrow.steplog.v1.TimerChange
-	(*Timer)(nil),         // 13: furrow.steplog.v1.Timer
-	(*Cursor)(nil),        // 14: furrow.steplog.v1.Cursor
-	(*Failure)(nil),       // 15: furrow.steplog.v1.Failure
-	(*Checkpoint)(nil),    // 16: furrow.steplog.v1.Checkpoint
-	(*SnapshotChunk)(nil), // 17: furrow.steplog.v1.SnapshotChunk
-	(*EdgePosition)(nil),  // 18: furrow.steplog.v1.EdgePosition
-	(*DeadLetter)(nil),    // 19: furrow.steplog.v1.DeadLetter
-	(*State)(nil),         // 20: furrow.steplog.v1.State
+	(ImportPhase)(0),      // 0: furrow.steplog.v1.ImportPhase
+	(*Entry)(nil),         // 1: furrow.steplog.v1.Entry
+	(*Fragment)(nil),      // 2: furrow.steplog.v1.Fragment
+	(*Record)(nil),        // 3: furrow.steplog.v1.Record
+	(*KeyedWrite)(nil),    // 4: furrow.steplog.v1.KeyedWrite
+	(*Position)(nil),      // 5: furrow.steplog.v1.Position
+	(*Step)(nil),          // 6: furrow.steplog.v1.Step
+	(*Input)(nil),         // 7: furrow.steplog.v1.Input
+	(*Producer)(nil),      // 8: furrow.steplog.v1.Producer
+	(*Published)(nil),     // 9: furrow.steplog.v1.Published
+	(*RecordedValue)(nil), // 10: furrow.steplog.v1.RecordedValue
+	(*Output)(nil),        // 11: furrow.steplog.v1.Output
+	(*Route)(nil),         // 12: furrow.steplog.v1.Route
+	(*TimerChange)(nil),   // 13: furrow.steplog.v1.TimerChange
+	(*Timer)(nil),         // 14: furrow.steplog.v1.Timer
+	(*Cursor)(nil),        // 15: furrow.steplog.v1.Cursor
+	(*Failure)(nil),       // 16: furrow.steplog.v1.Failure
+	(*Checkpoint)(nil),    // 17: furrow.steplog.v1.Checkpoint
+	(*SnapshotChunk)(nil), // 18: furrow.steplog.v1.SnapshotChunk
+	(*EdgePosition)(nil),  // 19: furrow.steplog.v1.EdgePosition
+	(*DeadLetter)(nil),    // 20: furrow.steplog.v1.DeadLetter
+	(*State)(nil),         // 21: furrow.steplog.v1.State
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
-	2,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
-	1,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
-	5,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
-	16, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
-	17, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
-	14, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
-	15, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
-	3,  // 7: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
-	6,  // 8: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
-	8,  // 9: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
-	13, // 10: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
-	9,  // 11: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
-	10, // 12: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
-	12, // 13: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
-	4,  // 14: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
-	7,  // 15: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
-	7,  // 16: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	11, // 17: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	4,  // 18: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	20, // 19: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	4,  // 20: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	4,  // 21: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	6,  // 22: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	18, // 23: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	7,  // 24: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	13, // 25: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	14, // 26: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	18, // 27: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	15, // 28: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	19, // 29: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	3,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
+	2,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
+	6,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
+	17, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
+	18, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
+	15, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
+	16, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
+	4,  // 7: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
+	0,  // 8: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	7,  // 9: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
+	9,  // 10: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
+	14, // 11: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
+	10, // 12: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
+	11, // 13: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
+	13, // 14: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
+	5,  // 15: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
+	8,  // 16: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
+	8,  // 17: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	12, // 18: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	5,  // 19: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	21, // 20: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	5,  // 21: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	5,  // 22: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	7,  // 23: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	19, // 24: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	8,  // 25: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	14, // 26: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	15, // 27: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	19, // 28: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	16, // 29: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	20, // 30: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	0,  // 31: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -2030,13 +2107,14 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_steplog_v1_steplog_proto_rawDesc), len(file_furrow_steplog_v1_steplog_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_furrow_steplog_v1_steplog_proto_goTypes,
 		DependencyIndexes: file_furrow_steplog_v1_steplog_proto_depIdxs,
+		EnumInfos:         file_furrow_steplog_v1_steplog_proto_enumTypes,
 		MessageInfos:      file_furrow_steplog_v1_steplog_proto_msgTypes,
 	}.Build()
 	File_furrow_steplog_v1_steplog_proto = out.File

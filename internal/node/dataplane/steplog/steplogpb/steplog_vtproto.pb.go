@@ -189,6 +189,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportPhase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportPhase))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.ClearsKeyedState {
 		i--
 		if m.ClearsKeyedState {
@@ -1506,6 +1513,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportPhase != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportPhase))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.LayoutVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LayoutVersion))
 		i--
@@ -1773,6 +1787,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.ClearsKeyedState {
 		n += 3
+	}
+	if m.ImportPhase != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportPhase))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2327,6 +2344,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.LayoutVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LayoutVersion))
+	}
+	if m.ImportPhase != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportPhase))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2993,6 +3013,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ClearsKeyedState = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportPhase", wireType)
+			}
+			m.ImportPhase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportPhase |= ImportPhase(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6283,6 +6322,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LayoutVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportPhase", wireType)
+			}
+			m.ImportPhase = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportPhase |= ImportPhase(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

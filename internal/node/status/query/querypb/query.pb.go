@@ -131,7 +131,8 @@ type Request struct {
 	// Asks whether this node is ready to take over this task.
 	StandbyTask *uint64 `protobuf:"fixed64,7,opt,name=standby_task,json=standbyTask,proto3,oneof" json:"standby_task,omitempty"`
 	// Adds the consumers to each selected task.
-	WithConsumers bool `protobuf:"varint,50,opt,name=with_consumers,json=withConsumers,proto3" json:"with_consumers,omitempty"`
+	WithConsumers bool        `protobuf:"varint,50,opt,name=with_consumers,json=withConsumers,proto3" json:"with_consumers,omitempty"`
+	StartCheck    *StartCheck `protobuf:"bytes,70,opt,name=start_check,json=startCheck,proto3" json:"start_check,omitempty"`
 	// Asks for the node's spools.
 	WithSpools    bool `protobuf:"varint,60,opt,name=with_spools,json=withSpools,proto3" json:"with_spools,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -224,11 +225,117 @@ func (x *Request) GetWithConsumers() bool {
 	return false
 }
 
+func (x *Request) GetStartCheck() *StartCheck {
+	if x != nil {
+		return x.StartCheck
+	}
+	return nil
+}
+
 func (x *Request) GetWithSpools() bool {
 	if x != nil {
 		return x.WithSpools
 	}
 	return false
+}
+
+// StartCheck asks a node to start the only stage of pipeline, once for each id.
+type StartCheck struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Pipeline      *v1.PipelineSpec       `protobuf:"bytes,2,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartCheck) Reset() {
+	*x = StartCheck{}
+	mi := &file_furrow_query_v1_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartCheck) ProtoMessage() {}
+
+func (x *StartCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_query_v1_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartCheck.ProtoReflect.Descriptor instead.
+func (*StartCheck) Descriptor() ([]byte, []int) {
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StartCheck) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StartCheck) GetPipeline() *v1.PipelineSpec {
+	if x != nil {
+		return x.Pipeline
+	}
+	return nil
+}
+
+// StartOutcome is the result of a StartCheck.
+type StartOutcome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the code has started.
+	Error         string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartOutcome) Reset() {
+	*x = StartOutcome{}
+	mi := &file_furrow_query_v1_query_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartOutcome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartOutcome) ProtoMessage() {}
+
+func (x *StartOutcome) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_query_v1_query_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartOutcome.ProtoReflect.Descriptor instead.
+func (*StartOutcome) Descriptor() ([]byte, []int) {
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *StartOutcome) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
 }
 
 // Report is what a node says about itself.
@@ -240,6 +347,8 @@ type Report struct {
 	HealthyTasks      []uint64               `protobuf:"fixed64,4,rep,packed,name=healthy_tasks,json=healthyTasks,proto3" json:"healthy_tasks,omitempty"`
 	Logs              *v1.TaskLogs           `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
 	IsStandbyReady    bool                   `protobuf:"varint,6,opt,name=is_standby_ready,json=isStandbyReady,proto3" json:"is_standby_ready,omitempty"`
+	// Absent while the code is starting.
+	StartOutcome *StartOutcome `protobuf:"bytes,70,opt,name=start_outcome,json=startOutcome,proto3" json:"start_outcome,omitempty"`
 	// The lag of each of healthy_tasks. It is empty at protocol version 1.
 	HealthyLagsMs []uint64    `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
 	Spools        []*v1.Spool `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
@@ -249,7 +358,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_furrow_query_v1_query_proto_msgTypes[2]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +370,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_query_v1_query_proto_msgTypes[2]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +383,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{2}
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Report) GetDiskUsedBytes() int64 {
@@ -319,6 +428,13 @@ func (x *Report) GetIsStandbyReady() bool {
 	return false
 }
 
+func (x *Report) GetStartOutcome() *StartOutcome {
+	if x != nil {
+		return x.StartOutcome
+	}
+	return nil
+}
+
 func (x *Report) GetHealthyLagsMs() []uint64 {
 	if x != nil {
 		return x.HealthyLagsMs
@@ -360,7 +476,7 @@ type TaskStatus struct {
 
 func (x *TaskStatus) Reset() {
 	*x = TaskStatus{}
-	mi := &file_furrow_query_v1_query_proto_msgTypes[3]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +488,7 @@ func (x *TaskStatus) String() string {
 func (*TaskStatus) ProtoMessage() {}
 
 func (x *TaskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_query_v1_query_proto_msgTypes[3]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +501,7 @@ func (x *TaskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatus.ProtoReflect.Descriptor instead.
 func (*TaskStatus) Descriptor() ([]byte, []int) {
-	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{3}
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TaskStatus) GetTask() uint64 {
@@ -511,13 +627,13 @@ var File_furrow_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
+	"\x1bfurrow/query/v1/query.proto\x12\x0ffurrow.query.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x19furrow/v1/spool_api.proto\x1a\x18furrow/v1/pipeline.proto\x1a\x1cfurrow/v1/task_log_api.proto\"\x9a\x01\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\xf7\x02\n" +
+	"\x04body\"\xb5\x03\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
@@ -527,18 +643,27 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"log_cursor\x18\x06 \x01(\v2\x18.furrow.v1.TaskLogCursorR\tlogCursor\x12&\n" +
 	"\fstandby_task\x18\a \x01(\x06H\x01R\vstandbyTask\x88\x01\x01\x12%\n" +
-	"\x0ewith_consumers\x182 \x01(\bR\rwithConsumers\x12\x1f\n" +
+	"\x0ewith_consumers\x182 \x01(\bR\rwithConsumers\x12<\n" +
+	"\vstart_check\x18F \x01(\v2\x1b.furrow.query.v1.StartCheckR\n" +
+	"startCheck\x12\x1f\n" +
 	"\vwith_spools\x18< \x01(\bR\n" +
 	"withSpoolsB\v\n" +
 	"\t_log_taskB\x0f\n" +
-	"\r_standby_task\"\xdd\x02\n" +
+	"\r_standby_task\"Q\n" +
+	"\n" +
+	"StartCheck\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
+	"\bpipeline\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\bpipeline\"$\n" +
+	"\fStartOutcome\x12\x14\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\"\xa1\x03\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
 	"\x05tasks\x18\x03 \x03(\v2\x1b.furrow.query.v1.TaskStatusR\x05tasks\x12#\n" +
 	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\x12'\n" +
 	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\x12(\n" +
-	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12&\n" +
+	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12B\n" +
+	"\rstart_outcome\x18F \x01(\v2\x1d.furrow.query.v1.StartOutcomeR\fstartOutcome\x12&\n" +
 	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
 	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\"\xd7\x04\n" +
 	"\n" +
@@ -577,32 +702,38 @@ func file_furrow_query_v1_query_proto_rawDescGZIP() []byte {
 	return file_furrow_query_v1_query_proto_rawDescData
 }
 
-var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_furrow_query_v1_query_proto_goTypes = []any{
 	(*Envelope)(nil),         // 0: furrow.query.v1.Envelope
 	(*Request)(nil),          // 1: furrow.query.v1.Request
-	(*Report)(nil),           // 2: furrow.query.v1.Report
-	(*TaskStatus)(nil),       // 3: furrow.query.v1.TaskStatus
-	(*v1.TaskLogCursor)(nil), // 4: furrow.v1.TaskLogCursor
-	(*v1.TaskLogs)(nil),      // 5: furrow.v1.TaskLogs
-	(*v1.Spool)(nil),         // 6: furrow.v1.Spool
-	(*v1.Health)(nil),        // 7: furrow.v1.Health
-	(*v1.Consumer)(nil),      // 8: furrow.v1.Consumer
+	(*StartCheck)(nil),       // 2: furrow.query.v1.StartCheck
+	(*StartOutcome)(nil),     // 3: furrow.query.v1.StartOutcome
+	(*Report)(nil),           // 4: furrow.query.v1.Report
+	(*TaskStatus)(nil),       // 5: furrow.query.v1.TaskStatus
+	(*v1.TaskLogCursor)(nil), // 6: furrow.v1.TaskLogCursor
+	(*v1.PipelineSpec)(nil),  // 7: furrow.v1.PipelineSpec
+	(*v1.TaskLogs)(nil),      // 8: furrow.v1.TaskLogs
+	(*v1.Spool)(nil),         // 9: furrow.v1.Spool
+	(*v1.Health)(nil),        // 10: furrow.v1.Health
+	(*v1.Consumer)(nil),      // 11: furrow.v1.Consumer
 }
 var file_furrow_query_v1_query_proto_depIdxs = []int32{
-	1, // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
-	2, // 1: furrow.query.v1.Envelope.report:type_name -> furrow.query.v1.Report
-	4, // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
-	3, // 3: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
-	5, // 4: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
-	6, // 5: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
-	7, // 6: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	8, // 7: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
+	4,  // 1: furrow.query.v1.Envelope.report:type_name -> furrow.query.v1.Report
+	6,  // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
+	2,  // 3: furrow.query.v1.Request.start_check:type_name -> furrow.query.v1.StartCheck
+	7,  // 4: furrow.query.v1.StartCheck.pipeline:type_name -> furrow.v1.PipelineSpec
+	5,  // 5: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
+	8,  // 6: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
+	3,  // 7: furrow.query.v1.Report.start_outcome:type_name -> furrow.query.v1.StartOutcome
+	9,  // 8: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
+	10, // 9: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	11, // 10: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_furrow_query_v1_query_proto_init() }
@@ -621,7 +752,7 @@ func file_furrow_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_query_v1_query_proto_rawDesc), len(file_furrow_query_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

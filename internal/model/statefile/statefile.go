@@ -1,0 +1,124 @@
+// Package statefile reads and writes the exported state of a stage.
+//
+// A file is the line "furrow state 1", a StateFileHeader, and the StatePages of each partition in order. Each message
+// has its size before it and a CRC-32 after it, both as 4 bytes in big-endian order. The CRC covers all messages so far.
+package statefile
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"google.golang.org/protobuf/proto"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const (
+	// Version is the format that this release writes and reads.
+	Version         = 1
+	firstLineFormat = "furrow state %d\n"
+	maxMessageBytes = 16 << 20
+)
+
+// Writer writes a state file.
+type Writer struct {
+	output   io.Writer
+	checksum uint32
+}
+
+// NewWriter starts a file. It is complete after the last page of each partition.
+func NewWriter(output io.Writer, header *furrowv1.StateFileHeader) (*Writer, error) {
+	if _, err := fmt.Fprintf(output, firstLineFormat, Version); err != nil {
+		return nil, err
+	}
+	w := &Writer{output: output}
+	return w, w.writeMessage(header)
+}
+
+// WritePage appends the next page.
+func (w *Writer) WritePage(page *furrowv1.StatePage) error { return w.writeMessage(page) }
+
+func (w *Writer) writeMessage(message proto.Message) error {
+	frame, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(nil, uint32(proto.Size(message))), message)
+	if err == nil {
+		w.checksum = crc32.Update(w.checksum, crc32.IEEETable, frame[4:])
+		_, err = w.output.Write(binary.BigEndian.AppendUint32(frame, w.checksum))
+	}
+	return err
+}
+
+// Reader reads a state file.
+type Reader struct {
+	Header    *furrowv1.StateFileHeader
+	input     *bufio.Reader
+	checksum  uint32
+	partition uint32
+}
+
+// NewReader reads the header of a file.
+func NewReader(input io.Reader) (*Reader, error) {
+	r := &Reader{Header: &furrowv1.StateFileHeader{}, input: bufio.NewReader(input)}
+	var version int
+	line, _ := r.input.ReadSlice('\n')
+	if _, err := fmt.Sscanf(string(line), firstLineFormat, &version); err != nil {
+		return nil, errcode.New(errcode.InvalidArgument, "the input is not a state file of `furrow state export`")
+	}
+	if version != Version {
+		return nil, errcode.New(errcode.InvalidArgument, "the state file has version %d, but this release reads version %d; upgrade Furrow", version, Version)
+	}
+	if err := r.readMessage(r.Header); err != nil {
+		return nil, err
+	}
+	if parallelism := r.Header.GetParallelism(); parallelism == 0 || parallelism > ident.MaxParallelism {
+		return nil, newDamageError(fmt.Sprintf("its parallelism is %d", parallelism))
+	}
+	return r, nil
+}
+
+// ReadPage returns the next page with its partition. It returns io.EOF only at the end of a complete file.
+func (r *Reader) ReadPage() (partition uint32, page *furrowv1.StatePage, err error) {
+	if r.partition == r.Header.GetParallelism() {
+		if _, err := r.input.ReadByte(); err != nil {
+			return 0, nil, err
+		}
+		return 0, nil, newDamageError("data follows its last page")
+	}
+	partition, page = r.partition, &furrowv1.StatePage{}
+	if err = r.readMessage(page); page.GetIsLast() {
+		r.partition++
+	}
+	return partition, page, err
+}
+
+func (r *Reader) readMessage(message proto.Message) error {
+	frame := make([]byte, 4)
+	_, err := io.ReadFull(r.input, frame)
+	size := binary.BigEndian.Uint32(frame)
+	if err == nil && size <= maxMessageBytes {
+		frame = make([]byte, size+4)
+		_, err = io.ReadFull(r.input, frame)
+	}
+	switch {
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return newDamageError("it is truncated")
+	case err != nil:
+		return err
+	case size > maxMessageBytes:
+		return newDamageError(fmt.Sprintf("a message has %d bytes, limit %d", size, maxMessageBytes))
+	}
+	r.checksum = crc32.Update(r.checksum, crc32.IEEETable, frame[:size])
+	if r.checksum != binary.BigEndian.Uint32(frame[size:]) || proto.Unmarshal(frame[:size], message) != nil {
+		return newDamageError("a message does not match its checksum")
+	}
+	return nil
+}
+
+func newDamageError(cause string) error {
+	return errcode.New(errcode.InvalidArgument, "the state file is damaged: %s", cause)
+}

@@ -1,0 +1,40 @@
+package runner
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/platform"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// startCheckTimeout is how long a check lasts after the last call of CheckStart.
+const startCheckTimeout = 5 * time.Second
+
+// startCheck is an instance that is started only to see whether it can. It receives no message.
+type startCheck struct {
+	instance   executor.Instance
+	expiry     *platform.Alarm
+	isFinished bool
+	err        error
+}
+
+// CheckStart starts the code of the first stage of pipeline, unless an earlier call with checkID has, and returns the outcome so far.
+func (s *Service) CheckStart(checkID uint64, pipeline *furrowv1.PipelineSpec) (isFinished bool, err error) {
+	check := s.startChecks[checkID]
+	if check == nil {
+		check = &startCheck{}
+		check.expiry = platform.NewAlarm(s.env.Clock, func() {
+			check.instance.Close()
+			delete(s.startChecks, checkID)
+		})
+		check.instance = s.launcher.Launch(ident.NewTaskID(ident.NewPipelineID(checkID), 0, 0), pipeline, func(_ executor.Traits, err error) {
+			check.isFinished, check.err = true, err
+			check.instance.Close()
+		})
+		s.startChecks[checkID] = check
+	}
+	check.expiry.Reset(startCheckTimeout)
+	return check.isFinished, check.err
+}

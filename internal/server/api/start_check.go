@@ -1,0 +1,111 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/placement"
+	"furrow.example/furrow/internal/node/status/query/querypb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const (
+	// startCheckNodeCount nodes must fail before code is refused, because a task that cannot start on one node moves to another.
+	startCheckNodeCount    = 3
+	startCheckPollInterval = 50 * time.Millisecond
+	// maxStartCheckTime applies to a request without a deadline.
+	maxStartCheckTime = 10 * time.Minute
+)
+
+// checkNewCode returns INVALID_SPEC unless each stage of definition that has new code, or a new memory limit, starts on a node.
+func (s *server) checkNewCode(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
+	timeout := maxStartCheckTime
+	if deadline, found := ctx.Deadline(); found {
+		timeout = time.Until(deadline) * 3 / 4 // The rest is for the update, or for the refusal to reach the client.
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, stage := range definition.GetStages() {
+		before := spec.GetStage(current.Spec, stage.GetName())
+		if before == nil || !spec.HasSameCode(before, stage) || before.GetMemoryBytes() != stage.GetMemoryBytes() {
+			group.Go(func() error { return s.checkStageStarts(ctx, current, stage, timeout) })
+		}
+	}
+	return group.Wait()
+}
+
+func (s *server) checkStageStarts(ctx context.Context, current *controlstate.Pipeline, stage *furrowv1.StageSpec, timeout time.Duration) error {
+	var nodes []string
+	var failure error
+	isSupported, err := readState(ctx, s, func(state *controlstate.State) (bool, error) {
+		if !s.node.Control.IsConnected() {
+			return false, errcode.New(errcode.NoQuorum, "node %q has no contact with a quorum", s.node.Env.Self.Name)
+		}
+		eligible, unmetRequirement := placement.SelectMatchingNodes(placement.ListUpNodes(state), stage)
+		nodes, failure = selectCheckingNodes(state, current, stage, eligible), errors.New("no node that is up has "+unmetRequirement)
+		return state.ProtocolVersion() > controlstate.FirstProtocolVersion, nil
+	})
+	if !isSupported {
+		return err
+	}
+	checkCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	pipeline := &furrowv1.PipelineSpec{Name: current.Spec.GetName(), Stages: []*furrowv1.StageSpec{stage}}
+	for _, node := range nodes {
+		if failure = s.startOnNode(checkCtx, node, pipeline); failure == nil || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if checkCtx.Err() != nil {
+			failure = fmt.Errorf("it has not started on node %q within %v; raise --timeout if it is slow", node, timeout.Round(time.Second))
+			break
+		}
+	}
+	return errcode.New(errcode.InvalidSpec, "stage %q: the new code cannot start, so the pipeline is unchanged (--skip-start-check updates it anyway): %v",
+		stage.GetName(), failure)
+}
+
+// selectCheckingNodes prefers nodes that run no task of the stage, whose memory, ports and devices the old code holds.
+func selectCheckingNodes(state *controlstate.State, pipeline *controlstate.Pipeline, stage *furrowv1.StageSpec, eligible []*controlstate.Node) []string {
+	stageIndex, _ := spec.FindStage(pipeline.Spec, stage.GetName())
+	rand.Shuffle(len(eligible), func(a, b int) { eligible[a], eligible[b] = eligible[b], eligible[a] })
+	var others, owners []string
+	for _, node := range eligible {
+		isOfStage := func(task *controlstate.Task) bool {
+			return task.ID.Pipeline() == pipeline.ID && task.ID.StageIndex() == stageIndex
+		}
+		if name := node.Member.Name; slices.ContainsFunc(state.TasksOwnedBy(name), isOfStage) {
+			owners = append(owners, name)
+		} else {
+			others = append(others, name)
+		}
+	}
+	// An owner is among them, because it may be the only node that has what the code needs.
+	others = others[:min(len(others), startCheckNodeCount-min(1, len(owners)))]
+	return append(others, owners[:min(len(owners), startCheckNodeCount-len(others))]...)
+}
+
+// startOnNode returns why the first stage of pipeline does not start on the named node.
+func (s *server) startOnNode(ctx context.Context, node string, pipeline *furrowv1.PipelineSpec) error {
+	request := &querypb.Request{StartCheck: &querypb.StartCheck{Id: rand.Uint64(), Pipeline: pipeline}}
+	for ; ; time.Sleep(startCheckPollInterval) {
+		reports, err := s.collectReports(ctx, []string{node}, request)
+		switch outcome := reports[node].GetStartOutcome(); {
+		case err != nil:
+			return err
+		case reports[node] == nil:
+			return fmt.Errorf("node %q did not answer", node)
+		case outcome.GetError() != "":
+			return fmt.Errorf("on node %q: %s", node, outcome.GetError())
+		case outcome != nil:
+			return nil
+		}
+	}
+}

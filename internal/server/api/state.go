@@ -1,0 +1,100 @@
+package api
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
+)
+
+const (
+	stateProtocolVersion = 2
+	maxStatePageBytes    = 8 << 20
+)
+
+func (s *server) ReadState(ctx context.Context, request *connect.Request[furrowv1.ReadStateRequest]) (*connect.Response[furrowv1.StatePage], error) {
+	transfer := request.Msg.GetTransfer()
+	_, id, err := s.findTransferTask(ctx, transfer)
+	if err != nil {
+		return nil, err
+	}
+	return buildResponse(awaitResult(ctx, s, func(done func(*furrowv1.StatePage, error)) func() {
+		return s.node.Gateway.ReadState(id, transfer.GetId(), transfer.GetPageIndex(), done)
+	}))
+}
+
+func (s *server) WriteState(
+	ctx context.Context, request *connect.Request[furrowv1.WriteStateRequest],
+) (*connect.Response[furrowv1.WriteStateResponse], error) {
+	transfer, page := request.Msg.GetTransfer(), request.Msg.GetPage()
+	pipeline, id, err := s.findTransferTask(ctx, transfer)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkStatePage(page, id.Partition(), int(pipeline.Spec.GetStages()[id.StageIndex()].GetParallelism())); err != nil {
+		return nil, err
+	}
+	return buildResponse(&furrowv1.WriteStateResponse{}, s.awaitCompletion(ctx, func(done func(error)) func() {
+		return s.node.Gateway.WriteState(id, transfer.GetId(), transfer.GetPageIndex(), page, done)
+	}))
+}
+
+func (s *server) findTransferTask(ctx context.Context, transfer *furrowv1.StateTransfer) (*controlstate.Pipeline, ident.TaskID, error) {
+	if err := s.requireProtocolVersion(ctx, stateProtocolVersion, "a transfer of state"); err != nil {
+		return nil, 0, err
+	}
+	pipeline, err := s.findPipelineByID(ctx, ident.PipelineID(transfer.GetPipelineId()))
+	if err == nil {
+		pipeline, err = s.awaitRevision(ctx, pipeline, transfer.GetRevision())
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	if pipeline.Revision != transfer.GetRevision() {
+		return nil, 0, errcode.New(errcode.Conflict, "pipeline %q has revision %d, expected %d; repeat the transfer after an update",
+			pipeline.Spec.GetName(), pipeline.Revision, transfer.GetRevision())
+	}
+	id, err := findTask(pipeline, transfer.GetStage(), transfer.GetPartition())
+	return pipeline, id, err
+}
+
+// checkStatePage applies the limits of the task API to imported state.
+func checkStatePage(page *furrowv1.StatePage, partition, parallelism int) error {
+	checkKey := func(key, name []byte) error {
+		if max(len(key), len(name)) > task.MaxKeyBytes {
+			return errcode.New(errcode.TooLarge, "key %.80q or name %.80q exceeds the limit of %d bytes", key, name, task.MaxKeyBytes)
+		}
+		if selected := task.SelectPartition(string(key), parallelism); key != nil && selected != partition {
+			return errcode.New(errcode.InvalidArgument, "key %.80q belongs to partition %d, not %d", key, selected, partition)
+		}
+		return nil
+	}
+	if size := page.SizeVT(); size > maxStatePageBytes {
+		return errcode.New(errcode.TooLarge, "page has %d bytes, limit %d", size, maxStatePageBytes)
+	}
+	isListed := map[[2]string]bool{}
+	for _, entry := range page.GetEntries() {
+		id := [2]string{string(entry.GetKey()), string(entry.GetName())}
+		if err := checkKey(append([]byte{}, entry.GetKey()...), entry.GetName()); err != nil {
+			return err
+		}
+		if isListed[id] || len(entry.GetValue()) > task.MaxEntryBytes {
+			return errcode.New(errcode.InvalidArgument, "entry %.80q of key %.80q is repeated, or exceeds %d bytes", id[1], id[0], task.MaxEntryBytes)
+		}
+		isListed[id] = true
+	}
+	for _, timer := range page.GetTimers() {
+		if err := checkKey(timer.GetKey(), timer.GetName()); err != nil {
+			return err
+		}
+		if name := string(timer.GetName()); name == "" || name == task.StartTimer {
+			return errcode.New(errcode.InvalidArgument, "timer name %q is empty or reserved", name)
+		}
+	}
+	return nil
+}
