@@ -17,7 +17,7 @@ var catalog = []defect{
 		file:     "internal/node/dataplane/runner/router.go",
 		original: "hasMovableState(state), r.haveInputsEnded",
 		mutated:  "false, r.haveInputsEnded",
-		check:    check{"internal/testing/simulator", changeTrials, "did not start from the state|has not expired"},
+		check:    check{"internal/testing/simulator", "TestTaskThatLearnsOfItsRescaleAfterItsInputsHaveEndedSendsItsState", "Not equal|results, .* tasks"},
 	},
 	{
 		name:     "P2 leave the timers of a rescaled task behind",
@@ -31,7 +31,7 @@ var catalog = []defect{
 		file:     "internal/node/dataplane/runner/router.go",
 		original: "if task.outbox.HasUnreleasedTaskEdge() {",
 		mutated:  "if false {",
-		check:    check{"internal/testing/simulator", changeTrials, "P2: |liveness"},
+		check:    check{"internal/testing/simulator", "TestEndedTaskIsKeptForAReaderThatLags", "deleted with unread outputs"},
 	},
 	{
 		name:     "P2 trim the records that hold keyed state",

@@ -17,6 +17,8 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
@@ -244,4 +246,40 @@ func TestRescaleMovesTheBacklogOfAFailedTask(t *testing.T) {
 	}))
 	f.updatePipeline(fmt.Sprintf(tallyPipeline, 4))
 	f.requireResults(sink, 2+4+1)
+}
+
+// dropMessagesFor keeps the named node from receiving the messages of services, relayed or not.
+func (f *rescaleFixture) dropMessagesFor(duration time.Duration, name string, services ...platform.Service) {
+	endTime := f.World.Now() + duration
+	f.World.Intercept = func(packet sim.Packet) bool {
+		return f.World.Now() >= endTime || packet.To != name || packet.Service != platform.ServiceRelay && !slices.Contains(services, packet.Service)
+	}
+}
+
+func TestTaskThatLearnsOfItsRescaleAfterItsInputsHaveEndedSendsItsState(t *testing.T) {
+	f := startRescaleFixture(t, 1)
+	sink, name := f.startConsumer("sink"), f.GetTask(simulator.ListTasks(f.pipeline, 1)[0]).Owner.Name
+	f.publishFor(2 * time.Second)
+	endedCount := 0
+	f.OnEvent(func(host, message string) {
+		if pipeline, _ := f.Node(name).Control.State().Pipeline(f.pipeline.ID); host == name && message == "input ended" && pipeline.Revision == 1 {
+			endedCount++
+		}
+	})
+	f.dropMessagesFor(3*time.Second, name, platform.ServiceConsensus, platform.ServiceControl)
+	f.updatePipeline(fmt.Sprintf(tallyPipeline, 3))
+	f.publishFor(3 * time.Second)
+	require.GreaterOrEqual(t, endedCount, 2)
+	f.requireResults(sink, 2+3+1)
+}
+
+func TestEndedTaskIsKeptForAReaderThatLags(t *testing.T) {
+	f := startRescaleFixture(t, 1)
+	sink, name := f.startConsumer("sink"), f.GetTask(simulator.ListTasks(f.pipeline, 2)[0]).Owner.Name
+	f.dropMessagesFor(7*time.Second, name, platform.ServiceDelivery)
+	f.publishFor(time.Second)
+	f.updatePipeline(fmt.Sprintf(tallyPipeline, 3))
+	f.publishFor(4 * time.Second)
+	require.False(t, f.GetPipeline(f.pipeline.ID).IsStageDeleted(1), "the old tasks were deleted with unread outputs")
+	f.requireResults(sink, 2+3+1)
 }
