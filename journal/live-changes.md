@@ -48,3 +48,13 @@ The names of consumers travel in the operation, because a removed last stage wou
 `TestRescaleDelaysNoMessageByTwoSeconds` simulates nine nodes with 40 ms round trips and 1% loss. A keyed stage with 100
 messages a second on up to 200 Zipf keys goes from 2 to 8 to 3 partitions, and gains a reader. The longest time from a publish
 to its step in that stage was 265, 286 and 277 ms in three seeds. Simulated code starts at once.
+
+`TestRescaleKeepsTheResultsOfAnInnerStageInOrder` runs five node processes on loopback, with a keyed Python stage and 200 messages a
+second. It inserts a stage and goes to 8 partitions, then removes it and goes to 3. The longest time from a publish to its result
+was 437, 484, 495, 516 and 560 ms in five runs on an idle 8-core VM, and 1,961 ms in one run on an overloaded host.
+
+Both have a few KiB of state. Large state was not measured. All of it crosses the radio to the new owners and their followers before
+its keys continue, so 2 s at 20 Mbit/s allows about 2 MiB per task.
+
+The random trials did not catch a planted defect that ends a task before it has sent its state. That needs a node that misses the
+update while it receives end markers, and now has its own test.
