@@ -189,6 +189,12 @@ func TestUpdateAddsAndRemovesStages(t *testing.T) {
 	requireRefusal("only stateless and keyed stages can be rescaled.*partition 0 is stateful", strings.Replace(first, "handler: count", "handler: count, parallelism: 2", 1))
 	requireRefusal("the positions of producers cannot move", "{name: count, handler: count}")
 	requireRefusal("needs --discard-state count", "{name: ingest, handler: identity}")
+	r.updateStages("{name: second, handler: identity}, " + strings.Replace(first, "[ingest]", "[ingest, second]", 1))
+	r.runCommand("line-31\n", "publish", "live", "--stage", "second")
+	r.updateStages(first)
+	r.requireResults("live", 31, 31)
+	r.requireFailure(`"second" is not a source stage`, "line-32\n", "publish", "live", "--stage", "second")
+
 	r.updateStages("{name: ingest, handler: identity}", "--discard-state", "count")
 	r.runCommand("plain\n", "publish", "live")
 	require.Equal(t, "plain\n", r.runCommand("", "consume", "live", "--consumer", "test", "--count", "1"))

@@ -99,6 +99,10 @@ func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
 	version := regexp.QuoteMeta(strings.Fields(askUpgradedNode("version"))[1])
 	require.Regexp(t, `VERSION\n(node[123] .* `+version+`\n){3}(node[45] .* -\n){2}$`, askUpgradedNode("node", "list"))
 	exchangeBacklog(upgraded, 2100, 100)
+	const scaledPipeline = "{name: scaled, stages: [{name: first, handler: identity}, {name: last, inputs: [first], handler: identity, parallelism: %d}]}"
+	old.runCommand(fmt.Sprintf(scaledPipeline, 1), "pipeline", "submit", "-")
+	upgraded.requireFailure("needs protocol version 2.*upgrade the remaining nodes", fmt.Sprintf(scaledPipeline, 2),
+		"pipeline", "update", "-", "--address", old.nodes[0].APIAddress)
 	upgraded.applyLedger("update", "live", 2, true)
 	waitForRecovery(2)
 	upgradeNodes(old.nodes[3:], 2)
@@ -124,6 +128,12 @@ func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
 	backlogOutput += old.readFile("python.log")
 	exchangeBacklog(upgraded, 2400, 800)
 	requireLedgerOf(t, 2400, backlogOutput+upgraded.runCommand("", "consume", "backlog", "--consumer", "test"))
+
+	upgraded.waitUntilHealthy("scaled")
+	upgraded.runCommand(fmt.Sprintf(scaledPipeline, 2), "pipeline", "update", "-")
+	old.runCommand("after\n", "publish", "scaled")
+	old.requireFailure("CONFLICT.*upgrade the client", "", "consume", "scaled", "--consumer", "test")
+	require.Equal(t, "after\n", upgraded.runCommand("", "consume", "scaled", "--consumer", "test", "--count", "1"))
 
 	for _, node := range old.nodes {
 		for line := range strings.Lines(old.readFile(node.Name + ".log")) {
