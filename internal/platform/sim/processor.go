@@ -7,11 +7,16 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
+// maxProcessorWait bounds the time until a waiting message notices a change of Host.CPULimit.
+const maxProcessorWait = 20 * time.Millisecond
+
 // processor makes received messages wait while a process with a Host.MessageTime is busy. Like the transport, it passes
 // on heartbeats and urgent messages first. Timers do not wait.
 type processor struct {
-	process   *process
+	process *process
+	// busyUntil is when the charged work ends, if the process keeps cpuLimit.
 	busyUntil time.Duration
+	cpuLimit  float64
 	// An event that serves the queues is scheduled while either holds a message.
 	urgent, regular []queuedMessage
 	regularBytes    int
@@ -32,7 +37,17 @@ func (p *processor) chargeMessage(size int) {
 func (p *processor) charge(cpuTime time.Duration) {
 	host := p.process.host
 	host.cpuTime += cpuTime
-	p.busyUntil = max(p.busyUntil, host.world.now) + time.Duration(float64(cpuTime)/cmp.Or(host.CPULimit, 1))
+	p.updateLimit()
+	p.busyUntil = max(p.busyUntil, host.world.now) + time.Duration(float64(cpuTime)/p.cpuLimit)
+}
+
+// updateLimit applies a changed Host.CPULimit to the work that has been charged and has not ended.
+func (p *processor) updateLimit() {
+	host := p.process.host
+	if limit := cmp.Or(host.CPULimit, 1); limit != p.cpuLimit {
+		p.busyUntil = host.world.now + time.Duration(float64(max(0, p.busyUntil-host.world.now))*p.cpuLimit/limit)
+		p.cpuLimit = limit
+	}
 }
 
 func (p *processor) hasMessages() bool { return len(p.urgent)+len(p.regular) > 0 }
@@ -57,7 +72,11 @@ func (p *processor) queueMessage(class platform.Class, size int, handle func()) 
 
 func (p *processor) scheduleNext() {
 	world := p.process.host.world
-	world.After(max(0, p.busyUntil-world.now), p.handleNext)
+	if p.updateLimit(); p.busyUntil-world.now > maxProcessorWait {
+		world.After(maxProcessorWait, p.scheduleNext)
+	} else {
+		world.After(max(0, p.busyUntil-world.now), p.handleNext)
+	}
 }
 
 func (p *processor) handleNext() {

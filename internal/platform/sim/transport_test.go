@@ -176,3 +176,13 @@ func TestSessionNeedsAHandshakeAndEndsWithARestart(t *testing.T) {
 	require.True(t, w.getNetwork("a").HasSession("c"))
 	require.Less(t, w.measureLatency("a", "c", platform.ClassUrgent), testRoundTripTime)
 }
+
+func TestRaisedCPULimitAppliesToPendingWork(t *testing.T) {
+	w := newTestWorld()
+	w.measureLatency("a", "b", platform.ClassUrgent)
+	w.Host("b").MessageTime, w.Host("b").CPULimit = time.Millisecond, 0.0001
+	w.sendBytes("a", "b", platform.ClassUrgent, 100)
+	w.RunFor(time.Second)
+	w.Host("b").CPULimit = 0
+	require.Less(t, w.measureLatency("a", "b", platform.ClassUrgent), 2*testRoundTripTime)
+}
