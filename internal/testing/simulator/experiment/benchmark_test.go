@@ -21,7 +21,10 @@ const (
 	faultDuration  = 20 * time.Second
 )
 
-var seedOffset = flag.Uint64("seed-offset", 0, "added to the seed of each benchmark's scenario")
+var (
+	seedOffset   = flag.Uint64("seed-offset", 0, "added to the seed of each benchmark's scenario")
+	scenarioPath = flag.String("scenario", "", "the file that BenchmarkScenario runs instead of its own")
+)
 
 // An experiment allocates much and retains little.
 func TestMain(m *testing.M) {
@@ -156,6 +159,10 @@ func BenchmarkLoss(b *testing.B) {
 
 // BenchmarkScenario runs files of the testbed, with which its figures can be compared.
 func BenchmarkScenario(b *testing.B) {
+	if *scenarioPath != "" {
+		runBenchmark(b, "file", *scenarioPath, func(*experiment.Experiment) {})
+		return
+	}
 	for _, name := range []string{"gray_failures", "overload", "double_loss", "large_state"} {
 		runBenchmark(b, name, "../../../../scenarios/"+name+".yaml", func(*experiment.Experiment) {})
 	}

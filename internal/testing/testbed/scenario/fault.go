@@ -74,7 +74,7 @@ const (
 	VotersAll      = "all"
 )
 
-// Selector chooses the nodes of a fault. Random stands alone, or limits Class or HostsOfStage.
+// Selector chooses the nodes of a fault. Random stands alone, or limits Class, HostsOfStage or VotersAll.
 type Selector struct {
 	Zones                int    `yaml:"zones"`
 	Random               int    `yaml:"random"`

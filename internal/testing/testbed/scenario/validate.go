@@ -177,6 +177,8 @@ func (v *validator) validateSelector(path string, selector Selector) {
 	case Selector{HostsOfStage: selector.HostsOfStage, Random: selector.Random}:
 		v.require(v.stageNames[selector.HostsOfStage], "%s.hosts_of_stage %q is no stage", path, selector.HostsOfStage)
 		requireRange("random", selector.Random, 0, v.nodeCount)
+	case Selector{Voters: VotersAll, Random: selector.Random}:
+		requireRange("random", selector.Random, 0, v.nodeCount)
 	case Selector{Voters: selector.Voters}:
 		v.require(selector.Voters == VotersMajority || selector.Voters == VotersAll,
 			"%s.voters %q is unknown: expected %s or %s", path, selector.Voters, VotersMajority, VotersAll)
