@@ -52,7 +52,7 @@ func New(env platform.Env, config Config) *Node {
 	n := &Node{Env: env}
 	n.Control = control.New(env, config.Control)
 	n.Detector = detector.New(env, n.Control)
-	n.Degradation = degradation.New(env, n.Control, timedStore)
+	n.Degradation = degradation.New(env, n.Control, n.Detector, timedStore)
 	n.Placement = placement.New(env, n.Control, n.Detector)
 
 	// The parts that choose among many peers must see links as they are. The others need particular nodes.
@@ -73,3 +73,6 @@ func New(env platform.Env, config Config) *Node {
 	n.Scheduler.WatchCandidacies(n.Runner.PrepareTakeover)
 	return n
 }
+
+// IsDetached reports whether clients should look for another node, because the routes of this one may be out of date.
+func (n *Node) IsDetached() bool { return !n.Control.IsConnected() || n.Degradation.IsOutvoted() }

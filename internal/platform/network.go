@@ -113,6 +113,9 @@ type Network interface {
 	// InboxDelay returns how long the oldest received message of ClassData or ClassBulk has been waiting for the event
 	// loop, or 0 if there is none.
 	InboxDelay() time.Duration
+	// CountTransferredBytes returns the running totals of the bytes that peers have acknowledged, and of the bytes that
+	// the event loop has received.
+	CountTransferredBytes() (sent, received int64)
 	// QueuedBytes returns the size of the messages to the named node that have not been transmitted yet.
 	QueuedBytes(name string) int
 	// IsCongested reports whether enough ClassData is queued to keep the path to the named node busy. A queued message

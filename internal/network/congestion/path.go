@@ -34,6 +34,7 @@ func ComputeProbeInterval(silence time.Duration) time.Duration {
 type Uplink struct {
 	window        window
 	bytesInFlight int
+	ackedBytes    int64
 	// queueDelay is the least queueing delay of the last round if the window was full, and otherwise zero.
 	queueDelay, roundQueueDelay time.Duration
 }
@@ -44,10 +45,14 @@ func NewUplink() *Uplink { return &Uplink{window: newWindow(time.Now())} }
 // NewPath returns the state for one peer.
 func (u *Uplink) NewPath() Path { return Path{uplink: u, window: newWindow(time.Now())} }
 
+// CountAckedBytes returns the total of all acknowledgements.
+func (u *Uplink) CountAckedBytes() int64 { return u.ackedBytes }
+
 // foregroundLimit is above the window, at which background traffic stops. So that traffic yields to all other.
 func (u *Uplink) foregroundLimit() int { return u.window.size * 5 / 4 }
 
 func (u *Uplink) recordAck(now time.Time, roundDuration, queueDelay time.Duration, delayRatio float64, ackedBytes int) {
+	u.ackedBytes += int64(ackedBytes)
 	wasLimited := u.window.isLimited
 	u.roundQueueDelay = min(u.roundQueueDelay, queueDelay)
 	if u.window.recordAck(now, roundDuration, delayRatio, ackedBytes) {

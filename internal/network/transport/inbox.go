@@ -62,6 +62,7 @@ type inbox struct {
 	handlers        [serviceCount]handler
 	urgent, regular deliveryQueue
 	urgentDelay     time.Duration
+	dispatchedBytes int64
 	// isPosted means that dispatch is queued or running.
 	isPosted, isClosed bool
 }
@@ -136,6 +137,7 @@ func (b *inbox) takeNext() (next delivery, handle handler, ok bool) {
 		b.isPosted = false
 		return delivery{}, nil, false
 	}
+	b.dispatchedBytes += int64(len(next.payload))
 	if next.service < serviceCount {
 		handle = b.handlers[next.service]
 	}
@@ -155,6 +157,12 @@ func (b *inbox) measureRegularDelay() time.Duration {
 		return 0
 	}
 	return time.Since(b.regular.deliveries[b.regular.headIndex].arrivalTime)
+}
+
+func (b *inbox) countDispatchedBytes() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.dispatchedBytes
 }
 
 func (b *inbox) close() {

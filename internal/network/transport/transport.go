@@ -204,6 +204,14 @@ func (t *Transport) QueueDelay() time.Duration { return t.inbox.getUrgentDelay()
 // InboxDelay implements platform.Network.
 func (t *Transport) InboxDelay() time.Duration { return t.inbox.measureRegularDelay() }
 
+// CountTransferredBytes implements platform.Network.
+func (t *Transport) CountTransferredBytes() (sent, received int64) {
+	received = t.inbox.countDispatchedBytes()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.scheduler.uplink.CountAckedBytes(), received
+}
+
 // QueuedBytes implements platform.Network.
 func (t *Transport) QueuedBytes(name string) (unsentBytes int) {
 	t.mutex.Lock()

@@ -25,6 +25,7 @@ func (n *network) startTransmission(packet Packet, isLate bool) {
 	if isLate {
 		extraDelay = world.DrawDuration(lateDelayFactor * world.Link.Delay)
 	}
+	n.idealSentBytes += int64(len(packet.Payload))
 	queueDelay := n.reserveBandwidth(packet)
 	sent.departureTime = world.now + queueDelay
 	n.attemptTransmission(sent, extraDelay+queueDelay)

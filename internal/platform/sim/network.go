@@ -44,6 +44,8 @@ type network struct {
 	peers              map[string]*peer
 	// Without Link.HasTransport, dataEndTime and bulkEndTime are when the queued messages of each class will have been sent.
 	dataEndTime, bulkEndTime time.Duration
+	// idealSentBytes counts what has been passed to an ideal link, including what still waits for its bandwidth.
+	idealSentBytes, receivedBytes int64
 
 	scheduler
 	bulkThrottleEndTime time.Duration
@@ -164,6 +166,7 @@ func (n *network) receivePacket(packet Packet) {
 	if sender.isRevoked {
 		return
 	}
+	n.receivedBytes += int64(len(packet.Payload))
 	if sender.hasDropped && !sender.hasAlmostFullLane() && n.world.CanReach(packet.To, packet.From.Name) {
 		sender.hasDropped = false
 		for _, listener := range n.reconnectListeners {
@@ -196,6 +199,11 @@ func (n *network) InboxDelay() time.Duration {
 		return 0
 	}
 	return n.world.now - n.processor.regular[0].arrivalTime
+}
+
+func (n *network) CountTransferredBytes() (sent, received int64) {
+	waitingBytes := max(0, n.bulkEndTime-n.world.now).Seconds() * float64(n.process.host.getBytesPerSecond())
+	return n.uplink.CountAckedBytes() + n.idealSentBytes - int64(waitingBytes), n.receivedBytes
 }
 
 func (n *network) RoundTripTime(name string) time.Duration {

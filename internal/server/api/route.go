@@ -68,7 +68,7 @@ func (t *routeTracker) updateRoute() {
 		t.session.changed.notify()
 	}
 	preferred, fallback := t.selectNodes(t.session.task)
-	route := &furrowv1.Route{PreferredAddress: getAddress(preferred), FallbackAddress: getAddress(fallback), IsDetached: !node.Control.IsConnected()}
+	route := &furrowv1.Route{PreferredAddress: getAddress(preferred), FallbackAddress: getAddress(fallback), IsDetached: node.IsDetached()}
 	route.SpareAddress = getAddress(node.Gateway.SelectSpareNode(t.session.task))
 	if !proto.Equal(route, t.latest.Load()) {
 		t.latest.Store(route)

@@ -45,9 +45,14 @@ func (s *TimedStore) Sync(done func()) {
 // probeIfIdle writes a record if no other write keeps the measurement current.
 func (s *TimedStore) probeIfIdle() {
 	if len(s.syncStartTimes) == 0 && s.clock.Now()-s.lastSyncEndTime >= sampleInterval {
-		s.Put(platform.Stream{Space: platform.SpaceDiskProbe}, 0, []byte{0})
-		s.Sync(func() {})
+		s.probe(func() {})
 	}
+}
+
+// probe writes a record, and calls done when it is durable.
+func (s *TimedStore) probe(done func()) {
+	s.Put(platform.Stream{Space: platform.SpaceDiskProbe}, 0, []byte{0})
+	s.Sync(done)
 }
 
 func (s *TimedStore) measureLag() time.Duration {

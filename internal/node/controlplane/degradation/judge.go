@@ -1,73 +1,99 @@
 package degradation
 
-import "time"
+import (
+	"time"
 
-const (
-	// A lag is excessive beyond toleratedLag plus peerLagFactor times the lag of the peers.
-	toleratedLag  = 100 * time.Millisecond
-	peerLagFactor = 4
-	// The peak of the peers' lag loses one part in peakDecayDivisor with each sample. After an overload of the whole fleet,
-	// the last node to drain its queues is not at fault.
-	peakDecayDivisor = 64
-	// maxLag caps a sample, so that one pause of the process proves nothing, and no node is worse than slow peers.
-	maxLag = time.Second
-	// maxExcessLag is the sum of excessive lag at which a node is degraded. Without any progress, that takes a second.
-	maxExcessLag = 3 * time.Second
-
-	// catchUpPeriod is how long the backlogs of new tasks may fill a node's link. Moving them again would pass the lag on.
-	catchUpPeriod = 20 * time.Second
-
-	// A node without work may show no lag although its fault persists. So its probation, the time without lag after
-	// which it takes work again, doubles with each relapse within maxProbation.
-	minProbation = 15 * time.Second
-	maxProbation = 10 * time.Minute
+	"furrow.example/furrow/internal/base/decay"
+	"furrow.example/furrow/internal/node/controlplane/degradation/degradationpb"
 )
 
-// judge decides from samples of lag whether this node is degraded. It is a cumulative sum (CUSUM) test, which reacts to
-// a large lag soon and to a small one only if it lasts.
+const (
+	// A lag is excessive beyond toleratedLag. It is worse than a peer's beyond toleratedLag plus peerLagFactor times that.
+	toleratedLag  = 100 * time.Millisecond
+	peerLagFactor = 4
+	// maxLag caps a sample, so that one pause of the process proves nothing, and no node is worse than slow peers.
+	maxLag = time.Second
+	// maxExcessLag is the sum of excessive lag at which it is sustained. Without any progress, that takes 0.7 s.
+	maxExcessLag = 2 * time.Second
+	// historyTimeConstant is the time over which the recent lag is averaged. After an overload of the whole fleet, the
+	// last node to drain its queues is not at fault.
+	historyTimeConstant = 6 * time.Second
+
+	// A node whose link is full of its own traffic, such as a repair, lags as any other would. So a peer is faster only if it
+	// has sent peerRateFactor times as much. Every node is assumed to be able to send minPeakRate bytes per second.
+	peerRateFactor = 3
+	minPeakRate    = 384 << 10
+	// Congestion control keeps the loss that load causes below maxLossRateOfLoad.
+	maxLossRateOfLoad = 0.2
+)
+
+// sample is one measurement of this node.
+type sample struct {
+	time, diskLag, echoLag time.Duration
+	// sentBytes and receivedBytes are running totals.
+	sentBytes, receivedBytes int64
+	lossRate                 float64
+	// fadeTimeout is how long a fade and the retransmission after it may delay a message.
+	fadeTimeout time.Duration
+}
+
+// episode sums the samples since the excess lag was last zero.
+type episode struct {
+	sampleCount  int
+	diskLag, lag time.Duration
+	// fadeTimeout precedes the lag, which changes it.
+	fadeTimeout time.Duration
+}
+
+func (e episode) getDuration() time.Duration { return time.Duration(e.sampleCount) * sampleInterval }
+
+func (e episode) computeMeanLag() time.Duration { return e.lag / time.Duration(max(1, e.sampleCount)) }
+
+func (e episode) hasDiskLag() bool { return e.diskLag > toleratedLag*time.Duration(e.sampleCount) }
+
+// judge finds sustained lag with a cumulative sum (CUSUM) test, which reacts to a large lag soon and to a small one only
+// if it lasts.
 type judge struct {
-	isDegraded  bool
-	excessLag   time.Duration
-	peakPeerLag time.Duration
-	probation   time.Duration
-	// recoveryTime is the end of the current or last probation.
-	recoveryTime time.Duration
-
-	taskCount      int
-	catchUpEndTime time.Duration
+	excessLag time.Duration
+	episode   episode
+	last      sample
+	// recentLag averages over historyTimeConstant.
+	recentLag             decay.Sum
+	sendRate, receiveRate decay.Sum
+	peakSendRate          int64
 }
 
-func (j *judge) updatePeerLag(peerLag time.Duration) {
-	j.peakPeerLag = max(peerLag, j.peakPeerLag-j.peakPeerLag/peakDecayDivisor)
+func (j *judge) addSample(added sample) {
+	lag := min(added.diskLag+added.echoLag, maxLag)
+	if j.excessLag == 0 {
+		j.episode = episode{fadeTimeout: added.fadeTimeout}
+	}
+	j.excessLag = min(max(0, j.excessLag+lag-toleratedLag), maxExcessLag)
+	j.episode.sampleCount++
+	j.episode.diskLag += added.diskLag
+	j.episode.lag += lag
+	j.recentLag.AddWithTimeConstant(int64(lag), added.time, historyTimeConstant)
+	j.sendRate.Add(added.sentBytes-j.last.sentBytes, added.time)
+	j.receiveRate.Add(added.receivedBytes-j.last.receivedBytes, added.time)
+	j.peakSendRate, j.last = max(j.peakSendRate, j.sendRate.Value()), added
 }
 
-// computeAllowance returns the largest lag that is not excessive.
-func (j *judge) computeAllowance() time.Duration { return toleratedLag + peerLagFactor*j.peakPeerLag }
-
-// updateTaskCount starts a catchUpPeriod if the node had no lag when it received more tasks.
-func (j *judge) updateTaskCount(now time.Duration, taskCount int) {
-	// The rebalancer adds one task at a time, and that has no backlog.
-	if taskCount > j.taskCount+1 && j.excessLag == 0 {
-		j.catchUpEndTime = now + catchUpPeriod
-	}
-	j.taskCount = taskCount
+func (j *judge) hasSustainedLag() bool {
+	return j.excessLag == maxExcessLag && j.episode.getDuration() >= j.episode.fadeTimeout
 }
 
-func (j *judge) addSample(now, diskLag, echoLag time.Duration) {
-	ownLag := diskLag
-	if now >= j.catchUpEndTime {
-		ownLag += echoLag
+// describeLag returns the measurements of the present episode.
+func (j *judge) describeLag() *degradationpb.LagReport {
+	report := &degradationpb.LagReport{LagMs: uint32(j.episode.computeMeanLag().Milliseconds()), HasDiskLag: j.episode.hasDiskLag()}
+	if !report.HasDiskLag && j.last.lossRate < maxLossRateOfLoad {
+		report.TransferRate = uint64(max(0, j.sendRate.Value(), j.receiveRate.Value()))
 	}
-	j.excessLag = min(max(0, j.excessLag+min(ownLag, maxLag)-j.computeAllowance()), maxExcessLag)
-	if j.excessLag < maxExcessLag {
-		j.isDegraded = j.isDegraded && now < j.recoveryTime
-		return
-	}
-	if !j.isDegraded {
-		if now-j.recoveryTime > maxProbation {
-			j.probation = 0
-		}
-		j.probation = min(max(minProbation, 2*j.probation), maxProbation)
-	}
-	j.isDegraded, j.recoveryTime = true, now+j.probation
+	return report
+}
+
+// isMuchWorse compares the report of another node with the present and the recent lag of this one, and with its peak rate.
+func (j *judge) isMuchWorse(other *degradationpb.LagReport, presentLag time.Duration) bool {
+	recentLag := time.Duration(j.recentLag.Value()) / (historyTimeConstant / sampleInterval)
+	return time.Duration(other.GetLagMs())*time.Millisecond > toleratedLag+peerLagFactor*max(presentLag, recentLag) &&
+		other.GetTransferRate() < uint64(max(minPeakRate, j.peakSendRate))/peerRateFactor
 }

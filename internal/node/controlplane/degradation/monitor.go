@@ -1,16 +1,19 @@
 // Package degradation finds the nodes that still send heartbeats but delay their work much more than others would: those
 // with a hung or full disk, a weak link or a starved event loop.
 //
-// Each node measures its own lag, and compares it with that of a few peers. If it is much worse, it asks a voter to
-// record the status NodeDegraded, which needs no write to its disk. Its roles then move as those of a draining node do.
-// Nodes that are slow together stay Up, and are left to backpressure.
+// Each node measures its own lag. If that lasts, and its load is not the cause, it reports the lag to the peers that
+// would replace it. Each peer that is much faster votes, and with a majority of them a voter records the status
+// NodeDegraded. So the node itself need neither write nor receive anything. Its roles then move as those of a draining
+// node do. Nodes that are slow together stay Up, and are left to backpressure.
 //
-// No safety property depends on a node's judgement being right.
+// No safety property depends on a verdict being right.
 package degradation
 
 import (
+	"math/bits"
 	"time"
 
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/degradation/degradationpb"
@@ -22,12 +25,14 @@ const (
 	sampleInterval = 100 * time.Millisecond
 	// samplesPerRound separates two echoes of a node without lag, and two requests to voters.
 	samplesPerRound = 3
-	proposalTimeout = 3 * time.Second
+	// The number of samples between two reports of one lag doubles up to maxSamplesPerReport.
+	maxSamplesPerReport = 16
 
-	// At most one in nodesPerDegradedNode is degraded, because the others take its load.
-	nodesPerDegradedNode = 3
-	// minUpCount is the number of replicas of a log. With fewer other nodes, a move relieves nothing.
-	minUpCount = 3
+	// A node without work may show no lag although its fault persists. So its probation, the time without lag after
+	// which it takes work again, doubles with each relapse within maxProbation.
+	minProbation = 15 * time.Second
+	maxProbation = 10 * time.Minute
+
 	// minProtocolVersion introduced this service and controlstate.SetDegraded.
 	minProtocolVersion = 2
 )
@@ -39,33 +44,55 @@ type Control interface {
 	Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
 }
 
-// Monitor keeps the status of this node in line with its lag. On a voter it also proposes the requests of other nodes.
+// Detector is the part of detector.Detector that a Monitor uses.
+type Detector interface {
+	FollowerTimeout() time.Duration
+	GetRecentLossRate() float64
+}
+
+// Monitor measures and reports the lag of this node, and votes on the reports of others.
 type Monitor struct {
-	env     platform.Env
-	control Control
-	state   *controlstate.State
-	disk    *TimedStore
-	peers   peerSample
-	judge   judge
-	alarm   *platform.Alarm
+	env      platform.Env
+	control  Control
+	detector Detector
+	state    *controlstate.State
+	disk     *TimedStore
+	peers    peerSample
+	judge    judge
+	decider  *decider
+	alarm    *platform.Alarm
 
 	sampleCount int
-	// mismatchCount is the number of consecutive samples at which the recorded status was not the expected one.
-	mismatchCount int
-	isStopping    bool
-	// isProposing holds the nodes for which this voter has a proposal in flight.
-	isProposing map[string]bool
+	// laggingCount is the number of samples with sustained lag in the present episode.
+	laggingCount int
+	lastReport   *degradationpb.LagReport
+	// requestCount is the number of consecutive samples at which this node has asked for another status.
+	requestCount int
+	isStopping   bool
+	// outvotedRecord is the last record of this node that its peers have voted to change in the present episode.
+	outvotedRecord *controlstate.Node
+
+	isDegraded bool
+	probation  time.Duration
+	// The probation began at degradedTime. recoveryTime is its end, which each further lag postpones.
+	degradedTime, recoveryTime time.Duration
 }
 
 // New starts the monitor. All other state machines of the node must write through disk.
-func New(env platform.Env, control Control, disk *TimedStore) *Monitor {
-	m := &Monitor{env: env, control: control, state: control.State(), disk: disk, isProposing: map[string]bool{}}
+func New(env platform.Env, control Control, detector Detector, disk *TimedStore) *Monitor {
+	m := &Monitor{env: env, control: control, detector: detector, state: control.State(), disk: disk, decider: newDecider(env, control)}
 	m.peers = peerSample{env: env, state: m.state}
-	m.judge.catchUpEndTime = env.Clock.Now()
 	m.alarm = platform.NewAlarm(env.Clock, m.takeSample)
 	m.alarm.Reset(sampleInterval)
 	platform.HandleMessages(env, platform.ServiceDegradation, m.handleMessage)
 	return m
+}
+
+// IsOutvoted reports whether this node's peers have voted to change its status, and the change has yet to arrive here.
+// The lag that caused the vote can delay it, and the moves of this node's tasks, by many seconds.
+func (m *Monitor) IsOutvoted() bool {
+	own, found := m.state.Node(m.env.Self.Name)
+	return found && own == m.outvotedRecord
 }
 
 // findOwnRecord finds nothing while this node is no member, or the cluster has members of an older release.
@@ -81,55 +108,88 @@ func (m *Monitor) takeSample() {
 		m.peers.peers, m.judge.excessLag = nil, 0 // Pending echoes would measure the outage.
 		return
 	}
-	diskLag := m.disk.measureLag()
-	echoLag, peerLag, isKnown := m.peers.computeMedians()
-	m.judge.updatePeerLag(peerLag)
-	m.judge.updateTaskCount(m.env.Clock.Now(), m.countMovedTasks())
-	if isKnown || diskLag <= toleratedLag {
-		m.judge.addSample(m.env.Clock.Now(), diskLag, echoLag)
+	taken := sample{
+		time: m.env.Clock.Now(), diskLag: m.disk.measureLag(), echoLag: m.peers.measureLag(),
+		lossRate: m.detector.GetRecentLossRate(), fadeTimeout: m.detector.FollowerTimeout(),
+	}
+	taken.sentBytes, taken.receivedBytes = m.env.Network.CountTransferredBytes()
+	m.judge.addSample(taken)
+	m.sendProbes(taken)
+	m.updateProbation(own.Status == controlstate.NodeDegraded && !m.isStopping)
+	m.reportSustainedLag(own)
+
+	if m.isStopping && own.Status == controlstate.NodeUp || m.isDegraded && taken.time >= m.recoveryTime {
+		m.requestStatus(own)
+	} else {
+		m.requestCount = 0
+	}
+}
+
+func (m *Monitor) sendProbes(taken sample) {
+	if taken.diskLag > 0 {
+		m.disk.probeIfIdle()
+	}
+	// A sustained lag is measured only with each report, so that the echoes add little to an overload.
+	if isLate := m.peers.takeLateEcho() || taken.echoLag > toleratedLag; isLate && m.laggingCount == 0 {
+		m.peers.probeAllPeers()
 	}
 	if m.sampleCount++; m.sampleCount%samplesPerRound == 0 {
 		m.peers.choosePeers()
 		m.peers.probeOnePeer(m.sampleCount / samplesPerRound)
 	}
-	if diskLag > 0 {
-		m.disk.probeIfIdle()
-	}
-	// In an overloaded fleet no lag exceeds the allowance, so the probes stop adding to the load.
-	if allowance := m.judge.computeAllowance(); allowance < maxLag &&
-		(diskLag+toleratedLag > allowance || m.judge.excessLag > 0 || m.peers.hasEchoLagAbove(allowance)) {
-		m.peers.probeAllPeers(diskLag > 0)
-	}
-
-	isDegraded := m.judge.isDegraded || m.isStopping
-	if isDegraded == (own.Status == controlstate.NodeDegraded) || own.Status == controlstate.NodeDraining {
-		m.mismatchCount = 0
-		return
-	}
-	if m.mismatchCount == 0 && m.judge.isDegraded {
-		m.env.Logger.Warn("node degraded", "disk_lag", diskLag, "message_lag", echoLag, "peer_lag", peerLag)
-	}
-	m.requestStatus(own, isDegraded)
 }
 
-// countMovedTasks counts the tasks that this node has taken over. A task in its first epoch brings no backlog.
-func (m *Monitor) countMovedTasks() (count int) {
-	for _, task := range m.state.TasksOwnedBy(m.env.Self.Name) {
-		if task.Epoch > 1 {
-			count++
+func (m *Monitor) updateProbation(isDegraded bool) {
+	if now := m.env.Clock.Now(); isDegraded && !m.isDegraded {
+		if now-m.recoveryTime > maxProbation {
+			m.probation = 0
 		}
+		m.probation = backoff.DoubleDelay(m.probation, minProbation, maxProbation)
+		m.degradedTime, m.recoveryTime = now, now+m.probation
+		m.env.Logger.Warn("node degraded",
+			"lag_ms", m.lastReport.GetLagMs(), "has_disk_lag", m.lastReport.GetHasDiskLag(), "transfer_rate", m.lastReport.GetTransferRate())
 	}
-	return count
+	m.isDegraded = isDegraded
+}
+
+// reportSustainedLag also reports the lag of a node that has been degraded for its probation. Its peers may have become as slow.
+func (m *Monitor) reportSustainedLag(own *controlstate.Node) {
+	if m.judge.excessLag == 0 {
+		m.laggingCount, m.outvotedRecord = 0, nil
+	}
+	if !m.judge.hasSustainedLag() {
+		return
+	}
+	now := m.env.Clock.Now()
+	if m.isDegraded {
+		m.recoveryTime = now + m.probation
+	}
+	if m.laggingCount++; bits.OnesCount(uint(m.laggingCount)) > 1 && m.laggingCount%maxSamplesPerReport != 0 {
+		return
+	}
+	if !m.isStopping && (!m.isDegraded || now >= m.degradedTime+m.probation) {
+		m.sendReport(own) // It precedes the echoes, because a full radio queue drops the last packets.
+	}
+	m.peers.probeAllPeers()
+}
+
+func (m *Monitor) sendReport(own *controlstate.Node) {
+	m.lastReport = m.judge.describeLag()
+	m.lastReport.Version, m.lastReport.RequiredVoteCount = own.Version, uint32(len(m.peers.peers)/2+1)
+	report := &degradationpb.Envelope{Message: &degradationpb.Envelope_LagReport{LagReport: m.lastReport}}
+	for _, p := range m.peers.peers {
+		m.env.Network.Send(p.node.Member.Name, platform.ServiceDegradation, platform.ClassHeartbeat, report)
+	}
 }
 
 // requestStatus asks the voters in turn, because some may be degraded too.
-func (m *Monitor) requestStatus(own *controlstate.Node, isDegraded bool) {
-	if voters := detector.RankVoters(m.state, m.env.Self.Name); m.mismatchCount%samplesPerRound == 0 && len(voters) > 0 {
-		request := &degradationpb.StatusRequest{Version: own.Version, IsDegraded: isDegraded}
-		m.env.Network.Send(voters[m.mismatchCount/samplesPerRound%len(voters)], platform.ServiceDegradation, platform.ClassUrgent,
+func (m *Monitor) requestStatus(own *controlstate.Node) {
+	if voters := detector.RankVoters(m.state, m.env.Self.Name); m.requestCount%samplesPerRound == 0 && len(voters) > 0 {
+		request := &degradationpb.StatusRequest{Version: own.Version, IsDegraded: m.isStopping}
+		m.env.Network.Send(voters[m.requestCount/samplesPerRound%len(voters)], platform.ServiceDegradation, platform.ClassUrgent,
 			&degradationpb.Envelope{Message: &degradationpb.Envelope_StatusRequest{StatusRequest: request}})
 	}
-	m.mismatchCount++
+	m.requestCount++
 }
 
 func (m *Monitor) handleMessage(from ident.Member, envelope *degradationpb.Envelope) {
@@ -139,42 +199,34 @@ func (m *Monitor) handleMessage(from ident.Member, envelope *degradationpb.Envel
 			&degradationpb.Envelope{Message: &degradationpb.Envelope_EchoReply{EchoReply: message.Echo}})
 	case *degradationpb.Envelope_EchoReply:
 		m.peers.handleEchoReply(from.Name, message.EchoReply)
-	case *degradationpb.Envelope_LagQuery:
-		m.handleLagQuery(from.Name, message.LagQuery)
-	case *degradationpb.Envelope_LagReply:
-		m.peers.handleLagReply(from.Name, message.LagReply)
+	case *degradationpb.Envelope_LagReport:
+		if message.LagReport.GetHasDiskLag() && m.disk.measureLag() == 0 {
+			m.disk.probe(func() { m.voteOnReport(from, message.LagReport) })
+		} else {
+			m.voteOnReport(from, message.LagReport)
+		}
+	case *degradationpb.Envelope_Vote:
+		if node, hasMajority := m.decider.countVote(from.Name, message.Vote); hasMajority && node.Member == m.env.Self {
+			m.outvotedRecord = node
+		} else if hasMajority {
+			m.decider.scheduleChange(node)
+		}
 	case *degradationpb.Envelope_StatusRequest:
-		m.handleStatusRequest(from, message.StatusRequest)
+		if node, found := m.state.Node(from.Name); found && node.Member == from && node.Version == message.StatusRequest.GetVersion() {
+			m.decider.proposeStatus(node, message.StatusRequest.GetIsDegraded())
+		}
 	}
 }
 
-func (m *Monitor) handleLagQuery(from string, query *degradationpb.LagQuery) {
-	if query.GetProbesDisk() {
-		m.disk.probeIfIdle()
-	}
-	echoLag := m.peers.computeReportedLag()
-	reply := &degradationpb.LagReply{LagMs: uint32(min(m.disk.measureLag()+echoLag, maxLag).Milliseconds())}
-	m.env.Network.Send(from, platform.ServiceDegradation, platform.ClassHeartbeat,
-		&degradationpb.Envelope{Message: &degradationpb.Envelope_LagReply{LagReply: reply}})
-}
-
-func (m *Monitor) handleStatusRequest(from ident.Member, request *degradationpb.StatusRequest) {
-	node, found := m.state.Node(from.Name)
-	if !found || node.Version != request.GetVersion() || m.isProposing[from.Name] || !m.control.IsConnected() ||
-		request.GetIsDegraded() && !canSpareNode(m.state) {
+// voteOnReport tells another node and its deciders if its recorded status should change.
+func (m *Monitor) voteOnReport(from ident.Member, report *degradationpb.LagReport) {
+	isMuchWorse := m.judge.isMuchWorse(report, m.disk.measureLag()+m.peers.measureLag())
+	if node, found := m.state.Node(from.Name); !found || node.Member != from || node.Version != report.GetVersion() ||
+		isMuchWorse == (node.Status == controlstate.NodeDegraded) || isMuchWorse && (node.Status != controlstate.NodeUp || !canSpareNode(m.state)) {
 		return
 	}
-	m.isProposing[from.Name] = true
-	change := controlstate.SetDegraded{Member: from, Version: node.Version, IsDegraded: request.GetIsDegraded()}
-	m.control.Propose(0, []controlstate.Operation{change}, proposalTimeout, func([]error, error) { delete(m.isProposing, from.Name) })
-}
-
-// canSpareNode reports whether one more node may be degraded. Concurrent proposals can exceed the limits.
-func canSpareNode(state *controlstate.State) bool {
-	counts := map[controlstate.NodeStatus]int{}
-	for _, node := range state.Nodes() {
-		counts[node.Status]++
+	vote := &degradationpb.Envelope{Message: &degradationpb.Envelope_Vote{Vote: &degradationpb.Vote{Node: from.Name, Report: report}}}
+	for _, name := range append(detector.ListDeciders(m.state, from.Name), from.Name) {
+		m.env.Network.Send(name, platform.ServiceDegradation, platform.ClassHeartbeat, vote)
 	}
-	upCount, degradedCount := counts[controlstate.NodeUp], counts[controlstate.NodeDegraded]
-	return upCount > minUpCount && (degradedCount+1)*nodesPerDegradedNode <= upCount+degradedCount
 }

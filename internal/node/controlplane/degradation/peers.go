@@ -14,8 +14,6 @@ const (
 	// A node with fewer than minPeerCount neighbors adds voters.
 	minPeerCount = 5
 	maxPeerCount = 7
-	// lagReplyLifetime outlasts several lost queries. A peer that is silent for longer is left to the failure detector.
-	lagReplyLifetime = 6 * sampleInterval
 	// echoTimeout is the age at which an echo is repeated, because the transport may have dropped it.
 	echoTimeout = time.Second
 )
@@ -28,8 +26,6 @@ type peer struct {
 	// While isEchoPending, echoes were sent from firstEchoTime to lastEchoTime.
 	isEchoPending               bool
 	firstEchoTime, lastEchoTime time.Duration
-	// reportedLag is the peer's own lag, and valid until reportExpiryTime.
-	reportedLag, reportExpiryTime time.Duration
 }
 
 func (p *peer) measureEchoLag(now time.Duration) time.Duration {
@@ -46,6 +42,8 @@ type peerSample struct {
 	env   platform.Env
 	state *controlstate.State
 	peers []*peer
+	// lastProbed received the last single echo. It is nil once that has been late.
+	lastProbed *peer
 }
 
 // choosePeers prefers the nodes with which this one exchanges log entries, because only their queues can be long.
@@ -60,7 +58,7 @@ func (s *peerSample) choosePeers() {
 		}
 		added := findPeer(s.peers, name)
 		if added == nil || added.node.JoinCount != node.JoinCount {
-			added = &peer{node: node, minRoundTripTime: s.env.Network.RoundTripTime(name), reportExpiryTime: s.env.Clock.Now()}
+			added = &peer{node: node, minRoundTripTime: s.env.Network.RoundTripTime(name)}
 		}
 		chosen = append(chosen, added)
 	}
@@ -98,15 +96,23 @@ func (s *peerSample) sendEcho(to *peer) {
 // probeOnePeer is enough to notice a lag that affects most peers.
 func (s *peerSample) probeOnePeer(round int) {
 	if len(s.peers) > 0 {
-		s.sendEcho(s.peers[round%len(s.peers)])
+		s.lastProbed = s.peers[round%len(s.peers)]
+		s.sendEcho(s.lastProbed)
 	}
 }
 
-func (s *peerSample) probeAllPeers(probesDisk bool) {
-	query := &degradationpb.Envelope{Message: &degradationpb.Envelope_LagQuery{LagQuery: &degradationpb.LagQuery{ProbesDisk: probesDisk}}}
+// takeLateEcho reports, once, that the echo of probeOnePeer is late.
+func (s *peerSample) takeLateEcho() bool {
+	if s.lastProbed == nil || s.lastProbed.measureEchoLag(s.env.Clock.Now()) <= toleratedLag {
+		return false
+	}
+	s.lastProbed = nil
+	return true
+}
+
+func (s *peerSample) probeAllPeers() {
 	for _, p := range s.peers {
 		s.sendEcho(p)
-		s.env.Network.Send(p.node.Member.Name, platform.ServiceDegradation, platform.ClassHeartbeat, query)
 	}
 }
 
@@ -117,45 +123,15 @@ func (s *peerSample) handleEchoReply(from string, echo *degradationpb.Echo) {
 	}
 }
 
-func (s *peerSample) handleLagReply(from string, reply *degradationpb.LagReply) {
-	if p := findPeer(s.peers, from); p != nil {
-		p.reportedLag, p.reportExpiryTime = time.Duration(reply.GetLagMs())*time.Millisecond, s.env.Clock.Now()+lagReplyLifetime
-	}
-}
-
-func (s *peerSample) hasEchoLagAbove(limit time.Duration) bool {
-	now := s.env.Clock.Now()
-	return slices.ContainsFunc(s.peers, func(p *peer) bool { return p.measureEchoLag(now) > limit })
-}
-
-// computeMedians returns the median lag of this node's echoes and the median of the peers' own lags, both over the peers
-// that answer queries. Ties favor this node. isKnown is false unless they are several, and at least half of all.
-func (s *peerSample) computeMedians() (echoLag, peerLag time.Duration, isKnown bool) {
-	now := s.env.Clock.Now()
-	var echoLags, peerLags []time.Duration
-	for _, p := range s.peers {
-		if now < p.reportExpiryTime {
-			echoLags, peerLags = append(echoLags, p.measureEchoLag(now)), append(peerLags, p.reportedLag)
-		}
-	}
-	if len(echoLags) < max(2, (len(s.peers)+1)/2) {
-		return 0, 0, false
-	}
-	slices.Sort(echoLags)
-	slices.Sort(peerLags)
-	return echoLags[(len(echoLags)-1)/2], peerLags[len(peerLags)/2], true
-}
-
-// computeReportedLag is the median over all peers, silent ones included. When every link is saturated, few queries are
-// answered, and a node must not appear to be a healthy replacement for that reason.
-func (s *peerSample) computeReportedLag() time.Duration {
+// measureLag returns the lag that the echoes to a majority of the peers reach.
+func (s *peerSample) measureLag() time.Duration {
 	if len(s.peers) == 0 {
-		return maxLag
+		return 0
 	}
 	lags := make([]time.Duration, len(s.peers))
 	for index, p := range s.peers {
 		lags[index] = p.measureEchoLag(s.env.Clock.Now())
 	}
 	slices.Sort(lags)
-	return lags[len(lags)/2]
+	return lags[(len(lags)-1)/2]
 }

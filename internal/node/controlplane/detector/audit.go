@@ -30,7 +30,7 @@ func (d *decider) auditIfDue(now time.Duration) {
 		if node.Status == controlstate.NodeDown || node.Member.Name == d.env.Self.Name {
 			continue
 		}
-		if slices.Contains(d.state.Voters(), node.Member) || slices.Contains(listDeciders(d.state, node.Member.Name, 1), d.env.Self.Name) {
+		if slices.Contains(d.state.Voters(), node.Member) || slices.Contains(listFirstVoters(d.state, node.Member.Name, 1), d.env.Self.Name) {
 			d.openInvestigation(node, now)
 		}
 	}
@@ -46,5 +46,5 @@ func (d *decider) reportUnansweredAudit(current *investigation, now time.Duratio
 	}
 	current.nextReportAt = now + reportInterval - probeInterval/2
 	suspect := current.node.Member
-	sendDatagram(d.env, newReport(suspect, silence, 0), listDeciders(d.state, suspect.Name, len(d.state.Voters())/2+2)...)
+	sendDatagram(d.env, newReport(suspect, silence, 0), listFirstVoters(d.state, suspect.Name, len(d.state.Voters())/2+2)...)
 }

@@ -131,7 +131,7 @@ func (d *decider) forwardRefutation(current *investigation) {
 	}
 	suspect := current.node.Member
 	isSelf := func(name string) bool { return name == d.env.Self.Name }
-	sendDatagram(d.env, newRefutation(suspect), slices.DeleteFunc(listDeciders(d.state, suspect.Name, recipientCount), isSelf)...)
+	sendDatagram(d.env, newRefutation(suspect), slices.DeleteFunc(listFirstVoters(d.state, suspect.Name, recipientCount), isSelf)...)
 }
 
 func (d *decider) advanceInvestigations() {

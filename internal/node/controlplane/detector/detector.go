@@ -85,6 +85,9 @@ func (d *Detector) FollowerTimeout() time.Duration {
 	return d.timing.getTimeout() + 2*d.timing.getResponseTime()
 }
 
+// GetRecentLossRate returns the share of the heartbeats to this node that were lost in about the last second.
+func (d *Detector) GetRecentLossRate() float64 { return d.timing.recentLossRate }
+
 func (d *Detector) scheduleTick(deadline time.Duration) {
 	d.nextTickAt = deadline
 	d.ticker.Reset(deadline - d.env.Clock.Now())

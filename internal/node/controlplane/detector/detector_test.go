@@ -44,13 +44,13 @@ func TestFailedObserversDelayVerdictSlightly(t *testing.T) {
 func TestFailedDecidersAreReplacedByFurtherVoters(t *testing.T) {
 	fleet := startFieldFleet(t)
 	fleet.Authority.HasQuorum = false // The failed deciders keep their ranks.
-	fleet.Disconnect(append(fleet.listDeciders(suspect), suspect)...)
+	fleet.Disconnect(append(fleet.listFirstVoters(suspect), suspect)...)
 	fleet.waitForVerdicts(1500*time.Millisecond, suspect)
 }
 
 func TestAuditDetectsNodeThatFailsWithAllObserversAndItsAuditor(t *testing.T) {
 	fleet := startFleet(t, 1, 60, 15, fleettest.FieldRadio)
-	names := append(fleet.listObservers(suspect), suspect, fleet.listDeciders(suspect)[0])
+	names := append(fleet.listObservers(suspect), suspect, fleet.listFirstVoters(suspect)[0])
 	slices.Sort(names)
 	names = slices.Compact(names)
 	fleet.Disconnect(names...)
@@ -103,7 +103,7 @@ func TestRestartIsVerdictOnPreviousIncarnation(t *testing.T) {
 
 func TestBadLinksEvictNobodyWhileOneDeciderHearsSuspect(t *testing.T) {
 	fleet := startFieldFleet(t)
-	deciders := fleet.listDeciders(suspect)
+	deciders := fleet.listFirstVoters(suspect)
 	for _, name := range append(fleet.listObservers(suspect), deciders[:2]...) {
 		if name != deciders[2] {
 			fleet.blockBothWays(suspect, name)

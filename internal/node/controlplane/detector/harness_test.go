@@ -102,8 +102,8 @@ func (f *testFleet) listObservers(name string) []string {
 	return names
 }
 
-func (f *testFleet) listDeciders(name string) []string {
-	return listDeciders(f.Authority.State(), name, deciderCount)
+func (f *testFleet) listFirstVoters(name string) []string {
+	return listFirstVoters(f.Authority.State(), name, deciderCount)
 }
 
 func (f *testFleet) blockBothWays(first, second string) {

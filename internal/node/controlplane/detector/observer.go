@@ -68,7 +68,7 @@ func (o *observer) handleHeartbeat(from ident.Member, heartbeat *detectorpb.Hear
 	}
 	sender := o.subjects[index]
 	if sender.isReported {
-		sendDatagram(o.env, newRefutation(from), listDeciders(o.state, from.Name, deciderCount)...)
+		sendDatagram(o.env, newRefutation(from), ListDeciders(o.state, from.Name)...)
 	}
 	observerCount := int(min(heartbeat.GetObserverCount(), maxObserverCount))
 	*sender = subject{member: from, observerCount: observerCount, heardAt: now}
@@ -107,5 +107,5 @@ func (o *observer) reportSilence(silent *subject, now time.Duration) {
 	// Reports are sent on ticks. The slack of half a tick keeps timer noise from skipping one.
 	silent.isReported, silent.nextReportAt = true, now+reportInterval-heartbeatInterval/2
 	report := newReport(silent.member, silence, silent.observerCount)
-	sendDatagram(o.env, report, listDeciders(o.state, silent.member.Name, recipientCount)...)
+	sendDatagram(o.env, report, listFirstVoters(o.state, silent.member.Name, recipientCount)...)
 }

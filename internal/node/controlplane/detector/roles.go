@@ -33,8 +33,13 @@ func RankVoters(state *controlstate.State, subject string) []string {
 	return append(names, degradedNames...)
 }
 
-// listDeciders returns the first count voters that act on the suspect.
-func listDeciders(state *controlstate.State, suspect string, count int) []string {
+// ListDeciders returns the voters that normally decide about the named node, in the order in which they act.
+func ListDeciders(state *controlstate.State, name string) []string {
+	return listFirstVoters(state, name, deciderCount)
+}
+
+// listFirstVoters returns the first count voters that act on the suspect.
+func listFirstVoters(state *controlstate.State, suspect string, count int) []string {
 	names := RankVoters(state, suspect)
 	return names[:min(count, len(names))]
 }

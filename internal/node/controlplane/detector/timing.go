@@ -29,8 +29,9 @@ const (
 	maxMarginProbeCount = 16
 
 	// Moving averages give a new sample the inverse of these weights.
-	jitterSmoothing = 64
-	lossSmoothing   = 1024
+	jitterSmoothing     = 64
+	lossSmoothing       = 1024
+	recentLossSmoothing = 32
 
 	// maxAdvertisementAge outlasts a lost probe of the audit.
 	maxAdvertisementAge = 3 * auditInterval
@@ -50,6 +51,8 @@ type timing struct {
 
 	jitter   time.Duration
 	lossRate float64
+	// recentLossRate follows a change within about a second. A fade counts as one loss for each subject.
+	recentLossRate float64
 
 	samples           []silenceSample
 	stalls            stallHistory
@@ -98,6 +101,11 @@ func (t *timing) getBaseline() time.Duration {
 
 // recordHeartbeatGap measures jitter and loss. A gap of more than one lost heartbeat is a fade, and is neither.
 func (t *timing) recordHeartbeatGap(gap, period time.Duration) {
+	if gap >= period*3/2 {
+		t.recentLossRate += (1 - t.recentLossRate) / recentLossSmoothing
+	} else {
+		t.recentLossRate -= t.recentLossRate / recentLossSmoothing
+	}
 	switch {
 	case gap < period*3/2:
 		t.jitter += ((gap - period).Abs() - t.jitter) / jitterSmoothing

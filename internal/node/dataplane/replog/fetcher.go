@@ -28,8 +28,9 @@ type fetcher struct {
 	*content
 	disk *localDisk
 	// listSources names the other nodes that should store the entry at index, the most promising first.
-	listSources func(index uint64) []string
-	fetches     []*fetch
+	listSources     func(index uint64) []string
+	getSourceHealth func(name string) detector.Health
+	fetches         []*fetch
 }
 
 // fetch asks for the entry at index, and for further ones within lastIndex and maxBytes.
@@ -125,7 +126,7 @@ func (f *fetcher) sendRequests() {
 
 func (f *fetcher) askNextSource(pending *fetch) {
 	sources, timeout := f.listSources(pending.index), maxRetryDelay
-	if pending.prefersSecondSource && len(sources) > 1 && f.detector.Health(sources[1]) == detector.Alive {
+	if pending.prefersSecondSource && len(sources) > 1 && f.getSourceHealth(sources[1]) == detector.Alive {
 		sources[0], sources[1] = sources[1], sources[0]
 	}
 	attempt := pending.request.attemptCount
@@ -262,6 +263,15 @@ func (l *Log) listSources(index uint64) (names []string) {
 			names = append(names, member.Name)
 		}
 	}
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(l.detector.Health(a), l.detector.Health(b)) })
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(l.getSourceHealth(a), l.getSourceHealth(b)) })
 	return names
+}
+
+// getSourceHealth counts a degraded node as suspected: it answers probes, but its entries may take seconds.
+func (l *Log) getSourceHealth(name string) detector.Health {
+	health := l.detector.Health(name)
+	if health == detector.Alive && l.selector.isDegraded(name) {
+		return detector.Suspected
+	}
+	return health
 }

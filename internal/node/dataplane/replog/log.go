@@ -88,7 +88,7 @@ func newLog(service *Service, task *controlstate.Task, epoch uint64, observer Ob
 	l.isSalvaging = isSalvage(task)
 	l.alarm = platform.NewAlarm(l.env.Clock, l.scheduleAdvance)
 	l.witnesses = newWitnessClient(&l.session, task, service.proposer)
-	l.fetcher = &fetcher{session: &l.session, content: &l.content, disk: service.disk, listSources: l.listSources}
+	l.fetcher = &fetcher{session: &l.session, content: &l.content, disk: service.disk, listSources: l.listSources, getSourceHealth: l.getSourceHealth}
 	l.disks = diskAdmission{session: &l.session, content: &l.content, local: service.disk, followers: &l.followers}
 	l.selector = followerSelector{
 		session: &l.session, content: &l.content, disks: &l.disks,

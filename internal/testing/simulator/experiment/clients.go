@@ -37,6 +37,7 @@ func (e *Experiment) startProducer(id checker.EndpointID) *producer {
 		partition := &publisher{name: fmt.Sprintf("producer-%d-%d", id, target)}
 		partition.stream = stream{
 			experiment: e, task: e.GetTaskID(target), selectNodes: (*gateway.Gateway).SelectProducerNodes, onActivate: partition.resendMessages,
+			hasBackup: true,
 		}
 		partition.start(partition.name)
 		p.partitions = append(p.partitions, partition)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
@@ -21,7 +22,8 @@ const (
 	keepaliveInterval                  = 250 * time.Millisecond
 	minSilenceTimeout                  = 600 * time.Millisecond
 	maxSilenceTimeout                  = 3 * time.Second
-	slowNodeLifetime                   = 30 * time.Second
+	minExclusion                       = time.Second
+	maxExclusion                       = 30 * time.Second
 	routePollInterval                  = 25 * time.Millisecond
 )
 
@@ -55,14 +57,20 @@ func (t *callTable) handleCall(_ ident.Member, payload []byte) {
 	delete(t.callbacks, id)
 }
 
-// stream is a client's access to one task. It has a connection to the preferred node and one to the fallback.
+// stream is a client's access to one task. It follows the routes of its active connection.
 type stream struct {
 	experiment  *Experiment
 	env         platform.Env
 	task        ident.TaskID
 	selectNodes func(*gateway.Gateway, ident.TaskID) (preferred, fallback string)
 	// onActivate repeats the client's requests on a new active connection.
-	onActivate   func()
+	onActivate func()
+	// hasBackup keeps a second connection, to the fallback node.
+	hasBackup  bool
+	exclusions map[string]exclusion
+	// search delays the next candidate while the active node is detached.
+	search       exclusion
+	searched     string
 	connections  []*connection
 	active       *connection
 	silenceTimes map[*node.Node]time.Duration
@@ -72,16 +80,43 @@ type stream struct {
 }
 
 type connection struct {
-	node      *node.Node
-	preferred string
+	node *node.Node
+	// route is nil until the node has answered.
+	route     *route
 	heardTime time.Duration
 	isClosed  bool
+}
+
+func (c *connection) getName() string { return c.node.Env.Self.Name }
+
+type route struct {
+	preferred, fallback string
+	isDetached          bool
+}
+
+// exclusion is a period that doubles with each consecutive failure.
+type exclusion struct{ duration, endTime time.Duration }
+
+func (e exclusion) extend(now time.Duration) exclusion {
+	if now < e.endTime {
+		return e
+	}
+	duration := backoff.DoubleDelay(e.duration, minExclusion, maxExclusion)
+	return exclusion{duration: duration, endTime: now + duration}
+}
+
+func (s *stream) excludeNode(name string) {
+	s.exclusions[name] = s.exclusions[name].extend(s.env.Clock.Now())
+}
+
+func (s *stream) isUsable(name string) bool {
+	return name != "" && s.env.Clock.Now() >= s.exclusions[name].endTime
 }
 
 func (s *stream) start(hostName string) {
 	s.experiment.World.AddClientHost(hostName, func(env platform.Env) { s.env = env }).Start()
 	s.env.Network.Handle(clientService, s.experiment.calls.handleCall)
-	s.silenceTimes = map[*node.Node]time.Duration{}
+	s.silenceTimes, s.exclusions = map[*node.Node]time.Duration{}, map[string]exclusion{}
 	s.superviseConnections()
 }
 
@@ -116,12 +151,15 @@ func (s *stream) sendInGeneration(from, to platform.Env, payloadBytes int, callb
 func (s *stream) superviseConnections() {
 	s.env.Clock.AfterFunc(keepaliveInterval/2, s.superviseConnections)
 	s.connections = slices.DeleteFunc(s.connections, func(c *connection) bool {
-		c.isClosed = c.isClosed || s.hasTimedOut(c)
+		if !c.isClosed && s.hasTimedOut(c) {
+			c.isClosed = true
+			s.excludeNode(c.getName())
+		}
 		return c.isClosed
 	})
 	if len(s.connections) == 0 {
-		if drawn := s.experiment.DrawActiveNode(); drawn != nil {
-			s.connect(drawn.Env.Self.Name)
+		if name := s.chooseNode(); name != "" {
+			s.connect(name)
 		}
 	}
 	if len(s.connections) > 0 && !slices.Contains(s.connections, s.active) {
@@ -129,15 +167,34 @@ func (s *stream) superviseConnections() {
 	}
 }
 
+// chooseNode returns the node for a stream without any connection, or "" if none is running.
+func (s *stream) chooseNode() string {
+	if s.active != nil && s.active.route != nil {
+		for _, name := range []string{s.active.route.preferred, s.active.route.fallback} {
+			if s.isUsable(name) {
+				return name
+			}
+		}
+	}
+	return s.drawNode()
+}
+
+func (s *stream) drawNode() string {
+	if drawn := s.experiment.DrawActiveNode(); drawn != nil {
+		return drawn.Env.Self.Name
+	}
+	return ""
+}
+
 // hasTimedOut gives a node maxSilenceTimeout if it has recently missed the silence timeout, and responded afterwards.
 func (s *stream) hasTimedOut(c *connection) bool {
 	now := s.env.Clock.Now()
-	if now-c.heardTime <= minSilenceTimeout+2*s.env.Network.RoundTripTime(c.node.Env.Self.Name) {
+	if now-c.heardTime <= minSilenceTimeout+2*s.env.Network.RoundTripTime(c.getName()) {
 		return false
 	}
 	silenceTime, wasSilent := s.silenceTimes[c.node]
 	s.silenceTimes[c.node] = now
-	isSlow := wasSilent && now-silenceTime < slowNodeLifetime && c.preferred != ""
+	isSlow := wasSilent && now-silenceTime < maxExclusion && c.route != nil
 	return !isSlow || now-c.heardTime > maxSilenceTimeout
 }
 
@@ -160,7 +217,7 @@ func (s *stream) connect(name string) *connection {
 	s.connections = append(s.connections, opened)
 	target.Env.Network.Handle(clientService, s.experiment.calls.handleCall)
 
-	var sentPreferred string
+	var sent route
 	var keepaliveTime time.Duration
 	var pollRoute func()
 	pollRoute = func() {
@@ -168,36 +225,59 @@ func (s *stream) connect(name string) *connection {
 			return
 		}
 		target.Env.Clock.AfterFunc(routePollInterval, pollRoute)
-		if preferred, fallback := s.selectNodes(target.Gateway, s.task); preferred != sentPreferred || target.Env.Clock.Now() >= keepaliveTime {
-			sentPreferred, keepaliveTime = preferred, target.Env.Clock.Now()+keepaliveInterval
-			s.experiment.calls.sendCall(target.Env, s.env, 0, func() { s.handleRoute(opened, preferred, fallback) })
+		current := route{isDetached: target.IsDetached()}
+		if current.preferred, current.fallback = s.selectNodes(target.Gateway, s.task); current != sent || target.Env.Clock.Now() >= keepaliveTime {
+			sent, keepaliveTime = current, target.Env.Clock.Now()+keepaliveInterval
+			s.experiment.calls.sendCall(target.Env, s.env, 0, func() { s.handleRoute(opened, current) })
 		}
 	}
 	s.experiment.calls.sendCall(s.env, target.Env, 0, pollRoute)
 	return opened
 }
 
-// handleRoute moves the stream to a node that has begun to prefer itself, or that both it and the active node prefer.
-func (s *stream) handleRoute(from *connection, preferred, fallback string) {
+// handleRoute moves the stream to a backup that has begun to prefer itself, or to a candidate that has answered.
+func (s *stream) handleRoute(from *connection, received route) {
 	if from.isClosed {
 		return
 	}
-	hasChanged := from.preferred != preferred
-	from.preferred, from.heardTime = preferred, s.env.Clock.Now()
-	if from != s.active && hasChanged && preferred == from.node.Env.Self.Name {
+	previous := from.route
+	from.route, from.heardTime = &received, s.env.Clock.Now()
+	if s.hasBackup && from != s.active && previous != nil && previous.preferred != received.preferred &&
+		received.preferred == from.getName() && !received.isDetached {
 		s.activate(from)
 	}
-	if from != s.active || preferred == "" {
-		return
+	if s.active.route != nil && !s.active.isClosed {
+		s.followRoute(*s.active.route)
+	}
+}
+
+func (s *stream) followRoute(current route) {
+	active, candidate, backup := s.active.getName(), current.preferred, ""
+	if !current.isDetached {
+		s.search, s.searched = exclusion{}, ""
+	} else if candidate = s.searched; s.env.Clock.Now() >= s.search.endTime {
+		s.search, s.searched = s.search.extend(s.env.Clock.Now()), s.drawNode()
+		candidate = s.searched
+	}
+	if s.hasBackup && current.preferred == active && s.isUsable(current.fallback) {
+		backup = s.connect(current.fallback).getName()
 	}
 	for _, other := range s.connections {
-		name := other.node.Env.Self.Name
-		other.isClosed = other.isClosed || other != from && name != preferred && name != fallback
+		other.isClosed = other.isClosed || !slices.Contains([]string{active, candidate, backup}, other.getName())
 	}
-	if fallback != "" {
-		s.connect(fallback)
+	if candidate == active || !s.isUsable(candidate) {
+		return
 	}
-	if next := s.connect(preferred); next != from && next.preferred == preferred {
+	switch next := s.connect(candidate); {
+	case next.route == nil:
+	case next.route.isDetached:
+		next.isClosed = true
+		s.excludeNode(candidate)
+	default:
+		if next.route.preferred == active { // The two nodes refer to each other until the view of one catches up.
+			s.excludeNode(active)
+		}
+		delete(s.exclusions, candidate)
 		s.activate(next)
 	}
 }

@@ -28,8 +28,8 @@ type Envelope struct {
 	//
 	//	*Envelope_Echo
 	//	*Envelope_EchoReply
-	//	*Envelope_LagQuery
-	//	*Envelope_LagReply
+	//	*Envelope_LagReport
+	//	*Envelope_Vote
 	//	*Envelope_StatusRequest
 	Message       isEnvelope_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
@@ -91,19 +91,19 @@ func (x *Envelope) GetEchoReply() *Echo {
 	return nil
 }
 
-func (x *Envelope) GetLagQuery() *LagQuery {
+func (x *Envelope) GetLagReport() *LagReport {
 	if x != nil {
-		if x, ok := x.Message.(*Envelope_LagQuery); ok {
-			return x.LagQuery
+		if x, ok := x.Message.(*Envelope_LagReport); ok {
+			return x.LagReport
 		}
 	}
 	return nil
 }
 
-func (x *Envelope) GetLagReply() *LagReply {
+func (x *Envelope) GetVote() *Vote {
 	if x != nil {
-		if x, ok := x.Message.(*Envelope_LagReply); ok {
-			return x.LagReply
+		if x, ok := x.Message.(*Envelope_Vote); ok {
+			return x.Vote
 		}
 	}
 	return nil
@@ -130,12 +130,12 @@ type Envelope_EchoReply struct {
 	EchoReply *Echo `protobuf:"bytes,2,opt,name=echo_reply,json=echoReply,proto3,oneof"`
 }
 
-type Envelope_LagQuery struct {
-	LagQuery *LagQuery `protobuf:"bytes,3,opt,name=lag_query,json=lagQuery,proto3,oneof"`
+type Envelope_LagReport struct {
+	LagReport *LagReport `protobuf:"bytes,3,opt,name=lag_report,json=lagReport,proto3,oneof"`
 }
 
-type Envelope_LagReply struct {
-	LagReply *LagReply `protobuf:"bytes,4,opt,name=lag_reply,json=lagReply,proto3,oneof"`
+type Envelope_Vote struct {
+	Vote *Vote `protobuf:"bytes,4,opt,name=vote,proto3,oneof"`
 }
 
 type Envelope_StatusRequest struct {
@@ -146,9 +146,9 @@ func (*Envelope_Echo) isEnvelope_Message() {}
 
 func (*Envelope_EchoReply) isEnvelope_Message() {}
 
-func (*Envelope_LagQuery) isEnvelope_Message() {}
+func (*Envelope_LagReport) isEnvelope_Message() {}
 
-func (*Envelope_LagReply) isEnvelope_Message() {}
+func (*Envelope_Vote) isEnvelope_Message() {}
 
 func (*Envelope_StatusRequest) isEnvelope_Message() {}
 
@@ -198,29 +198,36 @@ func (x *Echo) GetSendTimeNs() int64 {
 	return 0
 }
 
-// LagQuery asks for a LagReply. Both are datagrams, which bypass those queues.
-type LagQuery struct {
+// LagReport asks a peer to compare the sender's sustained lag with its own. It is a datagram, which bypasses those queues.
+type LagReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set if the sender's disk is slow. An idle receiver must then write to learn whether its own is any faster.
-	ProbesDisk    bool `protobuf:"varint,1,opt,name=probes_disk,json=probesDisk,proto3" json:"probes_disk,omitempty"`
+	// The version of the sender's record.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	LagMs   uint32 `protobuf:"varint,2,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// Set if the sender's disk is slow. The receiver must then write to learn whether its own is any faster.
+	HasDiskLag bool `protobuf:"varint,3,opt,name=has_disk_lag,json=hasDiskLag,proto3" json:"has_disk_lag,omitempty"`
+	// The number of peers that decide.
+	RequiredVoteCount uint32 `protobuf:"varint,4,opt,name=required_vote_count,json=requiredVoteCount,proto3" json:"required_vote_count,omitempty"`
+	// The bytes per second that the sender transfers despite its lag, or 0 if its load cannot be the cause.
+	TransferRate  uint64 `protobuf:"varint,5,opt,name=transfer_rate,json=transferRate,proto3" json:"transfer_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *LagQuery) Reset() {
-	*x = LagQuery{}
+func (x *LagReport) Reset() {
+	*x = LagReport{}
 	mi := &file_furrow_degradation_v1_degradation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LagQuery) String() string {
+func (x *LagReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LagQuery) ProtoMessage() {}
+func (*LagReport) ProtoMessage() {}
 
-func (x *LagQuery) ProtoReflect() protoreflect.Message {
+func (x *LagReport) ProtoReflect() protoreflect.Message {
 	mi := &file_furrow_degradation_v1_degradation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -232,61 +239,97 @@ func (x *LagQuery) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LagQuery.ProtoReflect.Descriptor instead.
-func (*LagQuery) Descriptor() ([]byte, []int) {
+// Deprecated: Use LagReport.ProtoReflect.Descriptor instead.
+func (*LagReport) Descriptor() ([]byte, []int) {
 	return file_furrow_degradation_v1_degradation_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *LagQuery) GetProbesDisk() bool {
+func (x *LagReport) GetVersion() uint64 {
 	if x != nil {
-		return x.ProbesDisk
+		return x.Version
 	}
-	return false
+	return 0
 }
 
-// LagReply holds the delay that the sender currently adds to a commit.
-type LagReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LagMs         uint32                 `protobuf:"varint,1,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LagReply) Reset() {
-	*x = LagReply{}
-	mi := &file_furrow_degradation_v1_degradation_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LagReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LagReply) ProtoMessage() {}
-
-func (x *LagReply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_degradation_v1_degradation_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LagReply.ProtoReflect.Descriptor instead.
-func (*LagReply) Descriptor() ([]byte, []int) {
-	return file_furrow_degradation_v1_degradation_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *LagReply) GetLagMs() uint32 {
+func (x *LagReport) GetLagMs() uint32 {
 	if x != nil {
 		return x.LagMs
 	}
 	return 0
+}
+
+func (x *LagReport) GetHasDiskLag() bool {
+	if x != nil {
+		return x.HasDiskLag
+	}
+	return false
+}
+
+func (x *LagReport) GetRequiredVoteCount() uint32 {
+	if x != nil {
+		return x.RequiredVoteCount
+	}
+	return 0
+}
+
+func (x *LagReport) GetTransferRate() uint64 {
+	if x != nil {
+		return x.TransferRate
+	}
+	return 0
+}
+
+// Vote tells a voter that a LagReport contradicts the recorded status of its node.
+type Vote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Report        *LagReport             `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_furrow_degradation_v1_degradation_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_degradation_v1_degradation_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_furrow_degradation_v1_degradation_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Vote) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Vote) GetReport() *LagReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
 }
 
 // StatusRequest asks a voter to propose a change of the sender's status.
@@ -347,23 +390,29 @@ var File_furrow_degradation_v1_degradation_proto protoreflect.FileDescriptor
 
 const file_furrow_degradation_v1_degradation_proto_rawDesc = "" +
 	"\n" +
-	"'furrow/degradation/v1/degradation.proto\x12\x15furrow.degradation.v1\"\xd5\x02\n" +
+	"'furrow/degradation/v1/degradation.proto\x12\x15furrow.degradation.v1\"\xcb\x02\n" +
 	"\bEnvelope\x121\n" +
 	"\x04echo\x18\x01 \x01(\v2\x1b.furrow.degradation.v1.EchoH\x00R\x04echo\x12<\n" +
 	"\n" +
-	"echo_reply\x18\x02 \x01(\v2\x1b.furrow.degradation.v1.EchoH\x00R\techoReply\x12>\n" +
-	"\tlag_query\x18\x03 \x01(\v2\x1f.furrow.degradation.v1.LagQueryH\x00R\blagQuery\x12>\n" +
-	"\tlag_reply\x18\x04 \x01(\v2\x1f.furrow.degradation.v1.LagReplyH\x00R\blagReply\x12M\n" +
+	"echo_reply\x18\x02 \x01(\v2\x1b.furrow.degradation.v1.EchoH\x00R\techoReply\x12A\n" +
+	"\n" +
+	"lag_report\x18\x03 \x01(\v2 .furrow.degradation.v1.LagReportH\x00R\tlagReport\x121\n" +
+	"\x04vote\x18\x04 \x01(\v2\x1b.furrow.degradation.v1.VoteH\x00R\x04vote\x12M\n" +
 	"\x0estatus_request\x18\x05 \x01(\v2$.furrow.degradation.v1.StatusRequestH\x00R\rstatusRequestB\t\n" +
 	"\amessage\"(\n" +
 	"\x04Echo\x12 \n" +
 	"\fsend_time_ns\x18\x01 \x01(\x03R\n" +
-	"sendTimeNs\"+\n" +
-	"\bLagQuery\x12\x1f\n" +
-	"\vprobes_disk\x18\x01 \x01(\bR\n" +
-	"probesDisk\"!\n" +
-	"\bLagReply\x12\x15\n" +
-	"\x06lag_ms\x18\x01 \x01(\rR\x05lagMs\"J\n" +
+	"sendTimeNs\"\xb3\x01\n" +
+	"\tLagReport\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x15\n" +
+	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\x12 \n" +
+	"\fhas_disk_lag\x18\x03 \x01(\bR\n" +
+	"hasDiskLag\x12.\n" +
+	"\x13required_vote_count\x18\x04 \x01(\rR\x11requiredVoteCount\x12#\n" +
+	"\rtransfer_rate\x18\x05 \x01(\x04R\ftransferRate\"T\n" +
+	"\x04Vote\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x128\n" +
+	"\x06report\x18\x02 \x01(\v2 .furrow.degradation.v1.LagReportR\x06report\"J\n" +
 	"\rStatusRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_degraded\x18\x02 \x01(\bR\n" +
@@ -385,21 +434,22 @@ var file_furrow_degradation_v1_degradation_proto_msgTypes = make([]protoimpl.Mes
 var file_furrow_degradation_v1_degradation_proto_goTypes = []any{
 	(*Envelope)(nil),      // 0: furrow.degradation.v1.Envelope
 	(*Echo)(nil),          // 1: furrow.degradation.v1.Echo
-	(*LagQuery)(nil),      // 2: furrow.degradation.v1.LagQuery
-	(*LagReply)(nil),      // 3: furrow.degradation.v1.LagReply
+	(*LagReport)(nil),     // 2: furrow.degradation.v1.LagReport
+	(*Vote)(nil),          // 3: furrow.degradation.v1.Vote
 	(*StatusRequest)(nil), // 4: furrow.degradation.v1.StatusRequest
 }
 var file_furrow_degradation_v1_degradation_proto_depIdxs = []int32{
 	1, // 0: furrow.degradation.v1.Envelope.echo:type_name -> furrow.degradation.v1.Echo
 	1, // 1: furrow.degradation.v1.Envelope.echo_reply:type_name -> furrow.degradation.v1.Echo
-	2, // 2: furrow.degradation.v1.Envelope.lag_query:type_name -> furrow.degradation.v1.LagQuery
-	3, // 3: furrow.degradation.v1.Envelope.lag_reply:type_name -> furrow.degradation.v1.LagReply
+	2, // 2: furrow.degradation.v1.Envelope.lag_report:type_name -> furrow.degradation.v1.LagReport
+	3, // 3: furrow.degradation.v1.Envelope.vote:type_name -> furrow.degradation.v1.Vote
 	4, // 4: furrow.degradation.v1.Envelope.status_request:type_name -> furrow.degradation.v1.StatusRequest
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 5: furrow.degradation.v1.Vote.report:type_name -> furrow.degradation.v1.LagReport
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_furrow_degradation_v1_degradation_proto_init() }
@@ -410,8 +460,8 @@ func file_furrow_degradation_v1_degradation_proto_init() {
 	file_furrow_degradation_v1_degradation_proto_msgTypes[0].OneofWrappers = []any{
 		(*Envelope_Echo)(nil),
 		(*Envelope_EchoReply)(nil),
-		(*Envelope_LagQuery)(nil),
-		(*Envelope_LagReply)(nil),
+		(*Envelope_LagReport)(nil),
+		(*Envelope_Vote)(nil),
 		(*Envelope_StatusRequest)(nil),
 	}
 	type x struct{}
