@@ -70,6 +70,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
 	n.Scheduler.WatchIntents(n.Logs.ClaimLog)
+	n.Runner.WatchLaunchFailures(n.Scheduler.RelocateTask)
 	n.Scheduler.WatchCandidacies(n.Runner.PrepareTakeover)
 	return n
 }

@@ -22,16 +22,25 @@ func (p *Planner) ChooseOwner(task *controlstate.Task) *controlstate.Node {
 	isAllowed := func(node *controlstate.Node) bool {
 		return node.Member != task.Owner && (!p.hasWorkingOwner(task) || !p.NeedsLargeCopy(task, node.Member.Name))
 	}
+	node := p.chooseAllowedOwner(task, isAllowed)
+	if node == nil && !p.hasRunningOwner(task) {
+		return p.chooseDegradedOwner(task)
+	}
+	return node
+}
+
+// ChooseOtherOwner returns the best allowed node to which task could move, or nil. That node may have to copy its log.
+func (p *Planner) ChooseOtherOwner(task *controlstate.Task, isAllowed func(name string) bool) *controlstate.Node {
+	return p.chooseAllowedOwner(task, func(node *controlstate.Node) bool { return node.Member != task.Owner && isAllowed(node.Member.Name) })
+}
+
+func (p *Planner) chooseAllowedOwner(task *controlstate.Task, isAllowed func(*controlstate.Node) bool) *controlstate.Node {
 	for _, name := range p.sortByReplica(task, p.listLikelyReplicas(task)) {
 		if node, found := p.state.Node(name); found && isAllowed(node) && p.getCondition(name) != Failed && p.CanOwn(name, task) {
 			return node
 		}
 	}
-	node := p.runSearch(p.newOwnerSearch(task, isAllowed))
-	if node == nil && !p.hasRunningOwner(task) {
-		return p.chooseDegradedOwner(task)
-	}
-	return node
+	return p.runSearch(p.newOwnerSearch(task, isAllowed))
 }
 
 func (p *Planner) hasRunningOwner(task *controlstate.Task) bool {

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"errors"
 	"time"
 
 	"furrow.example/furrow/errcode"
@@ -15,8 +16,10 @@ const (
 	readinessPollInterval = 500 * time.Millisecond
 )
 
+var errLaunchFailed = errcode.New(errcode.Unavailable, "the task's code does not start on the target")
+
 // StandbyCheck asks the named node whether it is ready to take over task.
-type StandbyCheck func(node string, task ident.TaskID, done func(isReady bool))
+type StandbyCheck func(node string, task ident.TaskID, done func(isReady, hasLaunchFailed bool))
 
 // move is a planned migration.
 type move struct {
@@ -61,7 +64,7 @@ func (m *mover) startMove(planned move, done func(error)) {
 }
 
 func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error)) {
-	m.checkStandby(planned.target, planned.task, func(isReady bool) {
+	m.checkStandby(planned.target, planned.task, func(isReady, hasLaunchFailed bool) {
 		task, target, err := m.validateMove(planned)
 		switch {
 		case err != nil || task.Owner == target.Member:
@@ -72,7 +75,9 @@ func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error))
 			done(errcode.New(errcode.Conflict, "move task %s: node %q became its standby during the move", task.ID, task.Standby))
 		case isReady:
 			m.finishMove(task, target, done)
-		case m.env.Clock.Now() < planned.deadline:
+		case hasLaunchFailed && planned.isOptional:
+			done(errLaunchFailed)
+		case m.env.Clock.Now() < planned.deadline && !hasLaunchFailed:
 			m.env.Clock.AfterFunc(readinessPollInterval, func() { m.pollTarget(planned, expectedEpoch, done) })
 		case planned.isOptional:
 			done(errcode.New(errcode.Unavailable, "move task %s: node %q did not become ready", task.ID, planned.target))
@@ -119,4 +124,9 @@ func (m *mover) submitOperation(operation controlstate.Operation, done func(erro
 		}
 		done(err)
 	})
+}
+
+// isTargetAtFault reports whether planned has ended with err because its target did not become ready.
+func (m *mover) isTargetAtFault(planned move, err error) bool {
+	return errors.Is(err, errLaunchFailed) || err != nil && m.env.Clock.Now() >= planned.deadline
 }

@@ -121,8 +121,8 @@ func (p *plan) reviewStandbys(task *controlstate.Task) (change controlstate.SetS
 	if isMoving && standbys.First == task.Standby {
 		change.MoveID = task.MoveID
 	}
-	// The second standby stays hot for as long as the record names a move.
-	endsMove := task.GetRecovery().NeedsHotStandby && change.MoveID != task.MoveID
+	// The standbys hold instances for as long as the record names a move.
+	endsMove := change.MoveID != task.MoveID
 	if standbys == placement.GetStandbys(task) && !endsMove {
 		return change, false
 	}

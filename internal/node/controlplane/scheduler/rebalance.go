@@ -103,7 +103,7 @@ func (r *rebalancer) startBalancing(planner *placement.Planner, nodes []*control
 			r.balancingTargets[planned.task] = planned.target
 			r.mover.startMove(planned, func(err error) {
 				delete(r.balancingTargets, planned.task)
-				if now := r.env.Clock.Now(); err != nil && now >= planned.deadline {
+				if now := r.env.Clock.Now(); r.mover.isTargetAtFault(planned, err) {
 					r.targetRetryTimes[planned.target], r.taskRetryTimes[planned.task] = now+unreadyTargetPenalty, now+unreadyTaskPenalty
 				}
 			})

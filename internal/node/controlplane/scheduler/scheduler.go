@@ -42,11 +42,12 @@ type Detector interface {
 
 // Scheduler is one node's scheduler.
 type Scheduler struct {
-	view     *view
-	proposer *proposer
-	mover    *mover
-	sweeper  *sweeper
-	voters   *voterKeeper
+	view      *view
+	proposer  *proposer
+	mover     *mover
+	relocator *relocator
+	sweeper   *sweeper
+	voters    *voterKeeper
 
 	dueNodes     *delayQueue[string]
 	duePipelines *delayQueue[ident.PipelineID]
@@ -61,6 +62,7 @@ func New(env platform.Env, control Control, detector Detector, checkStandby Stan
 	shared.history, shared.moves = newMembershipHistory(env.Clock, shared.state), newMoveTracker(env.Clock, shared.state)
 	s := &Scheduler{view: shared, proposer: newProposer(shared)}
 	s.mover = &mover{view: shared, checkStandby: checkStandby}
+	s.relocator = &relocator{view: shared, mover: s.mover, searches: map[ident.TaskID]*relocation{}}
 	s.sweeper = newSweeper(shared, s.proposer, s.mover)
 	s.voters = newVoterKeeper(shared, s.proposer)
 	s.dueNodes = newDelayQueue(env.Clock, func(names []string) {
@@ -114,6 +116,12 @@ func (s *Scheduler) Move(task ident.TaskID, node string, readinessTimeout time.D
 	s.view.env.Clock.AfterFunc(0, func() { s.mover.startMove(requested, done) })
 }
 
+// RelocateTask looks for another node that can start the code of a task of this node, and moves the task there. Each call
+// tries at most one node.
+func (s *Scheduler) RelocateTask(task ident.TaskID) {
+	s.view.env.Clock.AfterFunc(0, func() { s.relocator.tryNextNode(task) })
+}
+
 func (s *Scheduler) handleVerdict(verdict detector.Verdict) {
 	proposeFailover := func() {
 		name := verdict.Node.Member.Name
@@ -142,6 +150,7 @@ func (s *Scheduler) handleChange(change controlstate.Change) {
 	}
 	for _, id := range change.Tasks {
 		s.view.moves.recordChange(id)
+		s.relocator.recordChange(id)
 	}
 	if !slices.Contains(state.Voters(), s.view.env.Self) {
 		return

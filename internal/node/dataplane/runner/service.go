@@ -45,7 +45,8 @@ type dependencies struct {
 	downlink *downlinkScheduler
 	releaser *codeReleaser
 
-	directories *directorySet
+	directories     *directorySet
+	onLaunchFailure func(ident.TaskID)
 }
 
 // Service runs every task whose owner is this incarnation of this node.
@@ -65,6 +66,7 @@ func New(env platform.Env, control Control, detector Detector, logs *replog.Serv
 		tasks:        map[ident.TaskID]*ownedTask{},
 		startChecks:  map[uint64]*startCheck{},
 	}
+	s.onLaunchFailure = func(ident.TaskID) {}
 	s.directories = newDirectorySet(s.dependencies)
 	s.releaser = newCodeReleaser(env.Clock, control)
 	s.proxy = proxy.New(env, proxy.Config{Control: control, Replicas: logs, Service: platform.ServiceDelivery, OnMessage: s.handleMessage})
@@ -92,6 +94,15 @@ func (s *Service) IsStandbyReady(id ident.TaskID) bool {
 	existing := s.standbys.standbys[id]
 	return existing != nil && existing.isReady()
 }
+
+// HasStandbyLaunchFailed reports whether this node is the standby of a task, and has failed to start its code.
+func (s *Service) HasStandbyLaunchFailed(id ident.TaskID) bool {
+	existing := s.standbys.standbys[id]
+	return existing != nil && existing.instance != nil && existing.instance.err != nil
+}
+
+// WatchLaunchFailures sets the listener for each failure to start the code of a task that this node owns.
+func (s *Service) WatchLaunchFailures(listener func(ident.TaskID)) { s.onLaunchFailure = listener }
 
 // PrepareTakeover makes this node act as the standby of a task whose owner and standby are both suspected.
 func (s *Service) PrepareTakeover(record *controlstate.Task) { s.standbys.addCandidate(record) }

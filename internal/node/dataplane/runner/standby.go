@@ -66,16 +66,19 @@ func (s *standby) ensureSessions() {
 	}
 }
 
-// keepInstanceLaunched holds an instance of the current revision, if the stage asks for one.
+// keepInstanceLaunched holds an instance of the current revision, if the stage asks for one or the task is moving here.
+// A move thus does not wait for the launch, and learns whether the code can start on this node.
 func (s *standby) keepInstanceLaunched(pipeline *controlstate.Pipeline) {
 	if s.hot != nil {
 		return
 	}
 	code := getCurrentCode(pipeline, s.id)
-	if s.instance != nil && (!s.instance.adoptCode(code) || s.instance.err != nil) {
+	record, found := s.control.State().Task(s.id)
+	needsInstance := pipeline.Spec.Stages[s.id.StageIndex()].Standby || found && record.MoveID != 0 && record.Standby == s.env.Self.Name
+	if s.instance != nil && (!needsInstance || !s.instance.adoptCode(code) || s.instance.err != nil) {
 		s.closeInstance()
 	}
-	if s.instance == nil && pipeline.Spec.Stages[s.id.StageIndex()].Standby {
+	if s.instance == nil && needsInstance {
 		s.instance = launchInstance(s.launcher, s.id, pipeline, code)
 	}
 }

@@ -139,6 +139,9 @@ func (s *supervisor) advanceInstance() {
 		}
 	case s.replayer != nil && !s.prepareReplayCode():
 	case s.instance.err != nil:
+		if describeRetiredCode(s.instance, getCurrentCode(task.pipeline, task.id)) == "" { // Other nodes try only the current code.
+			task.onLaunchFailure(task.id)
+		}
 		s.handleInstanceError("start the task", s.instance.err)
 	case !s.instance.isReady:
 	case s.instance.traits.IsKeyed && task.control.State().ProtocolVersion() < keyedProtocolVersion:

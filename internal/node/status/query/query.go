@@ -26,6 +26,7 @@ const (
 // Runner is the part of runner.Service that reports use.
 type Runner interface {
 	IsStandbyReady(task ident.TaskID) bool
+	HasStandbyLaunchFailed(task ident.TaskID) bool
 }
 
 // Monitor is health.Monitor.
@@ -77,10 +78,10 @@ func (s *Service) CollectReports(nodes []string, request *querypb.Request, done 
 	s.env.Clock.AfterFunc(0, func() { s.advanceCollection(c) })
 }
 
-// CheckStandby reports whether the named node has answered that it is ready to take over task.
-func (s *Service) CheckStandby(node string, task ident.TaskID, done func(isReady bool)) {
+// CheckStandby reports whether the named node has answered that it is ready to take over task, or that it cannot start its code.
+func (s *Service) CheckStandby(node string, task ident.TaskID, done func(isReady, hasLaunchFailed bool)) {
 	s.CollectReports([]string{node}, &querypb.Request{StandbyTask: new(uint64(task))}, func(reports map[string]*querypb.Report) {
-		done(reports[node].GetIsStandbyReady())
+		done(reports[node].GetIsStandbyReady(), reports[node].GetHasStandbyLaunchFailed())
 	})
 }
 

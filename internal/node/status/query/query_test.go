@@ -28,6 +28,8 @@ func (r fakeRunner) ListStatuses() (assessed []health.TaskStatus) {
 
 func (fakeRunner) IsStandbyReady(ident.TaskID) bool { return false }
 
+func (fakeRunner) HasStandbyLaunchFailed(ident.TaskID) bool { return false }
+
 var statuses = fakeRunner{
 	{Task: ident.NewTaskID(1, 0, 0), State: runner.StateRunning},
 	{Task: ident.NewTaskID(2, 0, 0), State: runner.StateFailed, Reason: "invalid byte \xff"},

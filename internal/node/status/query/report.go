@@ -50,7 +50,9 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 			report.StartOutcome = &querypb.StartOutcome{}
 		}
 	}
-	report.IsStandbyReady = request.StandbyTask != nil && s.runner.IsStandbyReady(ident.TaskID(request.GetStandbyTask()))
+	if task := ident.TaskID(request.GetStandbyTask()); request.StandbyTask != nil {
+		report.IsStandbyReady, report.HasStandbyLaunchFailed = s.runner.IsStandbyReady(task), s.runner.HasStandbyLaunchFailed(task)
+	}
 	envelope := &querypb.Envelope{RequestId: requestID, Body: &querypb.Envelope_Report{Report: report}}
 	class := platform.ClassUrgent
 	if envelope.SizeVT() > maxUrgentReportBytes {

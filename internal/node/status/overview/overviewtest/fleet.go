@@ -175,6 +175,8 @@ type fakeRunner struct {
 
 func (fakeRunner) IsStandbyReady(ident.TaskID) bool { return true }
 
+func (fakeRunner) HasStandbyLaunchFailed(ident.TaskID) bool { return false }
+
 func (r fakeRunner) ListStatuses() (statuses []runner.TaskStatus) {
 	count := uint64(r.fleet.Now() * MessageRate / time.Second)
 	for _, task := range r.fleet.Authority.State().TasksOwnedBy(r.node) {

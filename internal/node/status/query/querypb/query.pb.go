@@ -348,7 +348,8 @@ type Report struct {
 	Logs              *v1.TaskLogs           `protobuf:"bytes,5,opt,name=logs,proto3" json:"logs,omitempty"`
 	IsStandbyReady    bool                   `protobuf:"varint,6,opt,name=is_standby_ready,json=isStandbyReady,proto3" json:"is_standby_ready,omitempty"`
 	// Absent while the code is starting.
-	StartOutcome *StartOutcome `protobuf:"bytes,70,opt,name=start_outcome,json=startOutcome,proto3" json:"start_outcome,omitempty"`
+	StartOutcome           *StartOutcome `protobuf:"bytes,70,opt,name=start_outcome,json=startOutcome,proto3" json:"start_outcome,omitempty"`
+	HasStandbyLaunchFailed bool          `protobuf:"varint,7,opt,name=has_standby_launch_failed,json=hasStandbyLaunchFailed,proto3" json:"has_standby_launch_failed,omitempty"`
 	// The lag of each of healthy_tasks. It is empty at protocol version 1.
 	HealthyLagsMs []uint64    `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
 	Spools        []*v1.Spool `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
@@ -433,6 +434,13 @@ func (x *Report) GetStartOutcome() *StartOutcome {
 		return x.StartOutcome
 	}
 	return nil
+}
+
+func (x *Report) GetHasStandbyLaunchFailed() bool {
+	if x != nil {
+		return x.HasStandbyLaunchFailed
+	}
+	return false
 }
 
 func (x *Report) GetHealthyLagsMs() []uint64 {
@@ -655,7 +663,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
 	"\bpipeline\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\bpipeline\"$\n" +
 	"\fStartOutcome\x12\x14\n" +
-	"\x05error\x18\x01 \x01(\tR\x05error\"\xa1\x03\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\"\xdc\x03\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -663,7 +671,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\rhealthy_tasks\x18\x04 \x03(\x06R\fhealthyTasks\x12'\n" +
 	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\x12(\n" +
 	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12B\n" +
-	"\rstart_outcome\x18F \x01(\v2\x1d.furrow.query.v1.StartOutcomeR\fstartOutcome\x12&\n" +
+	"\rstart_outcome\x18F \x01(\v2\x1d.furrow.query.v1.StartOutcomeR\fstartOutcome\x129\n" +
+	"\x19has_standby_launch_failed\x18\a \x01(\bR\x16hasStandbyLaunchFailed\x12&\n" +
 	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
 	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\"\xd7\x04\n" +
 	"\n" +

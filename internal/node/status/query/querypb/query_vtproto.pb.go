@@ -435,6 +435,16 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.HasStandbyLaunchFailed {
+		i--
+		if m.HasStandbyLaunchFailed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsStandbyReady {
 		i--
 		if m.IsStandbyReady {
@@ -842,6 +852,9 @@ func (m *Report) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsStandbyReady {
+		n += 2
+	}
+	if m.HasStandbyLaunchFailed {
 		n += 2
 	}
 	if len(m.HealthyLagsMs) > 0 {
@@ -1785,6 +1798,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStandbyReady = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStandbyLaunchFailed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStandbyLaunchFailed = bool(v != 0)
 		case 50:
 			if wireType == 0 {
 				var v uint64
