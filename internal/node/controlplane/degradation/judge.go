@@ -23,6 +23,8 @@ const (
 	// has sent peerRateFactor times as much. Every node is assumed to be able to send minPeakRate bytes per second.
 	peerRateFactor = 3
 	minPeakRate    = 384 << 10
+	// presentRateTimeConstant is short, so that the traffic from before a fault does not excuse its lag.
+	presentRateTimeConstant = 3 * sampleInterval
 	// Congestion control keeps the loss that load causes below maxLossRateOfLoad.
 	maxLossRateOfLoad = 0.2
 )
@@ -58,9 +60,11 @@ type judge struct {
 	episode   episode
 	last      sample
 	// recentLag averages over historyTimeConstant.
-	recentLag             decay.Sum
-	sendRate, receiveRate decay.Sum
-	peakSendRate          int64
+	recentLag decay.Sum
+	sendRate  decay.Sum
+	// recentSentBytes and recentReceivedBytes average over presentRateTimeConstant.
+	recentSentBytes, recentReceivedBytes decay.Sum
+	peakSendRate                         int64
 }
 
 func (j *judge) addSample(added sample) {
@@ -74,7 +78,8 @@ func (j *judge) addSample(added sample) {
 	j.episode.lag += lag
 	j.recentLag.AddWithTimeConstant(int64(lag), added.time, historyTimeConstant)
 	j.sendRate.Add(added.sentBytes-j.last.sentBytes, added.time)
-	j.receiveRate.Add(added.receivedBytes-j.last.receivedBytes, added.time)
+	j.recentSentBytes.AddWithTimeConstant(added.sentBytes-j.last.sentBytes, added.time, presentRateTimeConstant)
+	j.recentReceivedBytes.AddWithTimeConstant(added.receivedBytes-j.last.receivedBytes, added.time, presentRateTimeConstant)
 	j.peakSendRate, j.last = max(j.peakSendRate, j.sendRate.Value()), added
 }
 
@@ -86,7 +91,7 @@ func (j *judge) hasSustainedLag() bool {
 func (j *judge) describeLag() *degradationpb.LagReport {
 	report := &degradationpb.LagReport{LagMs: uint32(j.episode.computeMeanLag().Milliseconds()), HasDiskLag: j.episode.hasDiskLag()}
 	if !report.HasDiskLag && j.last.lossRate < maxLossRateOfLoad {
-		report.TransferRate = uint64(max(0, j.sendRate.Value(), j.receiveRate.Value()))
+		report.TransferRate = uint64(float64(max(0, j.recentSentBytes.Value(), j.recentReceivedBytes.Value())) / presentRateTimeConstant.Seconds())
 	}
 	return report
 }
