@@ -93,7 +93,7 @@ func TestRebalancingAvoidsANodeOnWhichTheTaskDoesNotStart(t *testing.T) {
 	})
 	wasTarget := f.World.RunUntil(time.Minute, func() bool {
 		for _, task := range f.Node(added.Name).Control.State().TasksWithStandby(added.Name) {
-			if task.ID.Pipeline() == pipeline.ID && task.MoveID != 0 {
+			if (task.ID.Pipeline() == pipeline.ID || task.ID == f.middle) && task.MoveID != 0 {
 				return true
 			}
 		}
