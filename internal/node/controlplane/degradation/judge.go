@@ -23,8 +23,6 @@ const (
 	// has sent peerRateFactor times as much. Every node is assumed to be able to send minPeakRate bytes per second.
 	peerRateFactor = 3
 	minPeakRate    = 384 << 10
-	// presentRateTimeConstant is short, so that the traffic from before a fault does not excuse its lag.
-	presentRateTimeConstant = 3 * sampleInterval
 	// Congestion control keeps the loss that load causes below maxLossRateOfLoad.
 	maxLossRateOfLoad = 0.2
 )
@@ -41,8 +39,9 @@ type sample struct {
 
 // episode sums the samples since the excess lag was last zero.
 type episode struct {
-	sampleCount  int
-	diskLag, lag time.Duration
+	sampleCount              int
+	diskLag, lag             time.Duration
+	sentBytes, receivedBytes int64
 	// fadeTimeout precedes the lag, which changes it.
 	fadeTimeout time.Duration
 }
@@ -53,6 +52,11 @@ func (e episode) computeMeanLag() time.Duration { return e.lag / time.Duration(m
 
 func (e episode) hasDiskLag() bool { return e.diskLag > toleratedLag*time.Duration(e.sampleCount) }
 
+// computeTransferRate returns the bytes per second in the busier direction.
+func (e episode) computeTransferRate() uint64 {
+	return uint64(float64(max(0, e.sentBytes, e.receivedBytes)) / max(sampleInterval, e.getDuration()).Seconds())
+}
+
 // judge finds sustained lag with a cumulative sum (CUSUM) test, which reacts to a large lag soon and to a small one only
 // if it lasts.
 type judge struct {
@@ -60,11 +64,9 @@ type judge struct {
 	episode   episode
 	last      sample
 	// recentLag averages over historyTimeConstant.
-	recentLag decay.Sum
-	sendRate  decay.Sum
-	// recentSentBytes and recentReceivedBytes average over presentRateTimeConstant.
-	recentSentBytes, recentReceivedBytes decay.Sum
-	peakSendRate                         int64
+	recentLag    decay.Sum
+	sendRate     decay.Sum
+	peakSendRate int64
 }
 
 func (j *judge) addSample(added sample) {
@@ -76,10 +78,10 @@ func (j *judge) addSample(added sample) {
 	j.episode.sampleCount++
 	j.episode.diskLag += added.diskLag
 	j.episode.lag += lag
+	j.episode.sentBytes += added.sentBytes - j.last.sentBytes
+	j.episode.receivedBytes += added.receivedBytes - j.last.receivedBytes
 	j.recentLag.AddWithTimeConstant(int64(lag), added.time, historyTimeConstant)
 	j.sendRate.Add(added.sentBytes-j.last.sentBytes, added.time)
-	j.recentSentBytes.AddWithTimeConstant(added.sentBytes-j.last.sentBytes, added.time, presentRateTimeConstant)
-	j.recentReceivedBytes.AddWithTimeConstant(added.receivedBytes-j.last.receivedBytes, added.time, presentRateTimeConstant)
 	j.peakSendRate, j.last = max(j.peakSendRate, j.sendRate.Value()), added
 }
 
@@ -91,7 +93,7 @@ func (j *judge) hasSustainedLag() bool {
 func (j *judge) describeLag() *degradationpb.LagReport {
 	report := &degradationpb.LagReport{LagMs: uint32(j.episode.computeMeanLag().Milliseconds()), HasDiskLag: j.episode.hasDiskLag()}
 	if !report.HasDiskLag && j.last.lossRate < maxLossRateOfLoad {
-		report.TransferRate = uint64(float64(max(0, j.recentSentBytes.Value(), j.recentReceivedBytes.Value())) / presentRateTimeConstant.Seconds())
+		report.TransferRate = j.episode.computeTransferRate()
 	}
 	return report
 }
