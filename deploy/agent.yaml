@@ -3,6 +3,9 @@ data-dir: /var/lib/furrow
 credentials: /etc/furrow/credentials.pem
 disk-limit: 2GiB
 
+# The part of disk-limit for messages that wait for their upload: by default a quarter, and at most half.
+# spool-limit: 512MiB
+
 # The node addresses of a few machines that are usually on.
 # join: ["10.0.0.1:7400", "10.0.0.2:7400"]
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"sync/atomic"
 
 	"furrow.example/furrow/client"
@@ -64,12 +63,12 @@ func (s *spooler) callProducer(ctx context.Context, call func(context.Context) e
 
 func (s *spooler) spoolInput(ctx context.Context) error {
 	var producerError error
-	input := flushingReader{s.InOrStdin(), func() error {
+	input := newFlushingReader(ctx, s.InOrStdin(), func() error {
 		if !s.producer.IsRepeating() {
 			producerError = s.callProducer(ctx, s.producer.Flush)
 		}
 		return producerError
-	}}
+	})
 	inputError := s.readInput(input, func(message client.Message) error {
 		if err := wire.ValidateMessage(message.Key, message.Payload); err != nil {
 			return err
@@ -84,17 +83,4 @@ func (s *spooler) spoolInput(ctx context.Context) error {
 	}
 	// The messages that precede an invalid one are still spooled.
 	return cmp.Or(inputError, s.callProducer(ctx, s.producer.Close))
-}
-
-// flushingReader calls flush before each read, so that no message stays in memory while the input pauses.
-type flushingReader struct {
-	input io.Reader
-	flush func() error
-}
-
-func (r flushingReader) Read(buffer []byte) (int, error) {
-	if err := r.flush(); err != nil {
-		return 0, err
-	}
-	return r.input.Read(buffer)
 }

@@ -43,3 +43,10 @@ func TestHostNameForeignAddressAndBoundSocketKeepTheirAddress(t *testing.T) {
 		require.Equal(t, advertised, tracker.address)
 	}
 }
+
+func TestNodeThatStartedWithoutAnAddressAdvertisesItsFirstLease(t *testing.T) {
+	tracker := newAddressTracker("0.0.0.0:7400", &net.UDPAddr{IP: net.IPv6unspecified})
+	require.False(t, tracker.update(parseAssignments("mesh=fd00::1")))
+	require.True(t, tracker.update(parseAssignments("mesh=fd00::1 mesh=10.0.0.3")))
+	require.Equal(t, "10.0.0.3:7400", tracker.address)
+}
