@@ -82,6 +82,11 @@ func listDependencies(status *furrowv1.ClusterStatus, name string) (descriptions
 	if slices.Contains(status.GetDrainingWitnesses(), name) {
 		descriptions = append(descriptions, "the node is a witness")
 	}
+	for _, spool := range status.GetSpools() {
+		if spool.GetNode() == name && spool.GetMessageCount() > 0 {
+			descriptions = append(descriptions, fmt.Sprintf("messages in its %s spool %s: %d", spool.GetState(), spool.GetId(), spool.GetMessageCount()))
+		}
+	}
 	addTasks := func(description string, tasks []*furrowv1.TaskStatus, matches func(*furrowv1.TaskStatus) bool) {
 		if count := len(slices.DeleteFunc(slices.Clone(tasks), func(task *furrowv1.TaskStatus) bool { return !matches(task) })); count > 0 {
 			descriptions = append(descriptions, fmt.Sprintf("%s: %d", description, count))

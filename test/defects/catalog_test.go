@@ -320,4 +320,18 @@ var catalog = []defect{
 		mutated:  "target.promisedBallot, target.acceptedBallot = promised, promised",
 		check:    check{"internal/node/controlplane/epaxos", "TestFaultCase16SuccessiveRecoveries", "is committed as both"},
 	},
+	{
+		name:     "P2 upload all messages of a rolled-back spool",
+		file:     "internal/node/dataplane/spool/session.go",
+		original: "batchNumber >= s.spool.state.Partitions[partition].FirstCertainBatch",
+		mutated:  "true",
+		check:    check{"internal/testing/simulator", "TestSpoolUnderRandomFaults", "P2: spooled message .* was delivered twice"},
+	},
+	{
+		name:     "P1 report messages as spooled before their fsync",
+		file:     "internal/node/dataplane/spool/append.go",
+		original: "s.env.Store.Sync(func() { done(position, err) })",
+		mutated:  "s.env.Clock.AfterFunc(0, func() { done(position, err) })",
+		check:    check{"internal/testing/simulator", "TestSpoolUnderRandomFaults", "are missing without a report|an intact spool has reported"},
+	},
 }

@@ -130,6 +130,21 @@ func TestDamagedVoteEndsTheStoreAndItsDiskID(t *testing.T) {
 	require.Len(t, reopened.readContent(), 250)
 }
 
+func TestSpoolOutlivesTheDiskID(t *testing.T) {
+	disk, spoolStream := newFaultyFS(), platform.Stream{Space: platform.SpaceSpool}
+	store := writeThreeSegments(t, disk)
+	store.Put(spoolStream, 0, []byte("frame"))
+	store.syncAll()
+	disk.damageRecord(store, voteStream, 0)
+	for range 2 { // The second start replays the change of the disk id.
+		reopened := openHarness(t, disk)
+		reopened.syncAll()
+		require.NotEqual(t, store.Disk(), reopened.Disk())
+		value, _ := reopened.Get(spoolStream, 0)
+		require.Equal(t, "frame", string(value))
+	}
+}
+
 // Only the last batch is exempt: its damage looks like a torn write.
 func TestStartNamesTheRecordsOfADamagedPageOrTakesANewDiskID(t *testing.T) {
 	random := rand.New(rand.NewPCG(7, 0))
