@@ -44,15 +44,17 @@ func (r *flushingReader) readChunks(ctx context.Context, input io.Reader) {
 
 func (r *flushingReader) Read(buffer []byte) (int, error) {
 	r.startReading()
-	for isOpen := true; len(r.unread) == 0; {
+	for len(r.unread) == 0 {
 		if len(r.chunks) == 0 {
 			if err := r.flush(); err != nil {
 				return 0, err
 			}
 		}
-		if r.unread, isOpen = <-r.chunks; !isOpen {
+		chunk, isOpen := <-r.chunks
+		if !isOpen {
 			return 0, r.inputError
 		}
+		r.unread = chunk
 	}
 	count := copy(buffer, r.unread)
 	r.unread = r.unread[count:]

@@ -85,8 +85,17 @@ func (t *trial) undoOperatorActions() error {
 	return err
 }
 
-func (t *trial) forceRecovery() error {
-	return t.cluster.Await(func(done func(error)) {
-		t.cluster.DrawActiveNode().Control.ForceRecovery(false, func(_ control.RecoveryReport, err error) { done(err) })
+// waitForRecovery follows a round that began with voterCount voters. It forces a recovery only if the promises require one.
+func (f *faultInjector) waitForRecovery(voterCount int, checkRecovered func() error) error {
+	if err := f.cluster.WaitUntil(checkRecovered); err == nil || !f.cluster.isShrunkQuorumDestroyed(voterCount) {
+		return err
+	}
+	f.counts["rounds that needed a forced recovery"]++
+	err := f.cluster.Await(func(done func(error)) {
+		f.cluster.DrawActiveNode().Control.ForceRecovery(false, func(_ control.RecoveryReport, err error) { done(err) })
 	})
+	if err != nil {
+		return err
+	}
+	return f.cluster.WaitUntil(checkRecovered)
 }

@@ -23,7 +23,8 @@ func TestUploadBarelyDelaysAProducerOfTheSameTask(t *testing.T) {
 			cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 13, Link: link})
 			require.NoError(t, err)
 			c := addChain(t, cluster, "chain")
-			drones := excludeNames(c.listNodes(), slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas)...)[:droneCount]
+			others := excludeNames(c.listNodes(), slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas)...)
+			live, drones := c.Node(others[0]).Gateway, others[1:1+droneCount]
 			for _, drone := range drones {
 				c.World.Isolate(drone)
 				spooler := c.NewSpoolProducer(drone, c.pipeline)
@@ -33,13 +34,16 @@ func TestUploadBarelyDelaysAProducerOfTheSameTask(t *testing.T) {
 			}
 			c.World.RunFor(10 * time.Second)
 
-			var publishTimes, latencies []time.Duration
-			c.producer.OnAcknowledged = func(gateway.Message) {
-				latencies, publishTimes = append(latencies, c.World.Now()-publishTimes[0]), publishTimes[1:]
-			}
+			var latencies []time.Duration
+			var sequence uint64
 			measureLatencies := func(isFinished func() bool) (median, p99 time.Duration) {
-				for latencies = nil; !isFinished(); c.publish(1, 100) {
-					publishTimes = append(publishTimes, c.World.Now())
+				for latencies = nil; !isFinished(); c.World.RunFor(50 * time.Millisecond) {
+					publishTime := c.World.Now()
+					sequence++
+					live.Publish(c.source, "live", sequence, nil, []gateway.Message{{Payload: make([]byte, 100)}}, func(_ gateway.ProducerPosition, err error) {
+						require.NoError(t, err)
+						latencies = append(latencies, c.World.Now()-publishTime)
+					})
 				}
 				slices.Sort(latencies)
 				return latencies[len(latencies)/2], latencies[len(latencies)*99/100]
@@ -56,7 +60,7 @@ func TestUploadBarelyDelaysAProducerOfTheSameTask(t *testing.T) {
 			})
 			bytesPerSecond := float64(droneCount*frameCount*frameBytes) / (c.World.Now() - startTime).Seconds()
 			t.Logf("median %v and p99 %v before the upload, %v and %v during it; %.0f kB/s", idleMedian, idleP99, median, p99, bytesPerSecond/1000)
-			require.Less(t, median, idleMedian+150*time.Millisecond)
+			require.Less(t, median, 300*time.Millisecond, "a fixed window of 4 MiB gives seconds")
 			require.Greater(t, bytesPerSecond, 400_000.0)
 		})
 	}

@@ -158,13 +158,7 @@ func (t *trial) checkRecovery(voterCount int) error {
 	checkRecovered := func() error {
 		return cmp.Or(t.undoOperatorActions(), t.checkProgress(), t.cluster.checkHealth())
 	}
-	err := t.cluster.WaitUntil(checkRecovered)
-	if err != nil && t.cluster.isShrunkQuorumDestroyed(voterCount) {
-		t.counts["rounds that needed a forced recovery"]++
-		if err = t.forceRecovery(); err == nil {
-			err = t.cluster.WaitUntil(checkRecovered)
-		}
-	}
+	err := t.faults.waitForRecovery(voterCount, checkRecovered)
 	t.countStoredDirectories()
 	t.checkRecords(err == nil)
 	if err != nil {
