@@ -20,6 +20,9 @@ const (
 	retentionFactor = 8
 	// chunkBytes is the size of a snapshot's entries. A step waits for at most this much on each link.
 	chunkBytes = 32 << 10
+	// A snapshot that a standby waits for is spread over at least catchUpCommitCount commits. Small ones follow a failure
+	// by the dozen, and would fill the links that its takeovers need.
+	catchUpCommitCount = 8
 	// failoverRoundTrips is how long after a failover no checkpoint competes with the first outputs.
 	failoverRoundTrips = 11
 )
@@ -139,11 +142,8 @@ func (c *checkpointer) getMaxReplayTime() time.Duration {
 // snapshot is sent twice, and at full speed takes about half as long as the replay that makes it due.
 func (c *checkpointer) checkNewStandby(replay backlog, logBytes int64) bool {
 	if c.noteStandbyChange() {
-		missingBytes := replay.inputBytes
-		if !c.task.log.HasReplica(c.standby, c.task.log.FirstIndex()) {
-			missingBytes += c.checkpointBytes + logBytes
-		}
-		c.isStandbyWaiting = missingBytes >= 2*c.checkpointBytes || 2*replay.handlerTime >= c.getMaxReplayTime()
+		needsRepair := !c.task.log.HasReplica(c.standby, c.task.log.FirstIndex())
+		c.isStandbyWaiting = needsRepair && logBytes+replay.inputBytes >= c.checkpointBytes || 2*replay.handlerTime >= c.getMaxReplayTime()
 	}
 	return c.isStandbyWaiting
 }
@@ -230,8 +230,11 @@ func (c *checkpointer) abandonCheckpoint(err error) {
 
 func (c *checkpointer) isChunkDue() bool {
 	log := c.task.log
-	return log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes ||
-		c.isStandbyWaiting && log.CountFreeWindowBytes() >= 2*chunkBytes // The rest of the window is for steps.
+	if log.CommitIndex() >= c.lastChunkIndex || c.chunkCredit >= chunkBytes {
+		return true
+	}
+	// The rest of the send window is for steps.
+	return c.isStandbyWaiting && log.UncommittedBytes() < c.checkpointBytes/catchUpCommitCount && log.CountFreeWindowBytes() >= 2*chunkBytes
 }
 
 func (c *checkpointer) finishIfComplete() {
