@@ -3,7 +3,12 @@ package client
 import (
 	"context"
 	"time"
+
+	"furrow.example/furrow/internal/server/api/wire"
 )
+
+// minKeepaliveSlack covers the jitter of a keepalive.
+const minKeepaliveSlack = 50 * time.Millisecond
 
 // The preferred node and the fallback node can fail together, and a silence timeout for each would take far longer than
 // the failover. So the supervisor opens a stream to the route's spare node as soon as only a fade or a failure can explain
@@ -32,10 +37,12 @@ func (s *streamSupervisor) maintainSpare(ctx context.Context) <-chan time.Time {
 // computeSpareDelay returns how much longer the open streams may be silent without a fade.
 func (s *streamSupervisor) computeSpareDelay() time.Duration {
 	silence := s.current.lastHeard.getElapsed()
-	if s.backup != nil {
-		silence = min(silence, s.backup.lastHeard.getElapsed())
+	if s.backup == nil {
+		return s.client.endpoints.getSilenceTimeout() - maxFadeTime - silence
 	}
-	return s.client.endpoints.getSilenceTimeout() - maxFadeTime - silence
+	// Two nodes rarely lose a keepalive at the same time, so this does not wait for a retransmission.
+	responseTime, _ := s.client.endpoints.getResponseTime()
+	return wire.KeepaliveInterval + max(responseTime/2, minKeepaliveSlack) - min(silence, s.backup.lastHeard.getElapsed())
 }
 
 // handleSpareAnswer follows the first route from the spare node. It reports whether that stream should become the current one.

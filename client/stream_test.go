@@ -116,6 +116,26 @@ func TestStreamsLeaveTwoSilentNodesForTheSpare(t *testing.T) {
 	})
 }
 
+func TestProducerReachesTheSpareBeforeAFailoverEnds(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.runLocked(func() { cluster.spareAddress = cluster.nodes[1].address })
+		producer, err := cluster.newClient().NewProducer(cluster.ctx, client.ProducerConfig{})
+		require.NoError(t, err)
+		for range 2 {
+			time.Sleep(time.Second)
+			require.NoError(t, producer.Publish(cluster.ctx, newMessage(0), nil))
+			require.NoError(t, producer.Flush(cluster.ctx))
+		}
+		cluster.runLocked(func() { require.Zero(t, cluster.nodes[1].streamCount) })
+		cluster.nodes[0].radio.SetConnected(false)
+		cluster.nodes[2].radio.SetConnected(false)
+		startTime := time.Now()
+		require.NoError(t, producer.Publish(cluster.ctx, newMessage(0), nil))
+		require.NoError(t, producer.Flush(cluster.ctx))
+		require.Less(t, time.Since(startTime), 480*time.Millisecond)
+	})
+}
+
 func TestConsumerStaysOnANodeWhoseFadeEndsBeforeTheSpareAnswers(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.runLocked(func() { cluster.spareAddress = cluster.nodes[1].address })
