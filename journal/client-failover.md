@@ -86,3 +86,16 @@ A task stores only a producer's last sequence number and running hash, so a repe
 point. The client holds back the acknowledgements of repeated messages until then. A shorter repetition is
 `PRODUCER_MISMATCH`, even if it is a true prefix: accepting it could drop new messages silently. `Close` reads the
 positions again, because messages of an interrupted run may commit after the next run has started.
+
+## When the fallback node fails too
+
+In `double_loss`, three consumers got their first result 1.3 to 1.6 s after its commit. Their node and its fallback had failed together, so each
+waited for two silence timeouts and then searched. Producers of tasks that lost owner and standby were 0.4 s late for the same reason.
+
+A route now names a spare node: the second standby, or a downstream owner. A client opens a stream to it after a silence that only a fade or
+a failure explains, and moves if that stream answers first. In virtual time, the longest pause for two lost nodes is 455 ms, against 755 ms for one before.
+No consumer of the next run was late. Its producers still committed 190 to 270 ms after the restore, because the response time in their delay
+includes a handshake. They have two open streams, so they now wait only for one keepalive of both.
+
+A fade can cost a consumer one handshake, at most every 3 s. Rejected on paper: a permanent backup stream for consumers, which costs eight
+packets a second each, and goes to the wrong node in this case.

@@ -46,6 +46,13 @@ producer's zone or that of the producer's standby. Owner and standby still diffe
 Wrong guess: that keeping standbys away from nodes with many tasks would balance the load under churn. The last three
 rows of the second table show that it does not. A new node then collects more standbys, and if it lives long, they all become tasks.
 
+## Pipelines that are submitted together
+
+In `field_small`, one mast took over nine tasks of another at once, and those were seven of the 13 slowest failovers. A sample of 12 is the whole
+class there, so concurrent planners chose the same owner and the same standby. The sample for a new task's standby is now a sixth of the eligible
+nodes, from 2 to 12. With 20 plans on each view and 60 nodes, the largest group of tasks with one owner and one standby fell from 18-20 to 5-7
+(ten seeds). The same sample for owners gave 4-5; it was not kept, because it would unbalance small clusters whose pipelines arrive one by one.
+
 ## Rebalancing
 
 That tail needs planned moves, but each move interrupts a task. Under churn the rebalancer therefore relieves only
