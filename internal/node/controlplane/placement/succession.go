@@ -38,12 +38,6 @@ func (p *Planner) ChooseStandbys(recorded *controlstate.Task, isLost func(name s
 // NeedsSecondStandby is false if the second follower of task should be its consumer's owner, which saves a copy of each
 // output. That is not worth a copy of large state whenever the consumer moves.
 func (p *Planner) NeedsSecondStandby(task *controlstate.Task) bool {
-	switch Variant {
-	case "second-for-all":
-		return true
-	case "second-for-large":
-		return task.GetRecovery().HasLargeState
-	}
 	return p.state.ProtocolVersion() >= secondStandbyProtocolVersion &&
 		(task.GetRecovery().HasLargeState || len(p.state.DownstreamTasks(task.ID)) == 0)
 }

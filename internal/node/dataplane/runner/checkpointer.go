@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
@@ -153,7 +152,7 @@ func (c *checkpointer) checkNewStandby(replay backlog, logBytes int64) bool {
 func (c *checkpointer) noteStandbyChange() bool {
 	previous := c.standby
 	c.standby = c.getStandby()
-	return placement.Variant != "both-hot" && c.standby != previous && c.standby != "" && needsHotStandby(c.checkpointBytes)
+	return c.standby != previous && c.standby != "" && needsHotStandby(c.checkpointBytes)
 }
 
 func (c *checkpointer) getStandby() string {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/platform"
 )
@@ -20,7 +19,7 @@ const (
 // needsHotStandby reports whether a recovery from a snapshot of that size may outlast the detection of a failure. The
 // checkpointer bounds both the inputs and the handler time of a replay in proportion to the size.
 func needsHotStandby(snapshotBytes int64) bool {
-	return placement.Variant != "cold" && getIntervalBytes(snapshotBytes) > maxOnDemandBytes
+	return getIntervalBytes(snapshotBytes) > maxOnDemandBytes
 }
 
 // hotReplay keeps the instance of a standby at the last step that this node knows to be committed. It implements replayHost.

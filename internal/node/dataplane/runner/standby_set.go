@@ -7,7 +7,6 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
-	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -113,9 +112,6 @@ func (s *standbySet) reconcileStandby(id ident.TaskID) {
 // isStandbyOf includes a standby that the target of a move has displaced. It succeeds that target again.
 func (s *standbySet) isStandbyOf(record *controlstate.Task) bool {
 	isDisplaced := record.SecondStandby == s.env.Self.Name && record.MoveID != 0 && s.standbys[record.ID] != nil
-	if placement.Variant == "both-hot" && record.SecondStandby == s.env.Self.Name && record.GetRecovery().NeedsHotStandby {
-		isDisplaced = true
-	}
 	return (record.Standby == s.env.Self.Name || isDisplaced) && !s.isOwner(record)
 }
 
