@@ -30,6 +30,8 @@ type receivedPackets struct {
 	arrivalTime time.Time
 	// ackDeadline is zero unless the peer awaits an ack.
 	ackDeadline time.Time
+	// isAckAwaited means that the peer will probe unless it receives the next ack.
+	isAckAwaited bool
 }
 
 func (r *receivedPackets) isReplay(number uint64) bool {
@@ -38,15 +40,19 @@ func (r *receivedPackets) isReplay(number uint64) bool {
 
 // add records a packet, and sets the deadline for its ack.
 func (r *receivedPackets) add(number uint64, c *content, now time.Time, ackDelay time.Duration) {
-	expected, isRequested := r.numbers.end(), c.flags&flagAckRequest != 0
-	needsAck := isRequested || len(c.fragments) > 0
+	expected, needsAck := r.numbers.end(), c.flags&flagAckRequest != 0 || len(c.fragments) > 0
 	if needsAck && number >= expected {
 		r.arrivalTime = now
 	}
-	if isRequested || number > expected { // A gap is reported at once, so that the peer retransmits.
+	isDeferred := c.flags&flagAckDeferred != 0
+	r.isAckAwaited = r.isAckAwaited || len(c.fragments) > 0 && !isDeferred
+	switch {
+	case c.isProbe() || number > expected: // A gap is reported at once, so that the peer retransmits.
 		r.ackDeadline = now
-	} else if needsAck && r.ackDeadline.IsZero() {
-		r.ackDeadline = now.Add(ackDelay)
+	case isDeferred:
+		r.ackDeadline = selectEarlier(r.ackDeadline, now.Add(deferredAckDelay))
+	case needsAck:
+		r.ackDeadline = selectEarlier(r.ackDeadline, now.Add(ackDelay))
 	}
 	if r.numbers.add(interval{number, number + 1}); len(r.numbers) > maxAckIntervals {
 		r.forgottenEnd = r.numbers[0].end
@@ -61,6 +67,6 @@ func (r *receivedPackets) takeAck(now time.Time) ack {
 		first--
 	}
 	r.reportedEnds = [...]uint64{r.reportedEnds[1], r.reportedEnds[2], r.numbers.end()}
-	r.ackDeadline = time.Time{}
+	r.ackDeadline, r.isAckAwaited = time.Time{}, false
 	return ack{packets: r.numbers[first:], delay: now.Sub(r.arrivalTime), sendTime: congestion.NewTimestamp(now)}
 }

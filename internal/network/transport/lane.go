@@ -180,7 +180,7 @@ func (p *peer) enqueueMessage(class platform.Class, message encodedMessage) bool
 	if p.lanes[id].queuedBytes >= limit {
 		return false
 	}
-	if p.queuedBytes == 0 {
+	if p.isIdle() {
 		p.flight.progressTime = time.Now()
 		p.path.RecordIdleEnd(p.flight.progressTime)
 	}

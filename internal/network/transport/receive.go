@@ -112,7 +112,10 @@ func (p *peer) handleContent(packetNumber uint64, c *content, now time.Time) {
 	p.markActive()
 	p.recordHeard(now)
 	if c.flags&flagAck != 0 {
-		p.handleAck(c.ack, c.flags, now)
+		p.handleAck(c, now)
+	}
+	if c.isProbe() {
+		p.repeatDeferredSpans()
 	}
 	inbox := p.transport.inbox
 	if c.flags&flagHeartbeat != 0 && c.heartbeat.service != paddingService && inbox.hasCapacity(platform.ClassHeartbeat, maxInboxBytes) {

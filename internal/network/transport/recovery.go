@@ -33,9 +33,11 @@ type sentSpan struct {
 	sendTime     time.Time
 	// ipPacketBytes is set when the packet is sealed.
 	ipPacketBytes int
+	// isReply means that the packet could have had flagAckDeferred, and isAckDeferred that it had.
+	isReply, isAckDeferred bool
 }
 
-// isOriginal reports whether s counts as in flight, and must be retransmitted if it is lost.
+// isOriginal reports whether s must be retransmitted if it is lost. It counts as in flight unless its ack is deferred.
 func (s *sentSpan) isOriginal() bool { return s.message != nil && !s.isCopy }
 
 // flight is what has been sent to one peer and is not acknowledged yet.
@@ -50,6 +52,7 @@ type flight struct {
 	progressTime  time.Time
 	lastProbeTime time.Time
 	backlog       backlogPacer
+	deferral      deferral
 	// isPaused and isBulkThrottled are the flags of the last ack.
 	isPaused, isBulkThrottled bool
 }
@@ -59,13 +62,18 @@ func (p *peer) recordSent(sent sentSpan) {
 	if !sent.isOriginal() {
 		return
 	}
+	if sent.isAckDeferred {
+		p.flight.deferral.queuedBytes += sent.message.size()
+		return
+	}
 	p.path.SetBytesInFlight(p.path.BytesInFlight() + sent.length())
 	if sent.message.lane == laneExpress {
 		p.flight.uncopied = append(p.flight.uncopied, sent)
 	}
 }
 
-func (p *peer) handleAck(received ack, flags byte, now time.Time) {
+func (p *peer) handleAck(c *content, now time.Time) {
+	received, flags := c.ack, c.flags
 	f, ackedEnd := &p.flight, received.packets.end()
 	if ackedEnd > p.nextPacketNumber || ackedEnd < f.ackedEnd {
 		return
@@ -76,6 +84,9 @@ func (p *peer) handleAck(received ack, flags byte, now time.Time) {
 			return false
 		}
 		p.mtuSearch.RecordAck(sent.ipPacketBytes)
+		if sent.isReply {
+			p.recordReplyAck(sent, len(c.fragments) > 0, now)
+		}
 		if newest = *sent; sent.message != nil {
 			sent.message.ackedBytes.add(sent.interval)
 		}
@@ -112,6 +123,8 @@ func (p *peer) removeSpans(packetEnd uint64, isSelected func(*sentSpan) bool) (r
 		if sent := &spans[visitedCount]; !isSelected(sent) {
 			spans[keptCount] = *sent
 			keptCount++
+		} else if sent.isAckDeferred {
+			p.flight.deferral.queuedBytes -= sent.message.size()
 		} else if sent.isOriginal() {
 			removedBytes += sent.length()
 		}
@@ -172,16 +185,19 @@ func (p *peer) computeProbeTime() time.Time {
 	case p.path.IsStalled():
 		return f.lastProbeTime.Add(max(roundTripTime/3, congestion.ComputeProbeInterval(f.lastProbeTime.Sub(f.progressTime))))
 	}
+	var deferredTime time.Time
 	for index := range f.spans {
-		if f.spans[index].isOriginal() {
+		if sent := &f.spans[index]; sent.isAckDeferred {
+			deferredTime = selectEarlier(deferredTime, sent.sendTime.Add(deferredAckDelay+ackTimeout))
+		} else if sent.isOriginal() {
 			// While acks arrive, a late one means only that a queue is growing.
-			return f.progressTime.Add(ackTimeout + max(f.spans[index].sendTime.Sub(f.progressTime), -roundTripTime/2))
+			return f.progressTime.Add(ackTimeout + max(sent.sendTime.Sub(f.progressTime), -roundTripTime/2))
 		}
 	}
-	if f.isPaused {
+	if f.isPaused && !p.isIdle() {
 		return f.progressTime.Add(ackTimeout)
 	}
-	return time.Time{}
+	return deferredTime
 }
 
 // computeRecoveryTime returns when runRecovery next has work, or zero.

@@ -61,8 +61,12 @@ func (p *peer) sendTrain(maxClass platform.Class, now time.Time) bool {
 		return false
 	}
 	w, hasFullPacket := p.startTrain(now, p.mtuSearch.GetMTU()), false
+	var flags byte
+	if w.isReply = p.hasOnlyReplies(); w.isReply && !p.flight.deferral.isAnswered {
+		flags = flagAckDeferred
+	}
 	for found {
-		w.startPacket(0)
+		w.startPacket(flags)
 		// Any class may use the rest of a packet.
 		for ; found && w.hasCapacity(); id, found = p.findSendableLane(platform.ClassBulk, now) {
 			next, _ := p.lanes[id].peek()
@@ -166,6 +170,8 @@ type trainWriter struct {
 	session        *session
 	now            time.Time
 	maxPacketBytes int
+	// isReply means that the train is one packet, of the messages that peer.hasOnlyReplies has found.
+	isReply bool
 	// sealed holds the finished packets. The header and the plaintext of the next one follow it in the same array.
 	sealed, header, plaintext []byte
 }
@@ -216,7 +222,9 @@ func (w *trainWriter) appendSpan(added span) (end uint64) {
 	var dataBytes int
 	w.plaintext, dataBytes = encoded.appendTo(w.plaintext)
 	added.end = added.start + uint64(dataBytes)
-	p.recordSent(sentSpan{span: added, packetNumber: p.nextPacketNumber, sendTime: w.now})
+	p.recordSent(sentSpan{
+		span: added, packetNumber: p.nextPacketNumber, sendTime: w.now, isReply: w.isReply, isAckDeferred: w.plaintext[0]&flagAckDeferred != 0,
+	})
 	return added.end
 }
 

@@ -19,11 +19,13 @@ const (
 	flagAck = 1 << iota
 	// flagPaused accompanies an ack while the sender's event loop is behind. It stops all but urgent messages.
 	flagPaused
-	// flagAckRequest asks for an ack without delay.
+	// flagAckRequest asks for an ack without delay. That of a heartbeat has the usual delay, so that a reply can carry it.
 	flagAckRequest
 	flagHeartbeat
 	// flagBulkThrottled accompanies an ack while the sender needs its downlink. It limits laneBulk to one packet in flight.
 	flagBulkThrottled
+	// flagAckDeferred lets the ack of the packet's fragments wait for deferredAckDelay. The receiver may ignore it.
+	flagAckDeferred
 
 	// paddingService has no handler. An MTU probe is a heartbeat for it.
 	paddingService platform.Service = 255
@@ -41,6 +43,9 @@ type content struct {
 	heartbeat encodedMessage
 	fragments []fragment
 }
+
+// isProbe reports whether the sender waits for the ack of this packet.
+func (c *content) isProbe() bool { return c.flags&(flagAckRequest|flagHeartbeat) == flagAckRequest }
 
 // ack lists received packet numbers.
 type ack struct {
