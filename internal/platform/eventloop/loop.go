@@ -18,6 +18,7 @@ var ErrStopped = errors.New("event loop has stopped")
 type Loop struct {
 	origin   time.Time
 	wallTime func() time.Time
+	newTimer func(callback func()) wakeupTimer
 	timers   timerqueue.Queue
 	wakeup   chan struct{}
 	stopped  chan struct{}
@@ -28,7 +29,14 @@ type Loop struct {
 
 // New returns a loop whose calendar time comes from wallTime.
 func New(wallTime func() time.Time) *Loop {
-	return &Loop{origin: time.Now(), wallTime: wallTime, wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
+	return &Loop{origin: time.Now(), wallTime: wallTime, newTimer: newRuntimeTimer, wakeup: make(chan struct{}, 1), stopped: make(chan struct{})}
+}
+
+// NewWithSystemTimer is New for a loop that needs fewer wakeups, and cannot run in the virtual time of testing/synctest.
+func NewWithSystemTimer(wallTime func() time.Time) *Loop {
+	l := New(wallTime)
+	l.newTimer = newSystemTimer
+	return l
 }
 
 // Now returns the monotonic time since New. Any goroutine may call it.
@@ -79,8 +87,9 @@ func (l *Loop) Call(ctx context.Context, event func()) error {
 func (l *Loop) Run(ctx context.Context) {
 	defer close(l.stopped)
 	defer context.AfterFunc(ctx, l.wake)()
-	wakeupTimer := time.AfterFunc(0, l.wake)
-	defer wakeupTimer.Stop()
+	timer := l.newTimer(l.wake)
+	defer timer.close()
+	l.wake()
 
 	var events []func()
 	var armedDeadline time.Duration
@@ -101,7 +110,7 @@ func (l *Loop) Run(ctx context.Context) {
 			l.wake()
 		case deadline != armedDeadline:
 			armedDeadline = deadline
-			wakeupTimer.Reset(deadline - now)
+			timer.setDelay(deadline - now)
 		}
 	}
 }

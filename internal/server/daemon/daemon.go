@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func runIncarnation(ctx context.Context, config Config) (err error) {
-	d := &Daemon{config: config, Loop: eventloop.New(config.System.WallTime)}
+	d := &Daemon{config: config, Loop: eventloop.NewWithSystemTimer(config.System.WallTime)}
 	defer func() { err = errors.Join(err, d.closeResources()) }()
 	for _, start := range []func() error{d.loadCredentials, d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
 		if err := start(); err != nil {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package eventloop
+
+func newSystemTimer(callback func()) wakeupTimer { return newRuntimeTimer(callback) }
