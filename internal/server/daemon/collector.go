@@ -20,8 +20,8 @@ const (
 
 	// memoryBudgetBytes is the runtime's share of 64 MiB. The resident part of the executable takes the rest.
 	memoryBudgetBytes = 36 << 20
-	// A live heap above largeHeapBytes does not fit the budget. At twice that size the limit no longer has an effect.
-	largeHeapBytes = 24 << 20
+	// A live heap above largeHeapBytes does not fit in 64 MiB. At twice that size the limit no longer has an effect.
+	largeHeapBytes = 32 << 20
 	// busyGarbageBytes keeps busyGCPercent from multiplying a heap that holds large messages.
 	busyGarbageBytes = 128 << 20
 

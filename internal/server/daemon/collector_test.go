@@ -8,7 +8,7 @@ import (
 )
 
 func TestMemoryLimitFollowsLiveHeap(t *testing.T) {
-	for liveMiB, expectedMiB := range map[int64]int64{4: 36, 24: 36, 32: 54, 48: 102} {
+	for liveMiB, expectedMiB := range map[int64]int64{4: 36, 24: 36, 32: 46, 48: 86, 64: 134} {
 		_, limitBytes := new(collectorPolicy).chooseSettings(heapSample{liveBytes: liveMiB << 20, overheadBytes: 6 << 20})
 		require.Equal(t, expectedMiB<<20, limitBytes, "live heap of %d MiB", liveMiB)
 	}
