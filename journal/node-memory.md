@@ -44,6 +44,31 @@ With all changes, the largest node of `field_peak` has 60 MiB and the median 56.
 in the run before; other changes lie between the two. A backlog or a large state still exceeds the budget:
 `quorum_loss` reached 107 and 149 MiB, and `heavy_tasks` 114.
 
+## The peak after hot standbys
+
+`field_peak` later reached 66 MiB. A temporary patch wrote a heap profile at each new maximum of the live heap, in a third of
+`field_small`. The largest, of 26 MiB, had 7 of task state, 4 of snapshots that were being logged, and 5 of uncommitted entries and
+queued messages. The second, of 20, had 6 of state and 6 in the emulated radio. So a backlog sets the peak, and above 24 MiB each live
+byte raised the limit by three. That threshold is now 32 MiB.
+
+A test program with the policy allocated 10 MB/s beside a constant live heap, on one processor of a busy host; medians of three runs:
+
+| Live heap, MiB | 24 | 28 | 32 | 40 |
+| --- | --- | --- | --- | --- |
+| Peak RSS with a threshold of 24 → 32 MiB | 40 → 41 | 48 → 45 | 60 → 51 | 76 → 68 |
+| CPU, ms/s | 41 → 41 | 29 → 36 | 22 → 32 | 25 → 29 |
+
+**The effect on `field_peak` was not measured.** Two cheaper substitutes saturated their hosts during the submissions: 600 nodes
+with a tenth of the input on 40 cores, and 30 nodes with 1,000 pipelines on 8.
+
+- A budget of 32 MiB, with an eighth of garbage and a threshold of 28, lowered the peak of `field_small` from 58.5 to 55.8 and from
+  58.2 to 54.9 MiB, at equal CPU. The slowest failovers were 1,390 and 1,245 ms against 1,116 and 866. Among 600 nodes it would leave a
+  mast 2 to 3 MiB of garbage, so it was not kept. Only constants differed, so it has no commit.
+- 1,000 pipelines cost each node 2.8 MiB of specs and 1.9 of task records and witness sets. Each stage's config is a map of its own,
+  because its values differ. Keeping specs encoded would save about 2 MiB, and change every reader of `Pipeline.Spec`.
+- The executable has 24 MiB resident. That of the testbed is 6 MB larger than `furrow`, partly because `net/rpc` and
+  `html/template` keep the linker from removing unused methods.
+
 ## Wrong guesses
 
 - We expected sessions and snapshots to make the voters the largest. The largest nodes are now masts without a vote.
