@@ -58,3 +58,8 @@ its keys continue, so 2 s at 20 Mbit/s allows about 2 MiB per task.
 
 The random trials did not catch a planted defect that ends a task before it has sent its state. That needs a node that misses the
 update while it receives end markers, and now has its own test.
+
+`TestGraphChangesUnderRandomFaults` passed seeds 1 to 2,000 at `c1edb39`, and 2,001 to 6,000 at `e10e94c`. The first sweep, just after
+the change was merged, ended without a result after about 870 seeds, six of which had failed. In five, a log on three or four
+nodes stayed blocked after a takeover; in one, a submission timed out. Their cause was not traced. The log's takeover was changed
+between the sweeps.
