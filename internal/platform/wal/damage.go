@@ -45,6 +45,9 @@ func (s *Store) readRecord(stream platform.Stream, source location) record {
 	}
 	var err error
 	buffer := make([]byte, source.size)
+	if s.options.OnRead != nil {
+		s.options.OnRead(len(buffer))
+	}
 	if !s.open.copyRecord(buffer, source) && !s.writing.copyRecord(buffer, source) {
 		_, err = source.segment.file.ReadAt(buffer, int64(source.offset))
 	}

@@ -38,6 +38,8 @@ type Options struct {
 	// Post queues a function on the event loop.
 	Post   func(func())
 	Logger *slog.Logger
+	// OnRead, if not nil, receives the size of each buffer that is allocated to read a record.
+	OnRead func(byteCount int)
 }
 
 // Open recovers the store in options.Directory. It must be called on the event loop or before that runs, and be

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -33,6 +34,12 @@ const (
 	excessTimePerMiB    = 10 * time.Millisecond
 	maxExcessTime       = time.Second
 )
+
+// diskReadBytes is the part of the allocations that does not make a node busy. A scan of a large log runs at the speed of
+// the disk, even on a node with few messages.
+var diskReadBytes atomic.Int64
+
+func recordDiskRead(byteCount int) { diskReadBytes.Add(int64(byteCount)) }
 
 // startCollectorTuning adapts the garbage collector after each collection. An operator's GOGC or GOMEMLIMIT disables it.
 var startCollectorTuning = sync.OnceFunc(func() {
@@ -86,7 +93,7 @@ func (p *collectorPolicy) chooseSettings(sample heapSample) (percent int, limitB
 
 type heapSample struct {
 	time time.Time
-	// allocatedBytes is cumulative.
+	// allocatedBytes is cumulative, and excludes diskReadBytes.
 	allocatedBytes, liveBytes int64
 	// overheadBytes is the stacks and the runtime's metadata, which count toward the memory limit.
 	overheadBytes int64
@@ -110,7 +117,7 @@ func readHeapSample() heapSample {
 	heapBytes := getValue(3) + getValue(4) + getValue(5) + getValue(6)
 	return heapSample{
 		time:           time.Now(),
-		allocatedBytes: getValue(0),
+		allocatedBytes: getValue(0) - diskReadBytes.Load(),
 		liveBytes:      getValue(1),
 		overheadBytes:  getValue(2) - heapBytes,
 		collectorTime:  time.Duration(samples[7].Value.Float64()*float64(time.Second)) / time.Duration(runtime.GOMAXPROCS(0)),

@@ -34,6 +34,14 @@ func TestOnlySustainedAllocationRaisesGCPercent(t *testing.T) {
 	}
 }
 
+func TestDiskReadsDoNotCountAsAllocation(t *testing.T) {
+	const readBytes = 1 << 30
+	before := readHeapSample()
+	recordDiskRead(readBytes) // Nothing was allocated for it, so the total falls.
+	defer recordDiskRead(-readBytes)
+	require.Less(t, readHeapSample().allocatedBytes, before.allocatedBytes-readBytes/2)
+}
+
 func TestMemoryLimitRisesWhileCollectionsRunBackToBack(t *testing.T) {
 	var policy collectorPolicy
 	sample := heapSample{liveBytes: 20 << 20}

@@ -168,6 +168,7 @@ func (d *Daemon) openStore() (err error) {
 		Owner:      xxhash.Sum64String(d.credentials.Trust().ClusterID() + "/" + d.credentials.Name()),
 		Clock:      d.Loop,
 		Post:       d.Loop.Post,
+		OnRead:     recordDiskRead,
 		Logger:     d.config.Logger,
 	})
 	if err != nil {
