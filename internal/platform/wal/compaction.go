@@ -1,6 +1,10 @@
 package wal
 
-import "furrow.example/furrow/internal/platform"
+import (
+	"math"
+
+	"furrow.example/furrow/internal/platform"
+)
 
 // capacityPercent is the share of the files that live records may fill. Logs usually stop below 88% of the capacity, where
 // compaction copies about two bytes for each byte that it frees.
@@ -27,9 +31,15 @@ func (s *Store) countFreeSegments() int64 {
 // Releasing strictly in order means that a deletion record never outlives its need: whatever it deleted is older.
 func (s *Store) compactSegments() {
 	for limit := s.stats.CompactedBytes + s.pool.segmentBytes/2; s.stats.CompactedBytes < limit && s.isWorthCompacting(); {
+		// Copies stay in memory until they commit, and a segment of old keyed state is almost all live.
+		if !s.isShortOfFiles() && !s.copyOldestSegment(minSegmentBytes) {
+			return
+		}
 		s.releaseOldestSegment()
 	}
 }
+
+func (s *Store) isShortOfFiles() bool { return s.countFreeSegments() < 2*reserveSegments }
 
 func (s *Store) countGarbageBytes() int64 {
 	closed := s.segments[:len(s.segments)-1]
@@ -45,16 +55,24 @@ func (s *Store) countGarbageBytes() int64 {
 // isWorthCompacting holds when the log is mostly garbage, or when files are running out and one can be gained.
 func (s *Store) isWorthCompacting() bool {
 	garbageBytes, segmentBytes := s.countGarbageBytes(), s.pool.segmentBytes
-	isShortOfFiles := s.countFreeSegments() < 2*reserveSegments
-	return len(s.segments) > 1 && garbageBytes > segmentBytes && (isShortOfFiles || garbageBytes > s.index.liveBytes+2*segmentBytes)
+	return len(s.segments) > 1 && garbageBytes > segmentBytes && (s.isShortOfFiles() || garbageBytes > s.index.liveBytes+2*segmentBytes)
+}
+
+// copyOldestSegment appends its live records again, until it has copied maxBytes.
+func (s *Store) copyOldestSegment(maxBytes int64) (isComplete bool) {
+	for stream, source := range s.index.listLocations(s.segments[0]) {
+		if maxBytes <= 0 {
+			return false
+		}
+		s.index.put(stream, s.appendRecord(s.readRecord(stream, source)))
+		s.stats.CompactedBytes, maxBytes = s.stats.CompactedBytes+int64(source.size), maxBytes-int64(source.size)
+	}
+	return true
 }
 
 func (s *Store) releaseOldestSegment() {
+	s.copyOldestSegment(math.MaxInt64)
 	oldest := s.segments[0]
-	for stream, source := range s.index.listLocations(oldest) {
-		s.index.put(stream, s.appendRecord(s.readRecord(stream, source)))
-		s.stats.CompactedBytes += int64(source.size)
-	}
 	oldest.streams = nil
 	s.segments = s.segments[1:]
 	s.appendRecord(record{kind: kindRelease, index: s.segments[0].header.Sequence})
