@@ -24,6 +24,7 @@ _TRAITS = struct.Struct("<I??")
 _DETERMINANTS = struct.Struct("<qQQ?I")
 _ENTRY_VALUE = struct.Struct("<?I")
 _TIMER = struct.Struct("<q?")
+_ZERO = _UINT32.pack(0)
 
 
 class _Decoder:
@@ -57,11 +58,23 @@ class _Decoder:
         return Config(*identity, {self.read_string(): self.read_string() for _ in range(self.read_uint32())})
 
     def read_step(self) -> Step:
-        read_string = self.read_string
-        message = Message(read_string(), read_string(), self.read_bytes(), read_string(), read_string())
-        time_ns, seed, epoch, is_replay, record_count = _DETERMINANTS.unpack_from(self._body, self._offset)
-        self._offset += _DETERMINANTS.size
-        records = [Record(self.read_bytes(), read_string()) for _ in range(record_count)]
+        """Decode the message in one loop, because the calls of read_string are a visible cost of a small step."""
+        body, offset, fields = self._body, self._offset, []
+        for _ in Message._fields:
+            start = offset + 4
+            offset = start + _UINT32.unpack_from(body, offset)[0]
+            fields.append(body[start:offset])
+        message_id, key, payload, stage, timer = fields
+        message = Message(
+            message_id.decode("utf-8", "surrogateescape"),
+            key.decode("utf-8", "surrogateescape"),
+            payload,
+            stage.decode("utf-8", "surrogateescape"),
+            timer.decode("utf-8", "surrogateescape"),
+        )
+        time_ns, seed, epoch, is_replay, record_count = _DETERMINANTS.unpack_from(body, offset)
+        self._offset = offset + _DETERMINANTS.size
+        records = [Record(self.read_bytes(), self.read_string()) for _ in range(record_count)] if record_count else ()
         return Step(message, time_ns, seed, epoch, is_replay, records)
 
 
@@ -73,7 +86,7 @@ def _encode_string(value: str) -> bytes:
 def _encode_effects(effects: Effects, is_keyed: bool) -> list[bytes]:
     parts = [_UINT32.pack(len(effects.outputs))]
     for key, payload, stage in effects.outputs:
-        parts += _encode_string(stage), _encode_string(key), _UINT32.pack(len(payload)), payload
+        parts += _encode_string(stage) if stage else _ZERO, _encode_string(key), _UINT32.pack(len(payload)), payload
     parts.append(_UINT32.pack(len(effects.timer_delays_ns)))
     for name, delay_ns in effects.timer_delays_ns.items():
         parts += _encode_string(name), _TIMER.pack(delay_ns or 0, delay_ns is None)
@@ -81,9 +94,12 @@ def _encode_effects(effects: Effects, is_keyed: bool) -> list[bytes]:
     for value, error in effects.records:
         parts += _UINT32.pack(len(value)), value, _encode_string(error)
     if is_keyed:
-        parts.append(_UINT32.pack(len(effects.writes)))
-        for name, entry in sorted(effects.writes.items(), key=lambda write: _encode_string(write[0])[4:]):
-            parts += _encode_string(name), _ENTRY_VALUE.pack(entry is not None, len(entry or b"")), entry or b""
+        writes = effects.writes
+        parts.append(_UINT32.pack(len(writes)))
+        for name in writes if len(writes) < 2 else sorted(writes, key=lambda name: _encode_string(name)[4:]):
+            entry = writes[name]
+            header = _ENTRY_VALUE.pack(entry is not None, len(entry or b""))
+            parts += _encode_string(name) if name else _ZERO, header, entry or b""
     return parts
 
 
@@ -135,7 +151,8 @@ class _Server:
         self._writer.flush()
 
     def _request_values(self, keys: list[str], name: str) -> dict[str, bytes | None]:
-        self.write_frame(b"g", _UINT32.pack(len(keys)), *(_encode_string(key) + _encode_string(name) for key in keys))
+        encoded_name = _encode_string(name)
+        self.write_frame(b"g", _UINT32.pack(len(keys)), encoded_name.join(map(_encode_string, keys)), encoded_name)
         reply = self._read_body()
         return {key: reply.read_entry_value() for key in keys[: reply.read_uint32()]}
 
