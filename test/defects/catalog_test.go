@@ -50,7 +50,7 @@ var catalog = []defect{
 	{
 		name:     "P2 keep the old location of keyed state in a page on disk",
 		file:     "internal/node/dataplane/keyedstate/index.go",
-		original: "x.cache.store.Put(x.stream, replaced.number, rows)",
+		original: "x.cache.store.Put(x.stream, replaced.number, encodePage(rows))",
 		mutated:  "",
 		check:    check{"internal/testing/simulator", randomTrials, "did not start from the state|the keyed state in log entry"},
 	},

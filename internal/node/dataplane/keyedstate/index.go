@@ -12,6 +12,9 @@ import (
 // maxStoredPageBytes is the size above which a page on disk is split. Each page costs about 60 bytes of memory.
 const maxStoredPageBytes = 4 << 10
 
+// storedRunBytes is how much of the table in memory is merged into pages on disk at a time.
+const storedRunBytes = 1 << 10
+
 // index is a sorted map from ids to locations, which may exceed memory. Changes go to a table in memory. When that is
 // full, its pages are merged into pages on disk in rotation, so that one write of a page covers many changes.
 type index struct {
@@ -26,7 +29,7 @@ type index struct {
 	stored    []storedPage
 	pageCount uint64
 	// lastRead is the content of the page lastReadNumber. An entry is usually read just before it is written.
-	lastRead       []byte
+	lastRead       pageContent
 	lastReadNumber uint64
 	// isDamaged means that a stored page was lost. All results are then invalid.
 	isDamaged bool
@@ -41,7 +44,7 @@ type storedPage struct {
 func (x *index) getLocation(id []byte) location {
 	value := x.recent.getLocation(id)
 	if value == (location{}) && len(x.stored) > 0 {
-		_, _, value = findInPage(x.readPage(x.findPage(id)), id)
+		value = x.readPage(x.findPage(id)).getLocation(id)
 	}
 	if value.byteCount == 0 {
 		return location{}
@@ -58,10 +61,10 @@ func (x *index) swapLocation(id []byte, value location) (previous location) {
 	} else if previous != (location{}) {
 		x.recent.swapLocation(id, location{recordIndex: previous.recordIndex})
 	}
-	// Two pages let the table shrink again after the disk was full.
+	// Two runs let the table shrink again after the disk was full.
 	for range 2 {
 		if x.recent.byteCount > x.cache.maxRecentBytes && !x.isDamaged && x.cache.hasSpace() {
-			x.storeNextPage()
+			x.storeNextRun()
 		}
 	}
 	return previous
@@ -82,7 +85,7 @@ func (x *index) listSuffixes(prefix []byte) []string {
 		}
 		return true
 	}
-	for position := x.findPage(prefix); position < len(x.stored) && addRows(x.readPage(position)); {
+	for position := x.findPage(prefix); position < len(x.stored) && addRows(x.readPage(position).rows); {
 		position++
 	}
 	for position := x.recent.findPage(prefix); position < len(x.recent.pages) && addRows(x.recent.pages[position]); {
@@ -96,13 +99,13 @@ func (x *index) findPage(id []byte) (position int) {
 	return sort.Search(max(0, len(x.stored)-1), func(position int) bool { return x.stored[position+1].lowerBound > string(id) })
 }
 
-func (x *index) readPage(position int) []byte {
+func (x *index) readPage(position int) pageContent {
 	if number := x.stored[position].number; number != x.lastReadNumber {
 		page, found := x.cache.store.Get(x.stream, number)
 		if !found {
 			x.markDamaged()
 		}
-		x.lastRead, x.lastReadNumber = page, number
+		x.lastRead, x.lastReadNumber = decodePage(page), number
 	}
 	return x.lastRead
 }
@@ -114,9 +117,13 @@ func (x *index) markDamaged() {
 	}
 }
 
-func (x *index) storeNextPage() {
+func (x *index) storeNextRun() {
 	pageIndex := x.recent.findPage(x.rotationID)
-	x.storeRows(x.recent.removePage(pageIndex))
+	var rows []byte
+	for len(rows) < storedRunBytes && pageIndex < len(x.recent.pages) {
+		rows = append(rows, x.recent.removePage(pageIndex)...)
+	}
+	x.storeRows(rows)
 	if x.rotationID = nil; pageIndex < len(x.recent.pages) {
 		firstID, _ := decodeID(x.recent.pages[pageIndex])
 		x.rotationID = bytes.Clone(firstID) // The page changes in place.
@@ -138,7 +145,7 @@ func (x *index) storeRows(rows []byte) {
 		if position+1 < len(x.stored) {
 			end, _, _ = findInPage(rows, []byte(x.stored[position+1].lowerBound))
 		}
-		x.replacePage(position, mergeRows(x.readPage(position), rows[:end]))
+		x.replacePage(position, mergeRows(x.readPage(position).rows, rows[:end]))
 		rows = rows[end:]
 	}
 }
@@ -147,7 +154,7 @@ func (x *index) replacePage(position int, rows []byte) {
 	replaced := x.stored[position]
 	x.lastReadNumber = 0
 	if 0 < len(rows) && len(rows) <= maxStoredPageBytes {
-		x.cache.store.Put(x.stream, replaced.number, rows)
+		x.cache.store.Put(x.stream, replaced.number, encodePage(rows))
 		return
 	}
 	x.cache.store.Delete(x.stream, replaced.number, replaced.number+1)
@@ -161,7 +168,7 @@ func (x *index) writePages(lowerBound string, rows []byte) []storedPage {
 		return nil
 	case 1:
 		x.pageCount++
-		x.cache.store.Put(x.stream, x.pageCount, rows)
+		x.cache.store.Put(x.stream, x.pageCount, encodePage(rows))
 		return []storedPage{{lowerBound, x.pageCount}}
 	default:
 		return append(x.writePages(lowerBound, halves[0]), x.writePages(findShortestBound(halves[0], halves[1]), halves[1])...)

@@ -8,7 +8,7 @@ import (
 )
 
 // maxPageBytes is the size above which a page in memory is split. A lookup scans one page.
-const maxPageBytes = 1 << 10
+const maxPageBytes = 256
 
 // varintContinuation is set in every byte of a varint but the last.
 const varintContinuation = 0x80
