@@ -174,7 +174,11 @@ func (f *faultInjector) startFault(kind faultKind, host *sim.Host) {
 	if !f.isActive || f.isRetired[host.Name] {
 		return
 	}
+	runsKeyedTask := f.cluster.runsKeyedTask(host.Name)
 	if end := kind.start(f, host); end != nil {
+		if runsKeyedTask {
+			f.counts["fault on keyed state: "+kind.name]++
+		}
 		duration := f.world.DrawDuration(f.world.DrawDuration(2 * maxFaultDuration))
 		f.counts["fault: "+kind.name]++
 		f.cluster.events.logger.Info("FAULT", "kind", kind.name, "host", host.Name, "for", duration)

@@ -4,10 +4,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/task"
 )
@@ -53,6 +56,18 @@ func hashEntries(entries task.Entries) (hash uint64) {
 		hash = (hash*1_000_003+xxhash.Sum64String(name))*1_000_003 + xxhash.Sum64(value)
 	}
 	return hash
+}
+
+// runsKeyedTask reports whether the named node is, in its own view, the owner or a standby of a keyed task.
+func (c *Cluster) runsKeyedTask(name string) bool {
+	for _, active := range c.ListActiveNodes() {
+		if state := active.Control.State(); active.Env.Self.Name == name {
+			return slices.ContainsFunc(slices.Concat(state.TasksOwnedBy(name), state.TasksWithEitherStandby(name)), func(record *controlstate.Task) bool {
+				return placement.FindStage(state, record.ID).GetHandler() == "keyed"
+			})
+		}
+	}
+	return false
 }
 
 // countStoredDirectories shows that keyed state has been large enough to have its directory on disk.

@@ -75,9 +75,11 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			"operator: drain", "operator: pause", "operator: update", "retired code launched", "explicit error: no quorum", "fault: damaged records", "replica restored",
 			"fault: stale quorum", "fault: slow processors", "epaxos: FoundAccepted", "epaxos: Validations", "epaxos: RestartActivations",
 			"fault: shutdown with partial return", "fault: stale founder", "standby is hot", "hot standby promoted", "directories on disk",
+			"fault on keyed state: lost disk", "fault on keyed state: damaged records", "fault on keyed state: power loss",
 		} {
 			require.Positive(t, totals[name], name)
 		}
+		require.Positive(t, totals["fault on keyed state: stale disk"]+totals["fault on keyed state: stale quorum"])
 	}
 }
 

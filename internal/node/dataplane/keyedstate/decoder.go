@@ -21,13 +21,17 @@ const (
 
 // writeDecoder is a steplog.Decoder that may omit all fields of a record but KeyedWrites and IsStaged. Outputs are most
 // of a log, so it skips them, and the writes refer to the entry's data instead of a copy.
-type writeDecoder struct{ fallback steplog.Decoder }
+type writeDecoder struct {
+	fallback steplog.Decoder
+	// isNeeded, if not nil, lets the decoder omit the writes for which it is false.
+	isNeeded func(key, name []byte) bool
+}
 
 func (d *writeDecoder) decodeEntry(entry replog.Entry) (record steplog.Record, isComplete bool, err error) {
 	var content *steplogpb.Record
 	isValid := visitFields(entry.Data, func(number protowire.Number, data []byte, _ uint64) bool {
 		if number == entryRecordField {
-			content = decodeWrites(data)
+			content = d.decodeWrites(data)
 		}
 		return true
 	})
@@ -39,7 +43,7 @@ func (d *writeDecoder) decodeEntry(entry replog.Entry) (record steplog.Record, i
 }
 
 // decodeWrites returns nil if encodedRecord is malformed.
-func decodeWrites(encodedRecord []byte) *steplogpb.Record {
+func (d *writeDecoder) decodeWrites(encodedRecord []byte) *steplogpb.Record {
 	record := &steplogpb.Record{}
 	isValid := visitFields(encodedRecord, func(number protowire.Number, data []byte, integer uint64) bool {
 		if number == recordIsStagedField {
@@ -48,23 +52,27 @@ func decodeWrites(encodedRecord []byte) *steplogpb.Record {
 		if number != recordWriteField {
 			return true
 		}
-		write := &steplogpb.KeyedWrite{}
-		record.KeyedWrites = append(record.KeyedWrites, write)
-		return visitFields(data, func(number protowire.Number, data []byte, integer uint64) bool {
+		var key, name, value []byte
+		isDeleted := false
+		isValid := visitFields(data, func(number protowire.Number, data []byte, integer uint64) bool {
 			switch number {
 			case writeKeyField:
-				write.Key = data
+				key = data
 			case writeNameField:
-				write.Name = data
+				name = data
 			case writeValueField:
-				write.Value = data
+				value = data
 			case writeIsDeletedField:
-				write.IsDeleted = integer != 0
+				isDeleted = integer != 0
 			default:
 				return false // Compaction must not drop a field.
 			}
 			return true
 		})
+		if d.isNeeded == nil || d.isNeeded(key, name) {
+			record.KeyedWrites = append(record.KeyedWrites, &steplogpb.KeyedWrite{Key: key, Name: name, Value: value, IsDeleted: isDeleted})
+		}
+		return isValid
 	})
 	if !isValid {
 		return nil

@@ -63,7 +63,8 @@ func (d *Directory) ReadValue(log steplog.Reader, key, name string, done func([]
 		done(nil, nil)
 		return 0
 	}
-	ReadRecords(log, index, 1, func(records []steplog.Record, err error) {
+	isEntry := func(writeKey, writeName []byte) bool { return string(writeKey) == key && string(writeName) == name }
+	readRecords(log, &writeDecoder{isNeeded: isEntry}, index, 1, func(records []steplog.Record, err error) {
 		if err != nil && (d.index.getLocation(id).recordIndex != index || d.IsDamaged()) { // Compaction has moved it during the read.
 			d.ReadValue(log, key, name, done)
 			return
@@ -73,7 +74,7 @@ func (d *Directory) ReadValue(log steplog.Reader, key, name string, done func([]
 			return
 		}
 		for _, write := range records[0].KeyedWrites {
-			if string(write.Key) == key && string(write.Name) == name {
+			if isEntry(write.Key, write.Name) {
 				done(append([]byte{}, write.Value...), nil)
 				return
 			}
@@ -86,11 +87,14 @@ func (d *Directory) ReadValue(log steplog.Reader, key, name string, done func([]
 // ReadRecords passes done the records from index on: at least one, and further ones within about maxBytes. They may
 // have only KeyedWrites and IsStaged. done may run within this call.
 func ReadRecords(log steplog.Reader, index uint64, maxBytes int, done func([]steplog.Record, error)) {
-	var decoder writeDecoder
+	readRecords(log, &writeDecoder{}, index, maxBytes, done)
+}
+
+func readRecords(log steplog.Reader, decoder *writeDecoder, index uint64, maxBytes int, done func([]steplog.Record, error)) {
 	var addEntries func([]replog.Entry)
 	addEntries = func(entries []replog.Entry) {
 		var records []steplog.Record
-		decodedCount, err := decodeEntries(&decoder, index, entries, func(record steplog.Record) { records = append(records, record) })
+		decodedCount, err := decodeEntries(decoder, index, entries, func(record steplog.Record) { records = append(records, record) })
 		if index += decodedCount; err != nil || len(records) > 0 {
 			done(records, err)
 		} else {
