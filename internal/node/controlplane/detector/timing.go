@@ -73,6 +73,12 @@ type silenceSample struct {
 	name     string
 	duration time.Duration
 	endedAt  time.Duration
+	// isDuringOverload means that this node was short of CPU time. The silence then says nothing about the radio.
+	isDuringOverload bool
+}
+
+func (s silenceSample) hasExpired(now time.Duration) bool {
+	return now-s.endedAt > maxSampleAge || s.isDuringOverload && now-s.endedAt > maxStallAge
 }
 
 func newTiming(env platform.Env) *timing {
@@ -134,6 +140,7 @@ func (t *timing) recordSilence(sample silenceSample) {
 	if count := len(t.samples); count > 0 && sample.endedAt-t.samples[count-1].endedAt < 2*maxHeartbeatPeriod {
 		return
 	}
+	sample.isDuringOverload = platform.GetExcessQueueDelay(t.network) > 0 || t.stalls.computeTimeout(sample.endedAt) > 0
 	t.samples = append(t.samples[max(0, len(t.samples)+1-maxSampleCount):], sample)
 	t.updateLearnedTimeout(sample.endedAt)
 }
@@ -150,7 +157,7 @@ func (t *timing) recordTickDelay(delay, now time.Duration) {
 // the very longest ones, at least one, so that neither one bad radio nor a few short outages slow every failover.
 // Nor does an episode of long silences, once samplesPerOutlier shorter ones have followed it.
 func (t *timing) updateLearnedTimeout(now time.Duration) {
-	t.samples = slices.DeleteFunc(t.samples, func(sample silenceSample) bool { return now-sample.endedAt > maxSampleAge })
+	t.samples = slices.DeleteFunc(t.samples, func(sample silenceSample) bool { return sample.hasExpired(now) })
 	longestByNode := map[string]time.Duration{}
 	for _, sample := range t.samples {
 		longestByNode[sample.name] = max(longestByNode[sample.name], sample.duration)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/platform"
 )
 
 func TestLearnedTimeoutForgetsAnEpisodeOfLongSilences(t *testing.T) {
@@ -24,4 +26,31 @@ func TestLearnedTimeoutForgetsAnEpisodeOfLongSilences(t *testing.T) {
 
 	addSilences(1, 300*time.Millisecond)
 	require.Equal(t, 360*time.Millisecond, estimate.learnedTimeout)
+}
+
+type laggingNetwork struct {
+	platform.Network
+	inboxDelay time.Duration
+}
+
+func (*laggingNetwork) RoundTripTime(string) time.Duration { return 40 * time.Millisecond }
+func (*laggingNetwork) QueueDelay() time.Duration          { return 0 }
+func (n *laggingNetwork) InboxDelay() time.Duration        { return n.inboxDelay }
+
+func TestSilencesOfAnOverloadAreForgottenSoonAfterIt(t *testing.T) {
+	const silence = 600 * time.Millisecond
+	for inboxDelay, isKept := range map[time.Duration]bool{0: true, 200 * time.Millisecond: false} {
+		network := &laggingNetwork{inboxDelay: inboxDelay}
+		estimate := newTiming(platform.Env{Network: network})
+		var now time.Duration
+		for index := range 5 {
+			now += time.Second
+			estimate.recordSilence(silenceSample{name: strconv.Itoa(index), duration: silence, endedAt: now})
+		}
+		network.inboxDelay = 0
+		require.Greater(t, estimate.getTimeout(), silence)
+
+		estimate.updateLearnedTimeout(now + maxStallAge)
+		require.Equal(t, isKept, estimate.getTimeout() > silence, "inboxDelay %v", inboxDelay)
+	}
 }
