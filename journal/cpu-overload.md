@@ -1,5 +1,7 @@
 # A fleet that is short of CPU
 
+[Overload](overload.md) continues this entry, and closes its first and last open points.
+
 ## Problem
 
 With every node at 0.6 of its usual CPU for 30 s, 24 nodes delivered 3 to 7 of 200 results a second. Clients sent 2.7 times

@@ -60,3 +60,14 @@ Neither row counts unnamed factors within formulas.
   in six showed it. Only the step for which the space was granted skips the quota now.
 - A step that did not fit was first discarded at once. In `small_disks`, a task restarted without a fault before the disks were
   full, probably because one reported a low capacity for a moment. The scenario has not run since the step is held.
+
+## Three later faults
+
+| Fault | Evidence | Fix |
+| --- | --- | --- |
+| Repairs starved | In `small_disks`, a trace of repairs older than 14 s showed owners and followers at 85 to 91%, and logs of 0.5 to 3 MB. The working sets of 25 to 30 blocked logs exceed a disk, and have a higher priority. Evictions found no other disk. | A repair may also grow to twice the space that is left to working sets. The slowest repair fell from 51 to 16 s (seed 8). |
+| A held step was discarded without need | A disk that filled while a step of 73 bytes ran restarted the task after 10 s. That breaks P3, and a checkpoint did not fit either. | Only a step that exceeds its share of the space that was free before it ran can be discarded. |
+| A reserved write was refused | With 24 seeds instead of 3, the eight readers deadlocked on seed 10. Five reservations left less than one entry free, and both owner and follower counted a log's reservation against its own writes. The leases expired, and three more readers took the space. | A log's reservation counts as free for its writes. All 72 cases pass. |
+
+The first guess for the deadlock was a release that overtakes the next request, since urgent messages are unordered. It changed no
+seed, but the race is possible, so the ledger now orders requests. Later `small_disks` runs are in [Overload](overload.md).

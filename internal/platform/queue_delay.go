@@ -25,7 +25,13 @@ func EstimateResponseTime(network Network, name string) time.Duration {
 
 // GetExcessQueueDelay is positive while this node is short of CPU.
 func GetExcessQueueDelay(network Network) time.Duration {
-	return max(0, network.QueueDelay()-usualQueueDelay)
+	return max(MeasureLag(network), network.QueueDelay()-usualQueueDelay)
+}
+
+// MeasureLag returns by how much data waits longer than usual for this node's event loop now. Unlike Network.QueueDelay, it
+// rises with the first late message, and ends with the queue.
+func MeasureLag(network Network) time.Duration {
+	return max(0, min(network.InboxDelay(), maxQueueDelay)-usualQueueDelay)
 }
 
 // ComputeTimeout returns responseCount response times of the named node, and at least minTimeout.

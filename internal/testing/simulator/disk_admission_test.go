@@ -2,6 +2,7 @@ package simulator_test
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -91,7 +92,7 @@ func TestLargeStepsDrainAfterALateConsumerStarts(t *testing.T) {
 		{"outputs", repeater, 2 * largeMessageBytes / fanOut, 1, fanOut},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			runDiskSeeds(t, 3, func(t *testing.T, seed uint64) {
+			runDiskSeeds(t, 12, func(t *testing.T, seed uint64) {
 				c := startSmallDisks(t, seed, testCase.stages)
 				unrelated := addChain(t, c.Cluster, "unrelated")
 				c.publish(messageCount, testCase.messageBytes)
@@ -113,6 +114,52 @@ func TestStepThatExceedsTheDiskTakesNoSpace(t *testing.T) {
 
 	c.setDiskCapacity(2 * admissionDiskBytes)
 	c.requireLateDelivery(1, fanOut)
+}
+
+// fillingTask calls onMessage in each step, and has a state.
+type fillingTask struct{ onMessage func(task.Message) }
+
+func (f fillingTask) Process(context task.Context, message task.Message) error {
+	f.onMessage(message)
+	context.Emit(message.Key, message.Payload)
+	return nil
+}
+
+func (fillingTask) Snapshot(io.Writer) error { return nil }
+func (fillingTask) Restore(io.Reader) error  { return nil }
+
+func TestDiskThatFillsDuringAStepRestartsNoTask(t *testing.T) {
+	var c *chain
+	instanceCount, fillsDisks := 0, false
+	newTask := func(task.Config) (task.Task, error) {
+		instanceCount++
+		return fillingTask{onMessage: func(task.Message) {
+			for _, host := range c.World.Hosts() {
+				if fillsDisks {
+					host.DiskCapacity = host.Env().Store.Usage().LiveBytes + 8<<10 // That admits only cursors and manifests.
+				}
+			}
+		}}, nil
+	}
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 3, Handlers: task.Registry{"fill": newTask}})
+	require.NoError(t, err)
+	pipeline, err := cluster.Submit("name: filled\nstages:\n- {name: source, handler: fill}")
+	require.NoError(t, err)
+	id := ident.NewTaskID(pipeline.ID, 0, 0)
+	c = &chain{Cluster: cluster, t: t, pipeline: pipeline, source: id, sink: id}
+	c.producer, c.consumer = c.NewProducer(id, "producer"), c.NewConsumer(id, gateway.OutputResults, "consumer")
+	c.publish(5, 10_000)
+	c.requireDelivery()
+	c.World.RunFor(3 * time.Second)
+
+	instanceCount, fillsDisks = 0, true
+	c.publish(1, 0)
+	c.World.RunFor(30 * time.Second)
+	require.Equal(t, runner.StateBlocked, c.GetTaskStatus(id).State)
+	fillsDisks = false
+	c.setDiskCapacity(admissionDiskBytes)
+	c.requireDelivery()
+	require.Zero(t, instanceCount)
 }
 
 // The nodes with the largest replicas leave one by one, so that those are repaired onto the disks of the other pipeline.

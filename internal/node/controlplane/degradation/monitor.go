@@ -110,7 +110,7 @@ func (m *Monitor) takeSample() {
 	}
 	taken := sample{
 		time: m.env.Clock.Now(), diskLag: m.disk.measureLag(), echoLag: m.peers.measureLag(),
-		lossRate: m.detector.GetRecentLossRate(), fadeTimeout: m.detector.FollowerTimeout(),
+		lossRate: m.detector.GetRecentLossRate(), fadeTimeout: m.getFadeTimeout(),
 	}
 	taken.sentBytes, taken.receivedBytes = m.env.Network.CountTransferredBytes()
 	m.judge.addSample(taken)
@@ -229,4 +229,12 @@ func (m *Monitor) voteOnReport(from ident.Member, report *degradationpb.LagRepor
 	for _, name := range append(detector.ListDeciders(m.state, from.Name), from.Name) {
 		m.env.Network.Send(name, platform.ServiceDegradation, platform.ClassHeartbeat, vote)
 	}
+}
+
+// getFadeTimeout keeps the previous value while this node lags, because the lag extends the follower timeout.
+func (m *Monitor) getFadeTimeout() time.Duration {
+	if platform.MeasureLag(m.env.Network) > 0 {
+		return m.judge.last.fadeTimeout
+	}
+	return m.detector.FollowerTimeout()
 }

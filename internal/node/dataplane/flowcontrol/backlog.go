@@ -57,6 +57,12 @@ func (s *BacklogShares) SetWeight(task ident.TaskID, weight int64, now time.Dura
 	}
 }
 
+// HasBacklog reports whether task has a weight that has not expired.
+func (s *BacklogShares) HasBacklog(task ident.TaskID, now time.Duration) bool {
+	claim, found := s.claims[task]
+	return found && now-claim.updateTime <= maxBacklogGap
+}
+
 // GetTotalWeight returns the sum of the weights that have not expired.
 func (s *BacklogShares) GetTotalWeight(now time.Duration) int64 {
 	if now >= s.nextExpiryTime {

@@ -77,8 +77,15 @@ func (d Disk) CountQuotaBytes(log LogSize) int64 {
 
 // CountGrowthBytes returns how much a replica of storedBytes may grow until it has shareFactor times the space that
 // remains available to purpose.
+//
+// The working sets of many blocked logs take the headroom of repairs. A small repair may therefore share their space, of which
+// it leaves half of its own size.
 func (d Disk) CountGrowthBytes(purpose Purpose, storedBytes int64) int64 {
-	return (shareFactor*d.CountAvailableBytes(purpose) - storedBytes) / (shareFactor + 1)
+	growthBytes := (shareFactor*d.CountAvailableBytes(purpose) - storedBytes) / (shareFactor + 1)
+	if purpose == PurposeRepair {
+		return max(growthBytes, (2*d.CountAvailableBytes(PurposeWorkingSet)-storedBytes)/3)
+	}
+	return growthBytes
 }
 
 // IsFilling reports whether logs should announce their trims at once, and the disk its usage.

@@ -1,6 +1,7 @@
 package flowcontrol
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,21 +15,34 @@ const reservationLease = 10 * time.Second
 // replaces it. The zero value is empty.
 type Ledger struct{ reservations []reservation }
 
+// RequestID orders the requests and releases of one log, which the network may reorder.
+type RequestID struct{ Epoch, Number uint64 }
+
+func (id RequestID) isAfter(other RequestID) bool {
+	return cmp.Or(cmp.Compare(id.Epoch, other.Epoch), cmp.Compare(id.Number, other.Number)) > 0
+}
+
 type reservation struct {
 	task      ident.TaskID
+	id        RequestID
 	byteCount int64
 	deadline  time.Duration
 }
 
 // Reserve replaces the reservation of task by one of byteCount, and reports whether that leaves spareBytes of disk
 // free. If not, task has no reservation afterwards. disk must not include the reservations of this Ledger.
-func (l *Ledger) Reserve(disk Disk, task ident.TaskID, byteCount, spareBytes int64, now time.Duration) bool {
+//
+// A request that precedes the current reservation has no effect. A late release would free space that its owner relies on.
+func (l *Ledger) Reserve(disk Disk, task ident.TaskID, id RequestID, byteCount, spareBytes int64, now time.Duration) bool {
+	if slices.ContainsFunc(l.reservations, func(held reservation) bool { return held.task == task && held.id.isAfter(id) }) {
+		return false
+	}
 	l.reservations = slices.DeleteFunc(l.reservations, func(held reservation) bool { return held.task == task })
 	freeBytes := disk.WithBytes(l.CountReservedBytes(now)).CountFreeBytes()
 	if byteCount <= 0 || byteCount > freeBytes || spareBytes > freeBytes-byteCount {
 		return false
 	}
-	l.reservations = append(l.reservations, reservation{task: task, byteCount: byteCount, deadline: now + reservationLease})
+	l.reservations = append(l.reservations, reservation{task: task, id: id, byteCount: byteCount, deadline: now + reservationLease})
 	return true
 }
 
@@ -36,9 +50,17 @@ func (l *Ledger) Reserve(disk Disk, task ident.TaskID, byteCount, spareBytes int
 func (l *Ledger) RecordWrite(task ident.TaskID, byteCount int64, now time.Duration) {
 	for index, held := range l.reservations {
 		if held.task == task && byteCount > 0 {
-			l.reservations[index] = reservation{task: task, byteCount: held.byteCount - byteCount, deadline: now + reservationLease}
+			l.reservations[index] = reservation{task: task, id: held.id, byteCount: held.byteCount - byteCount, deadline: now + reservationLease}
 		}
 	}
+}
+
+// GetReservedBytes returns the part of the last CountReservedBytes that task holds.
+func (l *Ledger) GetReservedBytes(task ident.TaskID) int64 {
+	if index := slices.IndexFunc(l.reservations, func(held reservation) bool { return held.task == task }); index >= 0 {
+		return l.reservations[index].byteCount
+	}
+	return 0
 }
 
 // CountReservedBytes returns the space that is reserved and not yet written.

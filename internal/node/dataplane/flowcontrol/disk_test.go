@@ -25,20 +25,43 @@ func TestBlockedLogsLeaveAQuotaToAnEmptyLog(t *testing.T) {
 	}
 }
 
+func TestWorkingSetsThatFillADiskLeaveSpaceForTheRepairOfOne(t *testing.T) {
+	disk, logs := Disk{CapacityBytes: 24 << 20}, make([]int64, 50)
+	for round := range 10_000 {
+		retainedBytes := &logs[round%len(logs)]
+		addedBytes := min(4<<10, max(0, disk.CountQuotaBytes(LogSize{RetainedBytes: *retainedBytes, WorkingSetBytes: 1 << 20})))
+		*retainedBytes, disk = *retainedBytes+addedBytes, disk.WithBytes(addedBytes)
+	}
+	require.Greater(t, disk.CountGrowthBytes(PurposeRepair, 0), 2*logs[0])
+
+	disk = disk.WithBytes(disk.CountGrowthBytes(PurposeRepair, 0))
+	require.Greater(t, disk.CountQuotaBytes(LogSize{WorkingSetBytes: 1 << 20}), int64(100<<10), "the quota of an empty log")
+}
+
 func TestLedgerGrantsEachByteOnce(t *testing.T) {
 	var ledger Ledger
 	disk := Disk{CapacityBytes: metadataBytes + 100}
-	require.True(t, ledger.Reserve(disk, 1, 60, 0, 0))
-	require.True(t, ledger.Reserve(disk, 1, 60, 0, 0), "a repeated request")
-	require.False(t, ledger.Reserve(disk, 2, 41, 0, 0))
-	require.False(t, ledger.Reserve(disk, 2, 20, 21, 0))
-	require.True(t, ledger.Reserve(disk, 2, 20, 20, 0))
+	require.True(t, ledger.Reserve(disk, 1, RequestID{}, 60, 0, 0))
+	require.True(t, ledger.Reserve(disk, 1, RequestID{}, 60, 0, 0), "a repeated request")
+	require.False(t, ledger.Reserve(disk, 2, RequestID{}, 41, 0, 0))
+	require.False(t, ledger.Reserve(disk, 2, RequestID{}, 20, 21, 0))
+	require.True(t, ledger.Reserve(disk, 2, RequestID{}, 20, 20, 0))
 
 	ledger.RecordWrite(1, 10, reservationLease/2)
 	require.EqualValues(t, 70, ledger.CountReservedBytes(reservationLease/2))
 	require.EqualValues(t, 50, ledger.CountReservedBytes(reservationLease), "only the write renewed a lease")
-	ledger.Reserve(disk, 1, 0, 0, reservationLease)
+	ledger.Reserve(disk, 1, RequestID{}, 0, 0, reservationLease)
 	require.Zero(t, ledger.CountReservedBytes(reservationLease))
+}
+
+func TestLateReleaseLeavesANewerReservation(t *testing.T) {
+	var ledger Ledger
+	disk := Disk{CapacityBytes: metadataBytes + 100}
+	require.True(t, ledger.Reserve(disk, 1, RequestID{Epoch: 2, Number: 2}, 60, 0, 0))
+	for _, id := range []RequestID{{Epoch: 2, Number: 1}, {Epoch: 1, Number: 9}} {
+		ledger.Reserve(disk, 1, id, 0, 0, 0)
+		require.EqualValues(t, 60, ledger.CountReservedBytes(0), "%+v", id)
+	}
 }
 
 func TestOnlySourcesAndBranchesNeedAnotherCopy(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// inboxBytes is the credit that the edges of one task share.
-	inboxBytes = 2 << 20
+	// InboxBytes is the credit that the edges of one task share.
+	InboxBytes = 2 << 20
 	// minWindowBytes is the least credit of an edge, however many there are.
 	minWindowBytes = 16 << 10
 )
@@ -79,7 +79,7 @@ func (b *Inbox) FollowLayout() {
 	upstreams := pipeline.GetGraph().ListSenders(b.consumer.StageIndex())
 	previous, known := b.inputs, b.byUpstream
 	b.layout, b.inputs, b.byUpstream = pipeline.Layout, nil, make(map[ident.TaskID]*input, len(upstreams))
-	b.windowBytes = max(minWindowBytes, inboxBytes/max(2, len(upstreams)))
+	b.windowBytes = max(minWindowBytes, InboxBytes/max(2, len(upstreams)))
 	for _, upstream := range upstreams {
 		in := known[upstream]
 		if in == nil {

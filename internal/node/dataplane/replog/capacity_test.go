@@ -128,7 +128,7 @@ func TestLogsOfOneNodeShareASendWindow(t *testing.T) {
 
 func TestRepairLeavesAFullFollowerForAnyDiskOnWhichItFits(t *testing.T) {
 	const ballastBytes = 6 << 20
-	const fullPercent, targetPercent = 88, 70 // Repairs stop at 87.5%, and planned copies at 50%.
+	const fullPercent, targetPercent = 93, 70 // A repair of this size stops at 92.3%, and planned copies at 50%.
 	for targetIndex := range 5 {
 		c, owner := startLog(t, 8, 0)
 		owner.commitEntries(50, 4096)

@@ -1,11 +1,13 @@
 package replog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
+	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 )
 
 // follower is what an owner tracks of one node for as long as it stays in the replica set.
@@ -33,7 +35,11 @@ type follower struct {
 
 	// progressTime is when the follower last acknowledged something new, or the owner began to wait.
 	progressTime time.Duration
-	// stall counts the empty writes that were sent since the follower timeout passed.
+	// poll counts the empty writes that were sent since the follower timeout passed. pollCounter is the version counter
+	// of the first that has no reply, or 0.
+	poll        retry
+	pollCounter uint64
+	// stall counts the reply timeouts for which the follower has been silent beyond the follower timeout.
 	stall retry
 	// urgentBytes is how much more of the tail is sent as ClassUrgent, because a recovery waits for it.
 	urgentBytes int
@@ -46,7 +52,7 @@ type follower struct {
 	evictionDeadline time.Duration
 	// lastForwardedIndex is the last entry that was sent through the other follower.
 	lastForwardedIndex uint64
-	// lossTime is when a stall last showed that writes were lost.
+	// lossTime is when a poll last showed that writes were lost.
 	lossTime time.Duration
 }
 
@@ -63,15 +69,18 @@ func (f *follower) recordNotice(current notice, committedBytes int64) {
 	f.needsWrite, f.awaitsReply = false, true
 }
 
-// recordEntries records a write of extent on queue, which is f.tail or f.repair.
-func (f *follower) recordEntries(queue *transfer, extent manifest.Extent, byteCount int, now time.Duration) {
-	f.sent.Add(extent)
+// recordEntries records write on queue, which is f.tail or f.repair.
+func (f *follower) recordEntries(queue *transfer, write sentWrite, now time.Duration) {
+	f.sent.Add(write.extent)
 	if len(queue.writes) == 0 {
 		queue.progressTime = now
 	}
-	queue.writes = append(queue.writes, sentWrite{extent: extent, byteCount: byteCount})
-	queue.byteCount += byteCount
+	queue.writes = append(queue.writes, write)
+	queue.byteCount += write.byteCount
 }
+
+// recordPoll records an empty write with a counter that no earlier write has.
+func (f *follower) recordPoll(counter uint64) { f.pollCounter = cmp.Or(f.pollCounter, counter) }
 
 // isAwaited reports whether a reply is outstanding for anything but repair, which may be slow on a working link.
 func (f *follower) isAwaited() bool {
@@ -85,10 +94,10 @@ func (f *follower) isAwaited() bool {
 func (f *follower) hasTimedOut() bool { return f.stall.attemptCount > 1 }
 
 // recordReply records a reply.
-func (f *follower) recordReply(holdings manifest.Holdings, manifestCounter uint64, isRefused bool, now time.Duration) {
+func (f *follower) recordReply(holdings manifest.Holdings, reply *replogpb.WriteReply, now time.Duration) {
 	previous := f.acknowledgedNotice
 	f.acknowledgedNotice = notice{
-		manifestCounter: max(previous.manifestCounter, manifestCounter),
+		manifestCounter: max(previous.manifestCounter, reply.ManifestCounter),
 		firstIndex:      max(previous.firstIndex, holdings.FirstIndex),
 	}
 	firstIndex := f.acknowledgedNotice.firstIndex
@@ -99,19 +108,28 @@ func (f *follower) recordReply(holdings manifest.Holdings, manifestCounter uint6
 	f.repair.removeHeldWrites(f.held, firstIndex, now)
 	hasProgressed := f.tail.removeHeldWrites(f.held, firstIndex, now) || len(f.tail.writes) == 0 && f.acknowledgedNotice != previous
 
-	// A reply without progress after a stall follows the writes in flight, so those are lost. A first reply
-	// shows progress even then, if the replies before it were lost. At most two writes precede it.
-	isLost := f.stall.attemptCount > 0 && (!hasProgressed || !f.hasAnswered && len(f.tail.writes) > 0)
+	isLost := false
+	if f.pollCounter != 0 && reply.Counter >= f.pollCounter {
+		isLost, f.pollCounter = f.lacksWritesBefore(f.pollCounter), 0
+	}
 	if isLost {
 		f.lossTime = now
 	}
-	if isLost || isRefused {
+	if isLost || reply.IsRefused {
 		f.rewindWrites()
 	}
 	if isLost || hasProgressed {
-		f.progressTime = now
+		f.progressTime, f.poll, f.stall = now, retry{}, retry{}
 	}
-	f.hasAnswered, f.awaitsReply, f.needsWrite, f.stall = true, false, false, retry{}
+	f.hasAnswered, f.awaitsReply, f.needsWrite = true, false, false
+}
+
+// lacksWritesBefore reports whether a write on the tail that was sent before the version counter reached counter is unacknowledged.
+func (f *follower) lacksWritesBefore(counter uint64) bool {
+	if len(f.tail.writes) > 0 {
+		return f.tail.writes[0].counter < counter
+	}
+	return f.acknowledgedNotice.manifestCounter < f.sentNotice.manifestCounter && f.sentNotice.manifestCounter < counter
 }
 
 // rewindWrites treats everything in flight as lost.
@@ -132,6 +150,8 @@ type transfer struct {
 type sentWrite struct {
 	extent    manifest.Extent
 	byteCount int
+	// counter is the log's version counter when the write was sent.
+	counter uint64
 }
 
 // removeHeldWrites removes the oldest writes whose entries are all held or before firstIndex.

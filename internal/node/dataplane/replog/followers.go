@@ -2,10 +2,8 @@ package replog
 
 import (
 	"slices"
-	"time"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 )
 
@@ -13,10 +11,6 @@ const (
 	followerCount = manifest.ReplicaCount - 1
 	// recoveryUrgentBytes is follower.urgentBytes after a failure.
 	recoveryUrgentBytes = 32 << 10
-
-	// slowLinkBytesPerSecond and maxTransferAllowance extend a timeout by the time that queued bytes may take.
-	slowLinkBytesPerSecond = 512 << 10
-	maxTransferAllowance   = 4 * time.Second
 )
 
 // maintainFollowers keeps two working followers.
@@ -59,48 +53,6 @@ func (l *Log) replaceFollowers(count int) {
 	} else {
 		l.followers = chosen
 	}
-}
-
-// watchProgress repeats an empty write to a follower that misses the follower timeout, and probes its possible
-// successors. The witnesses are among them, since no replacement succeeds unless most of those are reachable.
-func (l *Log) watchProgress(f *follower) {
-	if !f.isAwaited() {
-		f.stall = retry{}
-		return
-	}
-	deadline := f.progressTime + l.detector.FollowerTimeout()
-	allowance := l.computeTransferAllowance(f)
-	if l.hasAnsweredRecently(f.member.Name) {
-		// The follower is congested, not gone. Replacing it would add a repair to the congestion.
-		allowance = maxTransferAllowance
-		if l.service.uncommittedBytes >= flowcontrol.NodeWindowBytes && l.env.Network.QueuedBytes(f.member.Name) > 0 {
-			allowance *= 4 // This node's own link is the likely cause, and it would delay any other follower as much.
-		}
-		l.alarm.FireWithin(l.peers.get(f.member.Name).answerTime + l.detector.FollowerTimeout() - l.env.Clock.Now())
-	}
-	if !l.hasPassed(deadline) {
-		return
-	}
-	l.peers.sendProbe(f.member.Name)
-	if !l.hasPassed(deadline+allowance) || !l.startAttempt(&f.stall) {
-		return
-	}
-	l.sendEmptyWrite(f)
-	if successor, found := l.selector.findSuccessor(l.followers, f); found {
-		l.peers.sendProbe(successor.Name)
-	}
-	for _, member := range l.witnesses.current.Members {
-		l.peers.sendProbe(member.Name)
-	}
-	if f.hasTimedOut() {
-		l.peers.noteTimeout(f.member.Name)
-		l.scheduleAdvance()
-	}
-}
-
-func (l *Log) computeTransferAllowance(f *follower) time.Duration {
-	byteCount := max(f.tail.byteCount+f.repair.byteCount, l.env.Network.QueuedBytes(f.member.Name))
-	return min(time.Duration(byteCount)*time.Second/slowLinkBytesPerSecond, maxTransferAllowance)
 }
 
 // openSegment closes the last segment at the commit index and opens one with followers. The tail and the manifest

@@ -51,10 +51,10 @@ func (l *Log) canForward(target *follower, extent manifest.Extent, byteCount int
 		admitsBytes(l.peers.get(target.member.Name).usage, platform.ClassData, target.storedBytes, target.tail.byteCount+byteCount)
 }
 
-func (l *Log) recordForwardedWrite(target *follower, extent manifest.Extent, byteCount int) {
+func (l *Log) recordForwardedWrite(target *follower, write sentWrite) {
 	target.recordNotice(l.buildNotice(), l.committedBytes)
-	target.recordEntries(&target.tail, extent, byteCount, l.env.Clock.Now())
-	target.lastForwardedIndex = extent.Last
+	target.recordEntries(&target.tail, write, l.env.Clock.Now())
+	target.lastForwardedIndex = write.extent.Last
 }
 
 // rewindForwardedWrites treats the forwarded writes in flight as lost, because their forwarder may have left.

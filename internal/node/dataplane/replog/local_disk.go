@@ -35,8 +35,15 @@ func (d *localDisk) measure() flowcontrol.Disk {
 	return disk
 }
 
-func (d *localDisk) reserveSpace(task ident.TaskID, request *replogpb.Reservation) (isGranted bool) {
-	return d.ledger.Reserve(flowcontrol.MeasureDisk(d.env.Store), task, request.GetByteCount(), request.GetSpareBytes(), d.env.Clock.Now())
+// measureFor counts the reservation of task as free, because it is for the writes of task.
+func (d *localDisk) measureFor(task ident.TaskID) flowcontrol.Disk {
+	disk := d.measure()
+	return disk.WithBytes(-d.ledger.GetReservedBytes(task))
+}
+
+func (d *localDisk) reserveSpace(task ident.TaskID, epoch uint64, request *replogpb.Reservation) (isGranted bool) {
+	id := flowcontrol.RequestID{Epoch: epoch, Number: request.GetId()}
+	return d.ledger.Reserve(flowcontrol.MeasureDisk(d.env.Store), task, id, request.GetByteCount(), request.GetSpareBytes(), d.env.Clock.Now())
 }
 
 func (d *localDisk) recordWrite(task ident.TaskID, byteCount int) {

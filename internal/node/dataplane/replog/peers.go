@@ -28,6 +28,10 @@ type peer struct {
 	uncommittedBytes int64
 	// followedBacklogWeight is the total weight of the backlogs on the node's downlink.
 	followedBacklogWeight int64
+	// saturationTime is when uncommittedBytes last filled the window of the node.
+	saturationTime time.Duration
+	// lag is the node's last report of platform.MeasureLag.
+	lag time.Duration
 	// answerTime is when the node last showed that both directions of its link and its disk work.
 	answerTime time.Duration
 	// timeoutTime is when the node last timed out as a follower.
@@ -47,11 +51,12 @@ type peerTable struct {
 
 // unknownPeer stands for a node that has sent nothing. Its disk counts as empty.
 var unknownPeer = peer{
-	usage:       flowcontrol.Disk{CapacityBytes: flowcontrol.MaxDiskBytes},
-	usageTime:   never,
-	answerTime:  never,
-	timeoutTime: never,
-	probeTime:   never,
+	usage:          flowcontrol.Disk{CapacityBytes: flowcontrol.MaxDiskBytes},
+	usageTime:      never,
+	saturationTime: never,
+	answerTime:     never,
+	timeoutTime:    never,
+	probeTime:      never,
 }
 
 func newPeerTable(env platform.Env, control Control, outbox *outbox) *peerTable {
@@ -90,6 +95,10 @@ func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch) (hasC
 	hasChanged = sender.member != from || computeFillLevel(sender.usage) != computeFillLevel(usage)
 	sender.member, sender.usage, sender.usageTime = from, usage, t.env.Clock.Now()
 	sender.uncommittedBytes, sender.followedBacklogWeight = max(batch.UncommittedBytes, 0), batch.FollowedBacklogWeight
+	if sender.uncommittedBytes >= flowcontrol.NodeWindowBytes {
+		sender.saturationTime = sender.usageTime
+	}
+	sender.lag = time.Duration(batch.LagMilliseconds) * time.Millisecond
 	return hasChanged
 }
 

@@ -186,7 +186,7 @@ func (l *Log) expireRepairWrites() {
 		if len(f.repair.writes) > 0 && l.env.Network.QueuedBytes(f.member.Name) > 0 && l.hasAnsweredRecently(f.member.Name) {
 			f.repair.progressTime = l.env.Clock.Now() // The writes wait for traffic of higher priority. Repeating them would add to it.
 		}
-		if len(f.repair.writes) > 0 && l.hasPassed(f.repair.progressTime+repairTimeout+l.computeTransferAllowance(f)) {
+		if len(f.repair.writes) > 0 && l.hasPassed(f.repair.progressTime+repairTimeout+l.computeFollowerTimeout(f)) {
 			f.rewindWrites()
 			f.needsWrite = true // An idle log has no other write to which the follower timeout applies.
 		}

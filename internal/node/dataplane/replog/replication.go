@@ -64,10 +64,12 @@ func (l *Log) handleWriteReply(from ident.Member, reply *replogpb.WriteReply) {
 	}
 	l.peers.noteAnswer(from.Name)
 	if f := l.findFollower(from.Name); f != nil && f.member == from && reply.Counter >= f.joinCounter {
-		f.recordReply(holdings, reply.ManifestCounter, reply.IsRefused, l.env.Clock.Now())
+		f.recordReply(holdings, reply, l.env.Clock.Now())
 		if reply.RepairWindowBytes > 0 {
 			f.repairWindowBytes = int(min(reply.RepairWindowBytes, maxQueuedBulkBytes))
 			f.storedBytes = min(reply.StoredBytes, flowcontrol.MaxDiskBytes)
+		} else if reply.IsRefused && l.disks.reservation.isGranted() {
+			l.disks.releaseReservation() // The follower no longer has that space.
 		}
 		l.noteTrim(holdings.FirstIndex)
 	}
@@ -137,17 +139,19 @@ func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex,
 		if byteCount == 0 {
 			continue // The entry is damaged, and no longer stored locally.
 		}
-		if !admitsBytes(l.peers.get(name).usage, class, min(f.storedBytes, l.RetainedBytes()), queue.byteCount+byteCount) {
+		// The reported usage includes this log's own reservation.
+		isReserved := class == platform.ClassData && l.disks.reservation.isGranted()
+		if !isReserved && !admitsBytes(l.peers.get(name).usage, class, min(f.storedBytes, l.RetainedBytes()), queue.byteCount+byteCount) {
 			l.RefreshDiskUsage()
 			return true
 		}
-		write := &replogpb.Write{Entries: entries}
+		write, sent := &replogpb.Write{Entries: entries}, sentWrite{extent: extent, byteCount: byteCount, counter: l.counter}
 		if target != nil && l.canForward(target, extent, byteCount) {
 			write.ForwardTo = target.member.Encode()
-			l.recordForwardedWrite(target, extent, byteCount)
+			l.recordForwardedWrite(target, sent)
 		}
 		l.sendWrite(f, class, write, byteCount)
-		f.recordEntries(queue, extent, byteCount, l.env.Clock.Now())
+		f.recordEntries(queue, sent, l.env.Clock.Now())
 		budgetBytes -= byteCount
 	}
 	return false

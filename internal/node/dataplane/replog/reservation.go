@@ -82,7 +82,7 @@ func (d *diskAdmission) releaseReservation() {
 // askNode returns true if name is this node, and it has granted request. Another node's answer goes to handleReply.
 func (d *diskAdmission) askNode(name string, request *replogpb.Reservation) (isGranted bool) {
 	if name == d.session.env.Self.Name {
-		return d.local.reserveSpace(d.session.task, request)
+		return d.local.reserveSpace(d.session.task, d.session.epoch, request)
 	}
 	d.session.sendMessage(name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Probe{Probe: &replogpb.Probe{Reservation: request}}})
 	return false

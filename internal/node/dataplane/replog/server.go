@@ -102,7 +102,7 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	target.Trim(write.FirstIndex)
 	class := platform.Class(write.Class)
 	reply := &replogpb.WriteReply{Counter: write.Counter}
-	reply.IsRefused = byteCount > 0 && !admitsBytes(s.disk.measure(), class, target.ByteCount(), byteCount)
+	reply.IsRefused = byteCount > 0 && !admitsBytes(s.disk.measureFor(origin.task), class, target.ByteCount(), byteCount)
 	if !reply.IsRefused {
 		storeEntries(target, write.Entries)
 	}
@@ -210,7 +210,7 @@ func (s *server) serveStoreManifest(origin request, store *replogpb.StoreManifes
 }
 
 func (s *server) serveProbe(origin request, reservation *replogpb.Reservation) {
-	isRefused := reservation != nil && !s.disk.reserveSpace(origin.task, reservation)
+	isRefused := reservation != nil && !s.disk.reserveSpace(origin.task, origin.epoch, reservation)
 	reply := &replogpb.Message_ProbeReply{ProbeReply: &replogpb.ProbeReply{ReservationId: reservation.GetId(), IsRefused: isRefused}}
 	s.replyAfterSync(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }

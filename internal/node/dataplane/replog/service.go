@@ -147,6 +147,7 @@ func (s *Service) newBatch(messages []*replogpb.Message) *replogpb.Batch {
 		LogCount:              uint32(usage.LogCount),
 		CapacityBytes:         usage.CapacityBytes,
 		UncommittedBytes:      s.uncommittedBytes,
+		LagMilliseconds:       uint32(platform.MeasureLag(s.env.Network).Milliseconds()),
 		FollowedBacklogWeight: s.server.followedBacklogs.GetTotalWeight(s.env.Clock.Now()),
 	}
 }

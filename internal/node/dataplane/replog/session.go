@@ -110,7 +110,7 @@ func (r *retry) isOverdue() bool { return r.attemptCount > overdueAttemptCount }
 
 // computeReplyTimeout returns the time within which the named node usually answers a small request.
 func computeReplyTimeout(env platform.Env, name string) time.Duration {
-	return 3*env.Network.RoundTripTime(name)/2 + replyMargin
+	return platform.ComputeTimeout(env.Network, name, 3, 0)/2 + replyMargin
 }
 
 // hasAnsweredRecently is false for the nodes that fell silent together with a follower that has timed out.

@@ -1,6 +1,12 @@
 package replog
 
-import "furrow.example/furrow/internal/node/dataplane/flowcontrol"
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
+	"furrow.example/furrow/internal/platform"
+)
 
 func (l *Log) isWithinWindow() bool {
 	if !l.isAdopted() {
@@ -30,4 +36,17 @@ func (l *Log) measureLinkUsage() flowcontrol.LinkUsage {
 
 func (l *Log) getBacklogWeight() int64 {
 	return l.window.ComputeBacklogWeight(l.getLoad(), l.env.Clock.Now())
+}
+
+// IsLagging reports whether this node or a follower is short of CPU time. Each write then costs time that others wait for.
+func (l *Log) IsLagging() bool {
+	return platform.MeasureLag(l.env.Network) > 0 ||
+		slices.ContainsFunc(l.followers, func(f *follower) bool { return l.peers.get(f.member.Name).lag > 0 })
+}
+
+// IsOverloaded reports whether the send window limits a log that this node follows, or has recently limited all logs of its owner.
+func (s *Service) IsOverloaded(task ident.TaskID) bool {
+	record, found := s.control.State().Task(task)
+	now := s.env.Clock.Now()
+	return found && now-s.peers.get(record.Owner.Name).saturationTime < reviewRetryDelay || s.server.followedBacklogs.HasBacklog(task, now)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/proxy"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/platform"
 )
@@ -20,6 +21,20 @@ const (
 // checkpointer bounds both the inputs and the handler time of a replay in proportion to the size.
 func needsHotStandby(snapshotBytes int64) bool {
 	return getIntervalBytes(snapshotBytes) > maxOnDemandBytes
+}
+
+// mustYieldLink reports whether the standby should be cold, because its copy of the inputs competes with the task's backlog.
+// A takeover must then need no launch, and no more inputs than an inbox prefetches. It adds little to the delay of the backlog.
+func (s *standby) mustYieldLink() bool {
+	if s.isTakeoverLikely || !s.logs.IsOverloaded(s.id) {
+		return false
+	}
+	pipeline, found := s.control.State().Pipeline(s.id.Pipeline())
+	if !found || pipeline.Spec.Stages[s.id.StageIndex()].Standby {
+		return false
+	}
+	checkpoint, found := s.replica.ReadCheckpoint(s.replica.FindCheckpointIndex())
+	return found && getIntervalBytes(int64(checkpoint.SnapshotBytes)) <= proxy.InboxBytes
 }
 
 // hotReplay keeps the instance of a standby at the last step that this node knows to be committed. It implements replayHost.
@@ -49,6 +64,11 @@ func (h *hotReplay) stop() {
 
 func (h *hotReplay) loadSteps() {
 	s := h.standby
+	if s.mustYieldLink() {
+		s.env.Logger.Info("standby yields to an overloaded owner", "task", s.id.String())
+		h.restartReplay()
+		return
+	}
 	var prefix *steplog.History
 	lastIndex := s.replica.CommitIndex()
 	if h.replayer == nil {

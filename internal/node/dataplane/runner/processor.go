@@ -166,6 +166,7 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 		loggedBytes += byteCount
 	}
 	p.task.compactor.stepBytes += int64(loggedBytes)
+	p.task.throttle.lastBatchIndex = p.task.log.LastIndex()
 
 	p.task.log.AddLoad(int64(loggedBytes) + p.task.checkpointer.computeAmortizedBytes(max(inputBytes, loggedBytes)))
 	if p.instance.traits.IsStateless {

@@ -113,7 +113,7 @@ func (s *standby) setTakeoverLikely(isLikely bool) {
 // followCheckpoints reports whether the standby needs to become hot. If mayStart, it does. The owner reports a large
 // snapshot when it starts to write it, so the replay can start from an earlier checkpoint, or from the start of the log.
 func (s *standby) followCheckpoints(mayStart bool) (needsStart bool) {
-	if s.isTakeoverLikely || s.hot != nil {
+	if s.isTakeoverLikely || s.hot != nil || s.mustYieldLink() {
 		return false
 	}
 	index := s.replica.FindCheckpointIndex()

@@ -5,6 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
+	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -32,6 +33,10 @@ type throttle struct {
 	isBlocked bool
 	// requiredBytes, if not 0, is the free disk space for which a blocked task's next input waits.
 	requiredBytes int64
+	// lastBatchIndex is the end of the last batch in the log.
+	lastBatchIndex uint64
+	// admittedSpace is the state of the disks before the last batch ran.
+	admittedSpace replog.DiskSpace
 	alarm         *platform.Alarm
 }
 
@@ -68,6 +73,7 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 	log.SetWorkingSet(t.computeWorkingSet(), checkpointer.checkpointBytes)
 	t.isBlocked, t.requiredBytes = false, 0
 	space, stepBytes := log.MeasureDiskSpace(), max(1, nextInputBytes, t.discardedBytes)
+	t.admittedSpace = space
 	// A batch can exceed its limit by one input.
 	smallBytes := min(space.QuotaBytes, space.UnreservedBytes/2)
 	requiredBytes := t.stage.CountRequiredBytes(nextInputBytes, stepBytes, checkpointer.checkpointBytes)
@@ -76,6 +82,7 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 	isReserved := stepBytes <= log.CountReservedBytes()
 	switch {
 	case checkpointer.hasReservation(): // The step would use the checkpoint's space.
+	case t.lastBatchIndex > log.CommitIndex() && log.IsLagging(): // Batches grow with the lag, and cost less per input.
 	case log.HasCapacity() && stepBytes <= smallBytes && requiredBytes <= space.FreeBytes:
 		batchBytes := min(log.CountFreeWindowBytes(), maxBatchBytes, smallBytes)
 		return batchLimit{byteCount: max(1, int64(float64(batchBytes)/t.expansion)), maxInputBytes: smallBytes}
@@ -91,6 +98,13 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 		t.blockTask(wasBlocked)
 	}
 	return batchLimit{}
+}
+
+// exceedsAdmission reports whether steps of stepBytes, on inputs of inputBytes, need more than their share of the space that
+// was free before they ran. Other steps can lack space only because a disk has lost it since, which no checkpoint remedies.
+func (t *throttle) exceedsAdmission(inputBytes, stepBytes int64) bool {
+	return stepBytes > t.admittedSpace.UnreservedBytes ||
+		t.stage.CountRequiredBytes(inputBytes, stepBytes, t.task.checkpointer.checkpointBytes) > t.admittedSpace.FreeBytes
 }
 
 // admitSteps reports whether steps of stepBytes, which have run on inputs of inputBytes, may be appended.

@@ -8,8 +8,10 @@ const discardTimeout = 10 * time.Second
 // unloggedBatch is a batch that has run, and waits for its disk space. Only then is the size of its outputs known.
 type unloggedBatch struct {
 	inputBytes, stepBytes, firstStepBytes int64
-	discardDeadline                       time.Duration
-	appendSteps                           func()
+	// isOversized means that the batch would not have been started if its size had been known.
+	isOversized     bool
+	discardDeadline time.Duration
+	appendSteps     func()
 }
 
 // appendWhenAdmitted calls appendSteps once the disks have space for the steps of batch and for snapshotBytes.
@@ -26,11 +28,12 @@ func (p *processor) appendWhenAdmitted(batch []*pendingStep, snapshotBytes int, 
 			p.unlogged.firstStepBytes = p.unlogged.stepBytes
 		}
 	}
+	p.unlogged.isOversized = p.task.throttle.exceedsAdmission(p.unlogged.inputBytes, p.unlogged.stepBytes)
 	p.advanceUnloggedBatch()
 }
 
-// advanceUnloggedBatch keeps a batch that does not fit in memory. If that lasts, and a checkpoint would free space, it
-// discards the batch with its instance, which cannot take a checkpoint while it is ahead of the log.
+// advanceUnloggedBatch keeps a batch that does not fit in memory. If that lasts for an oversized one, and a checkpoint would
+// free space, it discards the batch with its instance, which cannot take a checkpoint while it is ahead of the log.
 func (p *processor) advanceUnloggedBatch() {
 	batch, task := p.unlogged, p.task
 	switch {
@@ -38,8 +41,9 @@ func (p *processor) advanceUnloggedBatch() {
 		p.unlogged = nil
 		batch.appendSteps()
 		task.scheduleAdvance()
-	case task.throttle.isBlocked && task.env.Clock.Now() >= batch.discardDeadline &&
+	case batch.isOversized && task.throttle.isBlocked && task.env.Clock.Now() >= batch.discardDeadline &&
 		task.outbox.NeedsCheckpointToTrim() && !task.throttle.isLogEmpty():
+		task.env.Logger.Warn("steps discarded for lack of disk space", "task", task.id.String(), "step_bytes", batch.stepBytes)
 		task.throttle.discardedBytes = batch.firstStepBytes
 		task.supervisor.stop()
 	}

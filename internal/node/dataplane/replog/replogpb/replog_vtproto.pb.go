@@ -51,6 +51,11 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LagMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMilliseconds))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.LogCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogCount))
 		i--
@@ -1926,6 +1931,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.LogCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogCount))
 	}
+	if m.LagMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagMilliseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2843,6 +2851,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMilliseconds", wireType)
+			}
+			m.LagMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMilliseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

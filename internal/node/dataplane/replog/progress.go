@@ -1,0 +1,58 @@
+package replog
+
+import "time"
+
+// maxTransferAllowance is how long a transfer may make no progress while the other node answers small requests.
+const maxTransferAllowance = 4 * time.Second
+
+// watchProgress decides whether an awaited follower is late, has lost writes, or is silent. Only the last leads to its
+// replacement, which would add a repair to the load that makes a follower late.
+func (l *Log) watchProgress(f *follower) {
+	if !f.isAwaited() {
+		f.poll, f.stall = retry{}, retry{}
+		return
+	}
+	timeout := l.computeFollowerTimeout(f)
+	l.pollFollower(f, timeout)
+
+	silenceStartTime := max(f.progressTime, min(l.peers.get(f.member.Name).answerTime, f.progressTime+maxTransferTime))
+	if l.hasPassed(silenceStartTime + timeout/2) {
+		l.peers.sendProbe(f.member.Name)
+	}
+	if !l.hasPassed(silenceStartTime + timeout) {
+		f.stall = retry{}
+	} else if l.startAttempt(&f.stall) {
+		l.prepareReplacement(f)
+	}
+}
+
+// computeFollowerTimeout allows for the lag of f, which delays a write and then the completion of its fsync.
+func (l *Log) computeFollowerTimeout(f *follower) time.Duration {
+	return l.detector.FollowerTimeout() + 2*l.peers.get(f.member.Name).lag
+}
+
+// pollFollower sends an empty write behind those that are late. What its reply does not acknowledge is lost.
+func (l *Log) pollFollower(f *follower, timeout time.Duration) {
+	if f.lastForwardedIndex > l.findEnd(f.held) {
+		timeout += maxTransferAllowance // The poll would overtake the forwarded writes.
+	}
+	if l.hasPassed(f.progressTime+timeout) && l.startAttempt(&f.poll) {
+		f.recordPoll(l.nextVersion().Counter)
+		l.sendEmptyWrite(f)
+	}
+}
+
+// prepareReplacement probes the possible successors of a silent follower. The witnesses are among them, since no replacement
+// succeeds unless most of those are reachable.
+func (l *Log) prepareReplacement(f *follower) {
+	if successor, found := l.selector.findSuccessor(l.followers, f); found {
+		l.peers.sendProbe(successor.Name)
+	}
+	for _, member := range l.witnesses.current.Members {
+		l.peers.sendProbe(member.Name)
+	}
+	if f.hasTimedOut() {
+		l.peers.noteTimeout(f.member.Name)
+		l.scheduleAdvance()
+	}
+}
