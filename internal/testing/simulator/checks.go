@@ -19,7 +19,7 @@ import (
 // may have held the message, so it counts as a copy.
 func (t *trial) checkThreeCopies(message gateway.Message) {
 	published := t.findStep(message.Payload)
-	lossCount := t.counts["fault: stale disk"] + t.counts["fault: stale quorum"] + t.counts["fault: lost disk"]
+	lossCount := t.counts["fault: stale disk"] + t.counts["fault: stale quorum"] + t.counts["fault: stale standby"] + t.counts["fault: lost disk"]
 	if lossCount > 0 || t.accepted[published.task][published] != nil ||
 		len(spec.ListReaders(t.pipeline.Spec, published.task.StageIndex())) == 0 {
 		return
