@@ -50,9 +50,16 @@ var catalog = []defect{
 	{
 		name:     "P2 keep the old location of keyed state in a page on disk",
 		file:     "internal/node/dataplane/keyedstate/index.go",
+		original: "mergeRows(x.readPage(position).rows, rows[:end])",
+		mutated:  "mergeRows(rows[:end], x.readPage(position).rows)",
+		check:    check{"internal/testing/simulator", randomTrials, "did not start from the state|the keyed state in log entry"},
+	},
+	{
+		name:     "P2 skip the update of a page of keyed state that is not split",
+		file:     "internal/node/dataplane/keyedstate/index.go",
 		original: "x.cache.store.Put(x.stream, replaced.number, encodePage(rows))",
 		mutated:  "",
-		check:    check{"internal/testing/simulator", randomTrials, "did not start from the state|the keyed state in log entry"},
+		check:    check{"internal/node/dataplane/keyedstate", "TestIndexMatchesAMap", "Not equal"},
 	},
 	{
 		name:     "P2 omit the adopted tail from keyed state",
