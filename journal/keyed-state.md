@@ -65,7 +65,7 @@ replica's size lightly.
 Now owners report which replicas are complete, and placement prefers them. Both followers prepare the directory. A replica that
 returns with its disk, even a stale one, gets its role back and receives only what it lacks:
 `TestReturningReplicaReceivesOnlyWhatItsDiskLacks` counts those bytes. That holds until its successor has received more of the log.
-The six losses of `keyed_state` remove 12 to 15 replicas, each of 200 to 500 MB. They add about 230 to 370 MB of traffic in all, which
+The six losses of `keyed_state` remove 13 to 23 replicas, each of 200 to 500 MB. They add about 210 to 510 MB of traffic in all, which
 includes 20 s of repair to each successor.
 [Performance](../docs/performance.md#keyed-state) has the results.
 
@@ -83,7 +83,7 @@ returned. Each loaded its directory from the log, allocated over 160 MB/s, and s
 | Change, in order | Effect |
 | --- | --- |
 | Update pages in place, and decode writes without their outputs. Loading had allocated 4.3 times the log. | Most loads stayed below the threshold, but one still reached 116 MiB. A start, which reads every entry, reached 89. |
-| Buffers for disk reads do not count as load. | 59 MiB in three runs. |
+| Buffers for disk reads do not count as load. | 59 MiB in three runs; 55 to 58 with all changes. |
 | The WAL compacts a segment in parts of 1 MiB, unless it is short of files. | With a disk limit of 8 GiB, segments have 16 MiB, and old ones are almost all live. The benchmark with small outputs fell from 121 to 48 MiB. |
 
 Pacing the load was rejected: it would leave a standby unprepared for longer. The WAL's index still takes 24 B per record, or
