@@ -1,4 +1,4 @@
-# Comparing with Flink and JetStream
+# Comparing with Flink, JetStream and Restate
 
 ## Problem
 
@@ -102,3 +102,51 @@ Before each of these runs, `f9dbbc5` ran only its Furrow measurements (`-run '^f
 **`279e66f` is not faster on this workload.** Its pooled medians are 3-4 ms higher, and its p99 is 96 ms higher with fades
 and 19 ms without. With fades, 4 of its 300 samples exceed 800 ms, against 1. The conditions differ: without the peers,
 `f9dbbc5` ran at 8% CPU use. So these runs neither show nor exclude a regression of the tail.
+
+## Adding Restate
+
+Restate 1.8.1 runs one virtual object that counts per key. A separate driver measured it first, with all roles on each of five nodes.
+
+| Setup, without fades | Faults | p50 / max, ms |
+| --- | --- | --- |
+| Defaults | 24 | 5,469 / over 40,000 |
+| Gossip timeout of 200 ms and shorter retries; one fault in five also takes the controller | 60 | 1,042 / 2,956 |
+| The same with a controller and a single metadata server that never fail; chosen | 8 | 944 / 1,166 |
+| That with a gossip timeout of 400 ms | 8 | 1,185 / 1,252 |
+
+- In one traced sample, detection took 280 to 350 ms, sealing and reconfiguring the log ended after 870, and the new leader started after 1,010.
+- A gossip timeout of 150 ms declared live nodes dead, and a keepalive timeout of 250 ms moved leaders without a fault.
+- Our first client repeated every overdue call each 100 ms, from before the partition had a leader. On a busy host, three clusters
+  in a row then never answered. It now waits for a leader, and repeats only the oldest four calls that often.
+
+## With the prepared takeover
+
+Each run had one 8-core VM for 10 minutes, with `584005b` and the two changes that became `a2486a4` and `a3eae59`:
+
+```sh
+compare -cpus 16 -run 'failover/.*(furrow|flink-500|fading/flink-1s|lossy/restate-200)' -samples 100 -failover-timeout 10m &
+compare -cpus 8 -run 'failover/fading/restate-400' -samples 100 -failover-timeout 9m
+```
+
+| Failover p50 / p99, ms (faults; false failovers) | Furrow | Flink, 500 ms | Flink, 1 s | Restate | Ratio of p99 to the best peer |
+| --- | --- | --- | --- | --- | --- |
+| With fades, run 1 | 520 / 618 (100; 0) | 1,161 / 3,007 (68; 3) | 1,635 / 2,175 (65; 0) | 1,398 / 1,908 (19; 0) | 3.09 |
+| Run 2 | 523 / 653 (100; 0) | 1,165 / 2,836 (71; 5) | 1,653 / 2,285 (64; 0) | 1,490 / 1,781 (19; 0) | 2.73 |
+| Run 3 | 519 / 755 (100; 0) | 1,180 / 3,868 (67; 4) | 1,654 / 4,046 (62; 0) | 1,530 / 4,879 (18; 2) | 5.12 |
+| Without fades, run 1 | 484 / 550 (100; 0) | 954 / 1,427 (79; 2) | | 1,055 / 3,674 (44; 1) | 2.59 |
+| Run 2 | 485 / 557 (100; 0) | 992 / 1,447 (78; 1) | | 1,031 / 1,465 (44; 0) | 2.60 |
+| Run 3 | 494 / 588 (100; 0) | 979 / 1,431 (78; 1) | | 1,093 / 2,982 (43; 2) | 2.43 |
+
+Restate had a gossip timeout of 400 ms with fades, and 200 ms without. No cluster failed. Furrow's slowest samples were 645, 759 and
+776 ms with fades, and 610, 567 and 648 without.
+
+**Each run meets the target, but the ratios favor Furrow in two ways.**
+
+- The peers have fewer than 100 samples, so their p99 is their slowest. The ratio of the slowest samples is 2.96, 2.35 and 4.98 with
+  fades, and 2.34, 2.55 and 2.21 without.
+- Median CPU use was 67, 78 and 74%, and the peers suffer more from that. At 35%, Flink had 926 / 1,201 ms without fades. Against that
+  p99 the ratios are 2.18, 2.16 and 2.04; against its best run there, 1,098 ms, they are 2.00, 1.97 and 1.87.
+
+A first attempt also ran JetStream, and Restate at 200 ms with fades. We ended it after 3 minutes, because median CPU use was 82 to 94%.
+Furrow had medians of 505 to 552 ms and at most 841. JetStream had 6,473 ms with fades and 4,790 without, in 37 faults, and one of its
+clusters never started. Restate at 200 ms had a median of 1,539 ms in 11 faults with fades, and once did not recover in 40 s.

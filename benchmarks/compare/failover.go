@@ -39,8 +39,8 @@ type system struct {
 	name          string
 	nodeCount     int
 	isExactlyOnce bool
-	// clusterCount is the number of concurrent clusters per link on referenceCPUCount CPUs. The counts make all systems
-	// finish at about the same time, with about half of the CPU time idle.
+	// clusterCount is the number of concurrent clusters per link on referenceCPUCount CPUs. The counts leave about a third
+	// of the CPU time idle.
 	clusterCount int
 	// warmupFaultCount, if positive, makes a cluster take that many unrecorded faults, and then any number of recorded
 	// ones. Otherwise each fault gets a new cluster.

@@ -41,7 +41,7 @@ const (
 // others each run a processor of the only partition.
 func newRestateSystem(gossipTimeout time.Duration) system {
 	return system{
-		name: "restate-" + gossipTimeout.String(), nodeCount: 5, clusterCount: 5,
+		name: "restate-" + gossipTimeout.String(), nodeCount: 5, clusterCount: 3,
 		startStage: func(ctx context.Context, c *cluster, outputs *recorder) (stage, error) {
 			executions, err := createExecutionLog(c.getPath("executions"))
 			if err != nil {
