@@ -5,9 +5,9 @@
 A node with a hung or full disk, a weak link or a starved event loop still sends heartbeats, so it kept its roles.
 `gray_failures` had a latency p99 of 24.5 s and a maximum of 41 s.
 
-## Design
+## First design
 
-Each node compares its own lag with that of five to seven peers, and asks a voter for the status `degraded`. Placement
+Each node compared its own lag with that of five to seven peers, and asked a voter for the status `degraded`. Placement
 already moved every role of a node that is not up, so tasks, standbys, witnesses and votes needed almost no new code. SIGTERM
 uses the same status.
 
@@ -29,7 +29,7 @@ Simulator, 24 nodes, faults of 20 s in runs of 25 s, one seed.
 | The lower median, five peers, no probes while all are slow | Two hung disks degraded 14 nodes, with 434 moves. Probably each node that took over backlogs became the next outlier. |
 | The upper median again, and no message lag counts for 20 s after a takeover | Two hung disks degrade two nodes, in four of four seeds. Chosen. The two changes were not measured separately. |
 
-## Results
+## Results of the first design
 
 On the testbed, `gray_failures` has a p99 of 1.06 s, a maximum of 4.1 s and no false failover (one run, host at 65% of 32
 cores). The first version had 1.00 and 3.1 s.
@@ -45,9 +45,66 @@ cores). The first version had 1.00 and 3.1 s.
 | Owner and standby: 500 kbit/s | | 7.3; 11.0 |
 | Owner and standby: a quarter of their CPU | | 19.9; 21.2 |
 
-Both nodes of the last case are degraded; why its tasks still stall is not known. With all disks hung, one of 24 nodes was
-degraded. With a quarter of the CPU on all nodes none was, but there were 10 false failovers, against none before. Other changes lie
-between those runs, and the cause was not isolated; the probes are a suspect.
+With all disks hung, one of 24 nodes was degraded. With a quarter of the CPU on all nodes there were 10 false failovers, against none before.
+
+## Second design: the peers vote
+
+A node with a weak link or a starved loop had to receive its peers' replies before it could judge itself, and its clients
+stayed until it had received its own status. Now it only sends a report. Each peer compares that with its own lag, and sends its
+vote to three voters and to the node, which then tells its clients to leave. Logs read from a degraded replica last.
+
+Simulator, 24 nodes, one fault of 20 s; the worst maximum latency in seconds, of two seeds before and three after. The simulated
+clients also changed, to follow routes as the real ones do. The parts were not measured separately.
+
+| Nodes | Slow CPU | 500 kbit/s | 40% loss | Hung disk |
+| --- | --- | --- | --- | --- |
+| Owner | 20.8 to 3.3 | 7.1 to 4.2 | 4.0 to 4.4 | 3.1 to 2.6 |
+| Owner and standby | 21.8 to 9.0 | 29.3 to 11.2 | 17.0 to 7.9 | 9.0 to 8.8 |
+| A zone | 8.0 to 7.8 | 18.4 to 4.8 | 9.4 to 4.3 | 4.4 to 4.3 |
+
+### A busy node is not a sick one
+
+With 30 MB of keyed state on ideal links of 5 Mbit/s, the node that sent the state was degraded. Its successor then needed the
+state, and so on: 16 epochs in four minutes, without an end. `TestNodesThatCopyLargeStateAreNotDegraded` reproduces it.
+
+| A lag is excused | Result |
+| --- | --- |
+| For 20 s after a takeover | The first design. A repair lasts longer, and its sender has taken over nothing. |
+| For 20 s, while the node writes three quarters of its usual bytes | The failure above. A sender writes nothing. |
+| While it transfers a third of the voting peer's peak rate, averaged over 1 s | Passes. The traffic from before a fault still counts: a zone at 500 kbit/s had a maximum of 23.7 s in one of three seeds. |
+| The same, over 300 ms | 5.7 s, but the test fails. Probably the last echo is still late when a burst has ended. |
+| The same, since the lag began | 7.1 s, and the test passes. Chosen; it needs no time limit. |
+
+The cost is that a node whose link falls to half of what its peers have ever sent stays up, and is left to backpressure.
+
+### The false failovers were a defect of the simulator
+
+All came 5 to 7 s after the CPU limit had ended. Timers cost no waiting there, so their messages had charged up to 9 s of
+work at the limited rate, and that rate stayed in force for it. Such a node answered nothing while the others were healthy, so
+the verdicts were right. With the limit applied to pending work, one seed went from 4 false failovers and 38 moves to 0 and 4.
+The probes were a wrong guess.
+
+### Heartbeats stay on the event loop
+
+Client keepalives are off the loop ([CPU overload](cpu-overload.md)). Heartbeats and probe replies are not. The inbox passes them first, and
+yields to the timers every 20 ms. ALLSLOW
+
+A heartbeat that carried the lag would reach four observers, which are not the nodes that would take the work. A report goes to
+those, and only while there is a lag. And a single node whose loop is too slow to send heartbeats should lose its tasks anyway.
+
+## Results of the second design
+
+RESULTS
+
+## Code that does not start on one node
+
+| Option | Result |
+| --- | --- |
+| Record the failed nodes in the task's record | Not built. A failure that all nodes share for a minute would exclude them for good, and broken code would visit each. |
+| Degrade the node | Not built. Its other tasks run well. |
+| A planned move that completes only when its target has started the code | Chosen. It needs no new record, and keeps the rebalancer from moving the task back to that node, which is now the emptiest. |
+
+A failover, a drain or the relief of an overloaded node can still choose such a node, from which the task then moves again.
 
 ## An owner that sends but does not hear
 
