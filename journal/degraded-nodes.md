@@ -87,14 +87,50 @@ The probes were a wrong guess.
 ### Heartbeats stay on the event loop
 
 Client keepalives are off the loop ([CPU overload](cpu-overload.md)). Heartbeats and probe replies are not. The inbox passes them first, and
-yields to the timers every 20 ms. ALLSLOW
+yields to the timers every 20 ms. With every node at a quarter of its CPU, none of 12 simulated runs had a false failover. Timers do not wait
+in the simulator, though, so that flatters the heartbeats. On the testbed, the variant `all` below had no verdict during that fault, but
+the fleet was already overloaded by then. A version off the loop was not built, so there is no direct comparison.
 
 A heartbeat that carried the lag would reach four observers, which are not the nodes that would take the work. A report goes to
 those, and only while there is a lag. And a single node whose loop is too slow to send heartbeats should lose its tasks anyway.
 
 ## Results of the second design
 
-RESULTS
+The target is a p99 of 1.5 s and a maximum of 5 s. `scenarios/gray_variant.sh` puts six faults of 25 s on the nodes of one role. These
+are single runs of 60 nodes; a testbed run had one VM of 8 cores, except the zone, which had two. The simulated runs precede the last row of the table above.
+
+| Scenario | Simulator: p99; maximum (s) | Testbed | Host CPU | Worst fault on the testbed |
+| --- | --- | --- | --- | --- |
+| `gray_failures`, seed 13 | 0.87; 2.7 | 1.08; 3.4 | 62% | |
+| Seed 14 | | 1.05; 2.9 | 64% | |
+| Seed 15 | | 1.20; **5.1** | 86% | 40% loss |
+| Owner | 0.83; 2.8 | 1.46; **9.3** | 81% | 40% loss |
+| Follower | 0.82; 2.7 | **5.2; 10.9** | 81% | Slow CPU; the other five stay below 2.9 s. Not traced. |
+| Gateway | 1.06; 3.9 | 1.32; 3.8 | 67% | |
+| Voter | 0.83; 2.2 | 1.04; 4.7 | 65% | |
+| Owner and standby | 1.01; 3.9 | **2.9; 15.8** | 75% | 40% loss |
+| A zone | **28; 48** | **9.6; 18.0** | 70% | 500 kbit/s |
+
+- **A zone** is ten nodes. On the testbed at 500 kbit/s, the last of them lost its tasks after 6 s; most were declared failed, not degraded. In the simulator,
+  two healthy nodes that had taken over were degraded too. With 24 nodes and one fault per run, the maxima are 3.6 to 7.1 s.
+- **24 nodes** have only five for the last stage, and a run with one fault has few other samples. A power cut of one of those five already has a p99 of 1.6 to 1.9 s,
+  and of two a maximum of 4.9 to 7.0 s. Gray faults on one have maxima of 2.4 to 8.6 s, and on two 5.2 to 18.7 s.
+- **All nodes slow**, 24 simulated nodes, six faults, three seeds: no false failover, and one node degraded in 18 runs; none in 18 more on a later commit. The
+  other 3 to 14 moves of a run are about as many as rebalancing makes without a fault.
+- **The variant `all` fails on the testbed.** It stops nearly all delivery for 150 of 215 s, and the backlog does not drain within the 60 s that follow. There
+  were verdicts while all disks were full, 18 nodes were degraded from the end of the last fault on, and the host was saturated. The simulator degraded six during that drain.
+
+### Open: 40% loss
+
+An echo of such a node lags by only 300 to 400 ms, so a peer with an ordinary lag of 60 to 100 ms does not vote.
+
+| A peer without loss votes if the lag exceeds its own, not four times its own | Result |
+| --- | --- |
+| Always | The worst maximum of two lossy nodes falls from 16.5 to 10.0 s. But nodes are degraded in 2 of 18 runs with all nodes slow. |
+| Only if its recent lag is below 50 ms | The same gain, and none in 18. Testbed: owner 1.07 and 3.8 s; owner and standby 1.26 and 6.9 s. |
+
+The second is not on main. With it, seed 8 of `TestGraphChangesUnderRandomFaults` times out on a control request after its faults. No
+node is degraded in that trial, so the change probably only shifts its timing, but the timeout is not explained.
 
 ## Code that does not start on one node
 
