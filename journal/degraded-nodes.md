@@ -87,7 +87,7 @@ The probes were a wrong guess.
 ### Heartbeats stay on the event loop
 
 Client keepalives are off the loop ([CPU overload](cpu-overload.md)). Heartbeats and probe replies are not. The inbox passes them first, and
-yields to the timers every 20 ms. With every node at a quarter of its CPU, none of 12 simulated runs had a false failover. Timers do not wait
+yields to the timers every 20 ms. With every node at a quarter of its CPU, none of 14 simulated runs (three seeds, several commits) had a false failover. Timers do not wait
 in the simulator, though, so that flatters the heartbeats. On the testbed, the variant `all` below had no verdict during that fault, but
 the fleet was already overloaded by then. A version off the loop was not built, so there is no direct comparison.
 
