@@ -93,9 +93,9 @@ type failoverMeasurement struct {
 
 // measureFailovers runs all selected systems and links at the same time, so that they share the host's conditions.
 func measureFailovers(ctx context.Context, o *options) (measurements []*failoverMeasurement) {
-	selectedLinks, selectedSystems := links, systems
+	selectedLinks, selectedSystems, ramp := links, systems, rampDuration
 	if o.variesStateSize {
-		selectedLinks, selectedSystems = links[1:], listStateSystems()
+		selectedLinks, selectedSystems, ramp = links[1:], listStateSystems(), stateRampDuration
 	}
 	for _, link := range selectedLinks {
 		for _, s := range selectedSystems {
@@ -113,7 +113,7 @@ func measureFailovers(ctx context.Context, o *options) (measurements []*failover
 		workerCount := max(1, m.system.clusterCount*o.cpuCount/referenceCPUCount)
 		for workerIndex := range workerCount {
 			workers.Go(func() {
-				sleepFor(ctx, rampDuration*time.Duration(workerIndex*len(measurements)+index)/time.Duration(workerCount*len(measurements)))
+				sleepFor(ctx, ramp*time.Duration(workerIndex*len(measurements)+index)/time.Duration(workerCount*len(measurements)))
 				m.runClusters(ctx, o)
 			})
 		}

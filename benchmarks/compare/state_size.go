@@ -7,6 +7,7 @@ import (
 	_ "embed"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	stateBytesSetting = "state_bytes"
 	// minFillBytesPerSecond bounds the wait for the replication of the state.
 	minFillBytesPerSecond = 256 << 10
+	// stateRampDuration keeps most measurements apart. Together they saturate 8 CPUs, which delays the start of Python.
+	stateRampDuration = 6 * time.Minute
 )
 
 //go:embed padded_count.py
@@ -38,11 +41,12 @@ var allStateSeries = []stateSeries{
 	{"Python, keyed", keyedHandler, true},
 }
 
+// listStateSystems returns the largest states first, because they take longest.
 func listStateSystems() (all []system) {
-	for _, series := range allStateSeries {
-		for _, stateBytes := range stateSizes {
+	for _, stateBytes := range slices.Backward(stateSizes) {
+		for _, series := range allStateSeries {
 			all = append(all, system{
-				name: series.formatName(stateBytes), nodeCount: 5, isExactlyOnce: true, clusterCount: 8,
+				name: series.formatName(stateBytes), nodeCount: 5, isExactlyOnce: true, clusterCount: 1,
 				startStage: func(ctx context.Context, c *cluster, outputs *recorder) (stage, error) {
 					return series.startStage(ctx, c, outputs, stateBytes)
 				},
