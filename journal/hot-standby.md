@@ -119,3 +119,9 @@ With the prepared takeover and `--reduce-wakeups`, except that `heavy_tasks` 201
 - In `field_small`, the slow samples follow the return of a mast by 1.3 s, overlap another loss, or, once, waited 2.4 s for their assignment.
 - Seed 2 of `field_small` leaves so few masts that they saturate. Its p99 was 1.3 s before the prepared takeover, and is 2.9 s, with a maximum of 10.4 s. Upstream
   owners now replace a suspected mast, and changed followers 1,201 times instead of 458. Without that rule, one run had 1.4 and 1.9 s, but a median of 681 instead of 593 ms.
+
+## The plot
+
+[The plot](../docs/images/failover-by-state-size.svg) is the second run. The first started all 20 measurements within 20 s and saturated the host, so
+Python tasks without a hot standby took up to 1,878 ms at the sizes that finished first; all others took at most 946 ms. The measurements now start over six minutes.
+Snapshots of 256 MiB add about 250 ms in both languages, which was not traced. At that size, the fault comes near the end of the first checkpoint.
