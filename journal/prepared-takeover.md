@@ -75,6 +75,8 @@ to the owner in its manifest. Successive claimants expect the same epoch, so loc
   from a higher ballot. Forbidding a claimant to outbid was my first idea; the old owner can cause the same.
 - In 3 of about 1,400 whole-node seeds, an owner never returned from its event loop. Two of its readers' owners were suspected, and it
   replaced each by the other. A working follower is now replaced only by a node that is not suspected.
+- On real processes, `field_half` had 3 to 10 false failovers. A witness received an owner's manifest before the bid for its ballot, and
+  rejected that bid. The owner took its own fence for a successor's. The random trials allow an owner to end, so they did not notice.
 - Those trials first ran no replica's watcher at all, because their nodes lacked the stage's handler. A directed test showed that.
 - Eleven defects are planted in `test/defects`: those of the model that have a counterpart here, and those of the ballots. Discarding the replies
   of restarted witnesses is no longer needed for safety, since a claimant counts on no evidence. It only repeats a useless claim early.

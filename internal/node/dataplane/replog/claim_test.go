@@ -278,3 +278,19 @@ func TestClaimantCannotCommitThroughWitnessesThatLostTheEndOfTheRange(t *testing
 	c.RunFor(3 * time.Second)
 	require.False(t, second.isOpen)
 }
+
+func TestBidThatArrivesAfterItsManifestEndsNoOwner(t *testing.T) {
+	c, owner := startWithClaimsAndSeparateWitnesses(t)
+	c.authority.CommitDelay = 10 * testRound
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		isDelayed := packet.To == oldWitnesses[0] && message.GetFenceWitness() != nil
+		if isDelayed {
+			c.After(3*testRound, func() { c.deliverPacket(packet) })
+		}
+		return !isDelayed
+	})
+	c.preferWitnesses("n0", newWitnesses...)
+	c.RunFor(2 * time.Second)
+	require.False(t, owner.isFenced)
+	require.Equal(t, newWitnesses[0], owner.history.getRecord().Witnesses.Members[0].Name)
+}
