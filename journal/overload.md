@@ -72,9 +72,11 @@ An earlier run on one 32-core host had 0.52 and 1.70. `limit_cpu` is relative to
 | Lag, the pause and the [new repair limit](disk-admission.md#three-later-faults) | 1 | 16 | 2,545 | 4.42 |
 | No pause; standbys yield | 1 | 21 | 6,511 | 4.44 |
 | The same on a later tree | 2 | 13 | 2,726 | 4.39 |
+| **This design, seed 9** | 2 | 20.6 | 0 | 4.26 |
 
-Each of these runs fails, because the busiest pipelines are still draining at the deadline. None broke P3. `53e6b59` passed with an
-amplification of 4.06 and a margin of 10%. Whether this design slows the drain is unknown: the first row has an older tree.
+The first four runs fail, because the busiest pipelines are still draining at the deadline. The last passes with 4 s to spare. None broke P3.
+In the three runs before it, a poll also suspended forwarding; the last has another seed too, so the cause of its pass is unknown.
+`53e6b59` passed with an amplification of 4.06 and a margin of 10%.
 
 ## Lost writes
 
