@@ -44,6 +44,7 @@ func TestSubmissionOutcome(t *testing.T) {
 	noQuorum := errcode.New(errcode.NoQuorum, "no quorum")
 	for name, test := range map[string]struct {
 		isFirstNodeLost bool
+		reportsQuorum   bool
 		answer          error
 		expectedCode    errcode.Code
 		expectedCount   int
@@ -51,6 +52,12 @@ func TestSubmissionOutcome(t *testing.T) {
 		"slow refusal is definite":               {answer: noQuorum, expectedCode: errcode.NoQuorum, expectedCount: 1},
 		"refusal after a lost attempt is not":    {isFirstNodeLost: true, answer: noQuorum, expectedCode: errcode.OutcomeUnknown, expectedCount: 2},
 		"retry resolves the lost attempt result": {isFirstNodeLost: true, expectedCount: 2},
+		"refusal by nodes that report a quorum is repeated once": {
+			reportsQuorum: true, answer: noQuorum, expectedCode: errcode.NoQuorum, expectedCount: 2,
+		},
+		"repeated refusal after a lost attempt is not definite": {
+			isFirstNodeLost: true, reportsQuorum: true, answer: noQuorum, expectedCode: errcode.OutcomeUnknown, expectedCount: 3,
+		},
 		"too few replicas after a lost attempt": {
 			isFirstNodeLost: true, answer: errcode.New(errcode.InsufficientReplicas, "two nodes"), expectedCode: errcode.OutcomeUnknown, expectedCount: 2,
 		},
@@ -67,7 +74,7 @@ func TestSubmissionOutcome(t *testing.T) {
 						node.radio.SetConnected(index > 0 || !test.isFirstNodeLost)
 						time.Sleep(3 * time.Second)
 						for _, other := range cluster.nodes {
-							other.isDetached.Store(errcode.Of(test.answer) == errcode.NoQuorum)
+							other.isDetached.Store(errcode.Of(test.answer) == errcode.NoQuorum && !test.reportsQuorum)
 						}
 						return test.answer
 					}

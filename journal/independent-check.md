@@ -333,3 +333,26 @@ partitions, and the mismatches and appends also through JSON. Every confirmed me
 23. **A lagging Go consumer received whole windows of one partition.** With 10,000 small results in each of four partitions, its first 3,000
     came from two, and those of `furrow consume` from one. Python and JSON got 750 from each. `Receive` now serves the partitions
     round-robin, and the Go consumer got 733 to 773 from each.
+
+# Ninth check: tests changed after `59f5e55`
+
+A model that wrote none of these changes read each changed test, checker rule and meter, and planted a defect where the reading left a doubt.
+
+| Change | Judgement |
+| --- | --- |
+| `TestClaimIsRepeated…`, formerly `TestTentativeFence…` | **It checked nothing.** A claim needs all three witnesses, and the test hid it from one. All of `replog` passed without `DiscardEnded`, and that planted defect had been deleted. The claim now completes and all three witnesses lose it. The defect is back, and fails with `no-loss`. |
+| Other scenarios of `replog`: unchanged | **They covered only protocol version 1**, because their assignments do not enable claims. `TestAllScenariosPassWithClaims` repeats them with claims. One failed there by its own filter, which dropped the bid that a replacement of witnesses now needs. With claims it lifts the filter, after its check of safety. |
+| `TestClaimantCommitsOnlyAfter…` and the `assignment` invariant, deleted | They contradict the commit on a claim. `one-writer`, `no-loss` and the order of tokens cover what they protected. |
+| `requireRecovery` | As strict without claims. With them, recovery may take 16 s instead of 10. |
+| `TestStandbysOfANodeCatchUpInTurn` | **Weaker**: standbys on any node counted. All but one must now be hot on the added node. |
+| `testMetrics` | **Weaker**: series for each task would have passed. The number of series without a pipeline label must again be constant. |
+| `TestSubmissionOutcome` | **Had lost** refusals by nodes that still report a quorum, and so the bound on their retries. Two cases restore them. |
+| `TestCheckUpdateRefuses…` | Rescaling is now allowed. **Had lost the changed input**, so `CheckUpdate` could have skipped `CheckRewiring`. Restored. |
+| `TestQueryRateIsIndependent…` | **Weaker**: five idle minutes instead of an hour. One case has the hour again. |
+| `runner/failover_test.go` | Stricter: 75 ms instead of 150, and no delivery from the verdict on. Task code may run from the verdict, by design. |
+| Tokens in the checker and both failover meters | As strict. Only an output above the lost instance's highest token ends an outage early, and a restart with a grown token is a violation. |
+| Spooled messages in `checker/flow.go` and `runScenario` | Unchanged without a spool. Only unacknowledged messages of a disk in the fault log may be missing, and a node that returns must report them. |
+| `checkThreeCopies` skips runs with a stale standby | Like the other rollbacks. Only the new standby trials have that fault. |
+| Gray faults, `TestLargeStepsDrain…`, `trial_test.go` | Stricter: more faults, seeds and required counts. |
+| `TestMemoryLimitFollowsLiveHeap`, `TestRepairLeavesAFullFollower…`, `TestNoticesReachDependents…`, `TestFailedPrecondition…`, `TestDecodeChecksInvariants`, dashboard, query | As strict: they follow changed constants or features. |
+| Other replaced entries of `test/defects` | Each plants the same defect in moved code. They were read, and not run again. |

@@ -181,6 +181,13 @@ var catalog = []defect{
 		check:    check{"internal/node/dataplane/replog", "TestReplacedOwnerCannotCommitThroughWitnessesThatLostTheFence", "Not equal"},
 	},
 	{
+		name:     "P4 count a claim on a witness that has restarted",
+		file:     "internal/node/dataplane/replog/witnesses.go",
+		original: "c.fence.replies.DiscardEnded(c.peers.hasRestarted)",
+		mutated:  "",
+		check:    check{"internal/node/dataplane/replog", "TestClaimIsRepeatedOnWitnessesThatRestartBeforeTheAssignment", "no-loss"},
+	},
+	{
 		name:     "P4 let a claimant write through restarted witnesses",
 		file:     "internal/node/dataplane/replog/witnesses.go",
 		original: "!c.isClaimed(c.ballot) && ",

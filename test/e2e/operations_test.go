@@ -53,9 +53,28 @@ func (c *cluster) sumMetric(token, series string) (sum float64) {
 	return sum
 }
 
+// countNodeSeries returns the number of series of each node, without those that have a pipeline label.
+func (c *cluster) countNodeSeries(token string) map[string]int {
+	counts := map[string]int{}
+	for _, node := range c.nodes {
+		var metrics string
+		c.waitUntil(node.Name+" has a quorum, and so the series of the cluster", func() bool {
+			metrics = c.scrapeMetrics(node, token)
+			return strings.Contains(metrics, "\nfurrow_quorum_reachable 1\n")
+		})
+		for line := range strings.Lines(metrics) {
+			if !strings.HasPrefix(line, "#") && !strings.Contains(line, `pipeline="`) {
+				counts[node.Name]++
+			}
+		}
+	}
+	return counts
+}
+
 func testMetrics(t *testing.T, c *cluster) {
 	require.Contains(t, c.scrapeMetrics(c.nodes[0], ""), "UNAUTHENTICATED")
 	token := c.createToken("monitor")
+	initialSeriesCounts := c.countNodeSeries(token)
 	c.submitCountingPipeline("measured")
 	c.requireDelivery("measured", 1, 1)
 	metrics := c.scrapeMetrics(*c.findNode(c.listTasks("measured")[0].Node), token)
@@ -75,6 +94,7 @@ func testMetrics(t *testing.T, c *cluster) {
 	c.requireDelivery("measured", 2, 11)
 	require.EqualValues(t, 3*10, c.sumMetric(token, "furrow_input_messages_total")-inputCount)
 	require.GreaterOrEqual(t, c.sumMetric(token, `furrow_tasks{state="running"}`), 3.0)
+	require.Equal(t, initialSeriesCounts, c.countNodeSeries(token), "a pipeline adds no series without a pipeline label")
 }
 
 func TestRevokedTokenStopsWorkingOnEveryNode(t *testing.T) {

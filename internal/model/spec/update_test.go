@@ -29,6 +29,7 @@ func TestCheckUpdateRefusesChangesThatLoseState(t *testing.T) {
 	require.NoError(t, checkUpdate("detect.py", "detect2.py", "tractor", "mast", "0.5", "2"))
 	require.NoError(t, checkUpdate("parallelism: 4", "parallelism: 5"))
 	require.ErrorContains(t, checkUpdate("handler: count", "handler: count\n    parallelism: 2"), "only stateless and keyed stages can be rescaled")
+	require.ErrorContains(t, checkUpdate("[detect]", "[ingest]"), "would skip or repeat")
 	require.ErrorContains(t, checkUpdate("aggregate", "total"), "needs --discard-state aggregate")
 	discardedStages = []string{"aggregate"}
 	require.NoError(t, checkUpdate("aggregate", "total"))

@@ -106,6 +106,8 @@ func newCluster(t testing.TB, seed uint64, nodeCount, taskCount int) *cluster {
 		nodes:        map[string]*testNode{},
 		damagedRuns:  map[ident.Member]bool{},
 		damagedHosts: map[string]bool{},
+
+		enablesClaims: *startsWithClaims,
 	}
 	if os.Getenv("FURROW_SIM_LOG") != "" {
 		c.LogTo(os.Stdout)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform/sim"
 )
@@ -49,22 +51,31 @@ func TestReplacedOwnerCannotCommitThroughWitnessesThatLostTheFence(t *testing.T)
 	c.Host("n0").Resume()
 	requireNoCommit(t, first)
 
+	if c.enablesClaims {
+		c.Intercept = nil // To replace the restarted witnesses, n1 must close their range, which needs the third one.
+	}
 	c.Host("n1").Resume()
 	second.commitEntries(1, 100)
 	second.requireComplete()
 }
 
+// A claim needs all three witnesses, so the owner can pass it unnoticed only if all of them lose it.
 func TestClaimIsRepeatedOnWitnessesThatRestartBeforeTheAssignment(t *testing.T) {
 	c, first := startWithSeparateWitnesses(t)
 	first = first.history.reopenWithClaims()
-	rollBack := c.copyDisks(oldWitnesses[:2]...)
-	c.hideFailover()
+	rollBack := c.copyDisks(oldWitnesses...)
+	c.interceptMessages(func(packet sim.Packet, _ *replogpb.Message) bool {
+		return packet.From.Name != "n1" || packet.To != "n0"
+	})
 	first.history.claimOn("n1", "n2", false)
 	c.RunFor(2 * testRoundTrip)
+	claimed := c.nodes["n1"].service.logs[first.history.task]
+	require.True(t, claimed.witnesses.isFenceComplete())
 	c.Isolate("n1")
 
 	rollBack()
 	first.commitEntries(1, 100)
+	require.NotEqual(t, phaseClosed, claimed.phase, "the claim has expired")
 
 	c.Heal()
 	second := first.history.startOn("n1", "n2")

@@ -46,4 +46,11 @@ func TestStandbysOfANodeCatchUpInTurn(t *testing.T) {
 	f.World.Intercept = nil
 	f.World.RunFor(3 * time.Second)
 	require.Equal(t, roleCount, events["standby is hot"])
+	readyCount := 0
+	for _, id := range state.DownstreamTasks(f.source) {
+		if f.GetTask(id).Standby == standby.Name && f.Node(standby.Name).Runner.IsStandbyReady(id) {
+			readyCount++
+		}
+	}
+	require.GreaterOrEqual(t, readyCount, max(2, roleCount-1), "hot standbys on the added node")
 }

@@ -18,9 +18,9 @@ const pollInterval = 5 * time.Second
 var firstPipeline = &furrowv1.GetOverviewRequest{Pipeline: overviewtest.FormatPipelineName(1)}
 
 func TestQueryRateIsIndependentOfViewerCount(t *testing.T) {
-	for _, viewerCount := range []time.Duration{1, 10} {
+	for viewerCount, idleTime := range map[time.Duration]time.Duration{1: time.Hour, 10: 5 * time.Minute} {
 		fleet := overviewtest.NewFleet(600, 1000)
-		fleet.RunFor(5 * time.Minute)
+		fleet.RunFor(idleTime)
 		require.Empty(t, fleet.QueryCounts)
 
 		const seconds = 120 // Half of the budget, at least, visits all nodes in turn.
