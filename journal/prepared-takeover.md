@@ -58,6 +58,12 @@ the old witnesses. It would help only the owners that need no new follower, and 
 No claim succeeds between the closing of a range and the commit of the next witnesses. A node therefore starts no replacement while it
 has no path to a quorum.
 
+## Cost: an early replacement is work caused by lateness
+
+On hosts that were 95 to 100% busy, `field_half` changed followers 30,298 times with the replacement at a suspicion, and 12,562 times without.
+The failover p99 was 12.2 and 4.8 s. `field_small` with nearly saturated masts showed the same: 2.9 and 1.4 s, although its median fell from 681 to 593 ms.
+So a log now replaces a suspect only when it has no repair pending and neither node lags. We did not repeat the saturated runs with that.
+
 ## Without a quorum
 
 Voters reach no verdict then, and all of them may be gone. Each replica polls its owner instead, but only while its node has no path to a

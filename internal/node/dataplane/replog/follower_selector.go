@@ -88,8 +88,11 @@ func (s *followerSelector) needsReplacement(f *follower) bool {
 
 // blocksSuccessor reports whether f is suspected, owns a task that reads this log, and holds up entries. If f has failed,
 // they are the first inputs of its successor, which would otherwise get them one round after the verdict.
+//
+// An overload causes suspicions too, and must not cause work. So this is false during a repair, and while either node lags.
 func (s *followerSelector) blocksSuccessor(f *follower) bool {
-	if s.detector.Health(f.member.Name) != detector.Suspected || s.content.findEnd(f.held) >= s.content.lastIndex {
+	if s.detector.Health(f.member.Name) != detector.Suspected || s.content.findEnd(f.held) >= s.content.lastIndex ||
+		len(s.content.layout.Segments) > 1 || platform.MeasureLag(s.env.Network) > 0 || s.peers.get(f.member.Name).lag > 0 {
 		return false
 	}
 	state := s.control.State()
