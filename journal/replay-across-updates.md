@@ -26,6 +26,9 @@ outdated, takes a checkpoint and ends it. A checkpoint therefore always separate
 
 - **The reverse case.** An assignment is pushed to its owner, and can overtake an update. That owner would replay steps of
   revision 2 with revision 1. It now waits (`TestOwnerWaitsForARevisionThatItsTaskHasRun`).
+- **A takeover without an assignment.** Only the assignment carried `MinRevision`. A claimant with a stale view ran released code, and its
+  successor could not replay those steps. The owner now commits the revision to its log before it reports it
+  (`TestClaimantWithAStaleViewRunsNoReleasedCode`).
 - **Old code that can never finish**, such as code whose snapshot fails. Updating was the remedy, and would have become
   useless. Retired code gets the higher of the old and new memory limit and timeout. `replays_revision` gives the steps to
   the new code; it names a revision, so it is harmless when left in the file.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -29,7 +30,8 @@ func newCodeReleaser(clock platform.Clock, control Control) *codeReleaser {
 }
 
 // releaseCode requires that the task runs its current code, and that a checkpoint in its log covers all steps of
-// retired code. The release waits for the commit of that checkpoint.
+// retired code. The release waits for the commit of that checkpoint, and of a record that states it: a claimant
+// runs without an assignment, so only the log can tell it that its code is released.
 func (r *codeReleaser) releaseCode(task *ownedTask) {
 	revision := task.pipeline.GetCodeRevision(task.id.StageIndex())
 	if revision <= task.minRevision {
@@ -37,6 +39,7 @@ func (r *codeReleaser) releaseCode(task *ownedTask) {
 	}
 	task.minRevision = revision
 	if record, found := r.control.State().Task(task.id); found && slices.ContainsFunc(task.pipeline.RetiredCode, record.MayNeedCode) {
+		task.writer.Append(&steplogpb.Record{MinRevision: revision})
 		task.writer.AfterCommit(func() {
 			r.queueOperation(controlstate.SetMinRevision{Task: task.id, Epoch: task.epoch, Revision: revision})
 		})

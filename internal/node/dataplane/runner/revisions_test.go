@@ -185,3 +185,38 @@ func TestUpdateAtProtocolVersion1IsCorrectOrStopsTheTask(t *testing.T) {
 	f.updateChain(4, formatSum(2, "on_failure: dead_letter, replays_revision: 3"))
 	f.requireSum(0, 40)
 }
+
+// isolateFromControl freezes the named node's view of the control state.
+func (f *fixture) isolateFromControl(name string) {
+	f.World.Intercept = func(packet sim.Packet) bool {
+		isControl := slices.Contains([]platform.Service{platform.ServiceConsensus, platform.ServiceControl, platform.ServiceRelay}, packet.Service)
+		return !isControl || packet.To != name && packet.From.Name != name
+	}
+}
+
+func TestClaimantWithAStaleViewRunsNoReleasedCode(t *testing.T) {
+	f := startSum(t, 6, "")
+	claimant, owner := f.Node(f.GetTask(f.middle).Standby), f.Node(f.getOwner(f.middle).Name)
+	f.isolateFromControl(claimant.Env.Self.Name)
+	update := func(revision uint64) {
+		file, err := spec.Parse([]byte(formatChain(formatSum(2, ""))))
+		require.NoError(t, err)
+		require.NoError(t, f.Execute(owner, controlstate.UpdatePipeline{ID: f.pipeline.ID, Revision: revision, Spec: file.Pipeline}))
+	}
+	update(1)
+	f.World.RunFor(3 * time.Second)
+	update(2) // It deletes the code of revision 1, which the owner has released.
+	pipeline, _ := owner.Control.State().Pipeline(f.pipeline.ID)
+	require.Nil(t, pipeline.FindCode(1, 1))
+
+	record, _ := claimant.Control.State().Task(f.middle)
+	expected := claimant.Control.State().PredictAssignment(record, controlstate.Assign{Owner: claimant.Env.Self})
+	claimant.Env.Clock.AfterFunc(0, func() { claimant.Logs.ClaimLog(record, expected, true) })
+	f.producer.Publish("key", []byte("1"))
+	f.World.RunFor(1500 * time.Millisecond)
+	f.World.Host(claimant.Env.Self.Name).Crash()
+	f.World.Intercept = nil
+	f.waitUntil("the sum arrives", func() bool { return len(f.consumer.Results) == 4 })
+	require.Equal(t, "32", f.consumer.ListPayloads()[3])
+	f.requireSum(0, 32)
+}

@@ -29,6 +29,7 @@ type History struct {
 	// StepRevisions holds the distinct pipeline revisions of Steps, in log order.
 	StepRevisions []uint64
 	// MaxRevision is the highest revision whose code took the snapshot or ran one of Steps, or whose layout the task has used.
+	// It is at least the revision before which the task has released its code.
 	MaxRevision uint64
 	// TrailingSnapshotCount is the number of complete checkpoints of a continuous history that follow its last step.
 	TrailingSnapshotCount uint32
@@ -112,7 +113,7 @@ func (h *History) addEntry(entry replog.Entry) error {
 		}
 	}
 	h.State.apply(record)
-	h.MaxRevision = max(h.MaxRevision, layout.GetRevision(h.State.layoutVersion))
+	h.MaxRevision = max(h.MaxRevision, h.State.minRevision, layout.GetRevision(h.State.layoutVersion))
 	return nil
 }
 

@@ -29,6 +29,7 @@ type State struct {
 	keyedStartIndex         uint64
 
 	layoutVersion uint64
+	minRevision   uint64
 	importPhase   steplogpb.ImportPhase
 	// endVersions holds the version of the last end marker of each upstream task that has sent one.
 	endVersions map[ident.TaskID]uint64
@@ -97,6 +98,7 @@ func (s *State) apply(record Record) {
 		s.keyedStartIndex = 0
 	}
 	s.importPhase = cmp.Or(record.ImportPhase, s.importPhase)
+	s.minRevision = max(s.minRevision, record.MinRevision)
 	s.timers.advanceClock(record.ElapsedNanoseconds)
 	switch {
 	case record.Step != nil:

@@ -24,6 +24,7 @@ func (s *State) encode() *steplogpb.State {
 		OutputCount:         s.outputCount,
 		KeyedStartIndex:     s.keyedStartIndex,
 		LayoutVersion:       s.layoutVersion,
+		MinRevision:         s.minRevision,
 		ImportPhase:         s.importPhase,
 	}
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
@@ -56,6 +57,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		outputCount:     encoded.GetOutputCount(),
 		keyedStartIndex: encoded.GetKeyedStartIndex(),
 		layoutVersion:   encoded.GetLayoutVersion(),
+		minRevision:     encoded.GetMinRevision(),
 		importPhase:     encoded.GetImportPhase(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}

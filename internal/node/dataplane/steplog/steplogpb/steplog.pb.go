@@ -250,7 +250,9 @@ type Record struct {
 	// All earlier entries of keyed state have moved to other tasks, or are replaced by an import.
 	ClearsKeyedState bool `protobuf:"varint,60,opt,name=clears_keyed_state,json=clearsKeyedState,proto3" json:"clears_keyed_state,omitempty"`
 	// If set, the new State.import_phase.
-	ImportPhase   ImportPhase `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
+	ImportPhase ImportPhase `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
+	// If not 0, the new State.min_revision. It needs protocol version 2.
+	MinRevision   uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +376,13 @@ func (x *Record) GetImportPhase() ImportPhase {
 		return x.ImportPhase
 	}
 	return ImportPhase_IMPORT_PHASE_UNSPECIFIED
+}
+
+func (x *Record) GetMinRevision() uint64 {
+	if x != nil {
+		return x.MinRevision
+	}
+	return 0
 }
 
 // KeyedWrite sets or deletes an entry of keyed state.
@@ -1698,6 +1707,8 @@ type State struct {
 	DeadLetters         []*DeadLetter          `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
 	LayoutVersion       uint64                 `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
 	ImportPhase         ImportPhase            `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
+	// The task has released the code of earlier revisions, which must not run another step.
+	MinRevision uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
 	KeyedStartIndex uint64 `protobuf:"varint,30,opt,name=keyed_start_index,json=keyedStartIndex,proto3" json:"keyed_start_index,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1839,6 +1850,13 @@ func (x *State) GetImportPhase() ImportPhase {
 	return ImportPhase_IMPORT_PHASE_UNSPECIFIED
 }
 
+func (x *State) GetMinRevision() uint64 {
+	if x != nil {
+		return x.MinRevision
+	}
+	return 0
+}
+
 func (x *State) GetKeyedStartIndex() uint64 {
 	if x != nil {
 		return x.KeyedStartIndex
@@ -1859,7 +1877,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xaf\x05\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xd2\x05\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -1876,7 +1894,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\tis_staged\x18\x1f \x01(\bR\bisStaged\x12*\n" +
 	"\x11keyed_start_index\x18  \x01(\x04R\x0fkeyedStartIndex\x12,\n" +
 	"\x12clears_keyed_state\x18< \x01(\bR\x10clearsKeyedState\x12A\n" +
-	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\"g\n" +
+	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12!\n" +
+	"\fmin_revision\x18> \x01(\x04R\vminRevision\"g\n" +
 	"\n" +
 	"KeyedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -1984,7 +2003,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xb5\x06\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xd8\x06\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2003,7 +2022,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x15has_deleted_producers\x18( \x01(\bR\x13hasDeletedProducers\x12@\n" +
 	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12%\n" +
 	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12A\n" +
-	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12*\n" +
+	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12!\n" +
+	"\fmin_revision\x18> \x01(\x04R\vminRevision\x12*\n" +
 	"\x11keyed_start_index\x18\x1e \x01(\x04R\x0fkeyedStartIndex*`\n" +
 	"\vImportPhase\x12\x1c\n" +
 	"\x18IMPORT_PHASE_UNSPECIFIED\x10\x00\x12\x18\n" +

@@ -189,6 +189,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRevision))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ImportPhase != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportPhase))
 		i--
@@ -1513,6 +1520,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRevision))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ImportPhase != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportPhase))
 		i--
@@ -1790,6 +1804,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.ImportPhase != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportPhase))
+	}
+	if m.MinRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2347,6 +2364,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.ImportPhase != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportPhase))
+	}
+	if m.MinRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3028,6 +3048,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportPhase |= ImportPhase(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRevision", wireType)
+			}
+			m.MinRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6341,6 +6380,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ImportPhase |= ImportPhase(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRevision", wireType)
+			}
+			m.MinRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
