@@ -84,6 +84,8 @@ to the owner in its manifest. Successive claimants expect the same epoch, so loc
 - On real processes, `field_half` had 3 to 10 false failovers. A witness received an owner's manifest before the bid for its ballot, and
   rejected that bid. The owner took its own fence for a successor's. The random trials allow an owner to end, so they did not notice.
 - Those trials first ran no replica's watcher at all, because their nodes lacked the stage's handler. A directed test showed that.
+- A review found two effects of takeovers on other layers. Locations were ordered by an owner's first ballot, so without a quorum, readers stayed
+  with a claimant that the owner had outbid. A lookup now returns the latest ballot. And a claimant could run [released code](replay-across-updates.md).
 - Eleven defects are planted in `test/defects`: those of the model that have a counterpart here, and those of the ballots. Discarding the replies
   of restarted witnesses is no longer needed for safety, since a claimant counts on no evidence. It only repeats a useless claim early.
 

@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
@@ -98,6 +99,41 @@ func TestVerdictAtTheLossOfTheQuorumStopsNoTask(t *testing.T) {
 			require.Equal(t, owner, record.Owner.Name)
 		}
 	}
+}
+
+func TestReadersReturnToAnOwnerThatHasOutbidATakeover(t *testing.T) {
+	c := startChain(t, 1, 60)
+	c.crashVoters(false)
+	c.World.RunFor(5 * time.Second)
+	record := c.GetTask(c.source)
+	owner, claimant := record.Owner.Name, c.Node(record.Standby)
+	expected := claimant.Control.State().PredictAssignment(record, controlstate.Assign{Owner: claimant.Env.Self})
+	claimLog := func(hasVerdict bool) {
+		claimant.Env.Clock.AfterFunc(0, func() { claimant.Logs.ClaimLog(record, expected, hasVerdict) })
+	}
+
+	// The owner replaces the claimant as its follower between the claim and the verdict.
+	c.World.Intercept = func(packet sim.Packet) bool {
+		isOwnerLink := packet.From.Name == owner && packet.To == record.Standby || packet.From.Name == record.Standby && packet.To == owner
+		return !isOwnerLink && packet.Service != platform.ServiceRelay
+	}
+	claimLog(false)
+	c.requireDelivery()
+
+	// The claimant announces its takeover, and crashes before it has fenced a replica.
+	c.World.Intercept = func(packet sim.Packet) bool {
+		return packet.From.Name != record.Standby || packet.Service != platform.ServiceLog
+	}
+	counts := c.countEvents()
+	claimLog(true)
+	c.World.RunFor(100 * time.Millisecond)
+	require.Equal(t, 1, counts["log fenced"])
+	c.crashNodes(record.Standby)
+
+	c.publish(1, 0)
+	c.World.RunFor(5 * time.Second)
+	require.Equal(t, c.published, c.consumer.ListPayloads())
+	require.Equal(t, owner, c.findRunningNode(c.source))
 }
 
 func (c *chain) forceRecovery() (possibleLosses string) {

@@ -22,10 +22,10 @@ type Location struct {
 	Epoch uint64
 }
 
-// announcement is a location that the control state has not reached yet.
+// announcement is a location that the control state has not reached yet, or its owner with a higher ballot.
 type announcement struct {
 	Location
-	// ballot orders owners, since successive claimants expect the same Epoch.
+	// ballot orders owners, since successive claimants expect the same Epoch, and an earlier owner may outbid them.
 	ballot uint64
 }
 
@@ -37,7 +37,7 @@ func (p *Proxy) findNewestOwner(task ident.TaskID) announcement {
 	if !found {
 		return announcement{}
 	}
-	if announced := p.announced[task]; announced.Epoch > record.Epoch {
+	if announced := p.announced[task]; announced.Epoch >= record.Epoch && announced.ballot > record.Epoch {
 		return announced
 	}
 	return announcement{Location: Location{Node: record.Owner.Name, Epoch: record.Epoch}, ballot: record.Epoch}
@@ -60,11 +60,23 @@ func (p *Proxy) RecordTakeover(task ident.TaskID, epoch, ballot uint64) {
 	p.Announce(task, p.env.Self.Name, platform.ServiceGateway)
 }
 
+// RecordBallot makes this node the location of task, which it runs in epoch, unless a higher ballot is known.
+func (p *Proxy) RecordBallot(task ident.TaskID, epoch, ballot uint64) {
+	p.recordIfNewer(task, announcement{Location: Location{Node: p.env.Self.Name, Epoch: epoch}, ballot: ballot})
+}
+
+func (p *Proxy) recordIfNewer(task ident.TaskID, owner announcement) (isNewer bool) {
+	record, found := p.config.Control.State().Task(task)
+	if isNewer = found && owner.Epoch >= record.Epoch && owner.ballot > p.findNewestOwner(task).ballot; isNewer {
+		p.announced[task] = owner
+		p.followTask(task)
+	}
+	return isNewer
+}
+
 func (p *Proxy) handleAnnouncement(task ident.TaskID, epoch uint64, location *proxypb.Location) {
 	received := announcement{Location: Location{Node: location.Node, Epoch: epoch}, ballot: cmp.Or(location.Ballot, epoch)}
-	if record, found := p.config.Control.State().Task(task); found && epoch > record.Epoch && received.ballot > p.findNewestOwner(task).ballot {
-		p.announced[task] = received
-		p.followTask(task)
+	if p.recordIfNewer(task, received) {
 		return
 	}
 	// The owner may have received a Subscribe before it learned of its assignment.

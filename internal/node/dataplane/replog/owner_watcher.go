@@ -107,12 +107,12 @@ func (w *ownerWatcher) handlePollReply(task ident.TaskID) {
 	}
 }
 
-// FindWitnessedOwner returns the owner in the manifest that this node stores as a witness of task, and the epoch in which
-// it creates entries. That epoch is 0 if there is no manifest.
-func (s *Service) FindWitnessedOwner(task ident.TaskID) (name string, writerEpoch uint64) {
+// FindWitnessedOwner returns the owner in the manifest that this node stores as a witness of task, and the ballot of
+// that manifest. The ballot is 0 if there is no manifest.
+func (s *Service) FindWitnessedOwner(task ident.TaskID) (name string, ballot uint64) {
 	stored, isValid := manifest.Decode(s.server.witnesses.GetManifest(task))
 	if !isValid {
 		return "", 0
 	}
-	return stored.LastSegment().Replicas[0].Name, stored.WriterEpoch()
+	return stored.LastSegment().Replicas[0].Name, stored.Version.Epoch
 }

@@ -180,14 +180,15 @@ func (s *Service) removeTask(id ident.TaskID) {
 
 // handleLookup raises the ballot of a lookup whenever it passes it on, so none travels in a circle.
 func (s *Service) handleLookup(id ident.TaskID, lookup *proxypb.Lookup) {
-	if task := s.tasks[id]; task != nil && !task.isClosed && task.log.Epoch() >= lookup.Ballot {
+	if task := s.tasks[id]; task != nil && !task.isClosed && task.log.Ballot() >= lookup.Ballot {
 		service := platform.ServiceDelivery
 		if lookup.IsGateway {
 			service = platform.ServiceGateway
 		}
+		s.proxy.RecordBallot(id, task.epoch, task.log.Ballot())
 		s.proxy.Announce(id, lookup.Node, service)
-	} else if owner, writerEpoch := s.logs.FindWitnessedOwner(id); writerEpoch > lookup.Ballot {
-		s.proxy.SendLookup(id, owner, &proxypb.Lookup{Node: lookup.Node, IsGateway: lookup.IsGateway, Ballot: writerEpoch})
+	} else if owner, ballot := s.logs.FindWitnessedOwner(id); ballot > lookup.Ballot {
+		s.proxy.SendLookup(id, owner, &proxypb.Lookup{Node: lookup.Node, IsGateway: lookup.IsGateway, Ballot: ballot})
 	}
 }
 
