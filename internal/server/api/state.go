@@ -83,8 +83,11 @@ func checkStatePage(page *furrowv1.StatePage, partition, parallelism int) error 
 		if err := checkKey(append([]byte{}, entry.GetKey()...), entry.GetName()); err != nil {
 			return err
 		}
-		if isListed[id] || len(entry.GetValue()) > task.MaxEntryBytes {
-			return errcode.New(errcode.InvalidArgument, "entry %.80q of key %.80q is repeated, or exceeds %d bytes", id[1], id[0], task.MaxEntryBytes)
+		if size := len(entry.GetValue()); size > task.MaxEntryBytes {
+			return errcode.New(errcode.TooLarge, "entry %.80q of key %.80q has %d bytes, limit %d", id[1], id[0], size, task.MaxEntryBytes)
+		}
+		if isListed[id] {
+			return errcode.New(errcode.InvalidArgument, "entry %.80q of key %.80q is repeated", id[1], id[0])
 		}
 		isListed[id] = true
 	}
