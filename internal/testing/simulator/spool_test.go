@@ -306,6 +306,39 @@ func TestSpoolFollowsASourceThatWasRescaledMeanwhile(t *testing.T) {
 	require.Empty(t, c.listSpools(spool.StateHeld, spool.StateLoss))
 }
 
+// updateDuringUpload applies change to the pipeline while the camera uploads a backlog, which it returns.
+func (c *camera) updateDuringUpload(change func(*furrowv1.PipelineSpec)) (frames []string) {
+	c.World.Isolate(c.drone.Name)
+	frames = c.capture(60, 50_000)
+	c.World.Rejoin(c.drone.Name)
+	c.waitUntil("the upload has started", func() bool { return len(c.consumer.Results) > c.earlierResultCount })
+	updated := proto.CloneOf(c.pipeline.Spec)
+	change(updated)
+	require.NoError(c.t, c.Execute(c.Node(c.getOwner(c.source)), controlstate.UpdatePipeline{ID: c.pipeline.ID, Revision: 1, Spec: updated}))
+	require.NotEmpty(c.t, c.listSpools(spool.StateUploading, spool.StateWaiting, spool.StateHeld))
+	return frames
+}
+
+func TestSpoolUploadContinuesThroughARescaleAndAFailover(t *testing.T) {
+	c := startCamera(t)
+	frames := c.updateDuringUpload(func(updated *furrowv1.PipelineSpec) { updated.Stages[0].Parallelism = 3 })
+	c.crashNodes(c.getOwner(c.source))
+	c.requireFrames(frames)
+	require.Empty(t, c.listSpools(spool.StateHeld, spool.StateLoss))
+}
+
+func TestSpoolHoldsWhatARemovedSourceHasNotAcknowledged(t *testing.T) {
+	c := startCamera(t)
+	frames := c.updateDuringUpload(func(updated *furrowv1.PipelineSpec) {
+		updated.Stages[0].Name, updated.Stages[1].Inputs = "other", []string{"other"}
+	})
+	c.World.RunFor(10 * time.Second)
+	uploadedCount := len(c.consumer.Results) - c.earlierResultCount
+	c.requireFrames(frames[:uploadedCount])
+	held := c.listSpools(spool.StateHeld)[0]
+	require.GreaterOrEqual(t, uploadedCount+int(held.MessageCount), len(frames))
+}
+
 func TestFullSpoolRefusesMessagesAndKeepsTheOthers(t *testing.T) {
 	const frameBytes = 3 << 20
 	c := startCamera(t)
