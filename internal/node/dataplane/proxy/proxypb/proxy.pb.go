@@ -829,7 +829,7 @@ func (x *Retention) GetPressure() Pressure {
 type Location struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// The ballot that the owner has claimed, or else its epoch. 0 also means its epoch.
+	// The highest known ballot of the owner. 0 means its epoch.
 	Ballot        uint64 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
