@@ -355,4 +355,7 @@ A model that wrote none of these changes read each changed test, checker rule an
 | `checkThreeCopies` skips runs with a stale standby | Like the other rollbacks. Only the new standby trials have that fault. |
 | Gray faults, `TestLargeStepsDrain…`, `trial_test.go` | Stricter: more faults, seeds and required counts. |
 | `TestMemoryLimitFollowsLiveHeap`, `TestRepairLeavesAFullFollower…`, `TestNoticesReachDependents…`, `TestFailedPrecondition…`, `TestDecodeChecksInvariants`, dashboard, query | As strict: they follow changed constants or features. |
-| Other replaced entries of `test/defects` | Each plants the same defect in moved code. They were read, and not run again. |
+| `TestWitnessFenceStops…`, `TestReplacedOwnerCannotCommit…`: unchanged | **Since 07329e4 both passed with their planted defects.** They dropped only the rejections of a fenced follower. It now stays while it answers probes, so it blocked the commit instead of the witnesses. They now silence it, and assert that it was replaced. |
+| Other replaced entries of `test/defects` | Each plants the same defect in moved code. With the fixes above, all 48 are caught. |
+
+Reading diffs could not have found the two tests of the witness fence: a change of the product made them vacuous. Only `make defects` did.

@@ -30,7 +30,7 @@ func (c *cluster) hideFailover() {
 		if packet.From.Name == "n1" {
 			return packet.To != "n0" && (packet.To != oldWitnesses[2] || message.GetFenceWitness() == nil)
 		}
-		return packet.To != "n0" || message.GetRejection() == nil
+		return packet.To != "n0" || message.GetRejection() == nil && packet.From.Name != "n2" // Only a silent follower is replaced.
 	})
 }
 
@@ -50,6 +50,8 @@ func TestReplacedOwnerCannotCommitThroughWitnessesThatLostTheFence(t *testing.T)
 	c.Heal()
 	c.Host("n0").Resume()
 	requireNoCommit(t, first)
+	require.NotContains(t, first.listReplicas(), "n1")
+	require.NotContains(t, first.listReplicas(), "n2")
 
 	if c.enablesClaims {
 		c.Intercept = nil // To replace the restarted witnesses, n1 must close their range, which needs the third one.

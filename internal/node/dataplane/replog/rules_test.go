@@ -42,11 +42,13 @@ func TestWitnessFenceStopsOwnerThatReplacesFencedFollowers(t *testing.T) {
 	c, first := startWithSeparateWitnesses(t)
 	c.nodes["n0"].control.SetConnected(false)
 	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
-		return packet.To != "n0" || message.GetRejection() == nil && packet.From.Name != "n1"
+		// Only a silent follower is replaced.
+		return packet.To != "n0" || message.GetRejection() == nil && packet.From.Name != "n1" && packet.From.Name != "n2"
 	})
 	first.history.openOn("n1", "n2")
 	requireNoCommit(t, first)
 	require.NotContains(t, first.listReplicas(), "n1")
+	require.NotContains(t, first.listReplicas(), "n2")
 }
 
 func TestProposedWitnessesAreNeededUntilTheOutcomeIsKnown(t *testing.T) {
