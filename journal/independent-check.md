@@ -356,6 +356,7 @@ A model that wrote none of these changes read each changed test, checker rule an
 | Gray faults, `TestLargeStepsDrain…`, `trial_test.go` | Stricter: more faults, seeds and required counts. |
 | `TestMemoryLimitFollowsLiveHeap`, `TestRepairLeavesAFullFollower…`, `TestNoticesReachDependents…`, `TestFailedPrecondition…`, `TestDecodeChecksInvariants`, dashboard, query | As strict: they follow changed constants or features. |
 | `TestWitnessFenceStops…`, `TestReplacedOwnerCannotCommit…`: unchanged | **Since 07329e4 both passed with their planted defects.** They dropped only the rejections of a fenced follower. It now stays while it answers probes, so it blocked the commit instead of the witnesses. They now silence it, and assert that it was replaced. |
+| `replog`'s random faults: unchanged | **Weaker for the same reason.** Without the witness fence, 4 of 40 seeds failed before 07329e4, and none after it. A round that drops rejections now also drops their senders' probe replies: 2 fail, and 10 instead of 5 with claims. 120 seeds of each pass without the defect. |
 | Other replaced entries of `test/defects` | Each plants the same defect in moved code. With the fixes above, all 48 are caught. |
 
-Reading diffs could not have found the two tests of the witness fence: a change of the product made them vacuous. Only `make defects` did.
+Reading diffs could not have found the loss in the tests of the witness fence, because a change of the product caused it. `make defects` did.

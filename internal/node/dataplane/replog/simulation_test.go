@@ -116,14 +116,17 @@ func (s *simulation) runFaults() {
 		RetransmitFor: drawValue(s, 0, 3*time.Second),
 	}
 	s.authority.CommitDelay = drawValue(s, 5*time.Millisecond, 60*time.Millisecond, 700*time.Millisecond)
-	// Without rejections a replaced owner keeps trying, so that only the fences stop it.
-	deliversRejections := s.DrawChance(0.3)
+	// Without rejections a replaced owner keeps trying, so that only the fences stop it. It replaces a fenced follower
+	// only if that answers no probe either.
+	deliversRejections, hasRejected := s.DrawChance(0.3), map[[2]string]bool{}
 	s.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		link := [2]string{packet.From.Name, packet.To}
+		hasRejected[link] = hasRejected[link] || message.GetRejection() != nil
 		delay := s.releaseTimes[messageSource{packet.From.Name, reflect.TypeOf(message.Body)}] - s.Now()
 		if delay > 0 {
 			s.After(delay+s.DrawDuration(time.Second), func() { s.deliverPacket(packet) })
 		}
-		return delay <= 0 && (deliversRejections || message.GetRejection() == nil)
+		return delay <= 0 && (deliversRejections || message.GetRejection() == nil && (message.GetProbeReply() == nil || !hasRejected[link]))
 	})
 	faults := append([]func(*sim.Host){s.restoreHost, s.restoreHost, s.restoreHost, s.reassignTask}, s.extraFaults...)
 	for _, fault := range s.listFaults() {
