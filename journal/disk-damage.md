@@ -65,3 +65,8 @@ only if the two other replicas fail within that time. Skipping deleted records w
 Damaged records on running nodes are a fault of the whole-node trials (seeds 1,000 to 2,199 passed, with 554 such faults) and of
 the log's own simulation. The latter showed that restoring one random extent per round trip was too slow: entries of dead
 epochs, which no node has, stalled it for a second each. A read now spans the damaged entries of an epoch, and prefers those in the log.
+
+A read ends at the first entry that its source lacks, and reads started only at the first entry of an extent. An entry that no node
+had therefore blocked the adjacent damaged entries, also those in the log. Seed 167 of `TestHotStandbysUnderRandomFaults` found that at
+`92242af`, with entries of a dead epoch. A read now starts at a random entry of the extent. An entry that no node has is still requested
+once a second until the log is trimmed beyond it.

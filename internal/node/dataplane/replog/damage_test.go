@@ -42,6 +42,16 @@ func TestDamagedReplicaIsReportedAndRestoredInPlace(t *testing.T) {
 	}
 }
 
+func TestEntryThatNoReplicaHasDoesNotBlockTheRestoreOfTheNext(t *testing.T) {
+	c, owner := startLog(t, 3, 20)
+	for _, name := range owner.listReplicas() {
+		c.Host(name).DamageRecord(replica.EntryStream(owner.history.task, owner.log.epoch), 10, 0)
+	}
+	owner.damageEntry("n0", 11, 0)
+	c.RunFor(time.Minute)
+	require.True(t, owner.history.isStoredOn("n0", 11))
+}
+
 func TestOwnerReadsADamagedEntryFromAFollower(t *testing.T) {
 	_, owner := startLog(t, 3, 20)
 	owner.damageEntry("n0", 1, time.Hour)

@@ -69,6 +69,7 @@ func (r *restorer) requestEntries() {
 func (r *restorer) chooseExtent(local *replica.Replica) manifest.Extent {
 	damaged := local.Damaged()
 	chosen := damaged[r.env.Random.IntN(len(damaged))]
+	chosen.First += r.env.Random.Uint64N(chosen.Last - chosen.First + 1)
 	if known, _ := local.KnownManifest(); known != nil {
 		for _, from := range []uint64{local.Holdings().FirstIndex, chosen.First} {
 			if index := known.FindHeld(damaged, from); index < manifest.MaxIndex {
