@@ -80,3 +80,13 @@ The backoff of resends also delayed a proposal by up to 5 s after a mere outage.
 
 Such frequent reconnects were real. Above the total queue limit, the transport reported one after each drop, up to 100 per peer in 10 s, and
 each made the listeners resend. It had checked only the limit of each lane for room, and now checks the total too.
+
+## Timeouts that outlasted an overload
+
+An overload raises the reply timeout from 250 ms to as much as 8 s, and a timer kept the value with which it had started. In seed 8 of
+`TestGraphChangesUnderRandomFaults`, a learner began such a tick 0.5 s before its queue was empty. It did not poll for 7.4 s, its parent dropped
+the subscription, and its view stayed behind. A request through it executed in 77 ms, but timed out after 5 s.
+
+The uplink's ticks and the fetcher's timeouts now sample the reply timeout every 250 ms, and end early when it falls. A lower cap on the timeout was not tried,
+because slow voters need the long one. `TestLearnerCatchesUpWhenItsOverloadEnds` fails without either change. The other timers that follow
+the response time, such as the resend of a request, still keep their initial value.

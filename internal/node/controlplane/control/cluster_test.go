@@ -97,6 +97,12 @@ type addressedNetwork struct {
 	cluster   *testCluster
 	self      string
 	addresses map[string]string
+	// addedInboxDelay raises the node's timeouts as an overload does, but delays no message.
+	addedInboxDelay time.Duration
+}
+
+func (n *addressedNetwork) InboxDelay() time.Duration {
+	return n.Network.InboxDelay() + n.addedInboxDelay
 }
 
 func (n *addressedNetwork) SetAddress(name, address string) { n.addresses[name] = address }

@@ -6,7 +6,6 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/control/view"
 	"furrow.example/furrow/internal/node/messaging/transfer"
-	"furrow.example/furrow/internal/platform"
 )
 
 // chunkTimeout abandons a download. Chunks have the lowest priority, so it is much longer than a reply timeout.
@@ -18,9 +17,10 @@ type fetcher struct {
 	local
 	// busyUntil is the deadline of the outstanding request.
 	busyUntil time.Duration
-	// lagTimer is pending while entries that a peer has reported may still be in transit.
-	lagTimer platform.Timer
-	download *download
+	fetchTime time.Duration
+	// isAwaitingEntries is true while entries that a peer has reported may still be in transit.
+	isAwaitingEntries bool
+	download          *download
 }
 
 type download struct {
@@ -33,22 +33,30 @@ func newFetcher(shared local) *fetcher { return &fetcher{local: shared} }
 
 // notePosition fetches from peer unless the view reaches position within a reply timeout.
 func (f *fetcher) notePosition(peer string, position view.Position) {
-	if f.lagTimer == nil && !f.view.Position().Covers(position) {
-		f.lagTimer = f.env.Clock.AfterFunc(f.getReplyTimeout(), func() {
-			f.lagTimer = nil
+	if !f.isAwaitingEntries && !f.view.Position().Covers(position) {
+		f.isAwaitingEntries = true
+		f.runAfterReplyTimeout(func() {
+			f.isAwaitingEntries = false
 			f.fetchIfBehind(peer, position)
 		})
 	}
 }
 
 func (f *fetcher) fetchIfBehind(peer string, position view.Position) {
-	if f.env.Clock.Now() >= f.busyUntil && !f.view.Position().Covers(position) {
+	if !f.hasOutstandingRequest() && !f.view.Position().Covers(position) {
 		f.sendFetch(peer)
 	}
 }
 
+// hasOutstandingRequest also applies the present reply timeout to a Fetch, which may have been sent during an overload.
+func (f *fetcher) hasOutstandingRequest() bool {
+	now := f.env.Clock.Now()
+	return now < f.busyUntil && (f.download != nil || now < f.fetchTime+f.getReplyTimeout())
+}
+
 func (f *fetcher) sendFetch(peer string) {
-	f.busyUntil = f.env.Clock.Now() + f.getReplyTimeout()
+	f.fetchTime = f.env.Clock.Now()
+	f.busyUntil = f.fetchTime + f.getReplyTimeout()
 	fetch := &controlpb.Fetch{Position: f.view.Position().Encode()}
 	f.sendUrgent(peer, &controlpb.Envelope{Body: &controlpb.Envelope_Fetch{Fetch: fetch}})
 }

@@ -73,3 +73,19 @@ func TestBackoffEndsWithAnOutage(t *testing.T) {
 		c.waitUntil(time.Second, "the proposal has executed", func() bool { return c.hasPipeline("n0", 1) })
 	}
 }
+
+func TestLearnerCatchesUpWhenItsOverloadEnds(t *testing.T) {
+	// The durations end the overload during a tick, during the wait for entries in transit, and during a Fetch.
+	for duration := 3 * time.Second; duration <= 40*time.Second; duration += 3 * time.Second {
+		c := startCluster(t, 1, 4, 3)
+		network := c.services["n3"].env.Network.(*addressedNetwork)
+		network.addedInboxDelay = 2 * time.Second
+		c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool { return envelope.GetEntries() == nil })
+		c.mustPropose("n0", newCreation(1))
+		c.RunFor(duration)
+		require.False(t, c.hasPipeline("n3", 1))
+
+		network.addedInboxDelay, c.Intercept = 0, nil
+		c.waitUntil(1500*time.Millisecond, "catch-up after an overload of "+duration.String(), func() bool { return c.hasPipeline("n3", 1) })
+	}
+}

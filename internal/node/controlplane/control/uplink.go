@@ -66,7 +66,7 @@ func newUplink(shared local, addresses *addressBook, fetcher *fetcher, publisher
 }
 
 func (u *uplink) handleTick() {
-	u.env.Clock.AfterFunc(u.getReplyTimeout(), u.handleTick)
+	u.runAfterReplyTimeout(u.handleTick)
 	maps.DeleteFunc(u.voterTicks, func(_ ident.Member, tick int) bool { return u.tickCount-tick >= silenceTicks })
 	if u.tickCount-u.parentTick >= silenceTicks {
 		u.parentQuality = linkSilent
