@@ -120,17 +120,17 @@ are single runs of 60 nodes; a testbed run had one VM of 8 cores, except the zon
 - **The variant `all` fails on the testbed.** It stops nearly all delivery for 150 of 215 s, and the backlog does not drain within the 60 s that follow. There
   were verdicts while all disks were full, 18 nodes were degraded from the end of the last fault on, and the host was saturated. The simulator degraded six during that drain.
 
-### Open: 40% loss
+### 40% loss
 
-An echo of such a node lags by only 300 to 400 ms, so a peer with an ordinary lag of 60 to 100 ms does not vote.
+An echo of such a node lags by only 300 to 400 ms, so a peer with an ordinary lag of 60 to 100 ms did not vote in the runs above.
 
 | A peer without loss votes if the lag exceeds its own, not four times its own | Result |
 | --- | --- |
 | Always | The worst maximum of two lossy nodes falls from 16.5 to 10.0 s. But nodes are degraded in 2 of 18 runs with all nodes slow. |
-| Only if its recent lag is below 50 ms | The same gain, and none in 18. Testbed: owner 1.07 and 3.8 s; owner and standby 1.26 and 6.9 s. |
+| **Only if its recent lag is below 50 ms** | The same gain, and none in 18. Testbed: owner 1.07 and 3.8 s; owner and standby 1.26 and 6.9 s. |
 
-The second is not on main. With it, seed 8 of `TestGraphChangesUnderRandomFaults` times out on a control request after its faults. No
-node is degraded in that trial, so the change probably only shifts its timing, but the timeout is not explained.
+The second was chosen. The owner variant now meets the target; owner and standby still misses the maximum of 5 s. The other variants were not
+run again. The change shifted the timing of one simulator seed, which exposed an [unrelated bug](slow-voters.md#timeouts-that-outlasted-an-overload).
 
 ## Code that does not start on one node
 

@@ -89,10 +89,14 @@ func (j *judge) hasSustainedLag() bool {
 	return j.excessLag == maxExcessLag && j.episode.getDuration() >= j.episode.fadeTimeout
 }
 
+func (j *judge) hasPacketLoss() bool { return j.last.lossRate >= maxLossRateOfLoad }
+
 // describeLag returns the measurements of the present episode.
 func (j *judge) describeLag() *degradationpb.LagReport {
-	report := &degradationpb.LagReport{LagMs: uint32(j.episode.computeMeanLag().Milliseconds()), HasDiskLag: j.episode.hasDiskLag()}
-	if !report.HasDiskLag && j.last.lossRate < maxLossRateOfLoad {
+	report := &degradationpb.LagReport{
+		LagMs: uint32(j.episode.computeMeanLag().Milliseconds()), HasDiskLag: j.episode.hasDiskLag(), HasPacketLoss: j.hasPacketLoss(),
+	}
+	if !report.HasDiskLag && !report.HasPacketLoss {
 		report.TransferRate = j.episode.computeTransferRate()
 	}
 	return report
@@ -101,6 +105,11 @@ func (j *judge) describeLag() *degradationpb.LagReport {
 // isMuchWorse compares the report of another node with the present and the recent lag of this one, and with its peak rate.
 func (j *judge) isMuchWorse(other *degradationpb.LagReport, presentLag time.Duration) bool {
 	recentLag := time.Duration(j.recentLag.Value()) / (historyTimeConstant / sampleInterval)
-	return time.Duration(other.GetLagMs())*time.Millisecond > toleratedLag+peerLagFactor*max(presentLag, recentLag) &&
+	factor := time.Duration(peerLagFactor)
+	if other.GetHasPacketLoss() && !j.hasPacketLoss() && recentLag < toleratedLag/2 {
+		// Loss delays a message of many packets far more than an echo. But an overload of the whole fleet causes loss too.
+		factor = 1
+	}
+	return time.Duration(other.GetLagMs())*time.Millisecond > toleratedLag+factor*max(presentLag, recentLag) &&
 		other.GetTransferRate() < uint64(max(minPeakRate, j.peakSendRate))/peerRateFactor
 }

@@ -209,7 +209,9 @@ type LagReport struct {
 	// The number of peers that decide.
 	RequiredVoteCount uint32 `protobuf:"varint,4,opt,name=required_vote_count,json=requiredVoteCount,proto3" json:"required_vote_count,omitempty"`
 	// The bytes per second that the sender transfers despite its lag, or 0 if its load cannot be the cause.
-	TransferRate  uint64 `protobuf:"varint,5,opt,name=transfer_rate,json=transferRate,proto3" json:"transfer_rate,omitempty"`
+	TransferRate uint64 `protobuf:"varint,5,opt,name=transfer_rate,json=transferRate,proto3" json:"transfer_rate,omitempty"`
+	// Set if the sender loses more packets than congestion explains.
+	HasPacketLoss bool `protobuf:"varint,6,opt,name=has_packet_loss,json=hasPacketLoss,proto3" json:"has_packet_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +279,13 @@ func (x *LagReport) GetTransferRate() uint64 {
 		return x.TransferRate
 	}
 	return 0
+}
+
+func (x *LagReport) GetHasPacketLoss() bool {
+	if x != nil {
+		return x.HasPacketLoss
+	}
+	return false
 }
 
 // Vote tells a voter that a LagReport contradicts the recorded status of its node.
@@ -402,14 +411,15 @@ const file_furrow_degradation_v1_degradation_proto_rawDesc = "" +
 	"\amessage\"(\n" +
 	"\x04Echo\x12 \n" +
 	"\fsend_time_ns\x18\x01 \x01(\x03R\n" +
-	"sendTimeNs\"\xb3\x01\n" +
+	"sendTimeNs\"\xdb\x01\n" +
 	"\tLagReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x15\n" +
 	"\x06lag_ms\x18\x02 \x01(\rR\x05lagMs\x12 \n" +
 	"\fhas_disk_lag\x18\x03 \x01(\bR\n" +
 	"hasDiskLag\x12.\n" +
 	"\x13required_vote_count\x18\x04 \x01(\rR\x11requiredVoteCount\x12#\n" +
-	"\rtransfer_rate\x18\x05 \x01(\x04R\ftransferRate\"T\n" +
+	"\rtransfer_rate\x18\x05 \x01(\x04R\ftransferRate\x12&\n" +
+	"\x0fhas_packet_loss\x18\x06 \x01(\bR\rhasPacketLoss\"T\n" +
 	"\x04Vote\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x128\n" +
 	"\x06report\x18\x02 \x01(\v2 .furrow.degradation.v1.LagReportR\x06report\"J\n" +

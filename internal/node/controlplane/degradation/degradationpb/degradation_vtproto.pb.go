@@ -223,6 +223,16 @@ func (m *LagReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasPacketLoss {
+		i--
+		if m.HasPacketLoss {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.TransferRate != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransferRate))
 		i--
@@ -460,6 +470,9 @@ func (m *LagReport) SizeVT() (n int) {
 	}
 	if m.TransferRate != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransferRate))
+	}
+	if m.HasPacketLoss {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -950,6 +963,26 @@ func (m *LagReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPacketLoss", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPacketLoss = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
