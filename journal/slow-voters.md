@@ -87,6 +87,9 @@ An overload raises the reply timeout from 250 ms to as much as 8 s, and a timer 
 `TestGraphChangesUnderRandomFaults`, a learner began such a tick 0.5 s before its queue was empty. It did not poll for 7.4 s, its parent dropped
 the subscription, and its view stayed behind. A request through it executed in 77 ms, but timed out after 5 s.
 
-The uplink's ticks and the fetcher's timeouts now sample the reply timeout every 250 ms, and end early when it falls. A lower cap on the timeout was not tried,
-because slow voters need the long one. `TestLearnerCatchesUpWhenItsOverloadEnds` fails without either change. The other timers that follow
-the response time, such as the resend of a request, still keep their initial value.
+The first fix covered only the control plane. Seed 41 of `TestSpoolUnderRandomFaults` then showed the same in the gateway, where a backoff multiplies
+the timeout: the next poll for a lost publish was due after 75 s.
+
+`Alarm.ResetTimeout` now recomputes a timeout every 250 ms while the node is overloaded, and only ever advances the deadline. Without an overload it adds no timer.
+The uplink, the fetcher, the gateway's polls, subscriptions and their probes use it. A lower cap on timeouts was not tried, because slow voters need the long ones.
+The other timers that follow the response time, such as the resend of a control request, still keep their initial value.

@@ -19,12 +19,17 @@ type Timer interface {
 	Stop()
 }
 
+// timeoutSampleInterval is how often Alarm.ResetTimeout recomputes a timeout during an overload.
+const timeoutSampleInterval = 250 * time.Millisecond
+
 // Alarm is a reusable timer with a fixed callback and at most one pending deadline.
 type Alarm struct {
 	clock    Clock
 	expire   func()
 	timer    Timer
 	deadline time.Duration
+	// sampleTimer is pending while ResetTimeout may still advance the deadline.
+	sampleTimer Timer
 }
 
 // NewAlarm returns an Alarm without a deadline.
@@ -32,6 +37,7 @@ func NewAlarm(clock Clock, callback func()) *Alarm {
 	alarm := &Alarm{clock: clock}
 	alarm.expire = func() {
 		alarm.timer = nil
+		alarm.Stop()
 		callback()
 	}
 	return alarm
@@ -42,6 +48,24 @@ func (a *Alarm) Reset(delay time.Duration) {
 	a.Stop()
 	a.deadline = a.clock.Now() + delay
 	a.timer = a.clock.AfterFunc(delay, a.expire)
+}
+
+// ResetTimeout is Reset for a timeout that follows the response time. An overload of this node raises that to seconds,
+// so until the overload ends, the deadline moves to each lower result of computeTimeout.
+func (a *Alarm) ResetTimeout(network Network, computeTimeout func() time.Duration) {
+	a.Reset(computeTimeout())
+	a.sampleTimeout(network, a.clock.Now(), computeTimeout)
+}
+
+func (a *Alarm) sampleTimeout(network Network, startTime time.Duration, computeTimeout func() time.Duration) {
+	if GetExcessQueueDelay(network) == 0 {
+		return
+	}
+	a.sampleTimer = a.clock.AfterFunc(timeoutSampleInterval, func() {
+		a.sampleTimer = nil
+		a.FireWithin(max(0, startTime+computeTimeout()-a.clock.Now()))
+		a.sampleTimeout(network, startTime, computeTimeout)
+	})
 }
 
 // FireWithin sets a deadline after delay, unless an earlier one is pending.
@@ -59,5 +83,9 @@ func (a *Alarm) Stop() {
 	if a.timer != nil {
 		a.timer.Stop()
 		a.timer = nil
+	}
+	if a.sampleTimer != nil {
+		a.sampleTimer.Stop()
+		a.sampleTimer = nil
 	}
 }

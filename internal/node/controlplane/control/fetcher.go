@@ -6,6 +6,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/control/view"
 	"furrow.example/furrow/internal/node/messaging/transfer"
+	"furrow.example/furrow/internal/platform"
 )
 
 // chunkTimeout abandons a download. Chunks have the lowest priority, so it is much longer than a reply timeout.
@@ -18,9 +19,9 @@ type fetcher struct {
 	// busyUntil is the deadline of the outstanding request.
 	busyUntil time.Duration
 	fetchTime time.Duration
-	// isAwaitingEntries is true while entries that a peer has reported may still be in transit.
-	isAwaitingEntries bool
-	download          *download
+	// lagAlarm is pending while entries that a peer has reported may still be in transit.
+	lagAlarm *platform.Alarm
+	download *download
 }
 
 type download struct {
@@ -33,12 +34,9 @@ func newFetcher(shared local) *fetcher { return &fetcher{local: shared} }
 
 // notePosition fetches from peer unless the view reaches position within a reply timeout.
 func (f *fetcher) notePosition(peer string, position view.Position) {
-	if !f.isAwaitingEntries && !f.view.Position().Covers(position) {
-		f.isAwaitingEntries = true
-		f.runAfterReplyTimeout(func() {
-			f.isAwaitingEntries = false
-			f.fetchIfBehind(peer, position)
-		})
+	if (f.lagAlarm == nil || !f.lagAlarm.IsPending()) && !f.view.Position().Covers(position) {
+		f.lagAlarm = platform.NewAlarm(f.env.Clock, func() { f.fetchIfBehind(peer, position) })
+		f.lagAlarm.ResetTimeout(f.env.Network, f.getReplyTimeout)
 	}
 }
 

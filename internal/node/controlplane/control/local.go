@@ -42,23 +42,6 @@ func (l local) getReplyTimeout() time.Duration {
 	return platform.ComputeTimeout(l.env.Network, "", 2, minReplyTimeout)
 }
 
-// runAfterReplyTimeout calls callback after the lowest reply timeout that it samples meanwhile. An overload raises the
-// timeout to seconds, and a single timer would keep that value after the overload has ended.
-func (l local) runAfterReplyTimeout(callback func()) {
-	timeout, elapsed := l.getReplyTimeout(), time.Duration(0)
-	var checkExpiry func()
-	checkExpiry = func() {
-		if timeout = min(timeout, l.getReplyTimeout()); elapsed >= timeout {
-			callback()
-			return
-		}
-		delay := min(timeout-elapsed, minReplyTimeout)
-		elapsed += delay
-		l.env.Clock.AfterFunc(delay, checkExpiry)
-	}
-	checkExpiry()
-}
-
 // findVoterIndex returns the index of this incarnation among the voters of the view, or -1.
 func (l local) findVoterIndex() int { return slices.Index(l.state.Voters(), l.env.Self) }
 

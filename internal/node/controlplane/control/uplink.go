@@ -45,6 +45,7 @@ type uplink struct {
 	addresses *addressBook
 	fetcher   *fetcher
 	publisher *publisher
+	tickAlarm *platform.Alarm
 
 	// tickCount is the number of the running tick, or between ticks that of the next one.
 	tickCount     int
@@ -59,14 +60,16 @@ type uplink struct {
 
 func newUplink(shared local, addresses *addressBook, fetcher *fetcher, publisher *publisher) *uplink {
 	offset := rotation(shared.env.Random.Uint32())
-	return &uplink{
+	u := &uplink{
 		local: shared, addresses: addresses, fetcher: fetcher, publisher: publisher, voterTicks: map[ident.Member]int{},
 		idealRotation: offset, voterRotation: offset + 1, joinRotation: offset, memberRotation: offset,
 	}
+	u.tickAlarm = platform.NewAlarm(shared.env.Clock, u.handleTick)
+	return u
 }
 
 func (u *uplink) handleTick() {
-	u.runAfterReplyTimeout(u.handleTick)
+	u.tickAlarm.ResetTimeout(u.env.Network, u.getReplyTimeout)
 	maps.DeleteFunc(u.voterTicks, func(_ ident.Member, tick int) bool { return u.tickCount-tick >= silenceTicks })
 	if u.tickCount-u.parentTick >= silenceTicks {
 		u.parentQuality = linkSilent

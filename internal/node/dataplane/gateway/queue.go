@@ -142,7 +142,8 @@ func (q *requestQueue) advanceRequests() {
 		q.sendRequest(q.requests[q.sentCount])
 	}
 	if !q.alarm.IsPending() {
-		q.alarm.Reset(q.getPollTimeout())
+		startTime := q.gateway.env.Clock.Now()
+		q.alarm.ResetTimeout(q.gateway.env.Network, func() time.Duration { return q.getPollTimeout(startTime) })
 	}
 }
 
@@ -162,12 +163,12 @@ func (q *requestQueue) sendToOwner(content *proxypb.Request) {
 	q.gateway.proxy.SendToOwner(q.task, q.location, q.class, &proxypb.Envelope{Body: &proxypb.Envelope_Request{Request: content}})
 }
 
-func (q *requestQueue) getPollTimeout() time.Duration {
+func (q *requestQueue) getPollTimeout(startTime time.Duration) time.Duration {
 	oldest := q.requests[0]
 	initialTimeout := platform.ComputeTimeout(q.gateway.env.Network, q.location.Node, 6, minPollTimeout)
 	timeout := proxy.BackOff(initialTimeout, q.pollCount)
 	// Only the reply to a poll reports a stall, so the backoff must not extend past stallTimeout.
-	if remaining := oldest.startTime + stallTimeout - q.gateway.env.Clock.Now(); remaining > 0 {
+	if remaining := oldest.startTime + stallTimeout - startTime; remaining > 0 {
 		timeout = min(timeout, max(remaining, initialTimeout))
 	}
 	if oldest.bytes > maxOrderedBytes && q.pollCount == 0 && q.location.Node != "" {

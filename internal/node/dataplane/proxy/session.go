@@ -144,8 +144,10 @@ func (s *session) advanceDelivery() {
 	if s.acknowledgedCount >= s.requiredCount && !isStalled {
 		s.probeAlarm.Stop()
 	} else if s.deliveryCount != previousCount || !s.probeAlarm.IsPending() {
-		timeout := platform.ComputeTimeout(s.outbox.proxy.env.Network, s.subscriber.Name, 8, minProbeTimeout)
-		s.probeAlarm.Reset(BackOff(timeout, s.probeCount))
+		network := s.outbox.proxy.env.Network
+		s.probeAlarm.ResetTimeout(network, func() time.Duration {
+			return BackOff(platform.ComputeTimeout(network, s.subscriber.Name, 8, minProbeTimeout), s.probeCount)
+		})
 	}
 }
 

@@ -144,7 +144,7 @@ func (s *Subscription) sendSubscribe() {
 	}
 	envelope := &proxypb.Envelope{Body: &proxypb.Envelope_Subscribe{Subscribe: subscribe}}
 	s.proxy.SendToOwner(s.config.Task, s.location, platform.ClassUrgent, envelope)
-	s.alarm.Reset(BackOff(s.getTimeout(), s.retryCount))
+	s.alarm.ResetTimeout(s.proxy.env.Network, func() time.Duration { return BackOff(s.getTimeout(), s.retryCount) })
 }
 
 func (s *Subscription) getTimeout() time.Duration {
