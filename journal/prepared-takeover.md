@@ -62,7 +62,9 @@ has no path to a quorum.
 
 On hosts that were 95 to 100% busy, `field_half` changed followers 30,298 times with the replacement at a suspicion, and 12,562 times without.
 The failover p99 was 12.2 and 4.8 s. `field_small` with nearly saturated masts showed the same: 2.9 and 1.4 s, although its median fell from 681 to 593 ms.
-So a log now replaces a suspect only when it has no repair pending and neither node lags. We did not repeat the saturated runs with that.
+`370af7f` therefore replaced a suspect only without a pending repair or lag. That was not enough: `field_peak` still changed followers 45,249 times for
+137 losses, because every fade costs each upstream task two changes and a repair. It had 42 false failovers, on hosts that were 77 to 93% busy.
+The guards come before the median, so the next commit that touched `follower_selector.go` removed the early replacement.
 
 ## Without a quorum
 

@@ -120,8 +120,7 @@ func (c *followerChoice) addConsumer(task ident.TaskID) {
 	}
 }
 
-// locateConsumer returns the owner of a task or, if that has failed or is being replaced at its suspicion, the standby
-// that is about to take over.
+// locateConsumer returns the owner of a task or, if that has failed, the standby that is about to take over.
 // Anticipating the failover saves a second repair.
 func (c *followerChoice) locateConsumer(id ident.TaskID) string {
 	consumer, found := c.policy.state.Task(id)
@@ -129,8 +128,6 @@ func (c *followerChoice) locateConsumer(id ident.TaskID) string {
 	case !found:
 		return ""
 	case !c.policy.state.IsLive(consumer.Owner) || c.policy.detector.Health(consumer.Owner.Name) == detector.Failed:
-		return consumer.Standby
-	case c.policy.detector.Health(consumer.Owner.Name) == detector.Suspected && c.isExcluded != nil && c.isExcluded(consumer.Owner):
 		return consumer.Standby
 	default:
 		return consumer.Owner.Name

@@ -134,7 +134,7 @@ func (c *witnessClient) handleRejection(rejection *replogpb.Rejection) bool {
 	switch {
 	case fence == 0 || !c.hasClaims:
 		return false
-	case rejection.Ballot < c.getHighestBallot(), fence <= c.ballot: // The latter is a bid that its manifest has overtaken.
+	case rejection.Ballot < c.getHighestBallot(), c.fence == nil && fence <= c.ballot: // The latter is a bid that its manifest has overtaken.
 		return true
 	case c.bid != nil && fence == c.bid.ballot: // A claimant has chosen the same ballot.
 		return c.outbidClaim(fence + 1)

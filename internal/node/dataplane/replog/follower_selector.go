@@ -83,30 +83,7 @@ func (s *followerSelector) isUnavailable(f *follower) bool {
 
 // needsReplacement includes a degraded follower, whose copy counts for as long as no other node can replace it.
 func (s *followerSelector) needsReplacement(f *follower) bool {
-	return s.isUnavailable(f) || s.isDegraded(f.member.Name) || s.blocksSuccessor(f)
-}
-
-// blocksSuccessor reports whether f is suspected, owns a task that reads this log, and holds up entries. If f has failed,
-// they are the first inputs of its successor, which would otherwise get them one round after the verdict.
-//
-// An overload causes suspicions too, and must not cause work. So this is false during a repair, and while either node lags.
-func (s *followerSelector) blocksSuccessor(f *follower) bool {
-	if s.detector.Health(f.member.Name) != detector.Suspected || s.content.findEnd(f.held) >= s.content.lastIndex ||
-		len(s.content.layout.Segments) > 1 || platform.MeasureLag(s.env.Network) > 0 || s.peers.get(f.member.Name).lag > 0 {
-		return false
-	}
-	state := s.control.State()
-	return slices.ContainsFunc(state.DownstreamTasks(s.task), func(id ident.TaskID) bool {
-		reader, found := state.Task(id)
-		return found && reader.Owner == f.member
-	})
-}
-
-// noteRecovery takes back a follower whose suspicion has ended, before the repair to its replacement starts.
-func (s *followerSelector) noteRecovery(name string) {
-	if s.content.layout != nil && s.content.layout.NamesNode(name) && len(s.content.layout.Segments) > 1 {
-		s.requestReview()
-	}
+	return s.isUnavailable(f) || s.isDegraded(f.member.Name)
 }
 
 func (s *followerSelector) isDegraded(name string) bool { return s.control.State().IsDegraded(name) }
@@ -128,7 +105,7 @@ func (s *followerSelector) chooseReplacements(current []*follower, count int, is
 	// A node that is cut off would otherwise try the whole cluster in turn.
 	needsAnswer := s.hasUnconfirmedTimeout(current)
 	chosen := slices.DeleteFunc(slices.Clone(current), s.needsReplacement)
-	// One degraded or suspected node is no better than another, but it is better than a failed one.
+	// A degraded or suspected node is no better than a degraded one, but it is better than a failed one.
 	areFollowersWorking := len(current) >= count && !slices.ContainsFunc(current, s.isUnavailable)
 	isUnusable := func(candidate ident.Member) bool {
 		existing := findByName(current, candidate.Name)

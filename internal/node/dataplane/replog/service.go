@@ -223,11 +223,9 @@ func (s *Service) handleControlChange(change controlstate.Change) {
 func (s *Service) handleHealthChange(name string, health detector.Health) {
 	if health == detector.Alive {
 		s.withdrawClaims(name)
-		for _, log := range s.listLogs() {
-			log.selector.noteRecovery(name)
-		}
 	}
-	if s.scheduleLogs(); health != detector.Suspected {
+	if health != detector.Suspected {
+		s.scheduleLogs()
 		s.reviewAlarm.FireWithin(reviewDelay)
 	}
 }

@@ -19,8 +19,8 @@ import (
 	"furrow.example/furrow/task"
 )
 
-// The round that writes the manifest and the first output runs beside consensus.
-func TestFirstOutputCommitsWithinOneRoundOfTheAssignment(t *testing.T) {
+// After the assignment, one round commits the input upstream, and another the first output.
+func TestFirstOutputCommitsWithinTwoRoundsOfTheAssignment(t *testing.T) {
 	var durations []time.Duration
 	for seed := range uint64(9) {
 		f := startChain(t, seed, "handler: number, config: {state_bytes: 250000}")
@@ -42,7 +42,7 @@ func TestFirstOutputCommitsWithinOneRoundOfTheAssignment(t *testing.T) {
 	}
 	slices.Sort(durations)
 	t.Log("virtual time from assignment to first committed output:", durations)
-	require.Less(t, durations[len(durations)/2], 75*time.Millisecond)
+	require.Less(t, durations[len(durations)/2], 150*time.Millisecond)
 }
 
 func TestReplayNeedsNoDeliveryAfterTheVerdict(t *testing.T) {
