@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -66,19 +67,29 @@ func TestPythonStateIsRecoveredExactlyOrTheTaskStops(t *testing.T) {
 	for _, kind := range []string{"none", "address", "urandom"} {
 		pipelines = append(pipelines, &plotPipeline{name: kind, kind: kind, stopReason: "another state"})
 	}
+	epochs := map[string]uint64{}
 	for _, pipeline := range pipelines {
 		pipeline.submitAndAddPlots(c)
+		epochs[pipeline.name] = c.listTasks(pipeline.name)[0].Epoch
 		pipeline.assignPlots(c, plotCount-50)
-	}
-	for _, pipeline := range pipelines {
 		pipeline.publishLines(c, "ignore "+strings.Repeat("x", 200_000)+"\n") // Causes a checkpoint.
 		pipeline.assignPlots(c, 25)
 	}
 
-	epochs := map[string]uint64{}
-	for _, pipeline := range pipelines {
-		epochs[pipeline.name] = c.waitUntilHealthy(pipeline.name)[0].Epoch
-	}
+	pipelines = slices.DeleteFunc(pipelines, func(pipeline *plotPipeline) (hasStopped bool) {
+		var status taskStatus
+		c.waitUntil(pipeline.name+" is replicated", func() bool {
+			status = c.listTasks(pipeline.name)[0]
+			hasStopped = status.State == "replay_diverged" // Rebalancing may have caused a replay already.
+			return hasStopped || status.State == "running" && !status.IsUnderReplicated && len(status.Replicas) == 3
+		})
+		if hasStopped {
+			require.Greater(t, status.Epoch, epochs[pipeline.name], "%s has stopped on its first owner", pipeline.name)
+			pipeline.requireOutcome(t, status)
+		}
+		epochs[pipeline.name] = status.Epoch
+		return hasStopped
+	})
 	killedNode := c.listTasks("str")[0].Node
 	for _, pipeline := range pipelines {
 		if c.listTasks(pipeline.name)[0].Node != killedNode {
@@ -96,14 +107,18 @@ func TestPythonStateIsRecoveredExactlyOrTheTaskStops(t *testing.T) {
 		if status.State == "running" {
 			pipeline.assignPlots(c, 25)
 		}
-		t.Run(pipeline.name, func(t *testing.T) {
-			t.Log(status.State, status.Reason)
-			if status.State == "running" {
-				require.ElementsMatch(t, listPlots(), pipeline.assigned)
-				return
-			}
-			require.NotEmpty(t, pipeline.stopReason)
-			require.Regexp(t, pipeline.stopReason, status.Reason)
-		})
+		pipeline.requireOutcome(t, status)
 	}
+}
+
+func (p *plotPipeline) requireOutcome(t *testing.T, status taskStatus) {
+	t.Run(p.name, func(t *testing.T) {
+		t.Log(status.State, status.Reason)
+		if status.State == "running" {
+			require.ElementsMatch(t, listPlots(), p.assigned)
+			return
+		}
+		require.NotEmpty(t, p.stopReason)
+		require.Regexp(t, p.stopReason, status.Reason)
+	})
 }
