@@ -41,3 +41,16 @@ keep the promises and the failover time at 600 nodes? Each was tried with at mos
 `cae0ca0`, seed 9101, 19 workers, one run: no promise was broken, but failover p50 / p99 was 721 / 1,185 ms, with 33 false failovers
 in 147 losses, a latency p99 of 1,450 ms and 84 MiB of RSS. One host was 87% busy. The cause was not traced. Degraded nodes on
 that host and the handshake spacing are the first suspects.
+
+It was the host. The next question was whether the prepared takeover, spools, health and live changes keep the guards at 600 nodes. Single
+runs, none with a violation:
+
+| Code | Workers; their busiest | Failover p50 / p99 | False failovers | Latency p50 / p99 | Catch-up p99 | Largest RSS, MiB | Cores |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `1d704c3`, seed 9102 | 19; 74% | 650 / 844 | 1 | 587 / 1,053 | 2,712 | 66 | |
+| `370af7f`, seed 9204 | 19; 93% | 649 / 1,053 | 42 | 723 / 1,488 | 9,437 | 110 | 69 |
+| `1fd072c` without the three commits before it, seed 9205 | 24; 92% | 661 / 1,063 | 10 | 694 / 1,353 | 7,973 | 107 | 73 |
+
+They do not. Five more workers hardly relieved the busiest, so the machines were probably slower too, but `field_half` on one
+machine confirms a quarter more CPU. The median node has 59 MiB, at the collector's limit. A profile of saturated nodes was flat, with
+16% in the collector. Our guess is that more live data under the same limit causes more collections; that is not tested.
