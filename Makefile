@@ -39,8 +39,12 @@ test-python: $(PYTHON_TOOLS)/bin/mypy
 $(PYTHON_TOOLS)/bin/mypy:
 	.ci/install-python-tools $(PYTHON_TOOLS)
 
+# A simulated world runs on one goroutine, and ten times slower with the race detector. A few parallel trials suffice to
+# find state that worlds share.
 test-unit:
-	go test -race -timeout 20m $$(go list ./... | grep -v -e /furrow/test/ -e '/internal/testing/testbed$$')
+	go test -race -timeout 20m $$(go list ./... | grep -v -e /furrow/test/ -e '/internal/testing/testbed$$' -e /internal/testing/simulator)
+	FURROW_SIM_SEEDS=4 go test -race -run RandomFaults ./internal/testing/simulator
+	go test -timeout 20m ./internal/testing/simulator/...
 
 # These tests start clusters of real processes, so their packages run one at a time. Their results are not cached,
 # because the cache does not track the sources of a program that a test builds.
