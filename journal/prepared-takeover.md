@@ -39,6 +39,17 @@ them, and a claimant bids for its assigned ballot. The first step's path is gone
 The single p99 of 735 was luck: with 250 samples, the p99 is the third slowest. I expected the last step to lower the median. It did
 not, because consensus had ended before the commit in the usual case. It removes the slow rounds of consensus from the tail.
 
+On real processes: `field_half`, seed 9203, medians of three runs that alternated with `53e6b59`. None had a violation, and the last two rows no false failover.
+
+| Commit | p50 | p99 (range) | Catch-up p99 | Repair p99 | Amplification | RSS, MiB | CPU, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `53e6b59`, two series | 644; 643 | 851; 881 (821-929) | 2,655; 2,802 | 3,689; 3,735 | 3.74 | 58 | 1,655; 1,711 |
+| `370af7f`, with the early replacement | 546 | 820 (819-849) | 2,957 | 4,572 | 3.81 | 72 | 2,094 |
+| `1fd072c`, without it | 597 | 827 (805-902) | 2,942 | 4,400 | 3.78 | 72 | 2,155 |
+
+So the early replacement gains 50 ms of the median on hosts with spare CPU, and is not the cause of the higher CPU time and RSS. Those
+include every other change since `53e6b59`. It deserves another attempt once nodes are cheaper.
+
 ## Cost: an owner cannot leave witnesses that it cannot reach
 
 Let one side of a partition have the voters and the owner, and the other the witnesses and the standby. At most one side may continue,
