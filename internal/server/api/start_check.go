@@ -42,13 +42,27 @@ func (s *server) checkNewCode(ctx context.Context, current *controlstate.Pipelin
 	return group.Wait()
 }
 
+// checkQuorum asks the voters, because Control.IsConnected is also false just after the node's start.
+func (s *server) checkQuorum(ctx context.Context) error {
+	return s.awaitCompletion(ctx, func(done func(error)) func() {
+		s.node.Control.CheckQuorum(func(hasQuorum bool) {
+			if hasQuorum {
+				done(nil)
+			} else {
+				done(errcode.New(errcode.NoQuorum, "node %q has no contact with a quorum", s.node.Env.Self.Name))
+			}
+		})
+		return nil
+	})
+}
+
 func (s *server) checkStageStarts(ctx context.Context, current *controlstate.Pipeline, stage *furrowv1.StageSpec, timeout time.Duration) error {
+	if err := s.checkQuorum(ctx); err != nil {
+		return err
+	}
 	var nodes []string
 	var failure error
 	isSupported, err := readState(ctx, s, func(state *controlstate.State) (bool, error) {
-		if !s.node.Control.IsConnected() {
-			return false, errcode.New(errcode.NoQuorum, "node %q has no contact with a quorum", s.node.Env.Self.Name)
-		}
 		eligible, unmetRequirement := placement.SelectMatchingNodes(placement.ListUpNodes(state), stage)
 		nodes, failure = selectCheckingNodes(state, current, stage, eligible), errors.New("no node that is up has "+unmetRequirement)
 		return state.ProtocolVersion() > controlstate.FirstProtocolVersion, nil
