@@ -108,7 +108,7 @@ func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
 	upgradeNodes(old.nodes[3:], 2)
 
 	upgraded.waitUntil("the protocol version has risen", func() bool {
-		return strings.Contains(upgraded.runCommand("", "cluster", "status"), "Protocol:     2\n")
+		return strings.Contains(upgraded.runCommand("", "cluster", "status"), "Protocol:     3\n")
 	})
 
 	// The new protocol must handle an update during a failover of a pipeline that predates it.

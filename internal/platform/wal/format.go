@@ -21,7 +21,8 @@ import (
 // The records of one fsync form a batch, which starts with a marker and is padded with zeros to a whole page. No write
 // therefore touches a page that holds synced records.
 const (
-	formatVersion = 2
+	// formatVersion has the layout of version 2. Its values have fields that a release of that version would drop.
+	formatVersion = 3
 	// unalignedFormatVersion is still read. It has no padding, no batchSummary and no kindDamaged.
 	unalignedFormatVersion = 1
 
@@ -73,7 +74,7 @@ func decodeSegmentHeader(data []byte) (header segmentHeader, err error) {
 	switch {
 	case err != nil || header.Magic != magic || byteOrder.Uint32(data) != crc32.Checksum(fields, crcTable):
 		return header, errNoHeader
-	case header.Version != formatVersion && header.Version != unalignedFormatVersion:
+	case header.Version < unalignedFormatVersion || header.Version > formatVersion:
 		return header, fmt.Errorf("disk format version %d is unknown to this release, which reads up to version %d; upgrade Furrow",
 			header.Version, formatVersion)
 	}

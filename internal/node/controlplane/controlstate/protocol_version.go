@@ -11,7 +11,7 @@ import (
 // The versions of the protocol between nodes: their messages, the control operations and the records of task logs.
 const (
 	FirstProtocolVersion   = 1
-	CurrentProtocolVersion = 2
+	CurrentProtocolVersion = 3
 )
 
 // ProtocolVersion returns the highest version that the node's release implements.

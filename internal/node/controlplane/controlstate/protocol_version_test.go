@@ -40,7 +40,7 @@ func TestSnapshotOfALaterProtocolVersionIsRefused(t *testing.T) {
 	snapshot := NewState().Encode()
 	snapshot.ProtocolVersion = CurrentProtocolVersion + 1
 	_, err := DecodeState(snapshot)
-	require.ErrorContains(t, err, "protocol version 3 is unknown")
+	require.ErrorContains(t, err, "protocol version 4 is unknown")
 }
 
 func applyOperation(state *State, operation Operation) error {
