@@ -5,10 +5,14 @@ import (
 	"slices"
 )
 
+// directoryIDMask selects the bits that a disk id keeps when corruption replaces it.
+const directoryIDMask uint64 = 0xffffffff << 32
+
 // recoverHeaders finds the segments whose first page is damaged, by the copy of the header in a later marker. Without
 // that, the loss of the last segment's header would go unnoticed.
 //
-// A stored value could imitate a marker, so a copy counts only if an intact header has the same random disk id.
+// A stored value could imitate a marker, so a copy counts only if an intact header has the same directoryIDMask bits in its
+// random disk id. Without any intact header, the first copy counts: the first batch of a directory has no user's values.
 func (c *directoryContent) recoverHeaders() (err error) {
 	c.unusedFiles = slices.DeleteFunc(c.unusedFiles, func(file *segmentFile) bool {
 		scan := scanner{file: file, limit: min(file.size, maxSegmentBytes)}
@@ -26,6 +30,7 @@ func (c *directoryContent) recoverHeaders() (err error) {
 }
 
 func (c *directoryContent) isMissing(header segmentHeader) bool {
-	return slices.ContainsFunc(c.segments, func(known *segment) bool { return known.header.Disk == header.Disk }) &&
+	isSameDirectory := func(known *segment) bool { return (known.header.Disk^header.Disk)&directoryIDMask == 0 }
+	return (len(c.segments) == 0 || slices.ContainsFunc(c.segments, isSameDirectory)) &&
 		!slices.ContainsFunc(c.segments, func(known *segment) bool { return known.header.Sequence == header.Sequence })
 }

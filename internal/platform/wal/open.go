@@ -80,8 +80,10 @@ func recoverStore(options Options, content *directoryContent) (*Store, error) {
 			"directory", options.Directory, "segment", replayed.lastCorruptSequence)
 		replayed.discardUnsalvageable()
 	}
-	if isCorrupt || len(content.segments) == 0 {
+	if len(content.segments) == 0 {
 		replayed.disk = rand.Uint64()
+	} else if isCorrupt {
+		replayed.disk = replayed.disk&directoryIDMask | rand.Uint64()&^directoryIDMask
 	}
 
 	store := &Store{
