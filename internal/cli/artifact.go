@@ -53,7 +53,13 @@ func packArtifacts(file *spec.File, filePath string) (artifacts []*packedArtifac
 // withDefinition is withClient for a command that names a pipeline file. It uploads the file's artifacts first.
 func (c *connector) withDefinition(run func(context.Context, *invocation, *furrowv1.PipelineSpec) error) runFunction {
 	return c.withStreamingClient(func(ctx context.Context, in *invocation) error {
-		file, err := parsePipelineFile(in.Command, in.arguments[0])
+		readCtx := ctx
+		if in.Flags().Changed("timeout") {
+			var cancel context.CancelFunc
+			readCtx, cancel = context.WithTimeoutCause(ctx, in.timeout, fmt.Errorf("file %s did not end within --timeout %v", in.arguments[0], in.timeout))
+			defer cancel()
+		}
+		file, err := parsePipelineFile(readCtx, in.Command, in.arguments[0])
 		if err != nil {
 			return err
 		}

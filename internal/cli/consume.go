@@ -6,11 +6,11 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -19,8 +19,11 @@ import (
 	"furrow.example/furrow/client"
 )
 
-// maxUnflushedCount bounds the results that wait for their acknowledgement while output is continuous.
-const maxUnflushedCount = 1024
+// These bound the results that wait for their acknowledgement while output is continuous.
+const (
+	maxUnflushedCount = 1024
+	maxFlushInterval  = 250 * time.Millisecond
+)
 
 // pipePollInterval is how often an idle command checks whether the results in its output pipe have been read.
 const pipePollInterval = 100 * time.Millisecond
@@ -52,7 +55,12 @@ type resultPrinter struct {
 	output         *bufio.Writer
 	unacknowledged []printedResult
 	unflushedCount int
+	lastFlushTime  time.Time
 	printedBytes   int64
+	writtenBytes   atomic.Int64
+	readBytes      int64
+	// stallStart is when the command began to wait for readBytes to grow, or zero.
+	stallStart time.Time
 }
 
 // resultRecord is the JSON form of a result. It has exactly one of the key fields, and one of the last three fields.
@@ -95,7 +103,7 @@ func newConsumeCommand(connector *connector) *cobra.Command {
 
 func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
 	p.invocation, p.config.Pipeline, p.rawOutput = in, in.arguments[0], getRawWriter(in.OutOrStdout())
-	p.output, p.isTerminal = bufio.NewWriterSize(p.rawOutput, 64<<10), isTerminal(p.rawOutput)
+	p.output, p.isTerminal = bufio.NewWriterSize(outputWriter{p, ctx}, 64<<10), isTerminal(p.rawOutput)
 	if !p.Flags().Changed("count") {
 		p.count, p.config.StopAtEnd = math.MaxUint64, !p.isFollowing
 	}
@@ -120,10 +128,11 @@ func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
 	} else if errors.Is(err, context.Canceled) {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
+	err = cmp.Or(err, p.finishOutput(ctx))
 	// The cursor is committed after a signal too, so that the next run repeats nothing.
 	closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), p.timeout)
 	defer cancelClose()
-	return p.explainTimeout(cmp.Or(err, p.finishOutput(), p.consumer.Close(closeCtx)))
+	return p.explainTimeout(cmp.Or(err, p.consumer.Close(closeCtx)))
 }
 
 func (p *resultPrinter) printResults(ctx context.Context) error {
@@ -138,7 +147,7 @@ func (p *resultPrinter) printResults(ctx context.Context) error {
 		result.Payload = nil
 		p.unacknowledged = append(p.unacknowledged, printedResult{result, p.printedBytes})
 		p.unflushedCount++
-		if p.consumer.BufferedCount() == 0 || p.unflushedCount >= maxUnflushedCount {
+		if p.consumer.BufferedCount() == 0 || p.unflushedCount >= maxUnflushedCount || time.Since(p.lastFlushTime) > maxFlushInterval {
 			if err := p.flushOutput(); err != nil {
 				return err
 			}
@@ -191,7 +200,8 @@ func (p *resultPrinter) printResult(result client.Result) (err error) {
 		line = []byte(escapeControls(string(line)))
 	}
 	if err == nil {
-		_, err = fmt.Fprintf(p.output, "%s\n", line)
+		_, _ = p.output.Write(line) // WriteByte repeats the error.
+		err = p.output.WriteByte('\n')
 		p.printedBytes += int64(len(line)) + 1
 	}
 	return err
@@ -209,24 +219,34 @@ func (p *resultPrinter) flushOutput() error {
 	if err := p.output.Flush(); err != nil {
 		return err
 	}
+	err := p.acknowledgeReadResults()
+	p.unflushedCount, p.lastFlushTime = 0, time.Now()
+	return err
+}
+
+func (p *resultPrinter) acknowledgeReadResults() error {
+	writtenBytes := p.writtenBytes.Load() // A write may be in progress, so this must precede the fsync and the inspection.
 	if err := p.syncOutput(); err != nil {
 		p.unacknowledged = nil // Linux reports a write error to only one fsync, so a later success proves nothing.
 		return err
 	}
 	pipe := inspectPipe(p.rawOutput)
-	p.unflushedCount = 0
-	p.acknowledgeResults(p.printedBytes - pipe.unreadBytes)
+	if readBytes := writtenBytes - pipe.unreadBytes; readBytes > p.readBytes {
+		p.readBytes, p.stallStart = readBytes, time.Time{}
+	}
+	p.acknowledgeResults(p.readBytes)
 	if pipe.isClosed && len(p.unacknowledged) > 0 {
-		return fmt.Errorf("the reader of standard output left %d results unread; the next run repeats them", len(p.unacknowledged))
+		return p.newUnreadError()
 	}
 	return nil
 }
 
-// finishOutput also acknowledges the results in an open pipe, whose reader may be waiting for this process to exit.
-func (p *resultPrinter) finishOutput() error {
+// finishOutput waits until the results in a pipe have been read.
+func (p *resultPrinter) finishOutput(ctx context.Context) error {
 	err := p.flushOutput()
-	if err == nil {
-		p.acknowledgeResults(p.printedBytes)
+	for err == nil && len(p.unacknowledged) > 0 {
+		time.Sleep(finalPollInterval)
+		err = p.checkReader(ctx)
 	}
 	return err
 }

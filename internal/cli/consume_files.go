@@ -2,9 +2,12 @@ package cli
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
 	"furrow.example/furrow/client"
@@ -21,8 +24,15 @@ func formatResultFileName(result client.Result) string {
 
 // writeResultFile accepts a repeated result, but does not replace another one: the file may be its only copy.
 func writeResultFile(path string, payload []byte) error {
+	lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY)) // Other commands may use the same directory.
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
 	if existing, err := os.ReadFile(path); err == nil && !bytes.Equal(existing, payload) {
 		return errcode.New(errcode.AlreadyExists, "%s exists with other content; choose another --output-dir", path)
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
 	return renameio.WriteFile(path, payload, 0o644)
 }
@@ -31,7 +41,9 @@ func writeResultFile(path string, payload []byte) error {
 // delete them.
 func (p *resultPrinter) syncOutput() error {
 	if p.outputDirectory != "" {
-		return vfs.OS{}.SyncDirectory(p.outputDirectory)
+		if err := (vfs.OS{}).SyncDirectory(p.outputDirectory); err != nil {
+			return err
+		}
 	}
 	if file, isFile := p.rawOutput.(*os.File); isFile {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {

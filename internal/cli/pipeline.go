@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 
 	"github.com/jedib0t/go-pretty/v6/table"
@@ -55,10 +54,10 @@ func newPipelineCommand(connector *connector, handlers task.Registry) *cobra.Com
 }
 
 // readFile returns the content of path, or of standard input for "-". It refuses more than maxBytes without reading it all.
-func readFile(command *cobra.Command, path string, maxBytes int64) ([]byte, error) {
+func readFile(ctx context.Context, command *cobra.Command, path string, maxBytes int64) ([]byte, error) {
 	reader, size := command.InOrStdin(), int64(0)
 	if path != "-" {
-		file, err := os.Open(path)
+		file, err := openInputFile(ctx, path)
 		if err != nil {
 			return nil, err
 		}
@@ -69,15 +68,15 @@ func readFile(command *cobra.Command, path string, maxBytes int64) ([]byte, erro
 		}
 		reader, size = file, info.Size()
 	}
-	content, err := io.ReadAll(io.LimitReader(reader, maxBytes+1))
+	content, err := io.ReadAll(io.LimitReader(interruptibleStream{ctx: ctx, input: reader}, maxBytes+1))
 	if size = max(size, int64(len(content))); size > maxBytes {
 		return nil, errcode.New(errcode.TooLarge, "file %s has %d bytes or more; the limit is %d bytes (%d MiB)", path, size, maxBytes, maxBytes>>20)
 	}
 	return content, err
 }
 
-func parsePipelineFile(command *cobra.Command, path string) (*spec.File, error) {
-	source, err := readFile(command, path, spec.MaxFileBytes)
+func parsePipelineFile(ctx context.Context, command *cobra.Command, path string) (*spec.File, error) {
+	source, err := readFile(ctx, command, path, spec.MaxFileBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +95,7 @@ func countTasks(definition *furrowv1.PipelineSpec) (count uint32) {
 }
 
 func validatePipeline(command *cobra.Command, path string, handlers task.Registry) error {
-	file, err := parsePipelineFile(command, path)
+	file, err := parsePipelineFile(command.Context(), command, path)
 	if err != nil {
 		return err
 	}

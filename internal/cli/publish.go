@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -26,6 +25,8 @@ type publisher struct {
 	isKeyFileName   bool
 	isSpooling      bool
 	minSpooledCount uint64
+	// positionalPathCount is how many of paths had no --file of their own.
+	positionalPathCount int
 
 	producer          *client.Producer
 	publishedCount    atomic.Uint64
@@ -69,15 +70,27 @@ func newPublishCommand(connector *connector) *cobra.Command {
 	flags.StringVar(&p.key, "key", "", "`KEY` of the messages")
 	flags.StringVar(&p.keySeparator, "key-separator", "", "split each line into key and payload at the first `SEPARATOR`")
 	flags.BoolVar(&p.isBinary, "binary", false, "keep the byte order marks and carriage returns of lines")
-	flags.StringArrayVar(&p.paths, "file", nil, "publish the content of `FILE` as one message; repeatable")
+	flags.Func("file", "publish the content of `FILE` as one message; repeatable", func(path string) error {
+		p.addPositionalPaths(flags.Args()) // The arguments before this flag.
+		p.paths = append(p.paths, path)
+		return nil
+	})
 	flags.BoolVar(&p.isKeyFileName, "key-from-name", false, "use the name of each --file, without its directory, as the key")
 	command.MarkFlagsMutuallyExclusive("file", "key-separator")
 	command.MarkFlagsMutuallyExclusive("key", "key-from-name")
 	return command
 }
 
+// addPositionalPaths adds the arguments after the pipeline's name that it has not added yet.
+func (p *publisher) addPositionalPaths(arguments []string) {
+	for ; p.positionalPathCount+1 < len(arguments); p.positionalPathCount++ {
+		p.paths = append(p.paths, arguments[p.positionalPathCount+1])
+	}
+}
+
 func (p *publisher) run(ctx context.Context, in *invocation) error {
-	p.invocation, p.config.Pipeline, p.paths = in, in.arguments[0], slices.Concat(p.paths, in.arguments[1:])
+	p.invocation, p.config.Pipeline = in, in.arguments[0]
+	p.addPositionalPaths(in.arguments)
 	if p.isSpooling {
 		return p.runSpooler(ctx, in.Flag("address").Value.String())
 	}
@@ -179,7 +192,7 @@ func (p *publisher) readInput(lines io.Reader, publish func(client.Message) erro
 		return p.readMessages(lines, publish)
 	}
 	for _, path := range p.paths {
-		content, err := readFile(p.Command, path, task.MaxMessageBytes)
+		content, err := readFile(p.Context(), p.Command, path, task.MaxMessageBytes)
 		if err != nil {
 			return err
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -24,7 +23,7 @@ func newStateCommand(connector *connector) *cobra.Command {
 	inspectCommand := addJSONFlag(&cobra.Command{
 		Use: "inspect FILE", Short: "Verify a state file and print its content, offline", Args: requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return withInputFile(command, arguments[0], func(input io.Reader) error { return inspectState(command, input, key) })
+			return withInputFile(command.Context(), command, arguments[0], func(input io.Reader) error { return inspectState(command, input, key) })
 		},
 	})
 	inspectCommand.Flags().StringVar(&key, "key", "", "print only the entries and timers of this `KEY`")
@@ -37,23 +36,23 @@ func newStateCommand(connector *connector) *cobra.Command {
 		&cobra.Command{
 			Use: "import PIPELINE STAGE FILE", Short: "Give a stage of a pipeline from `pipeline submit --paused` the state in a file", Args: requireArguments(3),
 			RunE: connector.withStateTransfer("Imported", func(ctx context.Context, in *invocation, config client.StateConfig) error {
-				return withInputFile(in.Command, in.arguments[2], func(input io.Reader) error { return in.client.ImportState(ctx, config, input) })
+				return withInputFile(ctx, in.Command, in.arguments[2], func(input io.Reader) error { return in.client.ImportState(ctx, config, input) })
 			}),
 		},
 	)
 }
 
 // withInputFile passes use the file at path, or standard input for "-".
-func withInputFile(command *cobra.Command, path string, use func(io.Reader) error) error {
+func withInputFile(ctx context.Context, command *cobra.Command, path string, use func(io.Reader) error) error {
 	if path == "-" {
-		return use(command.InOrStdin())
+		return use(interruptibleStream{ctx: ctx, input: command.InOrStdin()})
 	}
-	file, err := os.Open(path)
+	file, err := openInputFile(ctx, path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return use(file)
+	return use(interruptibleStream{ctx: ctx, input: file})
 }
 
 // withStateTransfer applies --timeout to each page, because the whole state may take much longer.
@@ -81,7 +80,7 @@ func exportState(ctx context.Context, in *invocation, config client.StateConfig)
 	if output := getRawWriter(in.OutOrStdout()); path == "-" && isTerminal(output) {
 		return errcode.New(errcode.InvalidArgument, "a state file is binary; pipe it to `furrow state inspect -`, or name a file")
 	} else if path == "-" {
-		return in.client.ExportState(ctx, config, output)
+		return in.client.ExportState(ctx, config, interruptibleStream{ctx: ctx, output: output})
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
 	if err != nil {

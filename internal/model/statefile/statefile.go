@@ -65,7 +65,10 @@ type Reader struct {
 func NewReader(input io.Reader) (*Reader, error) {
 	r := &Reader{Header: &furrowv1.StateFileHeader{}, input: bufio.NewReader(input)}
 	var version int
-	line, _ := r.input.ReadSlice('\n')
+	line, err := r.input.ReadSlice('\n')
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
+		return nil, err
+	}
 	if _, err := fmt.Sscanf(string(line), firstLineFormat, &version); err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "the input is not a state file of `furrow state export`")
 	}

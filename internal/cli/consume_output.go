@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// writeChunkBytes is PIPE_BUF. A blocked write of that size has added nothing to its pipe, so writtenBytes is exact.
+	writeChunkBytes = 4096
+	// finalPollInterval is how often a command that has written all results checks whether they have been read.
+	finalPollInterval = 10 * time.Millisecond
+	// signaledReaderTimeout is how long a command that has received a signal waits for a reader that reads nothing.
+	signaledReaderTimeout = 5 * time.Second
+)
+
+// outputWriter writes the standard output of a resultPrinter, and watches its reader while a write blocks.
+type outputWriter struct {
+	*resultPrinter
+	ctx context.Context
+}
+
+func (w outputWriter) Write(data []byte) (int, error) {
+	result := make(chan error, 1)
+	go func() { result <- w.writeChunks(data) }()
+	for {
+		select {
+		case err := <-result:
+			return len(data), err
+		case <-time.After(pipePollInterval):
+			if err := w.checkReader(w.ctx); err != nil {
+				return 0, err
+			}
+		}
+	}
+}
+
+func (p *resultPrinter) writeChunks(data []byte) error {
+	for chunk := range slices.Chunk(data, writeChunkBytes) {
+		count, err := p.rawOutput.Write(chunk)
+		p.writtenBytes.Add(int64(count))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkReader acknowledges what has been read. It waits for a stalled reader without limit, except after a signal and
+// with --timeout.
+func (p *resultPrinter) checkReader(ctx context.Context) error {
+	if err := p.acknowledgeReadResults(); err != nil {
+		return err
+	}
+	if p.stallStart.IsZero() {
+		p.stallStart = time.Now()
+	}
+	if stall := time.Since(p.stallStart); ctx.Err() != nil && stall > signaledReaderTimeout || p.Flags().Changed("timeout") && stall > p.timeout {
+		return fmt.Errorf("after %v without a read, %w", stall.Round(time.Second), p.newUnreadError())
+	}
+	return nil
+}
+
+func (p *resultPrinter) newUnreadError() error {
+	return fmt.Errorf("the reader of standard output left %d results unread; the next run repeats them", len(p.unacknowledged))
+}

@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startPipedConsumer publishes lineCount lines to a new pipeline. It returns a consumer whose first byte was read.
+func (c *cluster) startPipedConsumer(pipeline string, lineCount int, flags ...string) (*exec.Cmd, *os.File) {
+	c.submitCountingPipeline(pipeline)
+	input, _ := formatLines(1, lineCount)
+	c.runCommand(input, "publish", pipeline)
+	c.waitUntil("all results exist", func() bool { return c.listTasks(pipeline)[2].OutputCount == lineCount })
+	reader, writer, err := os.Pipe()
+	require.NoError(c.t, err)
+	defer writer.Close()
+	command := c.newCommand(c.t.Context(), append([]string{"consume", pipeline, "--consumer", "test"}, flags...)...)
+	command.Stdout = writer
+	c.startCommand(pipeline, command)
+	c.t.Cleanup(func() { _ = reader.Close() })
+	_, err = reader.Read(make([]byte, 1))
+	require.NoError(c.t, err)
+	return command, reader
+}
+
+func (c *cluster) waitForExitCode(command *exec.Cmd) int {
+	exited := make(chan error, 1)
+	go func() { exited <- command.Wait() }()
+	c.waitUntil("the command has exited", func() bool { return len(exited) > 0 })
+	return command.ProcessState.ExitCode()
+}
+
+func TestStandardStreamsAndFiles(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells the writer of a pipe how much is unread")
+	}
+	shared := startCluster(t, 3)
+	for name, test := range map[string]func(*cluster){
+		"UnreadResultsAreNotAcknowledgedAtTheEnd": func(c *cluster) {
+			command, _ := c.startPipedConsumer("unread", 10, "--timeout", "3s")
+			require.Equal(c.t, 1, c.waitForExitCode(command))
+			require.Contains(c.t, c.readFile("unread.log"), "10 results unread")
+			c.requireResults("unread", 1, 10)
+		},
+		"SignalEndsABlockedWrite": func(c *cluster) {
+			command, _ := c.startPipedConsumer("blocked", 20_000, "--follow")
+			require.NoError(c.t, command.Process.Signal(syscall.SIGTERM))
+			require.Equal(c.t, 1, c.waitForExitCode(command))
+			c.requireResults("blocked", 1, 20_000)
+		},
+		"CursorFollowsASlowReader": func(c *cluster) {
+			_, reader := c.startPipedConsumer("slow", 1000, "--follow", "--json")
+			_, err := io.ReadFull(reader, make([]byte, 1000))
+			require.NoError(c.t, err)
+			c.waitUntil("the cursor has advanced", func() bool {
+				listed := queryJSON[struct{ Consumers []map[string]any }](c, "consumer", "list", "slow").Consumers
+				return len(listed) == 1 && listed[0]["unacknowledged_count"].(float64) < 1000
+			})
+		},
+		"FilesKeepTheOrderOfTheCommandLine": func(c *cluster) {
+			for name := range strings.FieldsSeq("a b c d e f") {
+				c.writeFile(name, name)
+			}
+			c.submitCountingPipeline("files")
+			c.runCommand("", strings.Fields("publish --file a files --file b c d --key north --file=e f")...)
+			require.Equal(c.t, "1 a\n2 b\n3 c\n4 d\n5 e\n6 f\n", c.runCommand("", "consume", "files", "--consumer", "test", "--count", "6"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(&cluster{t: t, directory: shared.directory, nodes: shared.nodes})
+		})
+	}
+}
