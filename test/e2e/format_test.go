@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// fixturePath is the directory of a stopped three-node cluster. Its keys protect nothing else. Every later release
-	// must open it, so a new disk format adds a fixture and keeps this one.
+	// fixturePath is the directory of a stopped three-node cluster of protocol2Release. Its keys protect nothing else. Every
+	// later release must open it, so a new disk format adds a fixture and keeps this one.
 	fixturePath = "testdata/disk-format-2.tar.gz"
 	// firstFixturePath was written by the first release.
 	firstFixturePath = "testdata/disk-format-1.tar.gz"
@@ -59,7 +59,9 @@ func TestWriteDiskFixture(t *testing.T) {
 	if !*writesFixture {
 		t.Skip("needs -write-fixture")
 	}
-	c := startCluster(t, 3)
+	c := newCluster(t)
+	c.binaryPath, c.ledgerPath = filepath.Join(buildRelease(t, protocol2Release), "furrow"), keyedLedgerPath
+	c.startDev("--nodes", "3")
 	c.submitCountingPipeline("survey")
 	c.publishAsCamera("survey", 10)
 	c.requireResults("survey", 1, 10)
@@ -78,6 +80,20 @@ func TestWriteDiskFixture(t *testing.T) {
 	c.publishAsCamera("python", 5)
 	c.runCommand("raise\n", "publish", "python")
 	c.runCommand("", "pipeline", "pause", "python")
+
+	c.applyLedger("submit", "keyed", 1, false)
+	c.waitUntilHealthy("keyed")
+	c.spoolLedger("keyed", 20)
+	c.writeFile("keyed.results", c.runCommand("", "consume", "keyed", "--consumer", "test", "--count", "20"))
+	c.rescaleLedger()
+	c.waitUntil("the old tasks are gone", func() bool {
+		require.Empty(t, c.runCommand("", "consume", "keyed", "--consumer", "test"))
+		return len(c.listTasks("keyed")) == ledgerTaskCount+1
+	})
+	c.pausePipeline("keyed")
+	c.runCommand("", "state", "export", "keyed", "ledger", "ledger.state")
+	c.spoolLedger("keyed", 40)
+
 	token := c.createToken("admin")
 	c.writeFile("revoked.token", token)
 	c.runCommand("", "token", "revoke", token)
@@ -104,9 +120,23 @@ func unpackFixture(t *testing.T, path string) *cluster {
 
 func TestDiskFormat1Opens(t *testing.T) { testFixtureOpens(t, firstFixturePath) }
 
-func TestDiskFormat2Opens(t *testing.T) { testFixtureOpens(t, fixturePath) }
+// This fixture also has a rescaled keyed stage with timers, a spool of format 1 and a state file of format 1.
+func TestDiskFormat2Opens(t *testing.T) {
+	c := testFixtureOpens(t, fixturePath)
+	c.runCommand("", "pipeline", "resume", "keyed")
+	output := c.readFile("keyed.results") + c.runCommand("", "consume", "keyed", "--consumer", "test", "--count", "20")
+	c.spoolLedger("keyed", 60)
+	c.requireLedgerRest("keyed", 60, output)
 
-func testFixtureOpens(t *testing.T, path string) {
+	c.ledgerPath = keyedLedgerPath
+	c.applyLedger("submit", "imported", 1, false, "--paused")
+	c.runCommand("", "state", "import", "imported", "ledger", "ledger.state")
+	c.runCommand("", "pipeline", "resume", "imported")
+	c.runCommand(strings.TrimPrefix(formatLedgerInput(40), formatLedgerInput(20)), "publish", "imported", "--key-separator", ",")
+	c.requireLedgerRest("imported", 40, c.readFile("keyed.results"))
+}
+
+func testFixtureOpens(t *testing.T, path string) *cluster {
 	c := unpackFixture(t, path)
 	// The stored ports are ephemeral ones on some hosts, where any client may take them.
 	port := 9900
@@ -136,6 +166,7 @@ func testFixtureOpens(t *testing.T, path string) {
 	for _, node := range c.nodes {
 		require.NotContains(t, c.readFile(node.Name+".log"), "level=ERROR", "the other replicas must not hide an unreadable disk")
 	}
+	return c
 }
 
 func TestNewerDiskFormatIsRefusedAndLeftUnchanged(t *testing.T) {

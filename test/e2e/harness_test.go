@@ -95,6 +95,8 @@ type cluster struct {
 	nodes     []devNode
 	// binaryPath replaces furrowPath, if it is set.
 	binaryPath string
+	// ledgerPath replaces testdata/ledger.py, if it is set.
+	ledgerPath string
 	// lastOutput explains a timeout of waitUntil.
 	lastOutput string
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
@@ -24,6 +25,7 @@ stages:
 	ledgerTaskIndex = 2
 	ledgerTaskCount = 5
 	ledgerKeyCount  = 7
+	keyedLedgerPath = "testdata/keyed_ledger.py"
 )
 
 // ledgerEntry is a result of testdata/ledger.py.
@@ -43,12 +45,13 @@ type ledgerState struct {
 }
 
 // applyLedger submits or updates a pipeline whose code has the given factor.
-func (c *cluster) applyLedger(action, pipeline string, factor int, hasStandby bool) {
+func (c *cluster) applyLedger(action, pipeline string, factor int, hasStandby bool, flags ...string) {
 	c.t.Helper()
-	source, err := os.ReadFile("testdata/ledger.py")
+	source, err := os.ReadFile(cmp.Or(c.ledgerPath, "testdata/ledger.py"))
 	require.NoError(c.t, err)
 	c.writeFile("ledger.py", strings.Replace(string(source), "FACTOR = 1", fmt.Sprint("FACTOR = ", factor), 1))
-	c.runCommand("", "pipeline", action, c.writeFile("ledger.yaml", fmt.Sprintf(ledgerPipeline, pipeline, hasStandby)), "--timeout", waitTimeout.String())
+	path := c.writeFile("ledger.yaml", fmt.Sprintf(ledgerPipeline, pipeline, hasStandby))
+	c.runCommand("", append([]string{"pipeline", action, path, "--timeout", waitTimeout.String()}, flags...)...)
 }
 
 // formatLedgerPayload pads the number, so that checkpoints are due every few hundred messages.

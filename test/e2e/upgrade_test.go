@@ -12,11 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// releaseCommit is the previous release. A shallow clone needs `git fetch --unshallow`.
-const releaseCommit = "53e6b59"
+// The commits of the releases. A shallow clone needs `git fetch --unshallow`.
+const (
+	protocol1Release = "53e6b59"
+	protocol2Release = "005bf5f"
+)
 
 // buildRelease returns a directory with the sources of releaseCommit and its binary, furrow.
-func buildRelease(t *testing.T) string {
+func buildRelease(t *testing.T, releaseCommit string) string {
 	directory := t.TempDir()
 	runProgram(t, "../..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), releaseCommit)
 	runProgram(t, directory, "tar", "-xf", "source.tar")
@@ -61,7 +64,7 @@ func (c *cluster) waitForTicks(pipeline string, factor int64) {
 // a cursor and a producer's position, all written by the release.
 func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
 	t.Parallel()
-	releaseDirectory := buildRelease(t)
+	releaseDirectory := buildRelease(t, protocol1Release)
 	old := newCluster(t)
 	old.binaryPath = filepath.Join(releaseDirectory, "furrow")
 	old.startDev("--nodes", "5")
@@ -107,9 +110,7 @@ func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
 	waitForRecovery(2)
 	upgradeNodes(old.nodes[3:], 2)
 
-	upgraded.waitUntil("the protocol version has risen", func() bool {
-		return strings.Contains(upgraded.runCommand("", "cluster", "status"), "Protocol:     3\n")
-	})
+	upgraded.waitForProtocolVersion(3)
 
 	// The new protocol must handle an update during a failover of a pipeline that predates it.
 	owner := upgraded.listTasks("live")[ledgerTaskIndex].Node
@@ -135,9 +136,97 @@ func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
 	old.requireFailure("CONFLICT.*upgrade the client", "", "consume", "scaled", "--consumer", "test")
 	require.Equal(t, "after\n", upgraded.runCommand("", "consume", "scaled", "--consumer", "test", "--count", "1"))
 
-	for _, node := range old.nodes {
-		for line := range strings.Lines(old.readFile(node.Name + ".log")) {
-			require.NotContains(t, line, "level=ERROR", "%s; replication must not hide an unreadable disk or command", node.Name)
+	old.requireNoLoggedError()
+}
+
+func (c *cluster) waitForProtocolVersion(version int) {
+	c.waitUntil(fmt.Sprint("the protocol version is ", version), func() bool {
+		return strings.Contains(c.runCommand("", "cluster", "status"), fmt.Sprintf("Protocol:     %d\n", version))
+	})
+}
+
+func (c *cluster) requireNoLoggedError() {
+	for _, node := range c.nodes {
+		for line := range strings.Lines(c.readFile(node.Name + ".log")) {
+			require.NotContains(c.t, line, "level=ERROR", "%s; replication must not hide an unreadable disk or command", node.Name)
 		}
 	}
+}
+
+// spoolLedger spools the numbers 1 to count on the first node, which skips those that it has.
+func (c *cluster) spoolLedger(pipeline string, count int) {
+	c.runCommand(formatLedgerInput(count), "publish", pipeline, "--spool", "--producer", "camera", "--key-separator", ",", "--address", c.nodes[0].APIAddress)
+}
+
+// All pipelines have keyed state and timers. The release's clients publish to live and consume it throughout. The pipeline
+// spooled gets messages from a spool after each node's upgrade, and keeps its results. The spool of paused outlasts the upgrade.
+func TestRollingUpgradeKeepsKeyedStateTimersAndSpools(t *testing.T) {
+	t.Parallel()
+	releaseDirectory := buildRelease(t, protocol2Release)
+	old := newCluster(t)
+	old.binaryPath, old.ledgerPath = filepath.Join(releaseDirectory, "furrow"), keyedLedgerPath
+	old.startDev("--nodes", "5")
+	upgraded := &cluster{t: t, directory: old.directory, nodes: old.nodes, ledgerPath: keyedLedgerPath}
+	for _, pipeline := range []string{"live", "backlog", "spooled", "paused"} {
+		old.applyLedger("submit", pipeline, 1, false)
+		old.waitUntilHealthy(pipeline)
+	}
+	old.runCommand(formatLedgerInput(2000), "publish", "backlog", "--producer", "camera", "--key-separator", ",")
+	backlogOutput := old.runCommand("", "consume", "backlog", "--consumer", "test", "--count", "100")
+	old.pausePipeline("paused")
+	old.spoolLedger("paused", 300)
+	old.startFollowing("live")
+	stopPublishing := old.startPublishingLines(formatLedgerLine, "publish", "live", "--producer", "camera", "--key-separator", ",")
+
+	for index, node := range old.nodes {
+		old.waitForProtocolVersion(2)
+		old.spoolLedger("spooled", 100*(index+1))
+		upgraded.signalNodes(syscall.SIGTERM, node.Name)
+		upgraded.restartNode(node.Name)
+		old.waitForMembers(len(old.nodes))
+		old.waitUntilHealthy("backlog")
+		old.waitForProgress("live")
+		old.waitForTicks("live", 1)
+	}
+	upgraded.waitForProtocolVersion(3)
+	upgraded.applyLedger("update", "live", 2, false)
+	old.waitForTicks("live", 2)
+	upgraded.rescaleLedger()
+	old.waitForTicks("live", 2)
+
+	liveCount := stopPublishing()
+	old.waitUntil("the follower has all results", func() bool { return strings.Count(old.readFile("live.results"), "\n") >= liveCount })
+	requireLedgerOf(t, liveCount, old.readFile("live.results"))
+
+	script := old.newPythonCommand(releaseDirectory, "testdata/read_backlog.py", old.writeFile("input", formatLedgerInput(2100)), "700")
+	require.NoError(t, old.startCommand("python", script).Wait())
+	upgraded.runCommand(formatLedgerInput(2200), "publish", "backlog", "--producer", "camera", "--key-separator", ",")
+	upgraded.requireLedgerRest("backlog", 2200, backlogOutput+old.readFile("python.log"))
+
+	upgraded.runCommand("", "pipeline", "resume", "paused")
+	upgraded.requireLedgerRest("paused", 300, "")
+	upgraded.spoolLedger("spooled", 600)
+	upgraded.requireLedgerRest("spooled", 600, "")
+	require.Empty(t, (&droneFixture{cluster: upgraded, drone: &old.nodes[0]}).listSpools("held", "loss"))
+	old.requireNoLoggedError()
+}
+
+func (c *cluster) pausePipeline(pipeline string) {
+	c.runCommand("", "pipeline", "pause", pipeline)
+	c.waitUntil("all tasks are paused", func() bool {
+		return !slices.ContainsFunc(c.listTasks(pipeline), func(task taskStatus) bool { return task.State != "paused" })
+	})
+}
+
+// rescaleLedger gives the stage ledger of the last applied pipeline three partitions.
+func (c *cluster) rescaleLedger() {
+	definition := strings.Replace(c.readFile("ledger.yaml"), "ledger.py, parallelism: 2", "ledger.py, parallelism: 3", 1)
+	c.runCommand("", "pipeline", "update", c.writeFile("ledger.yaml", definition), "--timeout", waitTimeout.String())
+}
+
+// requireLedgerRest expects the unread results to complete earlierOutput to the numbers 1 to count.
+func (c *cluster) requireLedgerRest(pipeline string, count int, earlierOutput string) {
+	c.t.Helper()
+	output := c.runCommand("", "consume", pipeline, "--consumer", "test", "--count", fmt.Sprint(count-strings.Count(earlierOutput, "\n")))
+	requireLedgerOf(c.t, count, earlierOutput+output+c.runCommand("", "consume", pipeline, "--consumer", "test"))
 }
