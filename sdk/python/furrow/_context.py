@@ -2,6 +2,7 @@
 
 import pickle
 import random
+import threading
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
@@ -9,6 +10,7 @@ from typing import NamedTuple, TypeVar, cast
 
 START_TIMER = "furrow.start"
 _UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
+_recording_lock = threading.Lock()
 
 Value = TypeVar("Value")
 
@@ -69,6 +71,7 @@ class Effects:
         self.records: list[Record] = []
         self.writes: dict[str, bytes | None] = {}
         self.is_final = False
+        self.has_concurrent_records = False
 
 
 class RecordError(Exception):
@@ -95,6 +98,9 @@ class Context:
         self._is_stateless = is_stateless
         self._seed: int | None = step.seed
         self._random: random.Random | None = None
+        self._handler_thread_id = threading.get_ident()
+        # One element for each running call of record. The first is the thread of the outermost call.
+        self._recording_thread_ids: list[int] = []
         self._seed_random_module()
 
     def _seed_random_module(self) -> None:
@@ -135,20 +141,38 @@ class Context:
         """Return a copy of the picklable result of compute, and log it. A replay returns the logged result."""
         index = len(self._get_effects().records)
         if not self.is_replay:
-            # A replay skips compute, so its calls of rand and record must not affect later ones.
-            outer_random, self._random, self._seed = self._random, None, None
-            record = _compute_record(compute)
-            self._random, self._seed = outer_random, self._step.seed
-            del self._effects.records[index:]
+            record = self._run_and_log(compute)
         elif index < len(self._step.records):
-            record = self._step.records[index]
+            self._append_record(record := self._step.records[index])
         else:
             raise ReplayError(f"replay calls record more than the {index} times that are logged")
-        self._effects.records.append(record)
-        self._seed_random_module()
         if record.error:
             raise RecordError(record.error)
         return cast(Value, pickle.loads(record.value))
+
+    def _run_and_log(self, compute: Callable[[], object]) -> Record:
+        """A replay skips compute, so its calls of rand and record must not affect later ones."""
+        thread_id, thread_ids = threading.get_ident(), self._recording_thread_ids
+        with _recording_lock:
+            is_outermost = not thread_ids
+            thread_ids.append(thread_id)
+            self._effects.has_concurrent_records |= thread_ids[0] not in (thread_id, self._handler_thread_id)
+        outer_random, outer_seed = self._random, self._seed
+        self._random, self._seed = None, None
+        try:
+            record = _compute_record(compute)
+            if is_outermost:
+                self._append_record(record)
+            return record
+        finally:
+            with _recording_lock:
+                self._random, self._seed = outer_random, outer_seed
+                thread_ids.pop()
+                self._effects.has_concurrent_records |= is_outermost and bool(thread_ids)
+
+    def _append_record(self, record: Record) -> None:
+        self._effects.records.append(record)
+        self._seed_random_module()
 
 
 def _compute_record(compute: Callable[[], object]) -> Record:

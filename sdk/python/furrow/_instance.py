@@ -1,13 +1,16 @@
 """One running copy of a task, and the snapshots of its state."""
 
+import contextlib
 import copyreg
 import dataclasses
 import pickle
 import types
+from collections import defaultdict
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import IO, Any, Protocol
 
+from furrow._attributes import has_custom_method, has_custom_reducer, read_attributes, write_attributes
 from furrow._callbacks import reject_generator_function, run_callback
 from furrow._checksum import PICKLE_PROTOCOL, compute_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
@@ -43,6 +46,8 @@ class Instance:
         self.has_start = definition.start_handler is not None
         self._padding = [] if self.is_stateless else randomize_addresses()
         self.state = self._create_state()
+        self._initial_attribute_names = set(read_attributes(self.state))
+        self._initial_factory_checksum = _compute_factory_checksum(self.state)
 
     def _create_state(self) -> Any:
         if self._definition.create_state is None:
@@ -69,18 +74,31 @@ class Instance:
         if self.is_keyed:
             effects.writes = state._finish_step()
         effects.is_final = True
+        if effects.has_concurrent_records and not self.is_stateless:
+            raise RuntimeError("a replay cannot order concurrent calls of record: start the threads inside one call")
         return effects
 
     def write_snapshot(self, stream: SnapshotSink) -> None:
-        """The caller must then restore the snapshot, so that it continues as a successor would: that reorders sets."""
-        pickler = pickle.Pickler(stream, PICKLE_PROTOCOL)
-        if dataclasses.is_dataclass(self.state):
-            pickler.dispatch_table = {**copyreg.dispatch_table, type(self.state): self._reduce_dataclass}
-        pickler.dump(self._get_saved_value())
+        """Write two pickles: the state, and the names of its deleted attributes. Earlier releases use only the first.
 
-    def _reduce_dataclass(self, value: Any) -> Any:
-        """A reference from a field back to the state must not become a second state."""
-        return (get_restored_state, ()) if value is self.state else value.__reduce_ex__(PICKLE_PROTOCOL)
+        The caller must then restore the snapshot, so that it continues as a successor would: that reorders sets.
+        """
+        pickler = pickle.Pickler(stream, PICKLE_PROTOCOL)
+        if self._omits_type():
+            pickler.dispatch_table = {**copyreg.dispatch_table, type(self.state): self._reduce_state}
+        # pickle uses no reducer for a dict, so references to a copied one could not be redirected.
+        pickler.dump(self.state if type(self.state) is dict else self._get_saved_value())
+        deleted_names = self._initial_attribute_names - set(read_attributes(self.state))
+        stream.write(pickle.dumps(sorted(deleted_names), PICKLE_PROTOCOL))
+
+    def _reduce_state(self, value: Any) -> Any:
+        """Restore into the initial state of the new code, so that no reference to the state becomes a second state."""
+        if value is not self.state:
+            return value.__reduce_ex__(PICKLE_PROTOCOL)
+        if _is_saved_as_dict(value):
+            return get_restored_state, ()
+        get_state = clear_restored_state if isinstance(value, dict | list) else get_restored_state
+        return get_state, (), *value.__reduce_ex__(PICKLE_PROTOCOL)[2:]
 
     def compute_checksum(self) -> int:
         return compute_checksum(self._get_saved_value())
@@ -90,28 +108,48 @@ class Instance:
         value = self._get_saved_value()
         return has_address_order(value), compute_checksum(value, _MAX_INSPECTED_BYTES)
 
+    def _omits_type(self) -> bool:
+        """Return whether the state is saved without its type, which a later version of the code may then rename."""
+        state = self.state
+        if has_custom_reducer(state) or self._has_changed_factory():
+            return False
+        if not dataclasses.is_dataclass(state):
+            return isinstance(state, dict) and _is_saved_as_dict(state)
+        reducer: object = type(state).__reduce__  # That of a base such as set passes the content to the constructor.
+        return reducer is object.__reduce__
+
+    def _has_changed_factory(self) -> bool:
+        if not isinstance(self.state, defaultdict):
+            return False
+        is_iterator = isinstance(self.state.default_factory, types.MethodWrapperType)  # As itertools.count().__next__.
+        return is_iterator or _compute_factory_checksum(self.state) != self._initial_factory_checksum
+
     def _get_saved_value(self) -> Any:
-        """Return a dict or dataclass without its type, which a later version of the code may rename or extend."""
-        if dataclasses.is_dataclass(self.state):
-            names = getattr(self.state, "__dict__", None) or [field.name for field in dataclasses.fields(self.state)]
-            return {name: getattr(self.state, name) for name in names}
-        return dict(self.state) if _is_plain_dict(self.state) else self.state
+        if not self._omits_type() or not _is_saved_as_dict(self.state):
+            return self.state
+        return dict(self.state) if isinstance(self.state, dict) else read_attributes(self.state)
 
     def restore_snapshot(self, stream: IO[bytes]) -> None:
         self.state = None  # Frees the old state before the new one is allocated.
         token = _restored_state.set(state := self._create_state())
         saved = pickle.load(stream)
         _restored_state.reset(token)
-        if isinstance(saved, dict) and dataclasses.is_dataclass(state):
-            for name, value in saved.items():
-                object.__setattr__(state, name, value)
-        elif type(saved) is dict and isinstance(state, dict):
+        trailer = stream.read()
+        if type(saved) is not dict or type(state) is dict:
+            state = _adopt_state(saved, state)
+        elif isinstance(state, dict) and not dataclasses.is_dataclass(state):
             state.clear()
             state.update(saved)
-        elif isinstance(saved, type(state)):
-            state = saved
-        else:
-            raise TypeError(f"the snapshot holds a {type(saved).__name__}; expected {type(state).__name__}")
+        elif not dataclasses.is_dataclass(state):
+            raise _create_type_error(saved, state)
+        elif trailer:
+            write_attributes(state, saved)
+        else:  # An earlier release saved the attributes without calling __getstate__.
+            for name, value in saved.items():
+                object.__setattr__(state, name, value)
+        for name in pickle.loads(trailer) if trailer and not has_custom_method(state, "__setstate__") else ():
+            with contextlib.suppress(AttributeError):
+                object.__delattr__(state, name)
         self.state = state
 
 
@@ -120,7 +158,32 @@ def get_restored_state() -> Any:
     return _restored_state.get()
 
 
-def _is_plain_dict(state: object) -> bool:
-    if isinstance(getattr(state, "default_factory", None), types.MethodWrapperType):
-        return False  # The factory has state of its own, as in defaultdict(itertools.count().__next__).
-    return isinstance(state, dict) and not getattr(state, "__dict__", None)
+def clear_restored_state() -> Any:
+    """Snapshots refer to this function by its module and name."""
+    (state := get_restored_state()).clear()
+    return state
+
+
+def _adopt_state(saved: Any, initial: Any) -> Any:
+    """Return saved, with the dataclass fields that new code has added."""
+    if not isinstance(saved, type(initial)):
+        raise _create_type_error(saved, initial)
+    for field in dataclasses.fields(initial) if dataclasses.is_dataclass(initial) else ():
+        if hasattr(initial, field.name) and not hasattr(saved, field.name):
+            object.__setattr__(saved, field.name, getattr(initial, field.name))
+    return saved
+
+
+def _create_type_error(saved: object, initial: object) -> TypeError:
+    return TypeError(f"the snapshot holds a {type(saved).__name__}; expected {type(initial).__name__}")
+
+
+def _is_saved_as_dict(state: object) -> bool:
+    """Return whether state has either only items or only attributes, and no method that saves them."""
+    if isinstance(state, list) or has_custom_method(state, "__getstate__", "__setstate__"):
+        return False
+    return not isinstance(state, dict) or not (read_attributes(state) or dataclasses.is_dataclass(state))
+
+
+def _compute_factory_checksum(state: object) -> int:
+    return compute_checksum(state.default_factory) if isinstance(state, defaultdict) else 0

@@ -1,6 +1,7 @@
 """State that the node stores under the key of a message."""
 
 import pickle
+import threading
 from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any, Generic, Protocol, TypeVar, cast
 
@@ -24,9 +25,10 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
     """The state of one key during one step: a value, and a mapping of further entries that is sorted by name.
 
     Each is read on first use. It is written with the step if its pickle has changed, so it may be modified in place.
+    The threads of a step may share it.
     """
 
-    __slots__ = ("_create_value", "_is_final", "_key", "_objects", "_reader", "_stored")
+    __slots__ = ("_create_value", "_is_final", "_key", "_lock", "_objects", "_reader", "_stored")
 
     def __init__(self, reader: EntryReader, key: str, create_value: Callable[[], Value]) -> None:
         self._reader = reader
@@ -35,21 +37,24 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
         self._stored: dict[str, bytes | None] = {}
         self._objects: dict[str, Any] = {}
         self._is_final = False
+        # Serializes the requests of reader, whose replies have no id, and gives all threads one object per entry.
+        self._lock = threading.RLock()
 
     @property
     def value(self) -> Value:
         """The key's value. `del state.value` removes it, so that the next use creates another."""
-        if self._load_object(VALUE_NAME) is _MISSING:
-            self._objects[VALUE_NAME] = self._create_value()
-        return cast(Value, self._objects[VALUE_NAME])
+        with self._lock:
+            if self._load_object(VALUE_NAME) is _MISSING:
+                self._objects[VALUE_NAME] = self._create_value()
+            return cast(Value, self._objects[VALUE_NAME])
 
     @value.setter
     def value(self, value: Value) -> None:
-        self._get_objects()[VALUE_NAME] = value
+        self._store_object(VALUE_NAME, value)
 
     @value.deleter
     def value(self) -> None:
-        self._get_objects()[VALUE_NAME] = _MISSING
+        self._store_object(VALUE_NAME, _MISSING)
 
     def __getitem__(self, name: str) -> Any:
         if (value := self._load_object(_check_name(name))) is _MISSING:
@@ -57,15 +62,17 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
         return value
 
     def __setitem__(self, name: str, value: Any) -> None:
-        self._get_objects()[_check_name(name)] = value
+        self._store_object(_check_name(name), value)
 
     def __delitem__(self, name: str) -> None:
-        if name not in self:
-            raise KeyError(name)
-        self._objects[name] = _MISSING
+        with self._lock:
+            if name not in self:
+                raise KeyError(name)
+            self._objects[name] = _MISSING
 
     def __iter__(self) -> Iterator[str]:
-        names = {*self._get_objects(), *self._reader.list_names(self._key)} - {VALUE_NAME}
+        with self._lock:
+            names = {*self._get_objects(), *self._reader.list_names(self._key)} - {VALUE_NAME}
         return (name for name in sorted(names) if self._objects.get(name) is not _MISSING)
 
     def __len__(self) -> int:
@@ -73,7 +80,8 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
 
     def clear(self) -> None:
         """Delete the value and all entries."""
-        self._objects.update(dict.fromkeys([VALUE_NAME, *self], _MISSING))
+        with self._lock:
+            self._objects.update(dict.fromkeys([VALUE_NAME, *self], _MISSING))
 
     def _get_objects(self) -> dict[str, Any]:
         if self._is_final:
@@ -81,13 +89,19 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
         return self._objects
 
     def _load_object(self, name: str) -> Any:
-        if name not in self._get_objects():
-            stored = self._stored[name] = self._reader.read_value(self._key, name)
-            self._objects[name] = _MISSING if stored is None else pickle.loads(stored)
-        return self._objects[name]
+        with self._lock:
+            if name not in self._get_objects():
+                stored = self._stored[name] = self._reader.read_value(self._key, name)
+                self._objects[name] = _MISSING if stored is None else pickle.loads(stored)
+            return self._objects[name]
+
+    def _store_object(self, name: str, value: object) -> None:
+        with self._lock:
+            self._get_objects()[name] = value
 
     def _finish_step(self) -> dict[str, bytes | None]:
-        self._is_final = True
+        with self._lock:
+            self._is_final = True
         writes = {}
         for name, value in self._objects.items():
             encoded = None if value is _MISSING else pickle.dumps(value, PICKLE_PROTOCOL)

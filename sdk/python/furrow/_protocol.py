@@ -130,6 +130,7 @@ class _SnapshotWriter:
 class _Server:
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
+        self._process_id = os.getpid()
         self._reader = connection.makefile("rb")
         self._writer = open(connection.fileno(), "wb", closefd=False)  # noqa: SIM115
         self._later_steps: deque[Step] = deque()
@@ -146,6 +147,8 @@ class _Server:
         return _Decoder(self._reader.read(self._read_header()[1]))
 
     def write_frame(self, frame_type: bytes, *body_parts: bytes | memoryview) -> None:
+        if os.getpid() != self._process_id:
+            raise RuntimeError("a forked process can neither read keyed state nor return from the handler")
         self._writer.write(_HEADER.pack(frame_type, sum(map(len, body_parts))))
         self._writer.writelines(body_parts)  # Joining them would double the memory of a large step.
         self._writer.flush()
