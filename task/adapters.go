@@ -2,7 +2,6 @@ package task
 
 import (
 	"bytes"
-	"encoding"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -29,8 +28,10 @@ func (Func) Snapshot(io.Writer) error { return nil }
 func (Func) Restore(io.Reader) error { return nil }
 
 // Stateful returns the factory of a task whose state is a plain value, initially zero. The value is saved with
-// encoding/gob, so its struct fields must be exported, and may point only to structs and arrays; the task refuses to
-// start otherwise. After each snapshot the task continues from the saved copy, as it would after a failover. So
+// encoding/gob, so its struct fields must be exported, may point only to structs and arrays, and may not embed a type
+// with its own encoder, such as time.Time, beside other fields; the task refuses to start otherwise. A snapshot fails
+// if an interface holds such a struct, or if references form a cycle.
+// After each snapshot the task continues from the saved copy, as it would after a failover. So
 // between any two steps, an empty slice may become nil, and two pointers to one value may become pointers to two copies.
 func Stateful[State any](process func(ctx Context, state *State, message Message) error) Factory {
 	return func(Config) (Task, error) {
@@ -40,12 +41,13 @@ func Stateful[State any](process func(ctx Context, state *State, message Message
 
 // checkAllFieldsSaved finds the fields that gob would skip without an error, and that a failover would thus reset.
 func checkAllFieldsSaved(valueType reflect.Type, isChecked map[reflect.Type]bool) error {
-	pointerType := reflect.PointerTo(valueType)
-	if isChecked[valueType] || pointerType.Implements(reflect.TypeFor[gob.GobEncoder]()) ||
-		pointerType.Implements(reflect.TypeFor[encoding.BinaryMarshaler]()) {
+	if isChecked[valueType] {
 		return nil
 	}
 	isChecked[valueType] = true
+	if encoder := findEncoder(valueType); encoder != nil {
+		return checkPromotedEncoder(valueType, encoder)
+	}
 	switch valueType.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array:
 		return checkAllFieldsSaved(valueType.Elem(), isChecked)
@@ -86,7 +88,7 @@ func (t *valueTask[State]) Process(ctx Context, message Message) error {
 
 func (t *valueTask[State]) Snapshot(w io.Writer) error {
 	var snapshot bytes.Buffer
-	if err := gob.NewEncoder(io.MultiWriter(w, &snapshot)).Encode(&t.state); err != nil {
+	if err := encodeState(io.MultiWriter(w, &snapshot), &t.state); err != nil {
 		return err
 	}
 	return t.Restore(&snapshot)

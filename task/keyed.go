@@ -67,7 +67,7 @@ func Keyed[State any](process func(ctx Context, state *State, message Message) e
 			return nil
 		}
 		var encoded bytes.Buffer
-		err := gob.NewEncoder(&encoded).Encode(&state)
+		err := encodeState(&encoded, &state)
 		if !bytes.Equal(encoded.Bytes(), stored) {
 			entries.Put("", encoded.Bytes())
 		}
