@@ -43,7 +43,7 @@ type Message struct {
 }
 
 // Context is a task's access to the runtime. It is valid until Process returns. The effects of one call of Process
-// commit together, and not at all if it returns an error.
+// commit together, and not at all if it returns an error. Rand and Record must not be called concurrently.
 type Context interface {
 	// Emit sends a copy of payload to every stage that reads this one. In a final stage it emits a result.
 	Emit(key string, payload []byte)

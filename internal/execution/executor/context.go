@@ -6,18 +6,34 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 )
 
 // stepContext implements task.Context for one step, and collects its result.
 type stepContext struct {
-	step   *Step
+	step *Step
+	// mutex lets the goroutines of a handler emit outputs and change timers concurrently.
+	mutex  sync.Mutex
 	result Result
 	source rand.PCG
 	random *rand.Rand
 	// isRecording means that the function passed to Record is running.
 	isRecording bool
 	err         error
+}
+
+func newStepContext(step *Step) *stepContext {
+	// An append to the payload must allocate: its spare capacity is shared, and EmitTo would not copy it.
+	step.Message.Payload = slices.Clip(step.Message.Payload)
+	return &stepContext{step: step}
+}
+
+func appendEffect[Effect any](c *stepContext, effects *[]Effect, effect Effect) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	*effects = append(*effects, effect)
 }
 
 func (c *stepContext) Emit(key string, payload []byte) { c.EmitTo("", key, payload) }
@@ -27,15 +43,15 @@ func (c *stepContext) EmitTo(stage, key string, payload []byte) {
 	if input := c.step.Message.Payload; len(payload) == 0 || len(input) == 0 || &payload[0] != &input[0] {
 		payload = bytes.Clone(payload)
 	}
-	c.result.Outputs = append(c.result.Outputs, Output{Stage: stage, Key: key, Payload: payload})
+	appendEffect(c, &c.result.Outputs, Output{Stage: stage, Key: key, Payload: payload})
 }
 
 func (c *stepContext) SetTimer(name string, delay time.Duration) {
-	c.result.Timers = append(c.result.Timers, TimerChange{Name: name, Delay: max(0, delay)})
+	appendEffect(c, &c.result.Timers, TimerChange{Name: name, Delay: max(0, delay)})
 }
 
 func (c *stepContext) CancelTimer(name string) {
-	c.result.Timers = append(c.result.Timers, TimerChange{Name: name, IsCanceled: true})
+	appendEffect(c, &c.result.Timers, TimerChange{Name: name, IsCanceled: true})
 }
 
 func (c *stepContext) Now() time.Time { return c.step.Time }
@@ -68,7 +84,7 @@ func (c *stepContext) Record(compute func() ([]byte, error)) ([]byte, error) {
 		c.err = fmt.Errorf("replay calls Record more than the %d times that are logged", len(c.step.Records))
 		return nil, c.err
 	}
-	c.result.Records = append(c.result.Records, record)
+	appendEffect(c, &c.result.Records, record)
 	if record.Error != "" {
 		return bytes.Clone(record.Value), errors.New(record.Error)
 	}

@@ -68,7 +68,7 @@ func (b *inProcessBackend) Restore(snapshot io.Reader, _ int) (err error) {
 func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err error) {
 	defer recoverPanic(&err)
 	for index := range steps {
-		ctx := &stepContext{step: &steps[index]}
+		ctx := newStepContext(&steps[index])
 		if err := b.callHandler(ctx); err != nil {
 			return err
 		}
