@@ -26,6 +26,7 @@ type dispatcher interface {
 	getTime() time.Time
 }
 
+// watchdog times one call of task code.
 type watchdog struct{ restart, stop func() }
 
 // instance adapts a blocking Backend to the event loop.
@@ -134,12 +135,15 @@ func (i *instance) Process(steps []Step, done func([]Result, error)) {
 // processBatch blocks. callOnLoop is nil unless the task is keyed.
 func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([]Result, error)) {
 	collector := &resultCollector{results: make([]Result, 0, len(steps))}
-	finish := func(err error) bool {
+	finish := func(err error) (hasFailed bool) {
 		results, isFirst := collector.takeResults()
+		if len(results) == len(steps) { // A timeout after the last result has no step to fail.
+			err = nil
+		}
 		if isFirst {
 			i.postCallback(func() { done(results, err) })
 		}
-		return isFirst
+		return isFirst && err != nil
 	}
 	timeout := i.dispatcher.startWatchdog(func(err error) {
 		if finish(err) {

@@ -73,6 +73,6 @@ func (w *worker) startWatchdog(expire func(error)) watchdog {
 	if w.timeout == 0 {
 		return watchdog{func() {}, func() {}}
 	}
-	timer := time.AfterFunc(w.timeout, func() { expire(fmt.Errorf("handler exceeded its timeout of %v", w.timeout)) })
-	return watchdog{restart: func() { timer.Reset(w.timeout) }, stop: func() { timer.Stop() }}
+	countdown := newCountdown(w.timeout, func() { expire(fmt.Errorf("handler exceeded its timeout of %v", w.timeout)) })
+	return watchdog{restart: func() { countdown.setRemaining(w.timeout) }, stop: countdown.stop}
 }
