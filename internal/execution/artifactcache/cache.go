@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -48,7 +50,10 @@ type entry struct {
 
 // New returns an empty Cache.
 func New(config Config) (*Cache, error) {
-	return &Cache{config: config, entries: map[string]*entry{}}, os.RemoveAll(config.Directory)
+	if err := RemoveTaskFiles(config.Directory); err != nil { // New directories have unique names, so leftovers only take space.
+		config.Logger.Warn("cannot remove unpacked artifacts", "directory", config.Directory, "error", err)
+	}
+	return &Cache{config: config, entries: map[string]*entry{}}, nil
 }
 
 // PrepareDirectory returns a directory with the content of the artifact, which exists at least until ctx ends.
@@ -122,10 +127,24 @@ func (c *Cache) unpackEntry(ctx context.Context, hash string, target *entry) err
 }
 
 func (e *entry) removeDirectory() error {
-	err := os.RemoveAll(e.directory)
-	if e.releaseBytes != nil && err == nil {
+	err := RemoveTaskFiles(e.directory)
+	if e.releaseBytes != nil { // Only files that a task has created can remain, and those were never reserved.
 		e.releaseBytes()
 	}
 	e.directory, e.releaseBytes = "", nil
 	return err
+}
+
+// RemoveTaskFiles is os.RemoveAll for a directory in which a task may have left directories without permissions.
+func RemoveTaskFiles(directory string) error {
+	if os.RemoveAll(directory) == nil {
+		return nil
+	}
+	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			_ = os.Chmod(path, 0o700) // The second removal reports what remains.
+		}
+		return nil
+	})
+	return os.RemoveAll(directory)
 }
