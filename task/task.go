@@ -21,6 +21,8 @@ const (
 	MaxStepBytes = 128 << 20
 	// MaxStepEffects is the largest total number of outputs, recorded values, entry writes and timer changes of one step.
 	MaxStepEffects = 100_000
+	// MaxStepDeliveries is the largest number of outputs of one step, counting each once for every stage that receives it.
+	MaxStepDeliveries = 1_000_000
 	// MaxSnapshotBytes is the largest snapshot of a task.
 	MaxSnapshotBytes = 1 << 30
 )

@@ -77,13 +77,55 @@ func checkResult(step Step, result Result) error {
 			return fmt.Errorf("the write of entry %.80q is repeated or not sorted by name", write.Name)
 		}
 	}
-	if count := len(result.Outputs) + len(result.Records) + len(result.Timers) + len(result.Writes); count > task.MaxStepEffects {
-		return errcode.New(errcode.TooLarge, "step with %d outputs, recorded values, entry writes and timer changes exceeds the limit of %d", count, task.MaxStepEffects)
+	if count := countEffects(result); count > task.MaxStepEffects {
+		return NewEffectCountError(uint64(count))
+	}
+	if count := countDeliveries(step, result); count > task.MaxStepDeliveries {
+		return errcode.New(errcode.TooLarge, "step with %d outputs for %d reading stages has %d deliveries, which exceeds the limit of %d",
+			len(result.Outputs), len(step.Readers), count, task.MaxStepDeliveries)
 	}
 	if size := measureResult(result); size > task.MaxStepBytes {
 		return newSizeError("step", size, task.MaxStepBytes)
 	}
 	return nil
+}
+
+// NewEffectCountError returns the error of a step whose count of effects exceeds task.MaxStepEffects.
+func NewEffectCountError(count uint64) error {
+	return errcode.New(errcode.TooLarge, "step with %d outputs, recorded values, entry writes and timer changes exceeds the limit of %d", count, task.MaxStepEffects)
+}
+
+func countEffects(result Result) int {
+	return len(result.Outputs) + len(result.Records) + len(result.Timers) + len(result.Writes)
+}
+
+// countDeliveries counts each output once for every stage that receives it.
+func countDeliveries(step Step, result Result) (count int) {
+	for _, output := range result.Outputs {
+		if output.Stage == "" {
+			count += max(1, len(step.Readers))
+		} else {
+			count++
+		}
+	}
+	return count
+}
+
+// maxBatchEffects bounds the memory for a batch of small effects.
+const maxBatchEffects = 3 * task.MaxStepEffects
+
+// batchUsage sums the results of one batch.
+type batchUsage struct {
+	byteCount                  int64
+	effectCount, deliveryCount int
+}
+
+// addResult reports whether the batch is still within its limits. A single valid step always is.
+func (u *batchUsage) addResult(step Step, result Result) bool {
+	u.byteCount += measureResult(result)
+	u.effectCount += countEffects(result)
+	u.deliveryCount += countDeliveries(step, result)
+	return u.byteCount <= task.MaxStepBytes && u.effectCount <= maxBatchEffects && u.deliveryCount <= task.MaxStepDeliveries
 }
 
 func measureResult(result Result) (size int64) {

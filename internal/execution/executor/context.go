@@ -9,14 +9,21 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"furrow.example/furrow/task"
 )
 
 // stepContext implements task.Context for one step, and collects its result.
 type stepContext struct {
 	step *Step
-	// mutex lets the goroutines of a handler emit outputs and change timers concurrently.
+	// mutex lets the goroutines of a handler emit outputs, change timers and access entries concurrently.
 	mutex  sync.Mutex
 	result Result
+	// effectCount and effectBytes include the effects that result lacks if isTruncated.
+	effectCount uint64
+	effectBytes int64
+	isTruncated bool
+
 	source rand.PCG
 	random *rand.Rand
 	// isRecording means that the function passed to Record is running.
@@ -30,10 +37,26 @@ func newStepContext(step *Step) *stepContext {
 	return &stepContext{step: step}
 }
 
-func appendEffect[Effect any](c *stepContext, effects *[]Effect, effect Effect) {
+// appendEffect only counts effect, of byteCount bytes, once the step has exceeded a limit.
+func appendEffect[Effect any](c *stepContext, effects *[]Effect, byteCount int, effect Effect) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	*effects = append(*effects, effect)
+	if c.isTruncated = !c.step.IsReplay && (c.effectCount > task.MaxStepEffects || c.effectBytes > task.MaxStepBytes); !c.isTruncated {
+		*effects = append(*effects, effect)
+	}
+	c.effectCount++
+	c.effectBytes += int64(byteCount)
+}
+
+// getError returns the failure of a step whose handler has returned no error.
+func (c *stepContext) getError() error {
+	switch {
+	case c.err != nil || !c.isTruncated:
+		return c.err
+	case c.effectCount > task.MaxStepEffects:
+		return NewEffectCountError(c.effectCount)
+	}
+	return newSizeError("step", c.effectBytes, task.MaxStepBytes)
 }
 
 func (c *stepContext) Emit(key string, payload []byte) { c.EmitTo("", key, payload) }
@@ -43,15 +66,15 @@ func (c *stepContext) EmitTo(stage, key string, payload []byte) {
 	if input := c.step.Message.Payload; len(payload) == 0 || len(input) == 0 || &payload[0] != &input[0] {
 		payload = bytes.Clone(payload)
 	}
-	appendEffect(c, &c.result.Outputs, Output{Stage: stage, Key: key, Payload: payload})
+	appendEffect(c, &c.result.Outputs, len(key)+len(payload), Output{Stage: stage, Key: key, Payload: payload})
 }
 
 func (c *stepContext) SetTimer(name string, delay time.Duration) {
-	appendEffect(c, &c.result.Timers, TimerChange{Name: name, Delay: max(0, delay)})
+	appendEffect(c, &c.result.Timers, len(name), TimerChange{Name: name, Delay: max(0, delay)})
 }
 
 func (c *stepContext) CancelTimer(name string) {
-	appendEffect(c, &c.result.Timers, TimerChange{Name: name, IsCanceled: true})
+	appendEffect(c, &c.result.Timers, len(name), TimerChange{Name: name, IsCanceled: true})
 }
 
 func (c *stepContext) Now() time.Time { return c.step.Time }
@@ -84,7 +107,7 @@ func (c *stepContext) Record(compute func() ([]byte, error)) ([]byte, error) {
 		c.err = fmt.Errorf("replay calls Record more than the %d times that are logged", len(c.step.Records))
 		return nil, c.err
 	}
-	appendEffect(c, &c.result.Records, record)
+	appendEffect(c, &c.result.Records, len(record.Value)+len(record.Error), record)
 	if record.Error != "" {
 		return bytes.Clone(record.Value), errors.New(record.Error)
 	}

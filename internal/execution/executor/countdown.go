@@ -8,6 +8,9 @@ import (
 // A countdown measures its timeout in at least countdownIntervalCount intervals.
 const countdownIntervalCount = 8
 
+// maxTimerLatency is the delay of a timer that is not taken for a pause.
+const maxTimerLatency = 5 * time.Millisecond
+
 // countdown is a timer for which a pause of the whole process counts as one interval at most. Such a pause would
 // otherwise use an attempt of a healthy message.
 type countdown struct {
@@ -48,7 +51,7 @@ func (c *countdown) stop() {
 
 func (c *countdown) finishInterval(now time.Time) {
 	c.mutex.Lock()
-	c.remaining -= min(now.Sub(c.startTime), c.interval)
+	c.remaining -= min(now.Sub(c.startTime), c.interval+maxTimerLatency)
 	c.startTime = now
 	hasExpired := c.isRunning && c.remaining <= 0
 	if c.isRunning = c.isRunning && !hasExpired; c.isRunning {

@@ -86,22 +86,36 @@ func newStepEntries(ctx *stepContext) *stepEntries {
 }
 
 func (e *stepEntries) Get(name string) ([]byte, bool) {
+	e.ctx.mutex.Lock()
+	defer e.ctx.mutex.Unlock()
 	values, err := e.overlay.ReadValues([]EntryID{{Key: e.key, Name: name}})
 	e.abortOnError(err)
 	return bytes.Clone(values[0]), values[0] != nil
 }
 
 func (e *stepEntries) Put(name string, value []byte) {
-	e.overlay.ApplyWrites(e.key, EntryWrite{Name: name, Value: append([]byte{}, value...)})
+	e.applyWrite(EntryWrite{Name: name, Value: append([]byte{}, value...)})
 }
 
-func (e *stepEntries) Delete(name string) { e.overlay.ApplyWrites(e.key, EntryWrite{Name: name}) }
+func (e *stepEntries) Delete(name string) { e.applyWrite(EntryWrite{Name: name}) }
+
+func (e *stepEntries) applyWrite(write EntryWrite) {
+	e.ctx.mutex.Lock()
+	defer e.ctx.mutex.Unlock()
+	e.overlay.ApplyWrites(e.key, write)
+}
+
+func (e *stepEntries) listNames() []string {
+	e.ctx.mutex.Lock()
+	defer e.ctx.mutex.Unlock()
+	names, err := e.overlay.ListNames(e.key)
+	e.abortOnError(err)
+	return names
+}
 
 func (e *stepEntries) All() iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
-		names, err := e.overlay.ListNames(e.key)
-		e.abortOnError(err)
-		for _, name := range names {
+		for _, name := range e.listNames() {
 			if value, found := e.Get(name); found && !yield(name, value) {
 				return
 			}

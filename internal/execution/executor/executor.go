@@ -10,11 +10,12 @@ import (
 	"furrow.example/furrow/task"
 )
 
-// ErrEndedWhileIdle is an error of Instance.Process that no step has caused: the instance had ended before the call.
+// ErrEndedWhileIdle is an error of Instance.Process that no step has caused: the instance had ended before the call,
+// or has sent a result that belongs to no step. No result of the batch may commit.
 var ErrEndedWhileIdle = errors.New("instance ended between messages")
 
 // ErrBatchTooLarge is an error of Instance.Process that no step has caused: the results together exceed
-// task.MaxStepBytes. Another instance can run the remaining steps in smaller batches.
+// a limit of size or count. Another instance can run the remaining steps in smaller batches.
 var ErrBatchTooLarge = errors.New("the results of one batch exceed the memory limit")
 
 // Launcher starts task instances.

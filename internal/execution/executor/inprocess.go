@@ -72,8 +72,8 @@ func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err
 		if err := b.callHandler(ctx); err != nil {
 			return err
 		}
-		if ctx.err != nil {
-			return ctx.err
+		if err := ctx.getError(); err != nil {
+			return err
 		}
 		if err := report(ctx.result); err != nil {
 			return err

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"furrow.example/furrow/task"
 )
 
 var errAbandoned = errors.New("instance was closed or timed out")
@@ -158,7 +156,7 @@ func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([
 			steps[index].Entries = &entries
 		}
 	}
-	var batchBytes int64
+	var usage batchUsage
 	reportedCount := 0
 	finish(i.backend.Process(steps, func(result Result) error {
 		timeout.restart()
@@ -166,7 +164,7 @@ func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([
 			result = summarizeResult(result)
 		} else if err := checkResult(steps[reportedCount], result); err != nil {
 			return err
-		} else if batchBytes += measureResult(result); batchBytes > task.MaxStepBytes {
+		} else if !usage.addResult(steps[reportedCount], result) {
 			return ErrBatchTooLarge
 		}
 		if i.isClosed.Load() || !collector.addResult(result) {

@@ -2,8 +2,8 @@
 package subprocess
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -59,6 +59,8 @@ type backend struct {
 	cancel  context.CancelFunc
 	process *process
 	traits  executor.Traits
+	// version is the protocol version that the task has selected. stepCount counts its results.
+	version, stepCount uint64
 }
 
 func (b *backend) Start() (executor.Traits, error) {
@@ -69,7 +71,9 @@ func (b *backend) Start() (executor.Traits, error) {
 	if err != nil {
 		return executor.Traits{}, err
 	}
-	b.traits, err = decodeTraits(reply)
+	d := &decoder{data: reply}
+	b.version = d.readUint32()
+	b.traits, err = decodeTraits(d, b.version)
 	return b.traits, err
 }
 
@@ -132,24 +136,24 @@ func (b *backend) InspectState() (executor.Inspection, error) {
 // thus the one that ended the process.
 func (b *backend) Process(steps []executor.Step, report func(executor.Result) error) error {
 	defer b.process.memory.startSampling()()
-	if err := writeFrame(b.process.socket, frameProcess, encodeSteps(steps)); err != nil {
+	if _, isDisconnected := b.process.pollSocket(); isDisconnected {
 		return fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, b.process.explainDisconnection())
 	}
+	// Without step numbers, a surplus result is recognizable only while no other one is expected.
+	stepsPerRequest := len(steps)
+	if b.version < numberedVersion {
+		stepsPerRequest = 1
+	}
 	for index := range steps {
-		if err := b.answerEntryRequests(steps[index].Entries); err != nil {
-			return err
-		}
-		// An oversized result is refused before it is allocated. readReply reports a failed read.
-		if header, err := b.process.reader.Peek(frameHeaderBytes); err == nil && header[0] == frameResult && !steps[index].IsReplay {
-			if size := binary.LittleEndian.Uint32(header[1:]); size > maxResultBytes {
-				return errcode.New(errcode.TooLarge, "encoded step of %d bytes exceeds the limit of %d", size, task.MaxStepBytes)
+		if index%stepsPerRequest == 0 {
+			if err := b.sendSteps(steps[index : index+stepsPerRequest]); err != nil {
+				return err
 			}
 		}
-		reply, err := b.readReply(frameResult)
-		if err != nil {
-			return err
+		result, err := b.readResult(&steps[index])
+		if errors.Is(err, errSurplusResult) && index > 0 { // An earlier result may be the surplus one, so none may commit.
+			err = fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, err)
 		}
-		result, err := decodeResult(reply, b.traits.IsKeyed)
 		if err != nil {
 			return err
 		}
@@ -158,6 +162,41 @@ func (b *backend) Process(steps []executor.Step, report func(executor.Result) er
 		}
 	}
 	return nil
+}
+
+func (b *backend) sendSteps(steps []executor.Step) error {
+	if hasUnreadBytes, _ := b.process.pollSocket(); hasUnreadBytes {
+		_, err := b.readReply(frameResult, maxResultBytes)
+		return fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, cmp.Or(err, errSurplusResult))
+	}
+	if err := writeFrame(b.process.socket, frameProcess, encodeSteps(steps)); err != nil {
+		return b.process.explainDisconnection()
+	}
+	return nil
+}
+
+func (b *backend) readResult(step *executor.Step) (executor.Result, error) {
+	if err := b.answerEntryRequests(step.Entries); err != nil {
+		return executor.Result{}, err
+	}
+	maxBytes, d := maxResultBytes, &decoder{maxElementCount: task.MaxStepEffects}
+	if step.IsReplay { // The step has committed, possibly before there were limits.
+		maxBytes, d.maxElementCount = maxFrameBytes, 0
+	}
+	var err error
+	if d.data, err = b.readReply(frameResult, maxBytes); err != nil {
+		return executor.Result{}, err
+	}
+	var hasSurplus bool
+	if b.stepCount++; b.version >= numberedVersion {
+		hasSurplus = d.readUint64() != b.stepCount
+	} else {
+		hasSurplus, _ = b.process.pollSocket()
+	}
+	if hasSurplus {
+		return executor.Result{}, errSurplusResult
+	}
+	return decodeResult(d, b.traits.IsKeyed)
 }
 
 func (b *backend) sendRequest(requestType byte, body []byte, replyType byte) ([]byte, error) {
@@ -169,18 +208,30 @@ func (b *backend) exchangeFrames(requestType byte, body []byte, replyType byte) 
 	if err := writeFrame(b.process.socket, requestType, body); err != nil {
 		return nil, b.process.explainDisconnection()
 	}
-	return b.readReply(replyType)
+	return b.readReply(replyType, maxReplyBytes)
 }
 
-func (b *backend) readReply(expectedType byte) ([]byte, error) {
-	frameType, body, err := readFrame(b.process.reader)
+// readReply refuses a body above maxBytes before it is allocated, and reads only the start of a long error.
+func (b *backend) readReply(expectedType byte, maxBytes int) ([]byte, error) {
+	frameType, size, err := readHeader(b.process.reader)
+	switch {
+	case err != nil:
+		return nil, b.explainReadError(err)
+	case frameType == frameError:
+		size = min(size, maxReplyBytes)
+	case frameType != expectedType:
+		return nil, fmt.Errorf("%w: received frame type %q; expected %q", errProtocol, frameType, expectedType)
+	case size > maxBytes && frameType == frameResult:
+		return nil, errcode.New(errcode.TooLarge, "encoded step of %d bytes exceeds the limit of %d", size, task.MaxStepBytes)
+	case size > maxBytes:
+		return nil, errcode.New(errcode.TooLarge, "frame %q of %d bytes exceeds the limit of %d", frameType, size, maxBytes)
+	}
+	body, err := readBody(b.process.reader, size)
 	switch {
 	case err != nil:
 		return nil, b.explainReadError(err)
 	case frameType == frameError:
 		return nil, errors.New(string(body))
-	case frameType != expectedType:
-		return nil, fmt.Errorf("%w: received frame type %q; expected %q", errProtocol, frameType, expectedType)
 	}
 	return body, nil
 }

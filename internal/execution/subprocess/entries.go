@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/task"
 )
 
 // During a step, a keyed task sends the lower-case frames, and the node answers each with the upper-case one.
@@ -25,11 +26,11 @@ func (b *backend) answerEntryRequests(entries executor.EntryReader) error {
 		if header[0] == frameListNames {
 			replyType, encodeReply = frameNames, encodeNamesReply
 		}
-		request, err := b.readReply(header[0])
+		request, err := b.readReply(header[0], task.MaxMessageBytes)
 		if err != nil {
 			return err
 		}
-		reply, err := encodeReply(entries, &decoder{data: request})
+		reply, err := encodeReply(entries, &decoder{data: request, maxElementCount: task.MaxStepEffects})
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"furrow.example/furrow/internal/execution/artifactcache"
 	"furrow.example/furrow/sdk/python"
 )
 
@@ -26,7 +27,8 @@ func buildEnvironment(inherited []string, pythonPath string) []string {
 		}
 	}
 	// The same hash seed on every node makes the iteration order of sets of strings repeat in replay.
-	return append(environment, "PYTHONHASHSEED=0", "PYTHONPATH="+pythonPath, socketVariable+"=3")
+	return append(environment, "PYTHONHASHSEED=0", "PYTHONPATH="+pythonPath, socketVariable+"=3",
+		versionVariable+"="+strconv.Itoa(protocolVersion))
 }
 
 // markInheritedDescriptors sets close-on-exec on what the node's parent passed to it. Go sets that flag only on the
@@ -51,7 +53,7 @@ func (i *pythonInstaller) installPackage() (pythonPath string, err error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if !i.isInstalled {
-		if err := os.RemoveAll(i.directory); err != nil {
+		if err := artifactcache.RemoveTaskFiles(i.directory); err != nil {
 			return "", err
 		}
 		if err := os.CopyFS(i.directory, python.Files); err != nil {

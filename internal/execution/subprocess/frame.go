@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"io"
 
+	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/task"
 )
 
 const (
 	// The Start request has startVersion. The task's reply selects a version up to protocolVersion.
 	startVersion    = 1
-	protocolVersion = 2
+	protocolVersion = 3
+	// Results carry the number of their step from numberedVersion on. A task selects it only if versionVariable allows it.
+	numberedVersion = 3
+	versionVariable = "FURROW_TASK_PROTOCOL"
 	// socketVariable names the environment variable that holds the descriptor of the task's socket.
 	socketVariable = "FURROW_TASK_FD"
 
@@ -20,6 +24,8 @@ const (
 	maxFrameBytes    = task.MaxSnapshotBytes
 	// maxResultBytes exceeds the encoding of any valid step. An effect adds lengths and at most a stage name.
 	maxResultBytes = task.MaxStepBytes + 128*task.MaxStepEffects
+	// maxReplyBytes bounds the frames of a task that hold neither effects nor state.
+	maxReplyBytes = 64 << 10
 )
 
 // Frame types. The node sends the upper-case ones, and the task answers each with the lower-case one or frameError.
@@ -38,7 +44,10 @@ const (
 	frameError         = 'e'
 )
 
-var errProtocol = errors.New("subprocess protocol violation")
+var (
+	errProtocol      = errors.New("subprocess protocol violation")
+	errSurplusResult = fmt.Errorf("%w: the task did not send exactly one result per step", errProtocol)
+)
 
 func encodeHeader(frameType byte, size int) []byte {
 	return binary.LittleEndian.AppendUint32([]byte{frameType}, uint32(size))
@@ -99,6 +108,8 @@ func (e *encoder) writeBool(value bool) {
 type decoder struct {
 	data        []byte
 	isTruncated bool
+	// maxElementCount, unless 0, bounds elementCount: the sum of the lengths of all lists.
+	elementCount, maxElementCount uint64
 }
 
 func (d *decoder) readRaw(size uint64) []byte {
@@ -124,13 +135,24 @@ func (d *decoder) readBytes() []byte  { return d.readRaw(d.readUint32()) }
 func (d *decoder) readString() string { return string(d.readBytes()) }
 
 func readList[Element any](d *decoder, readElement func() Element) (elements []Element) {
-	for count := d.readUint32(); count > 0 && !d.isTruncated; count-- {
+	count := d.readUint32()
+	if d.elementCount += count; d.hasTooManyElements() {
+		d.data, d.isTruncated = nil, true
+	}
+	for ; count > 0 && !d.isTruncated; count-- {
 		elements = append(elements, readElement())
 	}
 	return elements
 }
 
+func (d *decoder) hasTooManyElements() bool {
+	return d.maxElementCount != 0 && d.elementCount > d.maxElementCount
+}
+
 func (d *decoder) checkEnd() error {
+	if d.hasTooManyElements() {
+		return executor.NewEffectCountError(d.elementCount)
+	}
 	if d.isTruncated || len(d.data) > 0 {
 		return fmt.Errorf("%w: the fields of a frame do not match its length", errProtocol)
 	}

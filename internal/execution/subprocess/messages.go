@@ -39,8 +39,8 @@ func decodeStart(body []byte) (task.Config, error) {
 	return config, d.checkEnd()
 }
 
-func encodeTraits(traits executor.Traits) (body encoder) {
-	body.writeUint32(protocolVersion)
+func encodeTraits(version int, traits executor.Traits) (body encoder) {
+	body.writeUint32(version)
 	body.writeBool(traits.IsStateless)
 	body.writeBool(traits.HasStart)
 	body.writeString(traits.Runtime)
@@ -48,9 +48,7 @@ func encodeTraits(traits executor.Traits) (body encoder) {
 	return body
 }
 
-func decodeTraits(body []byte) (executor.Traits, error) {
-	d := &decoder{data: body}
-	version := d.readUint32()
+func decodeTraits(d *decoder, version uint64) (executor.Traits, error) {
 	if err := checkVersion(version); err != nil {
 		return executor.Traits{}, err
 	}
@@ -122,8 +120,7 @@ func (e *encoder) writeResult(result executor.Result, isKeyed bool) {
 	}
 }
 
-func decodeResult(body []byte, isKeyed bool) (executor.Result, error) {
-	d := &decoder{data: body}
+func decodeResult(d *decoder, isKeyed bool) (executor.Result, error) {
 	result := executor.Result{
 		Outputs: readList(d, func() executor.Output {
 			return executor.Output{Stage: d.readString(), Key: d.readString(), Payload: d.readBytes()}

@@ -83,6 +83,21 @@ func startProcess(ctx context.Context, options processOptions) (*process, error)
 	return p, nil
 }
 
+// pollSocket reports, without blocking, whether the task has sent bytes that are unread, or else has disconnected.
+func (p *process) pollSocket() (hasUnreadBytes, isDisconnected bool) {
+	if p.reader.Buffered() > 0 {
+		return true, false
+	}
+	socket, _ := p.socket.(syscall.Conn)
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // The next read or write reports a closed socket.
+			count, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+			hasUnreadBytes, isDisconnected = count > 0, count == 0 && err == nil || errors.Is(err, syscall.ECONNRESET)
+		})
+	}
+	return hasUnreadBytes, isDisconnected
+}
+
 // explainDisconnection returns the cause of a failed read or write on the socket.
 func (p *process) explainDisconnection() error {
 	timer := time.AfterFunc(2*exitTimeout, func() { p.kill(errors.New("task process closed its socket")) })

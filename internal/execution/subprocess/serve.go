@@ -22,6 +22,8 @@ func Serve(factory task.Factory) error {
 	}
 	syscall.CloseOnExec(descriptor)
 	s := server{socket: os.NewFile(uintptr(descriptor), "node socket"), factory: factory}
+	nodeVersion, _ := strconv.Atoi(os.Getenv(versionVariable)) // Nodes before numberedVersion do not set it.
+	s.version = min(max(nodeVersion, numberedVersion-1), protocolVersion)
 	s.reader = bufio.NewReader(s.socket)
 	for {
 		frameType, size, err := readHeader(s.reader)
@@ -38,11 +40,13 @@ func Serve(factory task.Factory) error {
 }
 
 type server struct {
-	socket  *os.File
-	reader  *bufio.Reader
-	factory task.Factory
-	backend executor.Backend
-	isKeyed bool
+	socket    *os.File
+	reader    *bufio.Reader
+	factory   task.Factory
+	backend   executor.Backend
+	isKeyed   bool
+	version   int
+	stepCount uint64
 }
 
 func (s *server) handleRequest(frameType byte, size int) error {
@@ -62,7 +66,7 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		s.backend = executor.NewInProcessBackend(s.factory, config)
 		traits, err := s.backend.Start()
 		s.isKeyed = traits.IsKeyed
-		return s.replyUnlessFailed(frameStarted, encodeTraits(traits), err)
+		return s.replyUnlessFailed(frameStarted, encodeTraits(s.version, traits), err)
 	case frameProcess:
 		steps, err := decodeSteps(body)
 		if err != nil {
@@ -74,6 +78,9 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		var reply encoder
 		return s.backend.Process(steps, func(result executor.Result) error {
 			reply = reply[:0]
+			if s.stepCount++; s.version >= numberedVersion {
+				reply.writeUint64(s.stepCount)
+			}
 			reply.writeResult(result, s.isKeyed)
 			return writeFrame(s.socket, frameResult, reply)
 		})

@@ -27,7 +27,7 @@ func (b *backend) Snapshot(w io.Writer) (needsRestore bool, err error) {
 	for {
 		next, _ := b.process.reader.Peek(1) // The next read reports the error.
 		if !bytes.ContainsAny(next, string([]byte{frameStatePart, frameState, frameReloadedState})) {
-			_, err := b.readReply(frameState)
+			_, err := b.readReply(frameState, maxReplyBytes)
 			return false, err
 		}
 		frameType, size, err := readHeader(b.process.reader)
@@ -50,7 +50,7 @@ func (b *backend) Restore(snapshot io.Reader, size int) error {
 	} else if writeError != nil {
 		return b.process.explainDisconnection()
 	}
-	_, err := b.readReply(frameRestored)
+	_, err := b.readReply(frameRestored, maxReplyBytes)
 	return err
 }
 

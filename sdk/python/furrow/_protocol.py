@@ -16,10 +16,13 @@ from furrow._instance import Definition, Instance
 from furrow._keyed import VALUE_NAME
 
 _START_VERSION = 1
-_VERSION = 2
+_UNNUMBERED_VERSION = 2
+_VERSION = 3
+_VERSION_VARIABLE = "FURROW_TASK_PROTOCOL"
 _SOCKET_VARIABLE = "FURROW_TASK_FD"
 _HEADER = struct.Struct("<cI")
 _UINT32 = struct.Struct("<I")
+_UINT64 = struct.Struct("<Q")
 _TRAITS = struct.Struct("<I??")
 _DETERMINANTS = struct.Struct("<qQQ?I")
 _ENTRY_VALUE = struct.Struct("<?I")
@@ -131,6 +134,8 @@ class _Server:
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
         self._process_id = os.getpid()
+        self._version = min(int(os.environ.get(_VERSION_VARIABLE, _UNNUMBERED_VERSION)), _VERSION)
+        self._step_count = 0
         self._reader = connection.makefile("rb")
         self._writer = open(connection.fileno(), "wb", closefd=False)  # noqa: SIM115
         self._later_steps: deque[Step] = deque()
@@ -180,7 +185,9 @@ class _Server:
             effects = instance.run_step(step)
             if VALUE_NAME in effects.writes:
                 self._prefetched_values[step.message.key] = effects.writes[VALUE_NAME]
-            self.write_frame(b"p", *_encode_effects(effects, instance.is_keyed))
+            self._step_count += 1
+            step_number = _UINT64.pack(self._step_count) if self._version > _UNNUMBERED_VERSION else b""
+            self.write_frame(b"p", step_number, *_encode_effects(effects, instance.is_keyed))
             del effects  # Frees the outputs before the next step runs.
         self._prefetched_values.clear()
 
@@ -195,7 +202,7 @@ class _Server:
 
     def answer_requests(self, definition: Definition) -> None:
         instance = Instance(definition, self._read_body().read_config(), self)
-        traits = _TRAITS.pack(_VERSION, instance.is_stateless, instance.has_start)
+        traits = _TRAITS.pack(self._version, instance.is_stateless, instance.has_start)
         self.write_frame(b"s", traits + _encode_string(describe_runtime()) + bytes([instance.is_keyed]))
         while True:
             frame_type, size = self._read_header()

@@ -1,0 +1,11 @@
+# A step with millions of outputs or routes exhausted each owner's memory
+
+- **Found by:** an independent model tester of access control and extreme input.
+- **Symptom:** 6 million outputs of one byte, or 100,000 for 64 reading stages, took one owner after another above 512 MiB.
+- **Cause:** the node decoded all effects before it counted them, and no limit counted the routes of an output.
+- **Fix:** the decoder checks the length of each list first, and an in-process context stops storing effects beyond the limits. A
+  step may have 1,000,000 deliveries. A batch is bounded by both counts too. Other frames of a task have size limits, and only the
+  start of an error text is read.
+- **Cost:** a new limit. With more than ten reading stages, a step can have fewer than 100,000 outputs for all of them.
+- **Test:** `TestOversizedFramesAreRefusedBeforeDecoding`, `TestLongErrorTextIsTruncated`,
+  `TestEmptyOutputsAndTheirReadersCountTowardTheLimits`.

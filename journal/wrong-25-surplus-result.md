@@ -1,0 +1,13 @@
+# A surplus result was committed as that of the next message
+
+- **Found by:** an independent model tester of access control and extreme input.
+- **Symptom:** a program that sent one result twice turned the inputs 1, 2, 3 into the results 1, 1, 2, and kept running.
+- **Cause:** results had no identity, and the node never looked for unread frames.
+- **Fix:** in version 3 of the subprocess protocol, which both SDKs select, each result has the number of its step. A program of
+  version 1 or 2 gets one step per request, and the node checks for unread bytes before each request and after each result.
+- **Rejected:** checking only around a batch. Its last result may not have arrived when the surplus one completes it. Versions 1
+  and 2 allow no other request to a stateless task, so no barrier is possible.
+- **Limit:** in versions 1 and 2, a surplus result that is sent only after the next request, and well before its result, cannot be
+  told from that result. The node ends the process when it finds the leftover one.
+- **Cost:** one local round trip per step for programs of version 1 or 2, including Go programs until they are built again.
+- **Test:** `TestSurplusResultIsNotThatOfTheNextStep`.
