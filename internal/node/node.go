@@ -71,6 +71,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
 	n.Scheduler.WatchIntents(n.Logs.ClaimLog)
 	n.Runner.WatchLaunchFailures(n.Scheduler.RelocateTask)
+	n.Runner.SetUnplacedExplainer(n.Scheduler.ExplainUnplaced)
 	n.Scheduler.WatchCandidacies(n.Runner.PrepareTakeover)
 	return n
 }

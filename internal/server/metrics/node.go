@@ -94,7 +94,7 @@ func (c *nodeCollector) collectCluster(samples *sampleList) {
 	}
 	for _, pipeline := range state.Pipelines() {
 		for _, task := range state.TasksOfPipeline(pipeline.ID) {
-			if !state.IsLive(task.Owner) {
+			if !state.IsLive(task.Owner) || task.IsLogOnly {
 				unownedTaskCount++
 			}
 		}
@@ -109,7 +109,7 @@ func (c *nodeCollector) collectCluster(samples *sampleList) {
 func collectTasks(samples *sampleList, statuses []health.TaskStatus) {
 	stateCounts := map[string]float64{
 		runner.StateRecovering: 0, runner.StateRunning: 0, runner.StatePaused: 0, runner.StateBlocked: 0,
-		runner.StateDataUnavailable: 0, runner.StateFailed: 0, runner.StateReplayDiverged: 0,
+		runner.StateDataUnavailable: 0, runner.StateFailed: 0, runner.StateReplayDiverged: 0, runner.StateUnplaced: 0,
 	}
 	var underReplicatedCount, backlogCount float64
 	for _, status := range statuses {

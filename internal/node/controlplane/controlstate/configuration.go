@@ -90,7 +90,7 @@ func (s *State) StartGeneration(generation uint64, survivor Node) {
 	Join{Node: survivor}.apply(s)
 	for _, task := range s.listReplicatedTasks() {
 		if !task.Owner.IsZero() {
-			Assign{Task: task.ID, Epoch: task.Epoch, Owner: task.Owner, Standby: task.Standby}.apply(s)
+			Assign{Task: task.ID, Epoch: task.Epoch, Owner: task.Owner, Standby: task.Standby, IsLogOnly: task.IsLogOnly}.apply(s)
 		}
 	}
 }

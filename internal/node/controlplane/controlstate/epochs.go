@@ -10,6 +10,9 @@ const BallotRange = 100
 // ClaimProtocolVersion introduced Assign.EnablesClaims.
 const ClaimProtocolVersion = 2
 
+// LogOnlyProtocolVersion introduced Assign.IsLogOnly.
+const LogOnlyProtocolVersion = 3
+
 // ComputeNextRange returns the first multiple of BallotRange above ballot.
 func ComputeNextRange(ballot uint64) uint64 { return (ballot/BallotRange + 1) * BallotRange }
 
@@ -34,7 +37,12 @@ func (t *Task) GetPreviousBaseBallot() uint64 {
 func (s *State) PredictAssignment(task *Task, assign Assign) *Task {
 	next := *task
 	next.Owner, next.Standby, next.SecondStandby, next.MoveID = assign.Owner, assign.Standby, assign.SecondStandby, 0
-	next.HasClaims = task.HasClaims || assign.EnablesClaims
+	next.HasClaims, next.IsLogOnly = task.HasClaims || assign.EnablesClaims, assign.IsLogOnly
+	if !assign.IsLogOnly {
+		next.FormerOwner = ""
+	} else if !task.IsLogOnly {
+		next.FormerOwner = task.Owner.Name
+	}
 	floor := max(next.GetBaseBallot(), s.taskEpochFloor, TruncateToGeneration(s.configEpoch))
 	if next.Epoch = floor + 1; next.HasClaims {
 		next.Epoch = ComputeNextRange(floor)

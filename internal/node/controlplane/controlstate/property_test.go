@@ -26,7 +26,8 @@ func listOperations() []Operation {
 			UpdatePipeline{id, 1, newSpecWithCode("b"), nil}, UpdatePipeline{id, 2, newSpecWithCode("c"), nil}, SetMinRevision{task, 1, 2},
 			UpdatePipeline{id, 1, newSpec("p", 3), nil}, ReleaseTask{task},
 			SetPaused{id, true}, DeletePipeline{id}, ReadPipeline{id},
-			Assign{task, 0, upMember, "b", "c", false}, Assign{task, 1, downMember, "a", "", false}, Assign{task, 1, upMember, "b", "", true},
+			Assign{task, 0, upMember, "b", "c", false, false}, Assign{task, 1, downMember, "a", "", false, false}, Assign{task, 1, upMember, "b", "", true, false},
+			Assign{task, 1, upMember, "", "", true, true},
 			SetStandby{task, 1, "c", "b", 5}, SetLoad{task, 1, 50},
 			SetRecovery{task, 1, Recovery{true, true, []ident.Member{upMember}, []ident.Member{downMember}}}, SetRecovery{task, 1, Recovery{}},
 			setWitness(task, 1, 3, downMember))

@@ -86,7 +86,7 @@ type WitnessSet struct {
 // Task is the immutable record of one partition of a stage.
 type Task struct {
 	ID ident.TaskID
-	// Owner is zero while the task is unplaced.
+	// Owner is zero until the task is first placed.
 	Owner ident.Member
 	// Epoch is the fencing token: 0 until the first Assign, and raised by each. Its high 32 bits are the cluster
 	// generation at that Assign.
@@ -104,6 +104,11 @@ type Task struct {
 	MoveID uint32
 	// HasClaims means that Epoch and the witness generation follow BallotRange. It is never reset.
 	HasClaims bool
+	// IsLogOnly means that no node met the task's requirements at its last Assign. Owner then repairs and serves the log,
+	// but launches no code and reserves no cpu or memory.
+	IsLogOnly bool
+	// FormerOwner names the last owner that could run the task. It is "" unless IsLogOnly.
+	FormerOwner string
 	// MinRevision is the lowest revision of the pipeline whose code may run or replay a step of this task.
 	MinRevision uint64
 	// Version counts the changes of this record.

@@ -91,6 +91,7 @@ func decodeAssignment(encoded *controlstatepb.Assignment) Assign {
 		Standby:       encoded.GetStandby(),
 		SecondStandby: encoded.GetSecondStandby(),
 		EnablesClaims: encoded.GetEnablesClaims(),
+		IsLogOnly:     encoded.GetIsLogOnly(),
 	}
 }
 
@@ -169,7 +170,7 @@ func (o ReadPipeline) encode() *controlstatepb.Operation {
 func (o Assign) encode() *controlstatepb.Operation {
 	assignment := &controlstatepb.Assignment{
 		Task: uint64(o.Task), Epoch: o.Epoch, Owner: o.Owner.Encode(), Standby: o.Standby, SecondStandby: o.SecondStandby,
-		EnablesClaims: o.EnablesClaims,
+		EnablesClaims: o.EnablesClaims, IsLogOnly: o.IsLogOnly,
 	}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_Assign{Assign: assignment}}
 }

@@ -19,6 +19,8 @@ type Assign struct {
 	SecondStandby string
 	// EnablesClaims sets Task.HasClaims. It needs ClaimProtocolVersion.
 	EnablesClaims bool
+	// IsLogOnly is the value of Task.IsLogOnly. It needs LogOnlyProtocolVersion.
+	IsLogOnly bool
 }
 
 func (o Assign) String() string {

@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"furrow.example/furrow/internal/base/rendezvous"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 )
 
@@ -20,13 +21,34 @@ const (
 // restarted owner itself. A working owner keeps a task with large state until another node holds its log.
 func (p *Planner) ChooseOwner(task *controlstate.Task) *controlstate.Node {
 	isAllowed := func(node *controlstate.Node) bool {
-		return node.Member != task.Owner && (!p.hasWorkingOwner(task) || !p.NeedsLargeCopy(task, node.Member.Name))
+		return task.IsLogOnly || node.Member != task.Owner && (!p.hasWorkingOwner(task) || !p.NeedsLargeCopy(task, node.Member.Name))
 	}
 	node := p.chooseAllowedOwner(task, isAllowed)
-	if node == nil && !p.hasRunningOwner(task) {
+	if node == nil && (!p.hasRunningOwner(task) || task.IsLogOnly) {
 		return p.chooseDegradedOwner(task)
 	}
 	return node
+}
+
+// ChooseLogOnlyOwner returns the node that should own the log of a task that no node can run, or nil. It prefers nodes
+// that are up, then the present owner, then the other nodes that probably hold the log.
+func (p *Planner) ChooseLogOnlyOwner(task *controlstate.Task) *controlstate.Node {
+	const (
+		costNoReplica = 1 << iota
+		costSuspected
+		costNewOwner
+		costNotUp
+	)
+	var best cheapest
+	replicas := p.sortByReplica(task, p.listLikelyReplicas(task))
+	for _, node := range p.state.Nodes() {
+		if name := node.Member.Name; node.Status != controlstate.NodeDown && !p.HasFailed(name) {
+			cost := costIf(node.Status != controlstate.NodeUp, costNotUp) + costIf(node.Member != task.Owner, costNewOwner) +
+				costIf(!p.IsResponsive(name), costSuspected) + costIf(!slices.Contains(replicas, name), costNoReplica)
+			best.offer(node, cost, rendezvous.Key(task.ID).Score(name))
+		}
+	}
+	return best.node
 }
 
 // ChooseOtherOwner returns the best allowed node to which task could move, or nil. That node may have to copy its log.
@@ -100,6 +122,9 @@ func (p *Planner) listLikelyReplicas(task *controlstate.Task) []string {
 		return nil
 	}
 	names := []string{task.Standby, task.SecondStandby}
+	if task.IsLogOnly && p.hasRunningOwner(task) {
+		return []string{task.Owner.Name}
+	}
 	if p.hasWorkingOwner(task) {
 		return names // A planned move has the time to copy the log to a better node.
 	}

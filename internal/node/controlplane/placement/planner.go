@@ -95,6 +95,7 @@ func (p *Planner) SetRoles(id ident.TaskID, owner ident.Member, standbys Standby
 		}
 	}
 	updated.Owner, updated.Standby, updated.SecondStandby = owner, standbys.First, standbys.Second
+	updated.IsLogOnly = false
 	p.countRoles(&updated, 1)
 	p.planned[id] = &updated
 }
@@ -117,7 +118,7 @@ func (p *Planner) hasCapacity(node *controlstate.Node, task *controlstate.Task, 
 		return true
 	}
 	reserved := p.getLoad(node.Member.Name).reserved
-	if task.Owner.Name != node.Member.Name {
+	if task.Owner.Name != node.Member.Name || task.IsLogOnly {
 		reserved = reserved.addTasks(stage, 1)
 	}
 	return reserved.fitsNode(node, stage)
@@ -131,7 +132,7 @@ func (p *Planner) hasMemoryBesideStandbys(node *controlstate.Node, task *control
 	}
 	name, load, planned := node.Member.Name, p.getLoad(node.Member.Name), p.Task(task.ID)
 	reserved := reservation{memoryBytes: load.reserved.memoryBytes + load.standbyReserved.memoryBytes}
-	if isCounted := planned.Owner.Name == name || planned.Standby == name && hasStandbyInstance(task, stage); !isCounted {
+	if isCounted := planned.Owner.Name == name && !planned.IsLogOnly || planned.Standby == name && hasStandbyInstance(task, stage); !isCounted {
 		reserved = reserved.addMemory(stage, 1)
 	}
 	return reserved.fitsNode(node, stage)
@@ -159,7 +160,9 @@ func (l *nodeLoad) countStandbyTask(task *controlstate.Task, stage *furrowv1.Sta
 
 func (l *nodeLoad) countOwnedTask(task *controlstate.Task, stage *furrowv1.StageSpec, delta int) {
 	l.owned += delta * task.Load()
-	l.reserved = l.reserved.addTasks(stage, delta)
+	if !task.IsLogOnly {
+		l.reserved = l.reserved.addTasks(stage, delta)
+	}
 }
 
 // getVoterLoad returns the load of the named node's vote, if it has one. A voter's work grows with the cluster, and a

@@ -2,11 +2,16 @@ package scheduler
 
 import (
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
 )
+
+// ownerAbsenceTimeout is how long the owner of a task that no other node can run may be Down before it counts as a loss.
+// One that returns sooner continues without a replay.
+const ownerAbsenceTimeout = 7 * time.Second
 
 // step is one planned operation.
 type step struct {
@@ -28,6 +33,8 @@ type plan struct {
 	isPending func(*controlstate.Task) bool
 	// mayBeMoving, if not nil, reports whether a move may need a task's standby to stay in the owner's zone.
 	mayBeMoving func(ident.TaskID) bool
+	// getDowntime, if not nil, returns for how long the named node has been Down.
+	getDowntime func(name string) time.Duration
 
 	nodeSteps  []step
 	tasks      []*controlstate.Task
@@ -75,18 +82,19 @@ func (p *plan) reviewTasks(tasks []*controlstate.Task) {
 // computeSteps ends the plan. All owners are chosen first, because a standby avoids the zone of the consumer's owner.
 func (p *plan) computeSteps() []step {
 	for _, task := range p.tasks {
-		if p.hasRunningOwner(task) && p.planner.CanOwn(task.Owner.Name, task) {
+		if p.hasRunningOwner(task) && !task.IsLogOnly && p.planner.CanOwn(task.Owner.Name, task) {
 			continue
 		}
-		// Without another eligible node the task stays assigned, and resumes when its owner returns.
 		if owner := p.planner.ChooseOwner(task); owner != nil {
 			p.planner.SetOwner(task.ID, owner.Member)
 		}
 	}
 	steps := slices.Clone(p.nodeSteps)
 	for _, task := range p.tasks {
-		if owner := p.planner.Task(task.ID).Owner; owner != task.Owner {
-			steps = append(steps, p.assignTask(task, owner))
+		if planned := p.planner.Task(task.ID); planned.Owner != task.Owner || planned.IsLogOnly != task.IsLogOnly {
+			steps = append(steps, p.assignTask(task, planned.Owner))
+		} else if assign, isNeeded := p.reviewLogOnlyOwner(task); isNeeded {
+			steps = append(steps, step{operation: assign, task: task})
 		} else if change, isNeeded := p.reviewStandbys(task); isNeeded {
 			steps = append(steps, step{operation: change, task: task})
 		}
@@ -109,10 +117,30 @@ func (p *plan) assignTask(task *controlstate.Task, owner ident.Member) step {
 	return step{operation: operation, task: task, isFailover: isFailover}
 }
 
+// reviewLogOnlyOwner plans an owner for the log of a task that no node can run, because only an owner repairs a log and
+// replaces its witnesses.
+func (p *plan) reviewLogOnlyOwner(task *controlstate.Task) (assign controlstate.Assign, isNeeded bool) {
+	hasLog := task.Witnesses.Generation > 0
+	if !hasLog || !task.IsLogOnly && !p.isOwnerLost(task) || p.state.ProtocolVersion() < controlstate.LogOnlyProtocolVersion {
+		return assign, false
+	}
+	owner := p.planner.ChooseLogOnlyOwner(task)
+	if owner == nil || owner.Member == task.Owner {
+		return assign, false
+	}
+	return controlstate.Assign{Task: task.ID, Epoch: task.Epoch, Owner: owner.Member, EnablesClaims: true, IsLogOnly: true}, true
+}
+
+// isOwnerLost reports whether the incarnation that owns task has ended, or has been Down for ownerAbsenceTimeout.
+func (p *plan) isOwnerLost(task *controlstate.Task) bool {
+	node, found := p.state.Node(task.Owner.Name)
+	return !found || node.Member != task.Owner || p.getDowntime != nil && p.getDowntime(task.Owner.Name) >= ownerAbsenceTimeout
+}
+
 // reviewStandbys plans the standbys of a task that keeps its owner. It leaves that to the failover of an owner whose
 // verdict is imminent, which may already have announced its choice.
 func (p *plan) reviewStandbys(task *controlstate.Task) (change controlstate.SetStandby, isNeeded bool) {
-	if !p.hasRunningOwner(task) || p.planner.HasFailed(task.Owner.Name) {
+	if !p.hasRunningOwner(task) || task.IsLogOnly || p.planner.HasFailed(task.Owner.Name) {
 		return change, false
 	}
 	isMoving := p.mayBeMoving != nil && p.mayBeMoving(task.ID)

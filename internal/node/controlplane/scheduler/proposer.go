@@ -59,10 +59,10 @@ func (p *proposer) proposePlan(fillPlan func(*plan)) {
 // startPlan returns an empty plan in which the capacity of this node's assignments in flight is taken.
 func (p *proposer) startPlan() *plan {
 	started := newPlan(p.state, p.getCondition, p.isPending)
-	started.mayBeMoving = p.moves.mayBeMoving
+	started.mayBeMoving, started.getDowntime = p.moves.mayBeMoving, p.history.getDowntime
 	for _, id := range slices.Sorted(maps.Keys(p.pendingTasks)) {
 		assign, isAssign := p.pendingTasks[id].operation.(controlstate.Assign)
-		if task, found := p.state.Task(id); isAssign && found && p.isPending(task) && p.reservesCapacity(id) {
+		if task, found := p.state.Task(id); isAssign && !assign.IsLogOnly && found && p.isPending(task) && p.reservesCapacity(id) {
 			started.planner.SetRoles(id, assign.Owner, placement.Standbys{First: assign.Standby, Second: assign.SecondStandby})
 		}
 	}

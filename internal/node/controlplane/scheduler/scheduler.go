@@ -84,15 +84,18 @@ func New(env platform.Env, control Control, detector Detector, checkStandby Stan
 func (s *Scheduler) ExplainUnplaced(id ident.TaskID) string {
 	state := s.view.state
 	task, found := state.Task(id)
-	if !found || state.IsLive(task.Owner) {
+	if !found || state.IsLive(task.Owner) && !task.IsLogOnly {
 		return ""
 	}
 	explanation := s.ExplainMissingTarget(task)
+	formerOwner, hasRecord := state.Node(task.FormerOwner)
 	switch {
 	case explanation == "":
 		return "its assignment has not committed yet; that needs a quorum of voters"
-	case task.Owner.IsZero():
+	case task.Owner.IsZero() || hasRecord && formerOwner.Status != controlstate.NodeDown:
 		return explanation
+	case task.IsLogOnly:
+		return fmt.Sprintf("owner %q has failed; it resumes when node %[1]q returns, because %s", task.FormerOwner, explanation)
 	}
 	return fmt.Sprintf("it resumes when node %q returns, because %s", task.Owner.Name, explanation)
 }

@@ -83,6 +83,7 @@ func (r *epochRenewer) proposeRenewals() {
 		if roles.Owner == r.env.Self && len(operations) < maxTasksPerProposal {
 			operations = append(operations, controlstate.Assign{
 				Task: due.task, Epoch: due.epoch, Owner: roles.Owner, Standby: roles.Standby, SecondStandby: roles.SecondStandby,
+				IsLogOnly: roles.IsLogOnly,
 			})
 		}
 		return roles.Owner != r.env.Self

@@ -47,6 +47,7 @@ type dependencies struct {
 
 	directories     *directorySet
 	onLaunchFailure func(ident.TaskID)
+	explainUnplaced func(ident.TaskID) string
 }
 
 // Service runs every task whose owner is this incarnation of this node.
@@ -67,6 +68,7 @@ func New(env platform.Env, control Control, detector Detector, logs *replog.Serv
 		startChecks:  map[uint64]*startCheck{},
 	}
 	s.onLaunchFailure = func(ident.TaskID) {}
+	s.explainUnplaced = func(ident.TaskID) string { return "" }
 	s.directories = newDirectorySet(s.dependencies)
 	s.releaser = newCodeReleaser(env.Clock, control)
 	s.proxy = proxy.New(env, proxy.Config{Control: control, Replicas: logs, Service: platform.ServiceDelivery, OnMessage: s.handleMessage})
@@ -103,6 +105,11 @@ func (s *Service) HasStandbyLaunchFailed(id ident.TaskID) bool {
 
 // WatchLaunchFailures sets the listener for each failure to start the code of a task that this node owns.
 func (s *Service) WatchLaunchFailures(listener func(ident.TaskID)) { s.onLaunchFailure = listener }
+
+// SetUnplacedExplainer sets the source of the reason of a task in StateUnplaced.
+func (s *Service) SetUnplacedExplainer(explain func(ident.TaskID) string) {
+	s.explainUnplaced = explain
+}
 
 // PrepareTakeover makes this node act as the standby of a task whose owner and standby are both suspected.
 func (s *Service) PrepareTakeover(record *controlstate.Task) { s.standbys.addCandidate(record) }
@@ -154,6 +161,7 @@ func (s *Service) reconcileTask(id ident.TaskID) {
 		}
 		s.addTask(record)
 	}
+	s.tasks[id].supervisor.setLogOnly(record.IsLogOnly) // A takeover may have expected the other value.
 	s.tasks[id].confirmAssignment()
 	s.reporter.scheduleReport()
 }

@@ -20,6 +20,7 @@ const (
 	StateDataUnavailable = "data_unavailable"
 	StateFailed          = "failed"
 	StateReplayDiverged  = "replay_diverged"
+	StateUnplaced        = "unplaced"
 )
 
 // TaskStatus describes a task that this node owns.
@@ -84,10 +85,12 @@ func (t *ownedTask) getStatus() TaskStatus {
 func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 	supervisor, inputError := t.supervisor, t.inbox.Err()
 	switch {
-	case supervisor.isHalted:
+	case supervisor.isHalted && supervisor.state != StateUnplaced:
 		return supervisor.state, supervisor.reason
 	case log.Code == errcode.DataUnavailable:
 		return StateDataUnavailable, log.Reason
+	case supervisor.state == StateUnplaced:
+		return StateUnplaced, cmp.Or(t.explainUnplaced(t.id), supervisor.reason)
 	case inputError != nil && t.writer != nil && !t.router.hasEnded() && !supervisor.replayer.isBehindCheckpoint():
 		return StateDataUnavailable, inputError.Error()
 	case log.Code != "" && log.Code != errcode.Backpressure:
@@ -158,6 +161,8 @@ func (t *ownedTask) explainStall() error {
 		return nil
 	case state == StateDataUnavailable:
 		code = errcode.DataUnavailable
+	case state == StateUnplaced:
+		code = errcode.Unavailable
 	case code == errcode.NoQuorum:
 		code = errcode.Unavailable // NoQuorum would promise that the request never takes effect.
 	}

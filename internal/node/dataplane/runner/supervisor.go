@@ -40,6 +40,8 @@ type supervisor struct {
 	state, reason string
 	// isHalted prevents any restart.
 	isHalted bool
+	// isLogOnly is controlstate.Task.IsLogOnly. It keeps the supervisor halted across revisions.
+	isLogOnly bool
 	// statelessRevision is the last revision whose code was stateless, with no task state in the log, or 0.
 	statelessRevision uint64
 	// keyedRevision is the same for keyed code.
@@ -48,13 +50,16 @@ type supervisor struct {
 
 // newSupervisor continues with the instance and the replay that a standby has prepared, if any. The first instance gets
 // its history through provideHistory.
-func newSupervisor(task *ownedTask, prepared preparation) *supervisor {
+func newSupervisor(task *ownedTask, prepared preparation, isLogOnly bool) *supervisor {
 	warm := prepared.instance
 	s := &supervisor{task: task, cancelLoad: func() {}}
 	s.restartAlarm = platform.NewAlarm(task.env.Clock, task.scheduleAdvance)
-	if warm != nil && warm.err != nil {
+	if warm != nil && (warm.err != nil || isLogOnly) {
 		warm.Close()
 		warm = nil
+	}
+	if s.setLogOnly(isLogOnly); isLogOnly {
+		return s
 	}
 	if warm == nil {
 		s.launchCode(getCurrentCode(task.pipeline, task.id))
@@ -63,6 +68,18 @@ func newSupervisor(task *ownedTask, prepared preparation) *supervisor {
 		s.replayer.host, s.replayer.trials = inheritedReplayHost{s}, &s.trials
 	}
 	return s
+}
+
+// setLogOnly stops the task's code on this node, or allows it again.
+func (s *supervisor) setLogOnly(isLogOnly bool) {
+	if s.isLogOnly == isLogOnly {
+		return
+	}
+	if s.isLogOnly = isLogOnly; isLogOnly {
+		s.haltTask(StateUnplaced, fmt.Sprintf("node %q keeps the task's log, but does not meet its requirements", s.task.env.Self.Name))
+	} else {
+		s.retryTask()
+	}
 }
 
 func (s *supervisor) launchCode(code stageCode) {
@@ -179,7 +196,7 @@ func (s *supervisor) restartInstance() {
 // retryTask restarts a stopped task. A live instance is replaced at its next advance, if its code has changed.
 func (s *supervisor) retryTask() {
 	s.trials = replayTrials{}
-	if s.instance == nil && s.state != StateDataUnavailable {
+	if s.instance == nil && s.state != StateDataUnavailable && !s.isLogOnly {
 		s.stop()
 		s.errorCount, s.state, s.reason, s.isHalted = 0, "", "", false
 	}

@@ -73,7 +73,7 @@ func startTask(shared *dependencies, record *controlstate.Task, pipeline *contro
 	t.inbox.Watch(t.scheduleAdvance)
 	t.requests = newRequestServer(t)
 	t.throttle = newThrottle(t)
-	t.supervisor = newSupervisor(t, prepared)
+	t.supervisor = newSupervisor(t, prepared, record.IsLogOnly)
 	t.announceDownstream()
 	t.loadLocalHistory(prepared.wasStandby, record.GetPreviousBaseBallot())
 	if isTakeover := record.Witnesses.Generation > 0; isTakeover {
@@ -120,6 +120,10 @@ func (t *ownedTask) announceDownstream() {
 }
 
 func (t *ownedTask) loadLocalHistory(wasStandby bool, previousBallot uint64) {
+	if t.supervisor.isLogOnly {
+		t.cancelLoad = func() {}
+		return
+	}
 	if t.localHistory = t.supervisor.replayer.history; t.localHistory != nil {
 		t.logEvent("hot standby promoted")
 		t.cancelLoad = func() {}

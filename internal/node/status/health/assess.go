@@ -54,6 +54,8 @@ func assessTask(subject Subject, status TaskStatus) *furrowv1.Health {
 		health = subject.newHealth(Stalled, status.Reason, "start a node, or raise `disk-limit` on a full one; see `furrow node list`")
 	case state == runner.StateDataUnavailable:
 		health = subject.newHealth(Stalled, status.Reason, "start the nodes that hold its log, with their disks; see `furrow node list`")
+	case state == runner.StateUnplaced:
+		health = subject.AssessUnowned(status.Reason)
 	case state == runner.StatePaused:
 		return subject.AssessPaused()
 	case idleTime >= toleratedDelay:

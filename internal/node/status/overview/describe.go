@@ -13,7 +13,7 @@ import (
 
 // The states of tasks that no owner reports.
 const (
-	stateUnplaced    = "unplaced"
+	stateUnplaced    = runner.StateUnplaced
 	stateUnreachable = "unreachable"
 	stateUnknown     = "unknown"
 )
@@ -52,6 +52,7 @@ func DescribeTask(state *controlstate.State, scheduler Scheduler, task *controls
 		row.State, row.Reason = stateUnplaced, scheduler.ExplainUnplaced(task.ID)
 	default:
 		row.State, row.Reason = stateUnreachable, fmt.Sprintf("owner %q has failed; %s", task.Owner.Name, scheduler.ExplainUnplaced(task.ID))
+		row.IsUnderReplicated = task.Witnesses.Generation > 0 // The owner has one of the copies.
 	}
 	row.Health = row.AssessUnowned(row.Reason)
 	return row

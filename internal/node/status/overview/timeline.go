@@ -142,6 +142,9 @@ func (t *timeline) recordTask(id ident.TaskID) {
 		delete(t.tasks, id)
 		return
 	}
+	if task.IsLogOnly && previous != nil {
+		return // The task stays stranded until a node runs it.
+	}
 	t.tasks[id] = task
 	if previous == nil || previous.Owner.IsZero() || task.Owner.IsZero() || previous.Epoch == task.Epoch {
 		return

@@ -564,6 +564,7 @@ type Assignment struct {
 	MoveId        uint32 `protobuf:"varint,5,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	SecondStandby string `protobuf:"bytes,6,opt,name=second_standby,json=secondStandby,proto3" json:"second_standby,omitempty"`
 	EnablesClaims bool   `protobuf:"varint,7,opt,name=enables_claims,json=enablesClaims,proto3" json:"enables_claims,omitempty"`
+	IsLogOnly     bool   `protobuf:"varint,8,opt,name=is_log_only,json=isLogOnly,proto3" json:"is_log_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +644,13 @@ func (x *Assignment) GetSecondStandby() string {
 func (x *Assignment) GetEnablesClaims() bool {
 	if x != nil {
 		return x.EnablesClaims
+	}
+	return false
+}
+
+func (x *Assignment) GetIsLogOnly() bool {
+	if x != nil {
+		return x.IsLogOnly
 	}
 	return false
 }
@@ -1701,6 +1709,8 @@ type TaskList_Task struct {
 	MoveId            uint32                 `protobuf:"varint,9,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	SecondStandby     string                 `protobuf:"bytes,10,opt,name=second_standby,json=secondStandby,proto3" json:"second_standby,omitempty"`
 	HasClaims         bool                   `protobuf:"varint,12,opt,name=has_claims,json=hasClaims,proto3" json:"has_claims,omitempty"`
+	IsLogOnly         bool                   `protobuf:"varint,13,opt,name=is_log_only,json=isLogOnly,proto3" json:"is_log_only,omitempty"`
+	FormerOwner       string                 `protobuf:"bytes,14,opt,name=former_owner,json=formerOwner,proto3" json:"former_owner,omitempty"`
 	Recovery          *Recovery              `protobuf:"bytes,11,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	MinRevision       uint64                 `protobuf:"varint,15,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1814,6 +1824,20 @@ func (x *TaskList_Task) GetHasClaims() bool {
 	return false
 }
 
+func (x *TaskList_Task) GetIsLogOnly() bool {
+	if x != nil {
+		return x.IsLogOnly
+	}
+	return false
+}
+
+func (x *TaskList_Task) GetFormerOwner() string {
+	if x != nil {
+		return x.FormerOwner
+	}
+	return ""
+}
+
 func (x *TaskList_Task) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
@@ -1869,7 +1893,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\tAdmission\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +
-	"join_count\x18\x02 \x01(\x04R\tjoinCount\"\xe6\x01\n" +
+	"join_count\x18\x02 \x01(\x04R\tjoinCount\"\x86\x02\n" +
 	"\n" +
 	"Assignment\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -1878,7 +1902,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\astandby\x18\x04 \x01(\tR\astandby\x12\x17\n" +
 	"\amove_id\x18\x05 \x01(\rR\x06moveId\x12%\n" +
 	"\x0esecond_standby\x18\x06 \x01(\tR\rsecondStandby\x12%\n" +
-	"\x0eenables_claims\x18\a \x01(\bR\renablesClaims\"\xe6\x01\n" +
+	"\x0eenables_claims\x18\a \x01(\bR\renablesClaims\x12\x1e\n" +
+	"\vis_log_only\x18\b \x01(\bR\tisLogOnly\"\xe6\x01\n" +
 	"\bRecovery\x12*\n" +
 	"\x11needs_hot_standby\x18\x01 \x01(\bR\x0fneedsHotStandby\x12&\n" +
 	"\x0fhas_large_state\x18\x02 \x01(\bR\rhasLargeState\x12D\n" +
@@ -1946,14 +1971,14 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"stageIndex\x12%\n" +
 	"\x0efirst_revision\x18\x02 \x01(\x04R\rfirstRevision\x12#\n" +
 	"\rlast_revision\x18\x03 \x01(\x04R\flastRevision\x12*\n" +
-	"\x05stage\x18\x04 \x01(\v2\x14.furrow.v1.StageSpecR\x05stage\"\xc4\x05\n" +
+	"\x05stage\x18\x04 \x01(\v2\x14.furrow.v1.StageSpecR\x05stage\"\x87\x06\n" +
 	"\bTaskList\x121\n" +
 	"\amembers\x18\x01 \x03(\v2\x17.furrow.ident.v1.MemberR\amembers\x12N\n" +
 	"\fwitness_sets\x18\x02 \x03(\v2+.furrow.controlstate.v1.TaskList.WitnessSetR\vwitnessSets\x12;\n" +
 	"\x05tasks\x18\x03 \x03(\v2%.furrow.controlstate.v1.TaskList.TaskR\x05tasks\x1a3\n" +
 	"\n" +
 	"WitnessSet\x12%\n" +
-	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\x1a\xc2\x03\n" +
+	"\x0emember_indexes\x18\x01 \x03(\rR\rmemberIndexes\x1a\x85\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vowner_index\x18\x02 \x01(\rR\n" +
@@ -1968,7 +1993,9 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x0esecond_standby\x18\n" +
 	" \x01(\tR\rsecondStandby\x12\x1d\n" +
 	"\n" +
-	"has_claims\x18\f \x01(\bR\thasClaims\x12<\n" +
+	"has_claims\x18\f \x01(\bR\thasClaims\x12\x1e\n" +
+	"\vis_log_only\x18\r \x01(\bR\tisLogOnly\x12!\n" +
+	"\fformer_owner\x18\x0e \x01(\tR\vformerOwner\x12<\n" +
 	"\brecovery\x18\v \x01(\v2 .furrow.controlstate.v1.RecoveryR\brecovery\x12!\n" +
 	"\fmin_revision\x18\x0f \x01(\x04R\vminRevision\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +

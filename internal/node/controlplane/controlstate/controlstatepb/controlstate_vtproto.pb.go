@@ -645,6 +645,16 @@ func (m *Assignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLogOnly {
+		i--
+		if m.IsLogOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.EnablesClaims {
 		i--
 		if m.EnablesClaims {
@@ -1582,6 +1592,23 @@ func (m *TaskList_Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if len(m.FormerOwner) > 0 {
+		i -= len(m.FormerOwner)
+		copy(dAtA[i:], m.FormerOwner)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerOwner)))
+		i--
+		dAtA[i] = 0x72
+	}
+	if m.IsLogOnly {
+		i--
+		if m.IsLogOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.HasClaims {
 		i--
 		if m.HasClaims {
@@ -2304,6 +2331,9 @@ func (m *Assignment) SizeVT() (n int) {
 	if m.EnablesClaims {
 		n += 2
 	}
+	if m.IsLogOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2688,6 +2718,13 @@ func (m *TaskList_Task) SizeVT() (n int) {
 	}
 	if m.HasClaims {
 		n += 2
+	}
+	if m.IsLogOnly {
+		n += 2
+	}
+	l = len(m.FormerOwner)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MinRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRevision))
@@ -4161,6 +4198,26 @@ func (m *Assignment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EnablesClaims = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLogOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLogOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6411,6 +6468,58 @@ func (m *TaskList_Task) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasClaims = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLogOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLogOnly = bool(v != 0)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerOwner", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerOwner = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinRevision", wireType)

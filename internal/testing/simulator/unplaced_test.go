@@ -1,0 +1,111 @@
+package simulator_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/testing/simulator"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+type countingLauncher struct {
+	executor.Launcher
+	launchCount *int
+}
+
+func (l countingLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, done func(executor.Traits, error)) executor.Instance {
+	*l.launchCount++
+	return l.Launcher.Launch(id, pipeline, done)
+}
+
+// startSingleTask starts a pipeline of one task with the given requirements, whose 20 results are not consumed yet.
+func startSingleTask(t *testing.T, options simulator.Options, requirements string) *chain {
+	cluster, err := simulator.StartCluster(options)
+	require.NoError(t, err)
+	pipeline, err := cluster.Submit("name: single\nstages:\n- {name: source, handler: identity, " + requirements + "}")
+	require.NoError(t, err)
+	id := ident.NewTaskID(pipeline.ID, 0, 0)
+	c := &chain{Cluster: cluster, t: t, pipeline: pipeline, source: id, sink: id}
+	c.World.RunFor(3 * time.Second)
+	c.producer = c.NewProducer(id, "producer")
+	c.publish(20, 0)
+	c.waitUntil("all messages are acknowledged", func() bool { return c.producer.PendingCount() == 0 })
+	require.NoError(t, c.WaitUntilHealthy())
+	return c
+}
+
+func (c *chain) waitUntilUnplacedAndRepaired() {
+	c.t.Helper()
+	c.waitUntil("the log of the unplaced task is repaired", func() bool {
+		status := c.GetTaskStatus(c.source)
+		return status.State == "unplaced" && !status.IsUnderReplicated &&
+			!slices.ContainsFunc(status.Replicas, func(name string) bool { return !c.World.Host(name).IsRunning() })
+	})
+}
+
+func TestLogOfUnplacedTaskSurvivesSuccessiveLosses(t *testing.T) {
+	launchCount := 0
+	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 7, WrapLauncher: func(_ platform.Clock, launcher executor.Launcher) executor.Launcher {
+		return countingLauncher{launcher, &launchCount}
+	}}, "constraints: {name: n7}")
+	launchCount = 0
+	c.World.Host("n7").WipeDisk()
+	for _, name := range excludeNames(c.listNodes(), "n7") {
+		c.World.RunFor(15 * time.Second)
+		c.World.Host(name).WipeDisk()
+		c.startNodes(name)
+	}
+	require.Zero(t, launchCount, "a node without the label has launched the task's code")
+
+	c.startNodes("n7")
+	c.consumer = c.NewConsumer(c.sink, gateway.OutputResults, "consumer")
+	c.requireDelivery()
+	require.Equal(t, "n7", c.getOwner(c.source))
+}
+
+func TestLogOfUnplacedTaskLeavesDrainingNode(t *testing.T) {
+	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 7}, "constraints: {name: n7}")
+	c.crashNodes("n7")
+	c.waitUntilUnplacedAndRepaired()
+	require.Contains(t, c.GetTaskStatus(c.source).Reason, "no node that is up has the labels name=n7")
+
+	drained := c.getOwner(c.source)
+	require.NoError(t, c.Execute(c.DrawActiveNode(), controlstate.Drain{Member: c.Node(drained).Env.Self}))
+	c.waitUntil("the task has another owner", func() bool { return c.getOwner(c.source) != drained })
+	c.waitUntilUnplacedAndRepaired()
+	c.waitUntil("the draining node is no replica", func() bool { return !slices.Contains(c.GetTaskStatus(c.source).Replicas, drained) })
+}
+
+func TestUnplacedTaskRunsOnTheOwnerOfItsLogWhenThatHasCapacity(t *testing.T) {
+	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 4}, "resources: {cpu: 3}")
+	pipelinesByOwner := map[string]ident.PipelineID{}
+	for _, name := range []string{"first", "second", "third"} {
+		pipeline, err := c.Submit("name: " + name + "\nstages:\n- {name: source, handler: identity, resources: {cpu: 3}}")
+		require.NoError(t, err)
+		c.World.RunFor(3 * time.Second)
+		pipelinesByOwner[c.getOwner(ident.NewTaskID(pipeline.ID, 0, 0))] = pipeline.ID
+	}
+	c.crashNodes(c.getOwner(c.source))
+	c.waitUntilUnplacedAndRepaired()
+
+	owner := c.getOwner(c.source)
+	require.NoError(t, c.Execute(c.DrawActiveNode(), controlstate.DeletePipeline{ID: pipelinesByOwner[owner]}))
+	c.consumer = c.NewConsumer(c.sink, gateway.OutputResults, "consumer")
+	c.requireDelivery()
+	require.Equal(t, owner, c.getOwner(c.source))
+}
+
+func TestUnplacedTaskKeepsItsOwnerBelowProtocolVersion3(t *testing.T) {
+	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 5, ProtocolVersion: 2}, "constraints: {name: n5}")
+	c.crashNodes("n5")
+	c.World.RunFor(20 * time.Second)
+	require.Equal(t, "n5", c.getOwner(c.source), "a node of protocol version 2 would run the task without its label")
+}
