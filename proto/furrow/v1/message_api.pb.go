@@ -194,7 +194,13 @@ type PublishRequest struct {
 	// request takes another commit, and only the producer's latest request can be repeated.
 	PreviousHash *uint64 `protobuf:"fixed64,6,opt,name=previous_hash,json=previousHash,proto3,oneof" json:"previous_hash,omitempty"`
 	// If not zero, the request applies only to the pipeline with this id, and fails with NOT_FOUND once that is deleted.
-	PipelineId    uint64 `protobuf:"varint,7,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	PipelineId uint64 `protobuf:"varint,7,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	// If set, the group_index of GetProducerResponse. The request then fails with NOT_FOUND once that source is removed,
+	// even if another has its name.
+	GroupIndex *uint32 `protobuf:"varint,8,opt,name=group_index,json=groupIndex,proto3,oneof" json:"group_index,omitempty"`
+	// If not zero, the partition's ProducerRun.id. The request then fails with PRODUCER_MISMATCH if the producer has since
+	// been deleted, or the id is below the partition's min_run_ids.
+	RunId         uint64 `protobuf:"varint,9,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +284,20 @@ func (x *PublishRequest) GetPipelineId() uint64 {
 	return 0
 }
 
+func (x *PublishRequest) GetGroupIndex() uint32 {
+	if x != nil && x.GroupIndex != nil {
+		return *x.GroupIndex
+	}
+	return 0
+}
+
+func (x *PublishRequest) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
 type PublishResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	AcknowledgedCount uint32                 `protobuf:"varint,1,opt,name=acknowledged_count,json=acknowledgedCount,proto3" json:"acknowledged_count,omitempty"`
@@ -354,7 +374,11 @@ type GetProducerRequest struct {
 	Stage    string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	Producer string                 `protobuf:"bytes,3,opt,name=producer,proto3" json:"producer,omitempty"`
 	// As in PublishRequest.
-	PipelineId    uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	PipelineId uint64  `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	GroupIndex *uint32 `protobuf:"varint,5,opt,name=group_index,json=groupIndex,proto3,oneof" json:"group_index,omitempty"`
+	// If set, each partition's ProducerRun.id from an earlier response. The partitions first refuse the requests of lower
+	// ids, so that none of those can change the returned positions later.
+	MinRunIds     []uint64 `protobuf:"varint,6,rep,packed,name=min_run_ids,json=minRunIds,proto3" json:"min_run_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,11 +441,30 @@ func (x *GetProducerRequest) GetPipelineId() uint64 {
 	return 0
 }
 
+func (x *GetProducerRequest) GetGroupIndex() uint32 {
+	if x != nil && x.GroupIndex != nil {
+		return *x.GroupIndex
+	}
+	return 0
+}
+
+func (x *GetProducerRequest) GetMinRunIds() []uint64 {
+	if x != nil {
+		return x.MinRunIds
+	}
+	return nil
+}
+
 type GetProducerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Indexed by partition.
-	Positions     []*ProducerPosition `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
-	PipelineId    uint64              `protobuf:"varint,2,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	Positions  []*ProducerPosition `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
+	PipelineId uint64              `protobuf:"varint,2,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	// The source stage, and its index in PipelineLayout.groups.
+	Stage      string  `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	GroupIndex *uint32 `protobuf:"varint,4,opt,name=group_index,json=groupIndex,proto3,oneof" json:"group_index,omitempty"`
+	// Indexed by partition.
+	Runs          []*ProducerRun `protobuf:"bytes,5,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +513,83 @@ func (x *GetProducerResponse) GetPipelineId() uint64 {
 	return 0
 }
 
+func (x *GetProducerResponse) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *GetProducerResponse) GetGroupIndex() uint32 {
+	if x != nil && x.GroupIndex != nil {
+		return *x.GroupIndex
+	}
+	return 0
+}
+
+func (x *GetProducerResponse) GetRuns() []*ProducerRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+// ProducerRun orders a run of a producer among the other runs and the deletions in one partition. Its fields are zero
+// until all nodes implement protocol version 3.
+type ProducerRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id for a run that starts at the returned position. Later calls return higher ones.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Deletions of the producer have ended the runs up to this id.
+	MaxDeletedId  uint64 `protobuf:"varint,2,opt,name=max_deleted_id,json=maxDeletedId,proto3" json:"max_deleted_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProducerRun) Reset() {
+	*x = ProducerRun{}
+	mi := &file_furrow_v1_message_api_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProducerRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProducerRun) ProtoMessage() {}
+
+func (x *ProducerRun) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_message_api_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProducerRun.ProtoReflect.Descriptor instead.
+func (*ProducerRun) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ProducerRun) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ProducerRun) GetMaxDeletedId() uint64 {
+	if x != nil {
+		return x.MaxDeletedId
+	}
+	return 0
+}
+
 // ProducerPosition identifies the messages that one partition has stored of one producer.
 type ProducerPosition struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -482,7 +602,7 @@ type ProducerPosition struct {
 
 func (x *ProducerPosition) Reset() {
 	*x = ProducerPosition{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[6]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +614,7 @@ func (x *ProducerPosition) String() string {
 func (*ProducerPosition) ProtoMessage() {}
 
 func (x *ProducerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[6]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +627,7 @@ func (x *ProducerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerPosition.ProtoReflect.Descriptor instead.
 func (*ProducerPosition) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{6}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProducerPosition) GetSequence() uint64 {
@@ -531,14 +651,15 @@ type ForgetProducerRequest struct {
 	Producer   string                 `protobuf:"bytes,3,opt,name=producer,proto3" json:"producer,omitempty"`
 	Partitions []uint32               `protobuf:"varint,4,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
 	// As in PublishRequest.
-	PipelineId    uint64 `protobuf:"varint,5,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	PipelineId    uint64  `protobuf:"varint,5,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	GroupIndex    *uint32 `protobuf:"varint,6,opt,name=group_index,json=groupIndex,proto3,oneof" json:"group_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForgetProducerRequest) Reset() {
 	*x = ForgetProducerRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[7]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +671,7 @@ func (x *ForgetProducerRequest) String() string {
 func (*ForgetProducerRequest) ProtoMessage() {}
 
 func (x *ForgetProducerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[7]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +684,7 @@ func (x *ForgetProducerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetProducerRequest.ProtoReflect.Descriptor instead.
 func (*ForgetProducerRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{7}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForgetProducerRequest) GetPipeline() string {
@@ -601,6 +722,13 @@ func (x *ForgetProducerRequest) GetPipelineId() uint64 {
 	return 0
 }
 
+func (x *ForgetProducerRequest) GetGroupIndex() uint32 {
+	if x != nil && x.GroupIndex != nil {
+		return *x.GroupIndex
+	}
+	return 0
+}
+
 type ForgetProducerResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -609,7 +737,7 @@ type ForgetProducerResponse struct {
 
 func (x *ForgetProducerResponse) Reset() {
 	*x = ForgetProducerResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[8]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +749,7 @@ func (x *ForgetProducerResponse) String() string {
 func (*ForgetProducerResponse) ProtoMessage() {}
 
 func (x *ForgetProducerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[8]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +762,7 @@ func (x *ForgetProducerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetProducerResponse.ProtoReflect.Descriptor instead.
 func (*ForgetProducerResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{8}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{9}
 }
 
 type FetchRequest struct {
@@ -656,7 +784,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[9]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +796,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[9]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +809,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{9}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchRequest) GetPipeline() string {
@@ -747,7 +875,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[10]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +887,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[10]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +900,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{10}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchResponse) GetResults() []*Result {
@@ -811,7 +939,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[11]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +951,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[11]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +964,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{11}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cursor) GetStage() string {
@@ -881,7 +1009,7 @@ type AcknowledgeRequest struct {
 
 func (x *AcknowledgeRequest) Reset() {
 	*x = AcknowledgeRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[12]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1021,7 @@ func (x *AcknowledgeRequest) String() string {
 func (*AcknowledgeRequest) ProtoMessage() {}
 
 func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[12]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1034,7 @@ func (x *AcknowledgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeRequest.ProtoReflect.Descriptor instead.
 func (*AcknowledgeRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{12}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AcknowledgeRequest) GetPipeline() string {
@@ -952,7 +1080,7 @@ type AcknowledgeResponse struct {
 
 func (x *AcknowledgeResponse) Reset() {
 	*x = AcknowledgeResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[13]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1092,7 @@ func (x *AcknowledgeResponse) String() string {
 func (*AcknowledgeResponse) ProtoMessage() {}
 
 func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[13]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1105,7 @@ func (x *AcknowledgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeResponse.ProtoReflect.Descriptor instead.
 func (*AcknowledgeResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{13}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{14}
 }
 
 type DeleteConsumerRequest struct {
@@ -986,14 +1114,18 @@ type DeleteConsumerRequest struct {
 	Consumer    string                 `protobuf:"bytes,2,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	DeadLetters bool                   `protobuf:"varint,3,opt,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
 	// As in PublishRequest.
-	PipelineId    uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	PipelineId uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	// The request deletes nothing, and returns the scope for the actual one.
+	IsPreparation bool `protobuf:"varint,5,opt,name=is_preparation,json=isPreparation,proto3" json:"is_preparation,omitempty"`
+	// Without a scope, the node reads one when it handles the request.
+	Scope         *DeletionScope `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteConsumerRequest) Reset() {
 	*x = DeleteConsumerRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[14]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1137,7 @@ func (x *DeleteConsumerRequest) String() string {
 func (*DeleteConsumerRequest) ProtoMessage() {}
 
 func (x *DeleteConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[14]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1150,7 @@ func (x *DeleteConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteConsumerRequest.ProtoReflect.Descriptor instead.
 func (*DeleteConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{14}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteConsumerRequest) GetPipeline() string {
@@ -1049,15 +1181,31 @@ func (x *DeleteConsumerRequest) GetPipelineId() uint64 {
 	return 0
 }
 
+func (x *DeleteConsumerRequest) GetIsPreparation() bool {
+	if x != nil {
+		return x.IsPreparation
+	}
+	return false
+}
+
+func (x *DeleteConsumerRequest) GetScope() *DeletionScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
 type DeleteConsumerResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Answers is_preparation. A node before protocol version 3 ignores that, deletes at once, and returns no scope.
+	Scope         *DeletionScope `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteConsumerResponse) Reset() {
 	*x = DeleteConsumerResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1217,7 @@ func (x *DeleteConsumerResponse) String() string {
 func (*DeleteConsumerResponse) ProtoMessage() {}
 
 func (x *DeleteConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[15]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1230,61 @@ func (x *DeleteConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteConsumerResponse.ProtoReflect.Descriptor instead.
 func (*DeleteConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{15}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DeleteConsumerResponse) GetScope() *DeletionScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+// DeletionScope restricts a deletion to what existed when the scope was read. A late or repeated copy of the request
+// therefore does not affect a later use of the name.
+type DeletionScope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next log index of each task, by task id.
+	LogIndexes    map[uint64]uint64 `protobuf:"bytes,1,rep,name=log_indexes,json=logIndexes,proto3" json:"log_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletionScope) Reset() {
+	*x = DeletionScope{}
+	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionScope) ProtoMessage() {}
+
+func (x *DeletionScope) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionScope.ProtoReflect.Descriptor instead.
+func (*DeletionScope) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DeletionScope) GetLogIndexes() map[uint64]uint64 {
+	if x != nil {
+		return x.LogIndexes
+	}
+	return nil
 }
 
 // Route tells a stream's client which nodes to use. It is in the first response, and is repeated when it changes.
@@ -1102,7 +1304,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1316,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[16]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1329,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{16}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Route) GetPreferredAddress() string {
@@ -1165,7 +1367,7 @@ type TaskReference struct {
 	Stage      string                 `protobuf:"bytes,2,opt,name=stage,proto3" json:"stage,omitempty"`
 	Partition  uint32                 `protobuf:"varint,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	// In ConsumeStream, an index into PipelineLayout.groups, and the revision of that layout. Without group_index, the stream
-	// fails with CONFLICT once an update has moved the stage's outputs.
+	// fails with CONFLICT once an update has moved the stage's outputs. In PublishStream, group_index is as in PublishRequest.
 	GroupIndex     *uint32 `protobuf:"varint,60,opt,name=group_index,json=groupIndex,proto3,oneof" json:"group_index,omitempty"`
 	LayoutRevision uint64  `protobuf:"varint,61,opt,name=layout_revision,json=layoutRevision,proto3" json:"layout_revision,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1174,7 +1376,7 @@ type TaskReference struct {
 
 func (x *TaskReference) Reset() {
 	*x = TaskReference{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1388,7 @@ func (x *TaskReference) String() string {
 func (*TaskReference) ProtoMessage() {}
 
 func (x *TaskReference) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[17]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1401,7 @@ func (x *TaskReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskReference.ProtoReflect.Descriptor instead.
 func (*TaskReference) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{17}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TaskReference) GetPipelineId() uint64 {
@@ -1239,19 +1441,21 @@ func (x *TaskReference) GetLayoutRevision() uint64 {
 
 type PublishStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// task and producer are set in the first request only.
+	// task, producer and run_id are set in the first request only.
 	Task     *TaskReference `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
 	Producer string         `protobuf:"bytes,2,opt,name=producer,proto3" json:"producer,omitempty"`
 	// The position that precedes messages[0].
-	Previous      *ProducerPosition `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
-	Messages      []*Message        `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
+	Previous *ProducerPosition `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
+	Messages []*Message        `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
+	// As in PublishRequest.
+	RunId         uint64 `protobuf:"varint,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PublishStreamRequest) Reset() {
 	*x = PublishStreamRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1467,7 @@ func (x *PublishStreamRequest) String() string {
 func (*PublishStreamRequest) ProtoMessage() {}
 
 func (x *PublishStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[18]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1480,7 @@ func (x *PublishStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishStreamRequest.ProtoReflect.Descriptor instead.
 func (*PublishStreamRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{18}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PublishStreamRequest) GetTask() *TaskReference {
@@ -1307,6 +1511,13 @@ func (x *PublishStreamRequest) GetMessages() []*Message {
 	return nil
 }
 
+func (x *PublishStreamRequest) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
 // An empty response is a keepalive. A node sends one after 250 ms without another response.
 type PublishStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1322,7 +1533,7 @@ type PublishStreamResponse struct {
 
 func (x *PublishStreamResponse) Reset() {
 	*x = PublishStreamResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1545,7 @@ func (x *PublishStreamResponse) String() string {
 func (*PublishStreamResponse) ProtoMessage() {}
 
 func (x *PublishStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[19]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1558,7 @@ func (x *PublishStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishStreamResponse.ProtoReflect.Descriptor instead.
 func (*PublishStreamResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{19}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PublishStreamResponse) GetRoute() *Route {
@@ -1390,7 +1601,7 @@ type ConsumeStreamRequest struct {
 
 func (x *ConsumeStreamRequest) Reset() {
 	*x = ConsumeStreamRequest{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1613,7 @@ func (x *ConsumeStreamRequest) String() string {
 func (*ConsumeStreamRequest) ProtoMessage() {}
 
 func (x *ConsumeStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[20]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1626,7 @@ func (x *ConsumeStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeStreamRequest.ProtoReflect.Descriptor instead.
 func (*ConsumeStreamRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{20}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConsumeStreamRequest) GetTask() *TaskReference {
@@ -1471,7 +1682,9 @@ type ConsumeStreamResponse struct {
 	HasCaughtUp bool `protobuf:"varint,4,opt,name=has_caught_up,json=hasCaughtUp,proto3" json:"has_caught_up,omitempty"`
 	// Set once, as in FetchResponse.
 	MissedCount uint64 `protobuf:"varint,5,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
-	// Set if the pipeline has a layout, at first and whenever it changes. The client opens the streams of new groups.
+	// Set once: the consumer's cursor is durable, so the task retains its results for it.
+	IsRegistered bool `protobuf:"varint,6,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`
+	// Set once the pipeline has been updated, at first and at each change. The client opens the streams of new groups.
 	Layout *PipelineLayout `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Set once: the stream has carried the last result that the task will ever have.
 	HasEnded      bool `protobuf:"varint,61,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
@@ -1481,7 +1694,7 @@ type ConsumeStreamResponse struct {
 
 func (x *ConsumeStreamResponse) Reset() {
 	*x = ConsumeStreamResponse{}
-	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1706,7 @@ func (x *ConsumeStreamResponse) String() string {
 func (*ConsumeStreamResponse) ProtoMessage() {}
 
 func (x *ConsumeStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_v1_message_api_proto_msgTypes[21]
+	mi := &file_furrow_v1_message_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1719,7 @@ func (x *ConsumeStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumeStreamResponse.ProtoReflect.Descriptor instead.
 func (*ConsumeStreamResponse) Descriptor() ([]byte, []int) {
-	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{21}
+	return file_furrow_v1_message_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConsumeStreamResponse) GetRoute() *Route {
@@ -1544,6 +1757,13 @@ func (x *ConsumeStreamResponse) GetMissedCount() uint64 {
 	return 0
 }
 
+func (x *ConsumeStreamResponse) GetIsRegistered() bool {
+	if x != nil {
+		return x.IsRegistered
+	}
+	return false
+}
+
 func (x *ConsumeStreamResponse) GetLayout() *PipelineLayout {
 	if x != nil {
 		return x.Layout
@@ -1575,7 +1795,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\apayload\x18\x06 \x01(\fR\apayload\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"binary_key\x18\b \x01(\fR\tbinaryKey\"\x92\x02\n" +
+	"binary_key\x18\b \x01(\fR\tbinaryKey\"\xdf\x02\n" +
 	"\x0ePublishRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12.\n" +
@@ -1584,27 +1804,43 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x05 \x01(\x04R\rfirstSequence\x12(\n" +
 	"\rprevious_hash\x18\x06 \x01(\x06H\x00R\fpreviousHash\x88\x01\x01\x12\x1f\n" +
 	"\vpipeline_id\x18\a \x01(\x04R\n" +
-	"pipelineIdB\x10\n" +
-	"\x0e_previous_hash\"\xc1\x01\n" +
+	"pipelineId\x12$\n" +
+	"\vgroup_index\x18\b \x01(\rH\x01R\n" +
+	"groupIndex\x88\x01\x01\x12\x15\n" +
+	"\x06run_id\x18\t \x01(\x04R\x05runIdB\x10\n" +
+	"\x0e_previous_hashB\x0e\n" +
+	"\f_group_index\"\xc1\x01\n" +
 	"\x0fPublishResponse\x12-\n" +
 	"\x12acknowledged_count\x18\x01 \x01(\rR\x11acknowledgedCount\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.v1.ProducerPositionR\bposition\x12\x1f\n" +
 	"\vpipeline_id\x18\x03 \x01(\x04R\n" +
 	"pipelineId\x12%\n" +
-	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"\x83\x01\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"\xd9\x01\n" +
 	"\x12GetProducerRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1a\n" +
 	"\bproducer\x18\x03 \x01(\tR\bproducer\x12\x1f\n" +
 	"\vpipeline_id\x18\x04 \x01(\x04R\n" +
-	"pipelineId\"q\n" +
+	"pipelineId\x12$\n" +
+	"\vgroup_index\x18\x05 \x01(\rH\x00R\n" +
+	"groupIndex\x88\x01\x01\x12\x1e\n" +
+	"\vmin_run_ids\x18\x06 \x03(\x04R\tminRunIdsB\x0e\n" +
+	"\f_group_index\"\xe9\x01\n" +
 	"\x13GetProducerResponse\x129\n" +
 	"\tpositions\x18\x01 \x03(\v2\x1b.furrow.v1.ProducerPositionR\tpositions\x12\x1f\n" +
 	"\vpipeline_id\x18\x02 \x01(\x04R\n" +
-	"pipelineId\"B\n" +
+	"pipelineId\x12\x14\n" +
+	"\x05stage\x18\x03 \x01(\tR\x05stage\x12$\n" +
+	"\vgroup_index\x18\x04 \x01(\rH\x00R\n" +
+	"groupIndex\x88\x01\x01\x12*\n" +
+	"\x04runs\x18\x05 \x03(\v2\x16.furrow.v1.ProducerRunR\x04runsB\x0e\n" +
+	"\f_group_index\"C\n" +
+	"\vProducerRun\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
+	"\x0emax_deleted_id\x18\x02 \x01(\x04R\fmaxDeletedId\"B\n" +
 	"\x10ProducerPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xa6\x01\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xdc\x01\n" +
 	"\x15ForgetProducerRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1a\n" +
@@ -1613,7 +1849,10 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\rR\n" +
 	"partitions\x12\x1f\n" +
 	"\vpipeline_id\x18\x05 \x01(\x04R\n" +
-	"pipelineId\"\x18\n" +
+	"pipelineId\x12$\n" +
+	"\vgroup_index\x18\x06 \x01(\rH\x00R\n" +
+	"groupIndex\x88\x01\x01B\x0e\n" +
+	"\f_group_index\"\x18\n" +
 	"\x16ForgetProducerResponse\"\xd6\x01\n" +
 	"\fFetchRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1a\n" +
@@ -1640,14 +1879,23 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\fdead_letters\x18\x04 \x01(\bR\vdeadLetters\x12\x1f\n" +
 	"\vpipeline_id\x18\x05 \x01(\x04R\n" +
 	"pipelineId\"\x15\n" +
-	"\x13AcknowledgeResponse\"\x93\x01\n" +
+	"\x13AcknowledgeResponse\"\xea\x01\n" +
 	"\x15DeleteConsumerRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
 	"\fdead_letters\x18\x03 \x01(\bR\vdeadLetters\x12\x1f\n" +
 	"\vpipeline_id\x18\x04 \x01(\x04R\n" +
-	"pipelineId\"\x18\n" +
-	"\x16DeleteConsumerResponse\"\xa5\x01\n" +
+	"pipelineId\x12%\n" +
+	"\x0eis_preparation\x18\x05 \x01(\bR\risPreparation\x12.\n" +
+	"\x05scope\x18\x06 \x01(\v2\x18.furrow.v1.DeletionScopeR\x05scope\"H\n" +
+	"\x16DeleteConsumerResponse\x12.\n" +
+	"\x05scope\x18\x01 \x01(\v2\x18.furrow.v1.DeletionScopeR\x05scope\"\x99\x01\n" +
+	"\rDeletionScope\x12I\n" +
+	"\vlog_indexes\x18\x01 \x03(\v2(.furrow.v1.DeletionScope.LogIndexesEntryR\n" +
+	"logIndexes\x1a=\n" +
+	"\x0fLogIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa5\x01\n" +
 	"\x05Route\x12+\n" +
 	"\x11preferred_address\x18\x01 \x01(\tR\x10preferredAddress\x12)\n" +
 	"\x10fallback_address\x18\x02 \x01(\tR\x0ffallbackAddress\x12\x1f\n" +
@@ -1662,12 +1910,13 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\vgroup_index\x18< \x01(\rH\x00R\n" +
 	"groupIndex\x88\x01\x01\x12'\n" +
 	"\x0flayout_revision\x18= \x01(\x04R\x0elayoutRevisionB\x0e\n" +
-	"\f_group_index\"\xc9\x01\n" +
+	"\f_group_index\"\xe0\x01\n" +
 	"\x14PublishStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bproducer\x18\x02 \x01(\tR\bproducer\x127\n" +
 	"\bprevious\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\bprevious\x12.\n" +
-	"\bmessages\x18\x04 \x03(\v2\x12.furrow.v1.MessageR\bmessages\"\xa9\x01\n" +
+	"\bmessages\x18\x04 \x03(\v2\x12.furrow.v1.MessageR\bmessages\x12\x15\n" +
+	"\x06run_id\x18\x05 \x01(\x04R\x05runId\"\xa9\x01\n" +
 	"\x15PublishStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x123\n" +
@@ -1679,13 +1928,14 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12!\n" +
 	"\fcredit_bytes\x18\x05 \x01(\rR\vcreditBytes\x121\n" +
 	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequenceB\x11\n" +
-	"\x0f_after_sequence\"\xb8\x02\n" +
+	"\x0f_after_sequence\"\xdd\x02\n" +
 	"\x15ConsumeStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x12+\n" +
 	"\aresults\x18\x02 \x03(\v2\x11.furrow.v1.ResultR\aresults\x123\n" +
 	"\x15acknowledged_sequence\x18\x03 \x01(\x04R\x14acknowledgedSequence\x12\"\n" +
 	"\rhas_caught_up\x18\x04 \x01(\bR\vhasCaughtUp\x12!\n" +
-	"\fmissed_count\x18\x05 \x01(\x04R\vmissedCount\x121\n" +
+	"\fmissed_count\x18\x05 \x01(\x04R\vmissedCount\x12#\n" +
+	"\ris_registered\x18\x06 \x01(\bR\fisRegistered\x121\n" +
 	"\x06layout\x18< \x01(\v2\x19.furrow.v1.PipelineLayoutR\x06layout\x12\x1b\n" +
 	"\thas_ended\x18= \x01(\bR\bhasEndedB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
@@ -1701,7 +1951,7 @@ func file_furrow_v1_message_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_message_api_proto_rawDescData
 }
 
-var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*Message)(nil),                // 0: furrow.v1.Message
 	(*Result)(nil),                 // 1: furrow.v1.Result
@@ -1709,45 +1959,52 @@ var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*PublishResponse)(nil),        // 3: furrow.v1.PublishResponse
 	(*GetProducerRequest)(nil),     // 4: furrow.v1.GetProducerRequest
 	(*GetProducerResponse)(nil),    // 5: furrow.v1.GetProducerResponse
-	(*ProducerPosition)(nil),       // 6: furrow.v1.ProducerPosition
-	(*ForgetProducerRequest)(nil),  // 7: furrow.v1.ForgetProducerRequest
-	(*ForgetProducerResponse)(nil), // 8: furrow.v1.ForgetProducerResponse
-	(*FetchRequest)(nil),           // 9: furrow.v1.FetchRequest
-	(*FetchResponse)(nil),          // 10: furrow.v1.FetchResponse
-	(*Cursor)(nil),                 // 11: furrow.v1.Cursor
-	(*AcknowledgeRequest)(nil),     // 12: furrow.v1.AcknowledgeRequest
-	(*AcknowledgeResponse)(nil),    // 13: furrow.v1.AcknowledgeResponse
-	(*DeleteConsumerRequest)(nil),  // 14: furrow.v1.DeleteConsumerRequest
-	(*DeleteConsumerResponse)(nil), // 15: furrow.v1.DeleteConsumerResponse
-	(*Route)(nil),                  // 16: furrow.v1.Route
-	(*TaskReference)(nil),          // 17: furrow.v1.TaskReference
-	(*PublishStreamRequest)(nil),   // 18: furrow.v1.PublishStreamRequest
-	(*PublishStreamResponse)(nil),  // 19: furrow.v1.PublishStreamResponse
-	(*ConsumeStreamRequest)(nil),   // 20: furrow.v1.ConsumeStreamRequest
-	(*ConsumeStreamResponse)(nil),  // 21: furrow.v1.ConsumeStreamResponse
-	(*PipelineLayout)(nil),         // 22: furrow.v1.PipelineLayout
+	(*ProducerRun)(nil),            // 6: furrow.v1.ProducerRun
+	(*ProducerPosition)(nil),       // 7: furrow.v1.ProducerPosition
+	(*ForgetProducerRequest)(nil),  // 8: furrow.v1.ForgetProducerRequest
+	(*ForgetProducerResponse)(nil), // 9: furrow.v1.ForgetProducerResponse
+	(*FetchRequest)(nil),           // 10: furrow.v1.FetchRequest
+	(*FetchResponse)(nil),          // 11: furrow.v1.FetchResponse
+	(*Cursor)(nil),                 // 12: furrow.v1.Cursor
+	(*AcknowledgeRequest)(nil),     // 13: furrow.v1.AcknowledgeRequest
+	(*AcknowledgeResponse)(nil),    // 14: furrow.v1.AcknowledgeResponse
+	(*DeleteConsumerRequest)(nil),  // 15: furrow.v1.DeleteConsumerRequest
+	(*DeleteConsumerResponse)(nil), // 16: furrow.v1.DeleteConsumerResponse
+	(*DeletionScope)(nil),          // 17: furrow.v1.DeletionScope
+	(*Route)(nil),                  // 18: furrow.v1.Route
+	(*TaskReference)(nil),          // 19: furrow.v1.TaskReference
+	(*PublishStreamRequest)(nil),   // 20: furrow.v1.PublishStreamRequest
+	(*PublishStreamResponse)(nil),  // 21: furrow.v1.PublishStreamResponse
+	(*ConsumeStreamRequest)(nil),   // 22: furrow.v1.ConsumeStreamRequest
+	(*ConsumeStreamResponse)(nil),  // 23: furrow.v1.ConsumeStreamResponse
+	nil,                            // 24: furrow.v1.DeletionScope.LogIndexesEntry
+	(*PipelineLayout)(nil),         // 25: furrow.v1.PipelineLayout
 }
 var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
-	6,  // 1: furrow.v1.PublishResponse.position:type_name -> furrow.v1.ProducerPosition
-	6,  // 2: furrow.v1.GetProducerResponse.positions:type_name -> furrow.v1.ProducerPosition
-	1,  // 3: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
-	11, // 4: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
-	11, // 5: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
-	17, // 6: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
-	6,  // 7: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
-	0,  // 8: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
-	16, // 9: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
-	6,  // 10: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
-	17, // 11: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
-	16, // 12: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
-	1,  // 13: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
-	22, // 14: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 1: furrow.v1.PublishResponse.position:type_name -> furrow.v1.ProducerPosition
+	7,  // 2: furrow.v1.GetProducerResponse.positions:type_name -> furrow.v1.ProducerPosition
+	6,  // 3: furrow.v1.GetProducerResponse.runs:type_name -> furrow.v1.ProducerRun
+	1,  // 4: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
+	12, // 5: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
+	12, // 6: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
+	17, // 7: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
+	17, // 8: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
+	24, // 9: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
+	19, // 10: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
+	7,  // 11: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
+	0,  // 12: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
+	18, // 13: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
+	7,  // 14: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
+	19, // 15: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
+	18, // 16: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
+	1,  // 17: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
+	25, // 18: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_message_api_proto_init() }
@@ -1757,15 +2014,18 @@ func file_furrow_v1_message_api_proto_init() {
 	}
 	file_furrow_v1_pipeline_proto_init()
 	file_furrow_v1_message_api_proto_msgTypes[2].OneofWrappers = []any{}
-	file_furrow_v1_message_api_proto_msgTypes[17].OneofWrappers = []any{}
-	file_furrow_v1_message_api_proto_msgTypes[20].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[4].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[5].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[8].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[19].OneofWrappers = []any{}
+	file_furrow_v1_message_api_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_message_api_proto_rawDesc), len(file_furrow_v1_message_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -188,7 +188,10 @@ type DeleteProducersRequest struct {
 	// At most 1,000. An unknown name is no error.
 	Producers []string `protobuf:"bytes,3,rep,name=producers,proto3" json:"producers,omitempty"`
 	// As in PublishRequest.
-	PipelineId    uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	PipelineId uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	// As in DeleteConsumerRequest.
+	IsPreparation bool           `protobuf:"varint,5,opt,name=is_preparation,json=isPreparation,proto3" json:"is_preparation,omitempty"`
+	Scope         *DeletionScope `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,10 +254,26 @@ func (x *DeleteProducersRequest) GetPipelineId() uint64 {
 	return 0
 }
 
+func (x *DeleteProducersRequest) GetIsPreparation() bool {
+	if x != nil {
+		return x.IsPreparation
+	}
+	return false
+}
+
+func (x *DeleteProducersRequest) GetScope() *DeletionScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
 type DeleteProducersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many of the names any partition had.
-	DeletedCount  uint32 `protobuf:"varint,1,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	DeletedCount uint32 `protobuf:"varint,1,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	// As in DeleteConsumerResponse.
+	Scope         *DeletionScope `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,11 +315,18 @@ func (x *DeleteProducersResponse) GetDeletedCount() uint32 {
 	return 0
 }
 
+func (x *DeleteProducersResponse) GetScope() *DeletionScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
 var File_furrow_v1_producer_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_producer_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfurrow/v1/producer_api.proto\x12\tfurrow.v1\"H\n" +
+	"\x1cfurrow/v1/producer_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\"H\n" +
 	"\x14ListProducersRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\"J\n" +
@@ -309,15 +335,18 @@ const file_furrow_v1_producer_api_proto_rawDesc = "" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rmessage_count\x18\x02 \x01(\x04R\fmessageCount\x129\n" +
-	"\x19last_message_unix_seconds\x18\x03 \x01(\x03R\x16lastMessageUnixSeconds\"\x89\x01\n" +
+	"\x19last_message_unix_seconds\x18\x03 \x01(\x03R\x16lastMessageUnixSeconds\"\xe0\x01\n" +
 	"\x16DeleteProducersRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1c\n" +
 	"\tproducers\x18\x03 \x03(\tR\tproducers\x12\x1f\n" +
 	"\vpipeline_id\x18\x04 \x01(\x04R\n" +
-	"pipelineId\">\n" +
+	"pipelineId\x12%\n" +
+	"\x0eis_preparation\x18\x05 \x01(\bR\risPreparation\x12.\n" +
+	"\x05scope\x18\x06 \x01(\v2\x18.furrow.v1.DeletionScopeR\x05scope\"n\n" +
 	"\x17DeleteProducersResponse\x12#\n" +
-	"\rdeleted_count\x18\x01 \x01(\rR\fdeletedCountB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"\rdeleted_count\x18\x01 \x01(\rR\fdeletedCount\x12.\n" +
+	"\x05scope\x18\x02 \x01(\v2\x18.furrow.v1.DeletionScopeR\x05scopeB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_producer_api_proto_rawDescOnce sync.Once
@@ -338,14 +367,17 @@ var file_furrow_v1_producer_api_proto_goTypes = []any{
 	(*Producer)(nil),                // 2: furrow.v1.Producer
 	(*DeleteProducersRequest)(nil),  // 3: furrow.v1.DeleteProducersRequest
 	(*DeleteProducersResponse)(nil), // 4: furrow.v1.DeleteProducersResponse
+	(*DeletionScope)(nil),           // 5: furrow.v1.DeletionScope
 }
 var file_furrow_v1_producer_api_proto_depIdxs = []int32{
 	2, // 0: furrow.v1.ListProducersResponse.producers:type_name -> furrow.v1.Producer
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: furrow.v1.DeleteProducersRequest.scope:type_name -> furrow.v1.DeletionScope
+	5, // 2: furrow.v1.DeleteProducersResponse.scope:type_name -> furrow.v1.DeletionScope
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_producer_api_proto_init() }
@@ -353,6 +385,7 @@ func file_furrow_v1_producer_api_proto_init() {
 	if File_furrow_v1_producer_api_proto != nil {
 		return
 	}
+	file_furrow_v1_message_api_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -947,6 +947,10 @@ func (x *Lookup) GetBallot() uint64 {
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// With get_producer: the task first refuses the producer's runs with lower ids.
+	MinRunId uint64 `protobuf:"varint,22,opt,name=min_run_id,json=minRunId,proto3" json:"min_run_id,omitempty"`
+	// With a deletion of producers or of a cursor: if not 0, a Reply.next_index. What was created later is not deleted.
+	MaxStartIndex uint64 `protobuf:"varint,23,opt,name=max_start_index,json=maxStartIndex,proto3" json:"max_start_index,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Publish
@@ -996,6 +1000,20 @@ func (*Request) Descriptor() ([]byte, []int) {
 func (x *Request) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Request) GetMinRunId() uint64 {
+	if x != nil {
+		return x.MinRunId
+	}
+	return 0
+}
+
+func (x *Request) GetMaxStartIndex() uint64 {
+	if x != nil {
+		return x.MaxStartIndex
 	}
 	return 0
 }
@@ -1267,9 +1285,13 @@ type Publish struct {
 	// The highest sequence number for which the gateway has seen an acknowledgement.
 	AcknowledgedSequence uint64 `protobuf:"varint,6,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
 	// Stored as Producer.request_start.
-	RequestStart  *steplogpb.Producer `protobuf:"bytes,7,opt,name=request_start,json=requestStart,proto3" json:"request_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestStart *steplogpb.Producer `protobuf:"bytes,7,opt,name=request_start,json=requestStart,proto3" json:"request_start,omitempty"`
+	// If not 0, the Reply.next_index with which the sender read the producer's position.
+	RunId uint64 `protobuf:"varint,8,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The Producer.start_index of the reply that acknowledged acknowledged_sequence.
+	AcknowledgedStartIndex uint64 `protobuf:"varint,9,opt,name=acknowledged_start_index,json=acknowledgedStartIndex,proto3" json:"acknowledged_start_index,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -1349,6 +1371,20 @@ func (x *Publish) GetRequestStart() *steplogpb.Producer {
 		return x.RequestStart
 	}
 	return nil
+}
+
+func (x *Publish) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *Publish) GetAcknowledgedStartIndex() uint64 {
+	if x != nil {
+		return x.AcknowledgedStartIndex
+	}
+	return 0
 }
 
 // Message is a published message.
@@ -1475,11 +1511,15 @@ type Reply struct {
 	Position    *steplogpb.Position    `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	EndSequence uint64                 `protobuf:"varint,6,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// Answers OpenCursor until the first acknowledgement: the messages that were released before the cursor existed.
-	MissedCount   uint64                `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
-	Producers     []*steplogpb.Producer `protobuf:"bytes,20,rep,name=producers,proto3" json:"producers,omitempty"`
-	StatePage     *v1.StatePage         `protobuf:"bytes,60,opt,name=state_page,json=statePage,proto3" json:"state_page,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissedCount uint64                `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	Producers   []*steplogpb.Producer `protobuf:"bytes,20,rep,name=producers,proto3" json:"producers,omitempty"`
+	// These answer get_producer from protocol version 3: the index that follows a committed record, and the producer's
+	// ProducerFence.max_deleted_run_id.
+	NextIndex       uint64        `protobuf:"varint,21,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	MaxDeletedRunId uint64        `protobuf:"varint,22,opt,name=max_deleted_run_id,json=maxDeletedRunId,proto3" json:"max_deleted_run_id,omitempty"`
+	StatePage       *v1.StatePage `protobuf:"bytes,60,opt,name=state_page,json=statePage,proto3" json:"state_page,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1568,6 +1608,20 @@ func (x *Reply) GetProducers() []*steplogpb.Producer {
 	return nil
 }
 
+func (x *Reply) GetNextIndex() uint64 {
+	if x != nil {
+		return x.NextIndex
+	}
+	return 0
+}
+
+func (x *Reply) GetMaxDeletedRunId() uint64 {
+	if x != nil {
+		return x.MaxDeletedRunId
+	}
+	return 0
+}
+
 func (x *Reply) GetStatePage() *v1.StatePage {
 	if x != nil {
 		return x.StatePage
@@ -1645,9 +1699,12 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1d\n" +
 	"\n" +
 	"is_gateway\x18\x02 \x01(\bR\tisGateway\x12\x16\n" +
-	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xad\x04\n" +
+	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xf3\x04\n" +
 	"\aRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x124\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
+	"\n" +
+	"min_run_id\x18\x16 \x01(\x04R\bminRunId\x12&\n" +
+	"\x0fmax_start_index\x18\x17 \x01(\x04R\rmaxStartIndex\x124\n" +
 	"\apublish\x18\x02 \x01(\v2\x18.furrow.proxy.v1.PublishH\x00R\apublish\x12#\n" +
 	"\fget_producer\x18\x03 \x01(\tH\x00R\vgetProducer\x12)\n" +
 	"\x0fforget_producer\x18\x04 \x01(\tH\x00R\x0eforgetProducer\x12>\n" +
@@ -1669,7 +1726,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"transferId\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x02 \x01(\x04R\tpageIndex\x12(\n" +
-	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\"\xd2\x02\n" +
+	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\"\xa3\x03\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12(\n" +
@@ -1677,7 +1734,9 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\bmessages\x18\x04 \x03(\v2\x18.furrow.proxy.v1.MessageR\bmessages\x12\x1b\n" +
 	"\tis_oldest\x18\x05 \x01(\bR\bisOldest\x123\n" +
 	"\x15acknowledged_sequence\x18\x06 \x01(\x04R\x14acknowledgedSequence\x12@\n" +
-	"\rrequest_start\x18\a \x01(\v2\x1b.furrow.steplog.v1.ProducerR\frequestStartB\x10\n" +
+	"\rrequest_start\x18\a \x01(\v2\x1b.furrow.steplog.v1.ProducerR\frequestStart\x12\x15\n" +
+	"\x06run_id\x18\b \x01(\x04R\x05runId\x128\n" +
+	"\x18acknowledged_start_index\x18\t \x01(\x04R\x16acknowledgedStartIndexB\x10\n" +
 	"\x0e_previous_hash\"5\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
@@ -1687,7 +1746,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12*\n" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01B\x11\n" +
-	"\x0f_after_sequence\"\xa1\x03\n" +
+	"\x0f_after_sequence\"\xed\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x18.furrow.proxy.v1.OutcomeR\aoutcome\x12,\n" +
@@ -1696,7 +1755,10 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\bposition\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12!\n" +
 	"\fend_sequence\x18\x06 \x01(\x04R\vendSequence\x12!\n" +
 	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x129\n" +
-	"\tproducers\x18\x14 \x03(\v2\x1b.furrow.steplog.v1.ProducerR\tproducers\x123\n" +
+	"\tproducers\x18\x14 \x03(\v2\x1b.furrow.steplog.v1.ProducerR\tproducers\x12\x1d\n" +
+	"\n" +
+	"next_index\x18\x15 \x01(\x04R\tnextIndex\x12+\n" +
+	"\x12max_deleted_run_id\x18\x16 \x01(\x04R\x0fmaxDeletedRunId\x123\n" +
 	"\n" +
 	"state_page\x18< \x01(\v2\x14.furrow.v1.StatePageR\tstatePage*P\n" +
 	"\bPressure\x12\x18\n" +

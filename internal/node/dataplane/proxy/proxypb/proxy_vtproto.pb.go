@@ -830,6 +830,20 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.MaxStartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxStartIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.MinRunId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRunId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Id != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Id))
@@ -1153,6 +1167,16 @@ func (m *Publish) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcknowledgedStartIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcknowledgedStartIndex))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RunId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunId))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RequestStart != nil {
 		if vtmsg, ok := interface{}(m.RequestStart).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -1380,6 +1404,20 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.MaxDeletedRunId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxDeletedRunId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.NextIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.Producers) > 0 {
 		for iNdEx := len(m.Producers) - 1; iNdEx >= 0; iNdEx-- {
@@ -1843,6 +1881,12 @@ func (m *Request) SizeVT() (n int) {
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.MinRunId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRunId))
+	}
+	if m.MaxStartIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxStartIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2035,6 +2079,12 @@ func (m *Publish) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RunId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunId))
+	}
+	if m.AcknowledgedStartIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcknowledgedStartIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2133,6 +2183,12 @@ func (m *Reply) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NextIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextIndex))
+	}
+	if m.MaxDeletedRunId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxDeletedRunId))
 	}
 	if m.MissedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissedCount))
@@ -4164,6 +4220,44 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Request_DeleteProducers{DeleteProducers: v}
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRunId", wireType)
+			}
+			m.MinRunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRunId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxStartIndex", wireType)
+			}
+			m.MaxStartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxStartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadState", wireType)
@@ -4683,6 +4777,44 @@ func (m *Publish) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcknowledgedStartIndex", wireType)
+			}
+			m.AcknowledgedStartIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AcknowledgedStartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5197,6 +5329,44 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextIndex", wireType)
+			}
+			m.NextIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxDeletedRunId", wireType)
+			}
+			m.MaxDeletedRunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxDeletedRunId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MissedCount", wireType)

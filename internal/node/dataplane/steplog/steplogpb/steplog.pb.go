@@ -238,6 +238,8 @@ type Record struct {
 	ForgottenProducer string                 `protobuf:"bytes,6,opt,name=forgotten_producer,json=forgottenProducer,proto3" json:"forgotten_producer,omitempty"`
 	// It needs protocol version 2.
 	DeletedProducers []string `protobuf:"bytes,40,rep,name=deleted_producers,json=deletedProducers,proto3" json:"deleted_producers,omitempty"`
+	// They raise the fences of their producers, alone or with deleted_producers. They need protocol version 3.
+	ProducerFences []*ProducerFence `protobuf:"bytes,41,rep,name=producer_fences,json=producerFences,proto3" json:"producer_fences,omitempty"`
 	// Any record may also advance the timers that were pending before it, by a time that its writer has measured on its
 	// monotonic clock.
 	ElapsedNanoseconds int64 `protobuf:"varint,10,opt,name=elapsed_nanoseconds,json=elapsedNanoseconds,proto3" json:"elapsed_nanoseconds,omitempty"`
@@ -332,6 +334,13 @@ func (x *Record) GetForgottenProducer() string {
 func (x *Record) GetDeletedProducers() []string {
 	if x != nil {
 		return x.DeletedProducers
+	}
+	return nil
+}
+
+func (x *Record) GetProducerFences() []*ProducerFence {
+	if x != nil {
+		return x.ProducerFences
 	}
 	return nil
 }
@@ -814,7 +823,16 @@ type Producer struct {
 	// The sequence and hash that preceded the message's request, if its client sent no hash. They verify a retry.
 	RequestStart *Producer `protobuf:"bytes,5,opt,name=request_start,json=requestStart,proto3" json:"request_start,omitempty"`
 	// The time of the message's step. It is set only in a State and in a listing, and is 0 if unknown.
-	UnixSeconds   int64 `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	UnixSeconds int64 `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
+	// The fields below, and is_forgotten in a step, need protocol version 3.
+	//
+	// The run id of the producer's first message or, without one, the next log index when it was accepted. Of the steps,
+	// only that message's has it.
+	StartIndex uint64 `protobuf:"varint,7,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	// Distinguishes the ids of the messages from those before a deletion of the producer.
+	Incarnation uint64 `protobuf:"varint,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Only in a step: the producer was deleted while the message was queued, so the step stores no position.
+	IsDeleted     bool `protobuf:"varint,9,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +909,88 @@ func (x *Producer) GetUnixSeconds() int64 {
 	return 0
 }
 
+func (x *Producer) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+func (x *Producer) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Producer) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
+// ProducerFence refuses the late messages of a producer's earlier runs. A run's id is the next log index at its start.
+type ProducerFence struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MinRunId        uint64                 `protobuf:"varint,2,opt,name=min_run_id,json=minRunId,proto3" json:"min_run_id,omitempty"`
+	MaxDeletedRunId uint64                 `protobuf:"varint,3,opt,name=max_deleted_run_id,json=maxDeletedRunId,proto3" json:"max_deleted_run_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ProducerFence) Reset() {
+	*x = ProducerFence{}
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProducerFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProducerFence) ProtoMessage() {}
+
+func (x *ProducerFence) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProducerFence.ProtoReflect.Descriptor instead.
+func (*ProducerFence) Descriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ProducerFence) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ProducerFence) GetMinRunId() uint64 {
+	if x != nil {
+		return x.MinRunId
+	}
+	return 0
+}
+
+func (x *ProducerFence) GetMaxDeletedRunId() uint64 {
+	if x != nil {
+		return x.MaxDeletedRunId
+	}
+	return 0
+}
+
 // Published is a message from a client. Its key and payload are logged only if the step needs replay.
 type Published struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -905,7 +1005,7 @@ type Published struct {
 
 func (x *Published) Reset() {
 	*x = Published{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1017,7 @@ func (x *Published) String() string {
 func (*Published) ProtoMessage() {}
 
 func (x *Published) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1030,7 @@ func (x *Published) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Published.ProtoReflect.Descriptor instead.
 func (*Published) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Published) GetProducer() *Producer {
@@ -972,7 +1072,7 @@ type RecordedValue struct {
 
 func (x *RecordedValue) Reset() {
 	*x = RecordedValue{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1084,7 @@ func (x *RecordedValue) String() string {
 func (*RecordedValue) ProtoMessage() {}
 
 func (x *RecordedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1097,7 @@ func (x *RecordedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedValue.ProtoReflect.Descriptor instead.
 func (*RecordedValue) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{9}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordedValue) GetValue() []byte {
@@ -1028,7 +1128,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1140,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1153,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Output) GetKey() []byte {
@@ -1095,7 +1195,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1207,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1220,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Route) GetEdge() uint32 {
@@ -1151,7 +1251,7 @@ type TimerChange struct {
 
 func (x *TimerChange) Reset() {
 	*x = TimerChange{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1263,7 @@ func (x *TimerChange) String() string {
 func (*TimerChange) ProtoMessage() {}
 
 func (x *TimerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1276,7 @@ func (x *TimerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerChange.ProtoReflect.Descriptor instead.
 func (*TimerChange) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TimerChange) GetName() string {
@@ -1225,7 +1325,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1337,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1350,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Timer) GetName() string {
@@ -1303,14 +1403,16 @@ type Cursor struct {
 	Position  *Position              `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	IsDeleted bool                   `protobuf:"varint,4,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// Only in a checkpoint: the sequence number at which the cursor was created.
-	MissedCount   uint64 `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	MissedCount uint64 `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	// Only in a checkpoint: the index of the record that created the cursor, or 0 if unknown.
+	StartIndex    uint64 `protobuf:"varint,51,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1424,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1437,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cursor) GetEdge() uint32 {
@@ -1373,6 +1475,13 @@ func (x *Cursor) GetMissedCount() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
 // Failure counts the failed attempts to handle one message with the code of one revision.
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1386,7 +1495,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1507,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1520,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Failure) GetMessageId() string {
@@ -1459,7 +1568,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1580,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1593,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checkpoint) GetState() *State {
@@ -1533,7 +1642,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1654,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1667,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotChunk) GetCheckpointIndex() uint64 {
@@ -1586,7 +1695,7 @@ type EdgePosition struct {
 
 func (x *EdgePosition) Reset() {
 	*x = EdgePosition{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1707,7 @@ func (x *EdgePosition) String() string {
 func (*EdgePosition) ProtoMessage() {}
 
 func (x *EdgePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1720,7 @@ func (x *EdgePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgePosition.ProtoReflect.Descriptor instead.
 func (*EdgePosition) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EdgePosition) GetEdge() uint32 {
@@ -1640,7 +1749,7 @@ type DeadLetter struct {
 
 func (x *DeadLetter) Reset() {
 	*x = DeadLetter{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1761,7 @@ func (x *DeadLetter) String() string {
 func (*DeadLetter) ProtoMessage() {}
 
 func (x *DeadLetter) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1774,7 @@ func (x *DeadLetter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadLetter.ProtoReflect.Descriptor instead.
 func (*DeadLetter) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeadLetter) GetPosition() *Position {
@@ -1704,9 +1813,12 @@ type State struct {
 	OutputCount         uint64                 `protobuf:"varint,10,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
 	ForgottenProducers  []string               `protobuf:"bytes,11,rep,name=forgotten_producers,json=forgottenProducers,proto3" json:"forgotten_producers,omitempty"`
 	HasDeletedProducers bool                   `protobuf:"varint,40,opt,name=has_deleted_producers,json=hasDeletedProducers,proto3" json:"has_deleted_producers,omitempty"`
-	DeadLetters         []*DeadLetter          `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
-	LayoutVersion       uint64                 `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
-	ImportPhase         ImportPhase            `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
+	ProducerFences      []*ProducerFence       `protobuf:"bytes,41,rep,name=producer_fences,json=producerFences,proto3" json:"producer_fences,omitempty"`
+	// The highest max_deleted_run_id of the evicted fences.
+	MaxEvictedIncarnation uint64        `protobuf:"varint,42,opt,name=max_evicted_incarnation,json=maxEvictedIncarnation,proto3" json:"max_evicted_incarnation,omitempty"`
+	DeadLetters           []*DeadLetter `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	LayoutVersion         uint64        `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	ImportPhase           ImportPhase   `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
 	// The task has released the code of earlier revisions, which must not run another step.
 	MinRevision uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
@@ -1717,7 +1829,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1841,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1854,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *State) GetInputs() []*Input {
@@ -1829,6 +1941,20 @@ func (x *State) GetHasDeletedProducers() bool {
 	return false
 }
 
+func (x *State) GetProducerFences() []*ProducerFence {
+	if x != nil {
+		return x.ProducerFences
+	}
+	return nil
+}
+
+func (x *State) GetMaxEvictedIncarnation() uint64 {
+	if x != nil {
+		return x.MaxEvictedIncarnation
+	}
+	return 0
+}
+
 func (x *State) GetDeadLetters() []*DeadLetter {
 	if x != nil {
 		return x.DeadLetters
@@ -1877,7 +2003,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd2\x05\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x9d\x06\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -1887,7 +2013,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\v2\x19.furrow.steplog.v1.CursorR\x06cursor\x124\n" +
 	"\afailure\x18\x05 \x01(\v2\x1a.furrow.steplog.v1.FailureR\afailure\x12-\n" +
 	"\x12forgotten_producer\x18\x06 \x01(\tR\x11forgottenProducer\x12+\n" +
-	"\x11deleted_producers\x18( \x03(\tR\x10deletedProducers\x12/\n" +
+	"\x11deleted_producers\x18( \x03(\tR\x10deletedProducers\x12I\n" +
+	"\x0fproducer_fences\x18) \x03(\v2 .furrow.steplog.v1.ProducerFenceR\x0eproducerFences\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\n" +
 	" \x01(\x03R\x12elapsedNanoseconds\x12@\n" +
 	"\fkeyed_writes\x18\x1e \x03(\v2\x1d.furrow.steplog.v1.KeyedWriteR\vkeyedWrites\x12\x1b\n" +
@@ -1932,14 +2059,24 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1f\n" +
 	"\vend_version\x18\x03 \x01(\x04R\n" +
-	"endVersion\"\xd6\x01\n" +
+	"endVersion\"\xb8\x02\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12!\n" +
 	"\fis_forgotten\x18\x04 \x01(\bR\visForgotten\x12@\n" +
 	"\rrequest_start\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\frequestStart\x12!\n" +
-	"\funix_seconds\x18\x06 \x01(\x03R\vunixSeconds\"\x97\x01\n" +
+	"\funix_seconds\x18\x06 \x01(\x03R\vunixSeconds\x12\x1f\n" +
+	"\vstart_index\x18\a \x01(\x04R\n" +
+	"startIndex\x12 \n" +
+	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\t \x01(\bR\tisDeleted\"n\n" +
+	"\rProducerFence\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\n" +
+	"min_run_id\x18\x02 \x01(\x04R\bminRunId\x12+\n" +
+	"\x12max_deleted_run_id\x18\x03 \x01(\x04R\x0fmaxDeletedRunId\"\x97\x01\n" +
 	"\tPublished\x127\n" +
 	"\bproducer\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -1971,14 +2108,16 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x11delay_nanoseconds\x18\x04 \x01(\x03R\x10delayNanoseconds\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x05 \x01(\x03R\x12elapsedNanoseconds\x12\x1d\n" +
 	"\n" +
-	"message_id\x18\x06 \x01(\tR\tmessageId\"\xb3\x01\n" +
+	"message_id\x18\x06 \x01(\tR\tmessageId\"\xd4\x01\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x127\n" +
 	"\bposition\x18\x03 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x04 \x01(\bR\tisDeleted\x12!\n" +
-	"\fmissed_count\x182 \x01(\x04R\vmissedCount\"\x7f\n" +
+	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x12\x1f\n" +
+	"\vstart_index\x183 \x01(\x04R\n" +
+	"startIndex\"\x7f\n" +
 	"\aFailure\x12\x1d\n" +
 	"\n" +
 	"message_id\x18\x01 \x01(\tR\tmessageId\x12#\n" +
@@ -2003,7 +2142,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xd8\x06\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xdb\a\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2019,7 +2158,9 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\foutput_count\x18\n" +
 	" \x01(\x04R\voutputCount\x12/\n" +
 	"\x13forgotten_producers\x18\v \x03(\tR\x12forgottenProducers\x122\n" +
-	"\x15has_deleted_producers\x18( \x01(\bR\x13hasDeletedProducers\x12@\n" +
+	"\x15has_deleted_producers\x18( \x01(\bR\x13hasDeletedProducers\x12I\n" +
+	"\x0fproducer_fences\x18) \x03(\v2 .furrow.steplog.v1.ProducerFenceR\x0eproducerFences\x126\n" +
+	"\x17max_evicted_incarnation\x18* \x01(\x04R\x15maxEvictedIncarnation\x12@\n" +
 	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12%\n" +
 	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12A\n" +
 	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12!\n" +
@@ -2043,7 +2184,7 @@ func file_furrow_steplog_v1_steplog_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_steplog_v1_steplog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(ImportPhase)(0),      // 0: furrow.steplog.v1.ImportPhase
 	(*Entry)(nil),         // 1: furrow.steplog.v1.Entry
@@ -2054,58 +2195,61 @@ var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(*Step)(nil),          // 6: furrow.steplog.v1.Step
 	(*Input)(nil),         // 7: furrow.steplog.v1.Input
 	(*Producer)(nil),      // 8: furrow.steplog.v1.Producer
-	(*Published)(nil),     // 9: furrow.steplog.v1.Published
-	(*RecordedValue)(nil), // 10: furrow.steplog.v1.RecordedValue
-	(*Output)(nil),        // 11: furrow.steplog.v1.Output
-	(*Route)(nil),         // 12: furrow.steplog.v1.Route
-	(*TimerChange)(nil),   // 13: furrow.steplog.v1.TimerChange
-	(*Timer)(nil),         // 14: furrow.steplog.v1.Timer
-	(*Cursor)(nil),        // 15: furrow.steplog.v1.Cursor
-	(*Failure)(nil),       // 16: furrow.steplog.v1.Failure
-	(*Checkpoint)(nil),    // 17: furrow.steplog.v1.Checkpoint
-	(*SnapshotChunk)(nil), // 18: furrow.steplog.v1.SnapshotChunk
-	(*EdgePosition)(nil),  // 19: furrow.steplog.v1.EdgePosition
-	(*DeadLetter)(nil),    // 20: furrow.steplog.v1.DeadLetter
-	(*State)(nil),         // 21: furrow.steplog.v1.State
+	(*ProducerFence)(nil), // 9: furrow.steplog.v1.ProducerFence
+	(*Published)(nil),     // 10: furrow.steplog.v1.Published
+	(*RecordedValue)(nil), // 11: furrow.steplog.v1.RecordedValue
+	(*Output)(nil),        // 12: furrow.steplog.v1.Output
+	(*Route)(nil),         // 13: furrow.steplog.v1.Route
+	(*TimerChange)(nil),   // 14: furrow.steplog.v1.TimerChange
+	(*Timer)(nil),         // 15: furrow.steplog.v1.Timer
+	(*Cursor)(nil),        // 16: furrow.steplog.v1.Cursor
+	(*Failure)(nil),       // 17: furrow.steplog.v1.Failure
+	(*Checkpoint)(nil),    // 18: furrow.steplog.v1.Checkpoint
+	(*SnapshotChunk)(nil), // 19: furrow.steplog.v1.SnapshotChunk
+	(*EdgePosition)(nil),  // 20: furrow.steplog.v1.EdgePosition
+	(*DeadLetter)(nil),    // 21: furrow.steplog.v1.DeadLetter
+	(*State)(nil),         // 22: furrow.steplog.v1.State
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	3,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
 	2,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
 	6,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
-	17, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
-	18, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
-	15, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
-	16, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
-	4,  // 7: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
-	0,  // 8: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	7,  // 9: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
-	9,  // 10: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
-	14, // 11: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
-	10, // 12: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
-	11, // 13: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
-	13, // 14: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
-	5,  // 15: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
-	8,  // 16: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
-	8,  // 17: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	12, // 18: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	5,  // 19: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	21, // 20: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	5,  // 21: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	5,  // 22: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	7,  // 23: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	19, // 24: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	8,  // 25: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	14, // 26: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	15, // 27: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	19, // 28: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	16, // 29: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	20, // 30: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	0,  // 31: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
+	19, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
+	16, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
+	17, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
+	9,  // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	4,  // 8: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
+	0,  // 9: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	7,  // 10: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
+	10, // 11: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
+	15, // 12: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
+	11, // 13: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
+	12, // 14: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
+	14, // 15: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
+	5,  // 16: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
+	8,  // 17: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
+	8,  // 18: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	13, // 19: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	5,  // 20: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	22, // 21: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	5,  // 22: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	5,  // 23: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	7,  // 24: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	20, // 25: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	8,  // 26: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	15, // 27: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	16, // 28: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	20, // 29: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	17, // 30: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	9,  // 31: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	21, // 32: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	0,  // 33: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -2128,7 +2272,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_steplog_v1_steplog_proto_rawDesc), len(file_furrow_steplog_v1_steplog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
