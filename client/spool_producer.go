@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"net"
+	"slices"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/server/api/wire"
@@ -47,6 +48,8 @@ type SpoolProducer struct {
 	pending          []*furrowv1.Message
 	pendingBytes     int
 	isOutcomeUnknown bool
+	// remainder holds the messages of the last call of Spool that are not in a batch yet.
+	remainder []Message
 }
 
 // NewSpoolProducer returns a SpoolProducer. It needs only the node at config.Address, which must have had contact with the
@@ -67,25 +70,37 @@ func (c *Client) NewSpoolProducer(ctx context.Context, config SpoolConfig) (*Spo
 	return p, nil
 }
 
-// Spool is Enqueue of each message, and Flush.
+// Spool is Enqueue of each message, and Flush. If one of the messages is invalid, it enqueues none.
 func (p *SpoolProducer) Spool(ctx context.Context, messages ...Message) error {
-	for _, message := range messages {
-		if err := p.Enqueue(ctx, message); err != nil {
-			return err
-		}
+	if err := p.checkMessages(messages...); err != nil {
+		return err
 	}
+	p.remainder = slices.Clone(messages)
 	return p.Flush(ctx)
 }
 
 // Enqueue adds message to the next batch, and sends that if it is full. The message is known to be spooled only after Flush.
 // The caller must not modify the payload until then.
 func (p *SpoolProducer) Enqueue(ctx context.Context, message Message) error {
-	if err := wire.ValidateMessage(message.Key, message.Payload); err != nil {
+	if err := p.checkMessages(message); err != nil {
 		return err
 	}
-	if p.isOutcomeUnknown {
-		return errcode.New(errcode.Conflict, "messages of a failed call are pending; call Flush to retry them")
+	return p.addMessage(ctx, message)
+}
+
+func (p *SpoolProducer) checkMessages(messages ...Message) error {
+	for _, message := range messages {
+		if err := wire.ValidateMessage(message.Key, message.Payload); err != nil {
+			return err
+		}
 	}
+	if p.isOutcomeUnknown {
+		return errcode.New(errcode.Conflict, "messages of a failed call are pending; call Flush to retry them. This call added none")
+	}
+	return nil
+}
+
+func (p *SpoolProducer) addMessage(ctx context.Context, message Message) error {
 	if p.isRepeating {
 		p.repeated = p.repeated.addMessage(message)
 		if p.isRepeating = p.repeated != p.spooled; p.isRepeating && p.repeated.sequence >= p.spooled.sequence {
@@ -95,7 +110,7 @@ func (p *SpoolProducer) Enqueue(ctx context.Context, message Message) error {
 	}
 	p.pending = append(p.pending, &furrowv1.Message{Key: message.Key, Payload: message.Payload})
 	if p.pendingBytes += message.getSize(); p.pendingBytes >= spoolBatchBytes {
-		return p.Flush(ctx)
+		return p.sendPending(ctx)
 	}
 	return nil
 }
@@ -105,9 +120,26 @@ func (p *SpoolProducer) Enqueue(ctx context.Context, message Message) error {
 // After SPOOL_FULL, the messages beyond SpooledCount are dropped, and later ones may succeed. After any other error they stay
 // pending, and the next Flush retries them. SPOOL_LOST is permanent: create a new SpoolProducer with Append.
 func (p *SpoolProducer) Flush(ctx context.Context) error {
+	if p.isOutcomeUnknown {
+		if err := p.sendPending(ctx); err != nil {
+			return err
+		}
+	}
+	for len(p.remainder) > 0 {
+		message := p.remainder[0]
+		p.remainder = p.remainder[1:]
+		if err := p.addMessage(ctx, message); err != nil {
+			return err
+		}
+	}
+	p.remainder = nil
 	if p.isRepeating && p.repeated.sequence > 0 {
 		return p.newMismatchError()
 	}
+	return p.sendPending(ctx)
+}
+
+func (p *SpoolProducer) sendPending(ctx context.Context) error {
 	if len(p.pending) == 0 {
 		return nil
 	}
@@ -116,6 +148,9 @@ func (p *SpoolProducer) Flush(ctx context.Context) error {
 	p.isOutcomeUnknown = err != nil && (errcode.Of(err) != errcode.SpoolFull || p.sendMessages(ctx, nil) != nil)
 	if !p.isOutcomeUnknown {
 		p.pending, p.pendingBytes = nil, 0
+		if err != nil {
+			p.remainder = nil
+		}
 	}
 	return err
 }

@@ -2,6 +2,7 @@
 
 import base64
 import struct
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
 from furrow._connection import FurrowError
@@ -11,6 +12,7 @@ from furrow._xxhash import compute_hash
 _MAX_PAYLOAD_BYTES = 16 << 20
 _MAX_KEY_BYTES = 4 << 10
 MESSAGE_OVERHEAD_BYTES = 64
+PENDING_CALL_MESSAGE = "messages of a failed call are pending; call flush to retry them. This call added none"
 
 
 class Message(NamedTuple):
@@ -39,6 +41,24 @@ def encode_message(key: str, payload: bytes | str) -> Message:
         if len(value) > limit:
             raise FurrowError("TOO_LARGE", f"message {name} of {len(value)} bytes exceeds the limit of {limit}")
     return message
+
+
+def encode_messages(messages: Iterable[tuple[str, bytes | str]]) -> Iterator[Message]:
+    """Validate and copy a collection at once. Any other iterable may be endless, and is read on demand."""
+    if isinstance(messages, Collection):
+        return iter([encode_message(key, payload) for key, payload in messages])
+    return _encode_lazily(messages)
+
+
+def _encode_lazily(messages: Iterable[tuple[str, bytes | str]]) -> Iterator[Message]:
+    for index, (key, payload) in enumerate(messages):
+        try:
+            message = encode_message(key, payload)
+        except FurrowError as error:
+            raise FurrowError(
+                error.code, f"{error.message}; the call ends with the {index} messages before it, which flush sends"
+            ) from None
+        yield message
 
 
 def format_messages(messages: list[Message]) -> list[dict[str, str]]:

@@ -8,7 +8,15 @@ from dataclasses import dataclass, field
 from itertools import accumulate
 
 from furrow._connection import Connection, FurrowError
-from furrow._messages import MESSAGE_OVERHEAD_BYTES, Message, Position, encode_message, format_messages
+from furrow._messages import (
+    MESSAGE_OVERHEAD_BYTES,
+    PENDING_CALL_MESSAGE,
+    Message,
+    Position,
+    encode_message,
+    encode_messages,
+    format_messages,
+)
 from furrow._xxhash import compute_hash
 
 _BATCH_BYTES = 256 << 10
@@ -53,6 +61,8 @@ class Producer:
         ]
         self._pending_bytes = 0
         self._has_failed_send = False
+        # The messages of the last publish_all that are not in a batch yet.
+        self._remainder: Iterator[Message] = iter(())
 
     @property
     def stored_count(self) -> int:
@@ -64,16 +74,24 @@ class Producer:
         self.publish_all([(key, payload)])
 
     def publish_all(self, messages: Iterable[tuple[str, bytes | str]]) -> None:
-        """Publish (key, payload) pairs in batches, and return when all are fsynced on three nodes."""
-        for key, payload in messages:
-            self.enqueue(payload, key)
+        """Publish (key, payload) pairs in batches, and return when all are fsynced on three nodes.
+
+        After a timeout, flush completes the call. It then also reads the rest of an iterator.
+        """
+        self._check_no_failed_send()
+        self._remainder = encode_messages(messages)
         self.flush()
 
     def enqueue(self, payload: bytes | str, key: str = "") -> None:
         """Add a message to the next batch. It is known to be stored only after flush, or the end of the with block."""
+        self._check_no_failed_send()
+        self._add_message(encode_message(key, payload))
+
+    def _check_no_failed_send(self) -> None:
         if self._has_failed_send:
-            raise FurrowError("CONFLICT", "messages of a failed call are pending; call flush to retry them")
-        message = encode_message(key, payload)
+            raise FurrowError("CONFLICT", PENDING_CALL_MESSAGE)
+
+    def _add_message(self, message: Message) -> None:
         partition = self._partitions[compute_hash(message.key) % len(self._partitions)]
         if partition.repeated is not None:
             self._repeat_message(partition, partition.repeated.add_message(message))
@@ -88,7 +106,15 @@ class Producer:
 
         Only a complete repetition of an earlier run can be verified, so a partial one raises PRODUCER_MISMATCH.
         """
-        self._send_pending()
+        try:
+            if self._has_failed_send:
+                self._send_pending()
+            for message in self._remainder:
+                self._add_message(message)
+            self._send_pending()
+        finally:
+            if not self._has_failed_send:
+                self._remainder = iter(())
         for partition in self._partitions:
             if partition.repeated is not None and partition.repeated.sequence:
                 raise self._create_mismatch(

@@ -1,11 +1,19 @@
 """Hands messages to one node, which needs no other node to accept them, and uploads them once and in order."""
 
 import secrets
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from furrow._connection import Connection, FurrowError
-from furrow._messages import MESSAGE_OVERHEAD_BYTES, Message, Position, encode_message, format_messages
+from furrow._messages import (
+    MESSAGE_OVERHEAD_BYTES,
+    PENDING_CALL_MESSAGE,
+    Message,
+    Position,
+    encode_message,
+    encode_messages,
+    format_messages,
+)
 
 DEFAULT_SPOOL_ADDRESS = "127.0.0.1:7401"
 # This keeps a request below the limit of 10,000 messages.
@@ -32,6 +40,8 @@ class SpoolProducer:
         self._pending: list[Message] = []
         self._pending_bytes = 0
         self._is_outcome_unknown = False
+        # The messages of the last spool_all that are not in a batch yet.
+        self._remainder: Iterator[Message] = iter(())
 
     @property
     def spooled_count(self) -> int:
@@ -48,15 +58,20 @@ class SpoolProducer:
 
     def spool_all(self, messages: Iterable[tuple[str, bytes | str]]) -> None:
         """Spool (key, payload) pairs in batches, and return when all are fsynced on the node."""
-        for key, payload in messages:
-            self.enqueue(payload, key)
+        self._check_outcome_known()
+        self._remainder = encode_messages(messages)
         self.flush()
 
     def enqueue(self, payload: bytes | str, key: str = "") -> None:
         """Add a message to the next batch. It is known to be spooled only after flush, or the end of the with block."""
+        self._check_outcome_known()
+        self._add_message(encode_message(key, payload))
+
+    def _check_outcome_known(self) -> None:
         if self._is_outcome_unknown:
-            raise FurrowError("CONFLICT", "messages of a failed call are pending; call flush to retry them")
-        message = encode_message(key, payload)
+            raise FurrowError("CONFLICT", PENDING_CALL_MESSAGE)
+
+    def _add_message(self, message: Message) -> None:
         if self._repeated is not None:
             position = self._repeated.add_message(message)
             self._repeated = None if position == self._spooled else position
@@ -66,16 +81,28 @@ class SpoolProducer:
         self._pending.append(message)
         self._pending_bytes += len(message.key) + len(message.payload) + MESSAGE_OVERHEAD_BYTES
         if self._pending_bytes >= _BATCH_BYTES:
-            self.flush()
+            self._send_pending()
 
     def flush(self) -> None:
         """Return when all enqueued messages are spooled.
 
         After SPOOL_FULL, the messages beyond spooled_count are dropped, and later ones may succeed. After any other
-        error they stay pending, and the next flush retries them. SPOOL_LOST is permanent: open the spool again.
+        error they stay pending, and the next flush retries them and the rest of a spool_all. SPOOL_LOST is
+        permanent: open the spool again.
         """
+        try:
+            if self._is_outcome_unknown:
+                self._send_pending()
+            for message in self._remainder:
+                self._add_message(message)
+            self._send_pending()
+        finally:
+            if not self._is_outcome_unknown:
+                self._remainder = iter(())
         if self._repeated is not None and self._repeated.sequence:
             raise self._create_mismatch(self._repeated)
+
+    def _send_pending(self) -> None:
         if not self._pending:
             return
         self._is_outcome_unknown = True

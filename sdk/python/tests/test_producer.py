@@ -1,0 +1,77 @@
+"""Tests of Producer and SpoolProducer against an in-memory source stage."""
+
+import base64
+import unittest
+from typing import Any
+
+from furrow._connection import FurrowError
+from furrow._producer import Producer
+from furrow._spool import SpoolProducer
+
+
+class FakeConnection:
+    """Stores published and spooled payloads. Requests with messages fail once request_budget is used up."""
+
+    def __init__(self, partition_count: int = 1) -> None:
+        self.partition_count = partition_count
+        self.payloads: list[bytes] = []
+        self.request_budget = float("inf")
+        self.error_code = "UNAVAILABLE"
+
+    def confirm_pipeline(self, *_: Any) -> Any:
+        return {"id": "1"}
+
+    def call_procedure(self, procedure: str, request: dict[str, Any]) -> Any:
+        if procedure == "GetProducer":
+            return {"positions": [{}] * self.partition_count}
+        if messages := request["messages"]:
+            if self.request_budget <= 0:
+                raise FurrowError(self.error_code, "request_budget is 0")
+            self.request_budget -= 1
+        self.payloads += [base64.b64decode(message["payload"]) for message in messages]
+        position = {"sequence": request["firstSequence"] - 1 + len(messages)}
+        return {"position": position, "pipelineId": "1", "stage": "ingest", "spooledCount": len(self.payloads)}
+
+
+def create_messages(count: int, payload_bytes: int) -> list[tuple[str, bytes]]:
+    return [(f"plot{index}", str(index).encode().ljust(payload_bytes)) for index in range(count)]
+
+
+def open_producers() -> list[tuple[FakeConnection, Any, Any]]:
+    """Return (connection, producer, send_all) for each kind of producer."""
+    direct, spooling = FakeConnection(), FakeConnection()
+    producer = Producer(direct, "survey", "", "camera", True)
+    spool = SpoolProducer(spooling, "survey", "", "camera", True, 0)
+    return [(direct, producer, producer.publish_all), (spooling, spool, spool.spool_all)]
+
+
+class ProducerTest(unittest.TestCase):
+    def test_flush_completes_failed_call(self) -> None:
+        for is_iterator in (False, True):
+            for connection, producer, send_all in open_producers():
+                with self.subTest(call=send_all.__name__, is_iterator=is_iterator):
+                    messages = create_messages(20, 200_000)
+                    connection.request_budget = 1
+                    self.assertRaises(FurrowError, send_all, iter(messages.copy()) if is_iterator else messages)
+                    messages.clear()
+                    self.assertRaisesRegex(FurrowError, "CONFLICT", send_all, [("", "99")])
+                    connection.request_budget = 1
+                    self.assertRaises(FurrowError, producer.flush)
+                    connection.request_budget = float("inf")
+                    producer.flush()
+                    self.assertEqual(list(range(20)), list(map(int, connection.payloads)))
+
+    def test_list_with_invalid_message_adds_nothing(self) -> None:
+        for connection, producer, send_all in open_producers():
+            with self.subTest(call=send_all.__name__):
+                self.assertRaisesRegex(FurrowError, "TOO_LARGE", send_all, [("", "1"), ("k" * 5000, "2")])
+                producer.flush()
+                self.assertEqual([], connection.payloads)
+
+    def test_full_spool_drops_rest_of_call(self) -> None:
+        connection, spool, _ = open_producers()[1]
+        connection.request_budget, connection.error_code = 1, "SPOOL_FULL"
+        self.assertRaisesRegex(FurrowError, "SPOOL_FULL", spool.spool_all, create_messages(20, 200_000))
+        connection.request_budget = float("inf")
+        spool.spool("99")
+        self.assertEqual([0, 1, 2, 99], list(map(int, connection.payloads)))
