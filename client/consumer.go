@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -82,6 +83,7 @@ type Consumer struct {
 	acknowledgeTimer *time.Timer
 	lastRetry        error
 	failure          error
+	isClosing        bool
 	// readyPartitions holds the partitions that have queued results, in the order in which Receive serves them.
 	readyPartitions []*partitionConsumer
 	// byIDPrefix holds the partitions from which Receive has returned a result.
@@ -133,6 +135,9 @@ func (c *Consumer) Receive(ctx context.Context) (Result, error) {
 	isUnfinished := func(partition *partitionConsumer) bool { return !partition.hasStopped }
 	if err := c.waitUntil(ctx, func() bool { return c.queuedCount > 0 || !slices.ContainsFunc(c.partitions, isUnfinished) }); err != nil {
 		return Result{}, err
+	}
+	if c.isClosing {
+		return Result{}, ErrClosed
 	}
 	if c.queuedCount == 0 {
 		return Result{}, io.EOF
@@ -201,11 +206,32 @@ func (c *Consumer) Commit(ctx context.Context) error {
 	})
 }
 
-// Close commits the acknowledgements and stops the Consumer.
+// Close commits the acknowledgements and stops the Consumer. A nil result also means that all partitions have its
+// cursor, and so retain their later results for it.
 func (c *Consumer) Close(ctx context.Context) error {
 	err := c.Commit(ctx)
+	if err == nil {
+		err = c.waitForRegistration(ctx)
+	}
 	c.stopStreams(ErrClosed)
 	c.streams.Wait()
+	return err
+}
+
+func (c *Consumer) waitForRegistration(ctx context.Context) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosing = true
+	c.orderGroups()
+	findUnregistered := func() int {
+		return slices.IndexFunc(c.partitions, func(q *partitionConsumer) bool { return !q.isRegistered })
+	}
+	err := c.waitUntil(ctx, func() bool { return findUnregistered() < 0 })
+	if index := findUnregistered(); index >= 0 {
+		task := c.partitions[index].task
+		return fmt.Errorf("partition %d of stage %q has not confirmed that it retains results for consumer %q: %w",
+			task.GetPartition(), task.GetStage(), c.config.Name, err)
+	}
 	return err
 }
 

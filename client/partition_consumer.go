@@ -20,6 +20,8 @@ type partitionConsumer struct {
 	queuedBytes       int
 	hasReportedMissed bool
 	sendable          condition
+	// isRegistered means that the task has committed the consumer's cursor.
+	isRegistered bool
 	// hasStopped follows the end of ConsumerConfig.StopAtEnd, and hasEnded the last result of a retired task.
 	hasStopped, hasEnded bool
 	// These relate the task to the other task groups of its stage. See Consumer.orderGroups.
@@ -92,7 +94,9 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 }
 
 func (s *consumeStream) getGrantableBytes() int {
-	if s.hasStopped || s.awaitsPredecessor {
+	// A node before protocol version 3 confirms the cursor only with a result, for which it needs credit.
+	needsConfirmation := s.consumer.isClosing && !s.isRegistered
+	if s.hasStopped || s.awaitsPredecessor && !needsConfirmation {
 		return 0
 	}
 	return max(0, s.windowBytes-s.queuedBytes-s.creditBytes)
@@ -137,6 +141,9 @@ func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse)
 		if err := s.enqueueResult(result); err != nil {
 			return err
 		}
+	}
+	if response.GetIsRegistered() || len(response.GetResults()) > 0 || response.GetHasCaughtUp() || response.GetHasEnded() {
+		s.isRegistered = true
 	}
 	s.durableSequence = max(s.durableSequence, response.GetAcknowledgedSequence())
 	if layout := response.GetLayout(); layout != nil {

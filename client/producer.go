@@ -70,6 +70,7 @@ type Producer struct {
 	lastRetry     error
 	failure       error
 	isUnconfirmed bool
+	isClosing     bool
 }
 
 // NewProducer returns a Producer. ctx bounds only this call.
@@ -127,8 +128,11 @@ func (p *Producer) Publish(ctx context.Context, message Message, done func(error
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	hasCapacity := func() bool { return p.pendingBytes == 0 || p.pendingBytes+message.getSize() <= p.config.WindowBytes }
-	if err := p.waitUntil(ctx, hasCapacity); err != nil {
+	if err := p.waitUntil(ctx, func() bool { return p.isClosing || hasCapacity() }); err != nil {
 		return err
+	}
+	if p.isClosing {
+		return ErrClosed
 	}
 	return partition.enqueueMessage(message, done)
 }
@@ -178,8 +182,12 @@ func (p *Producer) IsUnconfirmed() bool {
 }
 
 // Close flushes and stops the Producer. A nil result means that all published messages are stored. It returns NOT_FOUND
-// if it can reach a quorum, and the pipeline was deleted.
+// if it can reach a quorum, and the pipeline was deleted. Publish returns ErrClosed from the start of the call.
 func (p *Producer) Close(ctx context.Context) error {
+	p.mutex.Lock()
+	p.isClosing = true
+	p.progress.broadcast()
+	p.mutex.Unlock()
 	err := p.Flush(ctx)
 	if err == nil && p.StoredCount() > 0 {
 		err = p.checkDeletion(ctx)

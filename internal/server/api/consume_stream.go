@@ -32,11 +32,12 @@ type consumeSession struct {
 	cursorChanged signal
 
 	// These belong to the sender.
-	sentSequence    uint64
-	hasSentCaughtUp bool
-	hasSentEnd      bool
-	seenPipeline    *controlstate.Pipeline
-	sentLayout      *furrowv1.PipelineLayout
+	sentSequence      uint64
+	hasSentRegistered bool
+	hasSentCaughtUp   bool
+	hasSentEnd        bool
+	seenPipeline      *controlstate.Pipeline
+	sentLayout        *furrowv1.PipelineLayout
 }
 
 func (s *server) ConsumeStream(
@@ -107,6 +108,9 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 	if takenBytes > 0 {
 		c.creditBytes.Add(-int64(takenBytes))
 		c.changed.notify() // More results may be queued.
+	}
+	if !c.hasSentRegistered && c.results.isRegistered() {
+		response.IsRegistered, c.hasSentRegistered = true, true
 	}
 	if !c.hasSentCaughtUp && c.results.hasCaughtUp() {
 		response.HasCaughtUp, c.hasSentCaughtUp = true, true

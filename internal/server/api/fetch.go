@@ -88,7 +88,19 @@ func (s *server) Fetch(
 	for _, partition := range f.partitions {
 		f.response.MissedCount += partition.queue.takeMissedCount()
 	}
-	return buildResponse(f.response, err)
+	return buildResponse(f.response, cmp.Or(err, f.checkRegistration(consumer)))
+}
+
+// checkRegistration keeps a new consumer from succeeding before all partitions retain results for it. One that has
+// acknowledged a result continues to read the available partitions.
+func (f *fetch) checkRegistration(consumer string) error {
+	index := slices.IndexFunc(f.partitions, func(p fetchedPartition) bool { return !p.queue.isRegistered() })
+	if index < 0 || slices.ContainsFunc(f.partitions, func(p fetchedPartition) bool { return p.queue.hasEarlierAcknowledgement() }) {
+		return nil
+	}
+	cursor := f.partitions[index].cursor
+	return errcode.New(errcode.Unavailable, "partition %d of stage %q has not confirmed that it retains results for consumer %q",
+		cursor.GetPartition(), cursor.GetStage(), consumer)
 }
 
 func (s *server) findLiveOwners(ctx context.Context, tasks []ident.TaskID) (hasLiveOwner map[ident.TaskID]bool, _ error) {

@@ -25,6 +25,8 @@ type resultQueue struct {
 	initialEnd    uint64
 	takenSequence uint64
 	missedCount   uint64
+	// isOpen means that the consumer's cursor has committed, and hasAcknowledged that the consumer has moved it before.
+	isOpen, hasAcknowledged bool
 }
 
 // subscribe returns a queue that notifies changed at each delivery. The caller must call unsubscribe.
@@ -42,8 +44,32 @@ func (s *server) subscribe(
 				q.addResults(results, endSequence)
 				changed.notify()
 			})
+		q.subscription.OnOpen = func(startSequence uint64) {
+			q.recordOpening(startSequence)
+			changed.notify()
+		}
 	})
 	return q
+}
+
+func (q *resultQueue) recordOpening(startSequence uint64) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.missedCount = q.subscription.MissedCount()
+	q.isOpen, q.hasAcknowledged = true, startSequence > q.missedCount
+}
+
+// isRegistered reports whether the task retains its results for the consumer, or will never have another.
+func (q *resultQueue) isRegistered() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.isOpen || q.hasLast
+}
+
+func (q *resultQueue) hasEarlierAcknowledgement() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.hasAcknowledged
 }
 
 func (q *resultQueue) unsubscribe() { q.loop.Post(func() { q.subscription.Close() }) }
@@ -54,9 +80,7 @@ func (q *resultQueue) addResults(results []gateway.Result, endSequence uint64) {
 	if !q.hasStarted && len(results) > 0 {
 		q.initialEnd = endSequence
 	}
-	if !q.hasStarted {
-		q.hasStarted, q.missedCount = true, q.subscription.MissedCount()
-	}
+	q.hasStarted = true
 	q.results, q.hasLast = append(q.results, results...), q.subscription.HasEnded()
 }
 

@@ -41,6 +41,9 @@ func FormatResultID(task ident.TaskID, output Output, sequence uint64) string {
 
 // Subscription is a consumer's stream of results from one task.
 type Subscription struct {
+	// OnOpen, if set, runs before the first delivery, when the consumer's cursor has committed. The results follow startSequence.
+	OnOpen func(startSequence uint64)
+
 	control     proxy.Control
 	task        ident.TaskID
 	idPrefix    steplog.MessageIDPrefix
@@ -78,6 +81,9 @@ func (g *Gateway) Consume(task ident.TaskID, output Output, consumer string, aft
 		start := steplog.DecodePosition(reply.Position)
 		s.endSequence, s.missedCount = reply.EndSequence, reply.MissedCount
 		s.stream = g.proxy.Subscribe(proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: subscriptionBytes, Receive: s.receiveBatch})
+		if s.OnOpen != nil {
+			s.OnOpen(start.Sequence)
+		}
 		if start.Sequence == s.endSequence {
 			deliver(nil, s.endSequence, nil)
 		}

@@ -83,5 +83,5 @@ func listStageNames(groups []*furrowv1.TaskGroup, indexes []int) (names []string
 // IsKeepalive reports whether response has nothing but, possibly, a route.
 func IsKeepalive(response *furrowv1.ConsumeStreamResponse) bool {
 	return len(response.GetResults()) == 0 && response.GetAcknowledgedSequence() == 0 && response.GetMissedCount() == 0 &&
-		!response.GetHasCaughtUp() && !response.GetHasEnded() && response.GetLayout() == nil
+		!response.GetIsRegistered() && !response.GetHasCaughtUp() && !response.GetHasEnded() && response.GetLayout() == nil
 }
