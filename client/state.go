@@ -9,10 +9,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/repartition"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/model/statefile"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
-	"furrow.example/furrow/task"
 )
 
 // StateConfig selects the stage whose state is exported or imported.
@@ -100,15 +100,16 @@ func (c *Client) ImportState(ctx context.Context, config StateConfig, input io.R
 				return err
 			}
 		}
-		if err := c.writePages(ctx, transfers, dividePage(page, int(partition), len(transfers))); err != nil {
+		move := repartition.Move{SourcePartition: int(partition), SourceParallelism: int(reader.Header.GetParallelism()), TargetParallelism: len(transfers)}
+		if err := c.writePages(ctx, transfers, dividePage(page, move)); err != nil {
 			return err
 		}
 		config.reportPage(page)
 	}
 }
 
-// dividePage returns the parts of a page of sourcePartition for the partitions of a stage with the given parallelism.
-func dividePage(page *furrowv1.StatePage, sourcePartition, parallelism int) map[int]*furrowv1.StatePage {
+// dividePage returns the parts of a page for the partitions of the importing stage.
+func dividePage(page *furrowv1.StatePage, move repartition.Move) map[int]*furrowv1.StatePage {
 	parts := map[int]*furrowv1.StatePage{}
 	getPart := func(partition int) *furrowv1.StatePage {
 		if parts[partition] == nil {
@@ -117,16 +118,19 @@ func dividePage(page *furrowv1.StatePage, sourcePartition, parallelism int) map[
 		return parts[partition]
 	}
 	if page.SnapshotBytes != nil || len(page.GetSnapshotData()) > 0 {
-		parts[sourcePartition%parallelism] = &furrowv1.StatePage{SnapshotBytes: page.SnapshotBytes, SnapshotData: page.GetSnapshotData()}
+		parts[move.SourcePartition%move.TargetParallelism] = &furrowv1.StatePage{SnapshotBytes: page.SnapshotBytes, SnapshotData: page.GetSnapshotData()}
 	}
 	for _, entry := range page.GetEntries() {
-		part := getPart(task.SelectPartition(string(entry.GetKey()), parallelism))
-		part.Entries = append(part.Entries, entry)
+		partition, key := move.MapKey(string(entry.GetKey()))
+		part := getPart(partition)
+		part.Entries = append(part.Entries, &furrowv1.StateEntry{Key: []byte(key), Name: entry.GetName(), Value: entry.GetValue()})
 	}
 	for _, timer := range page.GetTimers() {
-		partition := sourcePartition % parallelism
+		partition := move.MapTimerName(string(timer.GetName()))
 		if timer.Key != nil {
-			partition = task.SelectPartition(string(timer.GetKey()), parallelism)
+			var key string
+			partition, key = move.MapKey(string(timer.GetKey()))
+			timer = &furrowv1.StateTimer{Key: []byte(key), Name: timer.GetName(), RemainingMs: timer.GetRemainingMs()}
 		}
 		part := getPart(partition)
 		part.Timers = append(part.Timers, timer)

@@ -69,7 +69,7 @@ func checkStatePage(page *furrowv1.StatePage, partition, parallelism int) error 
 		if max(len(key), len(name)) > task.MaxKeyBytes {
 			return errcode.New(errcode.TooLarge, "key %.80q or name %.80q exceeds the limit of %d bytes", key, name, task.MaxKeyBytes)
 		}
-		if selected := task.SelectPartition(string(key), parallelism); key != nil && selected != partition {
+		if selected := task.SelectPartition(string(key), parallelism); len(key) > 0 && selected != partition {
 			return errcode.New(errcode.InvalidArgument, "key %.80q belongs to partition %d, not %d", key, selected, partition)
 		}
 		return nil
@@ -80,7 +80,7 @@ func checkStatePage(page *furrowv1.StatePage, partition, parallelism int) error 
 	isListed := map[[2]string]bool{}
 	for _, entry := range page.GetEntries() {
 		id := [2]string{string(entry.GetKey()), string(entry.GetName())}
-		if err := checkKey(append([]byte{}, entry.GetKey()...), entry.GetName()); err != nil {
+		if err := checkKey(entry.GetKey(), entry.GetName()); err != nil {
 			return err
 		}
 		if size := len(entry.GetValue()); size > task.MaxEntryBytes {

@@ -6,13 +6,15 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/repartition"
 	"furrow.example/furrow/internal/node/dataplane/keyedstate"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
-// A task of a rescaled stage runs no code. It sends its successors its entries, then its timers, and then its inputs.
-// All of a key's control messages take one edge, so they arrive in that order. A record that sends state also removes it.
+// A task of a rescaled stage runs no code. It sends its successors its entries, then its timers, then a marker, and then
+// its inputs. A successor runs no step before it has the markers of all its predecessors. A record that sends state also removes it.
 
 const (
 	// handoverScanBytes is how much of the log is searched for the entries of one record.
@@ -81,6 +83,7 @@ func (p *processor) moveEntries() {
 
 func (p *processor) moveTimers() {
 	if len(p.handover.timers) == 0 {
+		p.task.writer.Append(p.task.timerClock.addElapsedTime(&steplogpb.Record{}))
 		p.handover.timers = p.task.writer.State().ListTimers()
 	}
 	count := min(len(p.handover.timers), handoverTimerCount)
@@ -97,27 +100,30 @@ func (p *processor) moveTimers() {
 
 // divideState returns one control message for each successor that receives a part of state.
 func (p *processor) divideState(state *steplogpb.MovedState) (outputs []*steplogpb.Output) {
+	task, successor := p.task, p.task.router.readers[0]
+	move := repartition.Move{SourcePartition: task.id.Partition(), SourceParallelism: int(task.getStage().Parallelism), TargetParallelism: successor.parallelism}
 	parts := map[steplog.Edge]*steplogpb.MovedState{}
-	getPart := func(key string) (part *steplogpb.MovedState) {
-		p.task.router.visitEdges("", key, func(edge steplog.Edge) {
-			if part = parts[edge]; part == nil {
-				part = &steplogpb.MovedState{}
-				parts[edge] = part
-			}
-		})
-		return part
+	getPart := func(partition int) *steplogpb.MovedState {
+		edge := steplog.EdgeTo(ident.NewTaskID(task.id.Pipeline(), successor.index, partition))
+		if parts[edge] == nil {
+			parts[edge] = &steplogpb.MovedState{}
+		}
+		return parts[edge]
 	}
 	for _, entry := range state.Entries {
-		part := getPart(string(entry.Key))
-		part.Entries = append(part.Entries, entry)
+		partition, key := move.MapKey(string(entry.Key))
+		part := getPart(partition)
+		part.Entries = append(part.Entries, &steplogpb.KeyedWrite{Key: []byte(key), Name: entry.Name, Value: entry.Value})
 	}
 	for _, timer := range state.Timers {
 		key, name := decodeTimerName(timer.Name)
-		if name == timer.Name { // A stateless task's timer has no key. It follows the key that equals its name.
-			key = name
+		partition := move.MapTimerName(name)
+		if isKeyedTimer(timer.Name) {
+			partition, key = move.MapKey(key)
+			name = encodeTimerName(key, name)
 		}
-		part := getPart(key)
-		part.Timers = append(part.Timers, timer)
+		part := getPart(partition)
+		part.Timers = append(part.Timers, &steplogpb.TimerChange{Name: name, MessageId: timer.MessageId, DelayNanoseconds: timer.DelayNanoseconds})
 	}
 	for _, edge := range slices.Sorted(maps.Keys(parts)) {
 		output := newControlOutput(&steplogpb.Control{Kind: &steplogpb.Control_State{State: parts[edge]}})
@@ -150,6 +156,7 @@ func (p *processor) consumeControl(pending *pendingStep) {
 	case p.task.router.isForwarding():
 		pending.step.Outputs = p.divideState(state)
 	default:
+		p.task.renameDuplicateTimers(state.Timers)
 		pending.writes, pending.step.TimerChanges = state.Entries, state.Timers
 		p.task.logEvent("moved state received")
 	}
@@ -164,4 +171,10 @@ func (p *processor) appendWithoutCode(batch ...*pendingStep) {
 			p.task.router.selectInputs()
 		}
 	})
+}
+
+func (t *ownedTask) renameDuplicateTimers(moved []*steplogpb.TimerChange) {
+	if t.control.State().ProtocolVersion() >= steplog.DuplicateTimerProtocolVersion {
+		t.writer.State().RenameDuplicateTimers(moved)
+	}
 }

@@ -86,6 +86,7 @@ func encodeTimerName(key, name string) string {
 
 // decodeTimerName is the inverse of encodeTimerName. The timers of other tasks have no key.
 func decodeTimerName(logged string) (key, name string) {
+	logged = steplog.GetOriginalTimerName(logged)
 	if suffix, isKeyed := strings.CutPrefix(logged, keyedTimerPrefix); isKeyed {
 		if quoted, err := strconv.QuotedPrefix(suffix); err == nil {
 			key, _ = strconv.Unquote(quoted) // QuotedPrefix has validated it.
@@ -93,4 +94,9 @@ func decodeTimerName(logged string) (key, name string) {
 		}
 	}
 	return "", logged
+}
+
+func isKeyedTimer(logged string) bool {
+	_, name := decodeTimerName(logged)
+	return name != steplog.GetOriginalTimerName(logged)
 }

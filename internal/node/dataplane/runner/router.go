@@ -23,6 +23,9 @@ type router struct {
 	readers         []readingStage
 	readerNames     []string
 	haveInputsEnded bool
+	lacksMovedState bool
+	// hasMarkedStateEnd is not durable, because a repeated marker has no effect.
+	hasMarkedStateEnd bool
 	// isCheckingRelease means that a check for the release of the task waits for a commit, or has succeeded.
 	isCheckingRelease bool
 	releaseAlarm      *platform.Alarm
@@ -58,6 +61,7 @@ func (r *router) selectInputs() {
 	slices.Sort(senders)
 	r.task.inbox.SetReadable(senders)
 	r.haveInputsEnded = len(senders) == 0
+	r.lacksMovedState = r.graph.AwaitsHandover(r.task.id.StageIndex(), r.task.writer.State().GetEndVersion)
 }
 
 func (r *router) selectOutputs() {
@@ -104,9 +108,7 @@ func (r *router) hasEnded() bool { return r != nil && r.hasReached(r.getHistory(
 // isForwarding reports whether the task's stage has been rescaled. r may be nil.
 func (r *router) isForwarding() bool { return r != nil && r.getHistory().HandoverVersion != 0 }
 
-func (r *router) awaitsMovedState() bool {
-	return r.graph.AwaitsHandover(r.task.id.StageIndex(), r.task.writer.State().GetEndVersion)
-}
+func (r *router) awaitsMovedState() bool { return r.lacksMovedState }
 
 func (r *router) newEndError() error {
 	return errcode.New(errcode.NotFound, "stage %q was removed from pipeline %q", spec.GetDefinedName(r.task.getStage()), r.task.pipeline.Spec.Name)
@@ -123,6 +125,10 @@ func (r *router) advanceRouting() {
 	if version := r.graph.GetTargetVersion(task.id.StageIndex(), hasMovableState(state), r.haveInputsEnded); version > state.LayoutVersion() {
 		r.switchVersion(version)
 	}
+	if r.isForwarding() && state.LayoutVersion() == r.getHistory().HandoverVersion && !r.hasMarkedStateEnd && !hasMovableState(state) && !r.awaitsMovedState() {
+		r.hasMarkedStateEnd = true
+		task.writer.Append(&steplogpb.Record{Step: &steplogpb.Step{Outputs: []*steplogpb.Output{r.newMarker(r.readers[0].index, state.LayoutVersion())}}})
+	}
 	if r.hasEnded() && !r.isCheckingRelease {
 		r.checkRelease()
 	}
@@ -136,11 +142,7 @@ func (r *router) switchVersion(version uint64) {
 	}
 	step := &steplogpb.Step{LayoutVersion: version}
 	for _, connection := range r.graph.ListClosedOutputs(task.id.StageIndex(), previous, version) {
-		marker := newControlOutput(&steplogpb.Control{Kind: &steplogpb.Control_EndVersion{EndVersion: connection.CloseVersion}})
-		for _, receiver := range r.graph.ListTasks(int(connection.ReceiverIndex)) {
-			marker.Routes = append(marker.Routes, &steplogpb.Route{Edge: uint32(steplog.EdgeTo(receiver))})
-		}
-		step.Outputs = append(step.Outputs, marker)
+		step.Outputs = append(step.Outputs, r.newMarker(int(connection.ReceiverIndex), connection.CloseVersion))
 	}
 	task.writer.Append(&steplogpb.Record{Step: step})
 	task.logEvent("layout switched", "version", version)
@@ -149,6 +151,15 @@ func (r *router) switchVersion(version uint64) {
 	if r.hasEnded() {
 		task.logEvent("task ended")
 	}
+}
+
+// newMarker returns an end marker for all tasks of the stage at receiverIndex.
+func (r *router) newMarker(receiverIndex int, version uint64) *steplogpb.Output {
+	marker := newControlOutput(&steplogpb.Control{Kind: &steplogpb.Control_EndVersion{EndVersion: version}})
+	for _, receiver := range r.graph.ListTasks(receiverIndex) {
+		marker.Routes = append(marker.Routes, &steplogpb.Route{Edge: uint32(steplog.EdgeTo(receiver))})
+	}
+	return marker
 }
 
 func registerConsumers(task *ownedTask, edge steplog.Edge, consumers []string) {

@@ -51,7 +51,7 @@ func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep
 			break
 		}
 		inputBytes := int64(getMessageSize(next.message))
-		if inputBytes > limit.maxInputBytes {
+		if inputBytes > limit.maxInputBytes && s.deferred == nil {
 			s.deferred = next
 			s.task.scheduleAdvance() // The throttle decides again, with the size of this input.
 			break
@@ -94,12 +94,24 @@ func (s *inputSelector) takeNext(isFirst bool) *pendingStep {
 		s.deferred = nil
 		return deferred
 	}
-	if isFirst {
+	if isFirst && !s.task.router.awaitsMovedState() {
 		if timer := s.takeTimer(); timer != nil {
-			step := &steplogpb.Step{Input: &steplogpb.Step_Timer{Timer: timer}}
-			return &pendingStep{message: newTimerMessage(s.task.id, timer), step: step}
+			return s.newTimerStep(timer)
 		}
 	}
+	next := s.takeMessage()
+	if next != nil && next.control == nil && s.needsStart { // A predecessor of protocol version 2 does not mark the end of its state.
+		s.deferred = next
+		return s.newTimerStep(s.takeTimer())
+	}
+	return next
+}
+
+func (s *inputSelector) newTimerStep(timer *steplogpb.Timer) *pendingStep {
+	return &pendingStep{message: newTimerMessage(s.task.id, timer), step: &steplogpb.Step{Input: &steplogpb.Step_Timer{Timer: timer}}}
+}
+
+func (s *inputSelector) takeMessage() *pendingStep {
 	if input, found := s.task.inbox.TakeAny(); found {
 		reference := &steplogpb.Input{Task: uint64(input.Upstream), Position: input.Encode()}
 		step := &steplogpb.Step{Input: &steplogpb.Step_Upstream{Upstream: reference}}

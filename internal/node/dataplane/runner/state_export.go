@@ -216,7 +216,7 @@ func exportTimer(timer *steplogpb.Timer) *furrowv1.StateTimer {
 	key, name := decodeTimerName(timer.Name)
 	remaining := min(max(0, time.Duration(timer.DelayNanoseconds-timer.ElapsedNanoseconds)), maxTimerDelay)
 	exported := &furrowv1.StateTimer{Name: []byte(name), RemainingMs: uint64((remaining + time.Millisecond - 1).Milliseconds())}
-	if name != timer.Name {
+	if isKeyedTimer(timer.Name) {
 		exported.Key = append([]byte{}, key...)
 	}
 	return exported

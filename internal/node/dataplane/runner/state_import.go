@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"slices"
 	"time"
 
 	"furrow.example/furrow/errcode"
@@ -37,6 +38,9 @@ func writeState(owner *ownedTask, c *call, request *proxypb.StateRequest) {
 	if err == nil {
 		err = current.checkPage(page)
 	}
+	if err == nil && isKnown {
+		err = checkKeylessEntries(owner, page)
+	}
 	if err == nil && (owner.checkpointer.hasUnsentChunks() || !owner.checkpointer.admitBytes(int64(page.SizeVT()))) {
 		err = errcode.New(errcode.Backpressure, "the log of %s has no space for %d bytes of state now", owner.describeTask(owner.id), page.SizeVT())
 	}
@@ -55,7 +59,7 @@ func writeState(owner *ownedTask, c *call, request *proxypb.StateRequest) {
 func checkImportable(owner *ownedTask) error {
 	processor := owner.supervisor.processor
 	switch {
-	case owner.writer.State().HasStarted() || processor != nil && (processor.isBusy || processor.unlogged != nil) ||
+	case owner.writer.State().HasStarted() || len(owner.writer.State().CopyInputs()) > 0 || processor != nil && (processor.isBusy || processor.unlogged != nil) ||
 		owner.router.isForwarding() || owner.router.awaitsMovedState():
 		return errcode.New(errcode.Conflict, "%s has run steps, whose state an import would discard; "+
 			"import into a pipeline from `furrow pipeline submit --paused`", owner.describeTask(owner.id))
@@ -71,6 +75,17 @@ func (i *stateImport) checkPage(page *furrowv1.StatePage) error {
 	if page == nil || page.SnapshotBytes != nil && i.checkpointIndex != 0 || page.GetSnapshotBytes() > task.MaxSnapshotBytes ||
 		dataBytes > missingBytes || page.IsLast && dataBytes < missingBytes {
 		return errcode.New(errcode.InvalidArgument, "page %d has %d bytes of snapshot_data, which does not agree with snapshot_bytes", i.pageCount, dataBytes)
+	}
+	return nil
+}
+
+// checkKeylessEntries refuses a client that sends the entries which several partitions have for the key "" to one task.
+func checkKeylessEntries(owner *ownedTask, page *furrowv1.StatePage) error {
+	names := owner.keyed.ListNames("")
+	for _, entry := range page.Entries {
+		if _, found := slices.BinarySearch(names, string(entry.Name)); found && len(entry.Key) == 0 {
+			return errcode.New(errcode.InvalidArgument, "entry %.80q of the key \"\" is repeated; upgrade the client", entry.Name)
+		}
 	}
 	return nil
 }
@@ -109,6 +124,7 @@ func (i *stateImport) appendPage(owner *ownedTask, page *furrowv1.StatePage) {
 		delay := time.Duration(min(timer.RemainingMs, uint64(time.Duration(maxTimerDelay).Milliseconds()))) * time.Millisecond
 		step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: name, DelayNanoseconds: int64(delay)})
 	}
+	owner.renameDuplicateTimers(step.TimerChanges)
 	var writes []*steplogpb.KeyedWrite
 	for _, entry := range page.Entries {
 		writes = append(writes, &steplogpb.KeyedWrite{Key: entry.Key, Name: entry.Name, Value: entry.Value})

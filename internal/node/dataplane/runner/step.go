@@ -82,6 +82,9 @@ func (e stepEncoder) encodeResult(step *steplogpb.Step, call executor.Step, resu
 		if e.instance.traits.IsKeyed {
 			change.Name = encodeTimerName(call.Message.Key, change.Name)
 		}
+		for _, duplicate := range e.router.task.writer.State().ListDuplicateTimers(change.Name) {
+			step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: duplicate, IsCanceled: true})
+		}
 		encoded := &steplogpb.TimerChange{Name: change.Name, DelayNanoseconds: int64(change.Delay), IsCanceled: change.IsCanceled}
 		step.TimerChanges = append(step.TimerChanges, encoded)
 	}

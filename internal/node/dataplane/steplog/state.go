@@ -117,7 +117,7 @@ func (s *State) apply(record Record) {
 
 func (s *State) applyStep(record Record) {
 	step := record.Step
-	s.hasStarted = s.hasStarted || step.Input != nil
+	s.hasStarted = s.hasStarted || step.Input != nil && !step.HasControlInput
 	s.layoutVersion = max(s.layoutVersion, step.LayoutVersion)
 	delete(s.failures, step.RetriedMessageId)
 	switch input := step.Input.(type) {

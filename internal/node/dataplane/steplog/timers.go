@@ -1,6 +1,8 @@
 package steplog
 
 import (
+	"slices"
+
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -9,6 +11,8 @@ import (
 // measured and logged. Those never overlap, so the clock can lag behind real time but cannot run ahead of it.
 type timerTable struct {
 	byName map[string]pendingTimer
+	// duplicates holds the sorted names of the duplicates of each original name.
+	duplicates map[string][]string
 	// clock is in nanoseconds, from an arbitrary origin.
 	clock int64
 	// maxRemaining is an upper bound of the nanoseconds until all pending timers have expired.
@@ -22,7 +26,7 @@ type pendingTimer struct {
 }
 
 func decodeTimers(encoded []*steplogpb.Timer) timerTable {
-	table := timerTable{byName: map[string]pendingTimer{}}
+	table := timerTable{byName: map[string]pendingTimer{}, duplicates: map[string][]string{}}
 	for _, timer := range encoded {
 		table.addTimer(pendingTimer{
 			name: timer.Name, messageID: timer.MessageId, stepIndex: timer.Index,
@@ -63,10 +67,20 @@ func (t *timerTable) applyChanges(record Record) {
 
 func (t *timerTable) addTimer(timer pendingTimer) {
 	t.byName[timer.name] = timer
+	if original := GetOriginalTimerName(timer.name); original != timer.name {
+		index, _ := slices.BinarySearch(t.duplicates[original], timer.name)
+		t.duplicates[original] = slices.Insert(t.duplicates[original], index, timer.name)
+	}
 	t.maxRemaining = max(t.maxRemaining, timer.delay-(t.clock-timer.setClock))
 }
 
 func (t *timerTable) removeTimer(name string) {
+	if original := GetOriginalTimerName(name); original != name {
+		t.duplicates[original] = slices.DeleteFunc(t.duplicates[original], func(duplicate string) bool { return duplicate == name })
+		if len(t.duplicates[original]) == 0 {
+			delete(t.duplicates, original)
+		}
+	}
 	if delete(t.byName, name); len(t.byName) == 0 {
 		t.maxRemaining = 0
 	}

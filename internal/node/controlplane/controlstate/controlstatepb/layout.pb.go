@@ -7,6 +7,7 @@
 package controlstatepb
 
 import (
+	v1 "furrow.example/furrow/proto/furrow/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -96,11 +97,18 @@ type StageLayout struct {
 	// The partitions whose logs nothing needs any more. When that is all of them, the tasks are deleted.
 	ReleasedPartitions []uint32 `protobuf:"varint,4,rep,packed,name=released_partitions,json=releasedPartitions,proto3" json:"released_partitions,omitempty"`
 	IsDeleted          bool     `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
-	// The tasks register these when they reach consumers_version.
+	// The tasks register these when they reach consumers_version. From protocol version 3, inheritances replace them.
 	Consumers        *Consumers `protobuf:"bytes,6,opt,name=consumers,proto3" json:"consumers,omitempty"`
 	ConsumersVersion uint64     `protobuf:"varint,7,opt,name=consumers_version,json=consumersVersion,proto3" json:"consumers_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// An update has disabled the stage's dead letters, or the stage had them until its deletion.
+	HadDeadLetters bool `protobuf:"varint,8,opt,name=had_dead_letters,json=hadDeadLetters,proto3" json:"had_dead_letters,omitempty"`
+	// In the order of their versions.
+	Inheritances []*Inheritance `protobuf:"bytes,9,rep,name=inheritances,proto3" json:"inheritances,omitempty"`
+	// The totals of released_partitions.
+	ResultCount     uint64 `protobuf:"varint,10,opt,name=result_count,json=resultCount,proto3" json:"result_count,omitempty"`
+	DeadLetterCount uint64 `protobuf:"varint,11,opt,name=dead_letter_count,json=deadLetterCount,proto3" json:"dead_letter_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StageLayout) Reset() {
@@ -182,6 +190,165 @@ func (x *StageLayout) GetConsumersVersion() uint64 {
 	return 0
 }
 
+func (x *StageLayout) GetHadDeadLetters() bool {
+	if x != nil {
+		return x.HadDeadLetters
+	}
+	return false
+}
+
+func (x *StageLayout) GetInheritances() []*Inheritance {
+	if x != nil {
+		return x.Inheritances
+	}
+	return nil
+}
+
+func (x *StageLayout) GetResultCount() uint64 {
+	if x != nil {
+		return x.ResultCount
+	}
+	return 0
+}
+
+func (x *StageLayout) GetDeadLetterCount() uint64 {
+	if x != nil {
+		return x.DeadLetterCount
+	}
+	return 0
+}
+
+// Inheritance collects the consumers for which a stage retains an output that it has from version on.
+type Inheritance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	IsDeadLetters bool                   `protobuf:"varint,2,opt,name=is_dead_letters,json=isDeadLetters,proto3" json:"is_dead_letters,omitempty"`
+	// The stages of which a task has yet to report. consumers is complete when none is left.
+	Origins       []*Inheritance_Origin `protobuf:"bytes,3,rep,name=origins,proto3" json:"origins,omitempty"`
+	Consumers     []*InheritedConsumer  `protobuf:"bytes,4,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inheritance) Reset() {
+	*x = Inheritance{}
+	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inheritance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inheritance) ProtoMessage() {}
+
+func (x *Inheritance) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inheritance.ProtoReflect.Descriptor instead.
+func (*Inheritance) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_layout_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Inheritance) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Inheritance) GetIsDeadLetters() bool {
+	if x != nil {
+		return x.IsDeadLetters
+	}
+	return false
+}
+
+func (x *Inheritance) GetOrigins() []*Inheritance_Origin {
+	if x != nil {
+		return x.Origins
+	}
+	return nil
+}
+
+func (x *Inheritance) GetConsumers() []*InheritedConsumer {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
+// InheritedConsumer is a consumer that is registered at a task.
+type InheritedConsumer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IsDeadLetters bool                   `protobuf:"varint,2,opt,name=is_dead_letters,json=isDeadLetters,proto3" json:"is_dead_letters,omitempty"`
+	Scope         v1.ConsumerScope       `protobuf:"varint,3,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InheritedConsumer) Reset() {
+	*x = InheritedConsumer{}
+	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritedConsumer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritedConsumer) ProtoMessage() {}
+
+func (x *InheritedConsumer) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritedConsumer.ProtoReflect.Descriptor instead.
+func (*InheritedConsumer) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_layout_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InheritedConsumer) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *InheritedConsumer) GetIsDeadLetters() bool {
+	if x != nil {
+		return x.IsDeadLetters
+	}
+	return false
+}
+
+func (x *InheritedConsumer) GetScope() v1.ConsumerScope {
+	if x != nil {
+		return x.Scope
+	}
+	return v1.ConsumerScope(0)
+}
+
 // Consumers names the consumers of a stage.
 type Consumers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -193,7 +360,7 @@ type Consumers struct {
 
 func (x *Consumers) Reset() {
 	*x = Consumers{}
-	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[2]
+	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +372,7 @@ func (x *Consumers) String() string {
 func (*Consumers) ProtoMessage() {}
 
 func (x *Consumers) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[2]
+	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +385,7 @@ func (x *Consumers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consumers.ProtoReflect.Descriptor instead.
 func (*Consumers) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_layout_proto_rawDescGZIP(), []int{2}
+	return file_furrow_controlstate_v1_layout_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Consumers) GetResults() []string {
@@ -249,7 +416,7 @@ type Connection struct {
 
 func (x *Connection) Reset() {
 	*x = Connection{}
-	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[3]
+	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -261,7 +428,7 @@ func (x *Connection) String() string {
 func (*Connection) ProtoMessage() {}
 
 func (x *Connection) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[3]
+	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -274,7 +441,7 @@ func (x *Connection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Connection.ProtoReflect.Descriptor instead.
 func (*Connection) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_layout_proto_rawDescGZIP(), []int{3}
+	return file_furrow_controlstate_v1_layout_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Connection) GetSenderIndex() uint32 {
@@ -305,15 +472,77 @@ func (x *Connection) GetCloseVersion() uint64 {
 	return 0
 }
 
+// Origin is a stage whose consumers are inherited.
+type Inheritance_Origin struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StageIndex uint32                 `protobuf:"varint,1,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
+	// The output replaces that of this stage, so CONSUMER_SCOPE_STAGE is inherited too.
+	IsReplaced         bool     `protobuf:"varint,2,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	ReportedPartitions []uint32 `protobuf:"varint,3,rep,packed,name=reported_partitions,json=reportedPartitions,proto3" json:"reported_partitions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Inheritance_Origin) Reset() {
+	*x = Inheritance_Origin{}
+	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inheritance_Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inheritance_Origin) ProtoMessage() {}
+
+func (x *Inheritance_Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_layout_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inheritance_Origin.ProtoReflect.Descriptor instead.
+func (*Inheritance_Origin) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_layout_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *Inheritance_Origin) GetStageIndex() uint32 {
+	if x != nil {
+		return x.StageIndex
+	}
+	return 0
+}
+
+func (x *Inheritance_Origin) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
+	}
+	return false
+}
+
+func (x *Inheritance_Origin) GetReportedPartitions() []uint32 {
+	if x != nil {
+		return x.ReportedPartitions
+	}
+	return nil
+}
+
 var File_furrow_controlstate_v1_layout_proto protoreflect.FileDescriptor
 
 const file_furrow_controlstate_v1_layout_proto_rawDesc = "" +
 	"\n" +
-	"#furrow/controlstate/v1/layout.proto\x12\x16furrow.controlstate.v1\"\xa5\x01\n" +
+	"#furrow/controlstate/v1/layout.proto\x12\x16furrow.controlstate.v1\x1a\x1efurrow/v1/consumer_scope.proto\"\xa5\x01\n" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12;\n" +
 	"\x06stages\x18\x02 \x03(\v2#.furrow.controlstate.v1.StageLayoutR\x06stages\x12D\n" +
-	"\vconnections\x18\x03 \x03(\v2\".furrow.controlstate.v1.ConnectionR\vconnections\"\xb8\x02\n" +
+	"\vconnections\x18\x03 \x03(\v2\".furrow.controlstate.v1.ConnectionR\vconnections\"\xfa\x03\n" +
 	"\vStageLayout\x12)\n" +
 	"\x10handover_version\x18\x01 \x01(\x04R\x0fhandoverVersion\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +
@@ -324,7 +553,27 @@ const file_furrow_controlstate_v1_layout_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x12?\n" +
 	"\tconsumers\x18\x06 \x01(\v2!.furrow.controlstate.v1.ConsumersR\tconsumers\x12+\n" +
-	"\x11consumers_version\x18\a \x01(\x04R\x10consumersVersion\"H\n" +
+	"\x11consumers_version\x18\a \x01(\x04R\x10consumersVersion\x12(\n" +
+	"\x10had_dead_letters\x18\b \x01(\bR\x0ehadDeadLetters\x12G\n" +
+	"\finheritances\x18\t \x03(\v2#.furrow.controlstate.v1.InheritanceR\finheritances\x12!\n" +
+	"\fresult_count\x18\n" +
+	" \x01(\x04R\vresultCount\x12*\n" +
+	"\x11dead_letter_count\x18\v \x01(\x04R\x0fdeadLetterCount\"\xdb\x02\n" +
+	"\vInheritance\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
+	"\x0fis_dead_letters\x18\x02 \x01(\bR\risDeadLetters\x12D\n" +
+	"\aorigins\x18\x03 \x03(\v2*.furrow.controlstate.v1.Inheritance.OriginR\aorigins\x12G\n" +
+	"\tconsumers\x18\x04 \x03(\v2).furrow.controlstate.v1.InheritedConsumerR\tconsumers\x1a{\n" +
+	"\x06Origin\x12\x1f\n" +
+	"\vstage_index\x18\x01 \x01(\rR\n" +
+	"stageIndex\x12\x1f\n" +
+	"\vis_replaced\x18\x02 \x01(\bR\n" +
+	"isReplaced\x12/\n" +
+	"\x13reported_partitions\x18\x03 \x03(\rR\x12reportedPartitions\"\x7f\n" +
+	"\x11InheritedConsumer\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
+	"\x0fis_dead_letters\x18\x02 \x01(\bR\risDeadLetters\x12.\n" +
+	"\x05scope\x18\x03 \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\"H\n" +
 	"\tConsumers\x12\x18\n" +
 	"\aresults\x18\x01 \x03(\tR\aresults\x12!\n" +
 	"\fdead_letters\x18\x02 \x03(\tR\vdeadLetters\"\x9e\x01\n" +
@@ -347,22 +596,30 @@ func file_furrow_controlstate_v1_layout_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_layout_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_furrow_controlstate_v1_layout_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_furrow_controlstate_v1_layout_proto_goTypes = []any{
-	(*Layout)(nil),      // 0: furrow.controlstate.v1.Layout
-	(*StageLayout)(nil), // 1: furrow.controlstate.v1.StageLayout
-	(*Consumers)(nil),   // 2: furrow.controlstate.v1.Consumers
-	(*Connection)(nil),  // 3: furrow.controlstate.v1.Connection
+	(*Layout)(nil),             // 0: furrow.controlstate.v1.Layout
+	(*StageLayout)(nil),        // 1: furrow.controlstate.v1.StageLayout
+	(*Inheritance)(nil),        // 2: furrow.controlstate.v1.Inheritance
+	(*InheritedConsumer)(nil),  // 3: furrow.controlstate.v1.InheritedConsumer
+	(*Consumers)(nil),          // 4: furrow.controlstate.v1.Consumers
+	(*Connection)(nil),         // 5: furrow.controlstate.v1.Connection
+	(*Inheritance_Origin)(nil), // 6: furrow.controlstate.v1.Inheritance.Origin
+	(v1.ConsumerScope)(0),      // 7: furrow.v1.ConsumerScope
 }
 var file_furrow_controlstate_v1_layout_proto_depIdxs = []int32{
 	1, // 0: furrow.controlstate.v1.Layout.stages:type_name -> furrow.controlstate.v1.StageLayout
-	3, // 1: furrow.controlstate.v1.Layout.connections:type_name -> furrow.controlstate.v1.Connection
-	2, // 2: furrow.controlstate.v1.StageLayout.consumers:type_name -> furrow.controlstate.v1.Consumers
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 1: furrow.controlstate.v1.Layout.connections:type_name -> furrow.controlstate.v1.Connection
+	4, // 2: furrow.controlstate.v1.StageLayout.consumers:type_name -> furrow.controlstate.v1.Consumers
+	2, // 3: furrow.controlstate.v1.StageLayout.inheritances:type_name -> furrow.controlstate.v1.Inheritance
+	6, // 4: furrow.controlstate.v1.Inheritance.origins:type_name -> furrow.controlstate.v1.Inheritance.Origin
+	3, // 5: furrow.controlstate.v1.Inheritance.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	7, // 6: furrow.controlstate.v1.InheritedConsumer.scope:type_name -> furrow.v1.ConsumerScope
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_layout_proto_init() }
@@ -376,7 +633,7 @@ func file_furrow_controlstate_v1_layout_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_layout_proto_rawDesc), len(file_furrow_controlstate_v1_layout_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

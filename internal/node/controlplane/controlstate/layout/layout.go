@@ -9,7 +9,8 @@
 //  3. A retired task reaches its end version only after the end markers of all its inputs, and after it has sent its state.
 //
 // An update has two versions. At the first, the tasks of a rescaled stage close their outputs, and connect to their
-// successors instead. They send their state there, and then forward their inputs. The second has all other changes.
+// successors instead. They send their state there, then an end marker with that version, which closes nothing, and then
+// their inputs. A successor reads those only after the state of all its predecessors. The second version has all other changes.
 package layout
 
 import (
@@ -93,6 +94,9 @@ func (g Graph) ListSenders(stageIndex int) (senders []ident.TaskID) {
 // ListReadableSenders applies rule 2. getEndVersion returns the version of the last end marker that a task of the stage
 // has consumed from a sender. The result is empty exactly if all inputs of the task have ended.
 func (g Graph) ListReadableSenders(stageIndex int, getEndVersion func(sender ident.TaskID) uint64) (senders []ident.TaskID) {
+	if senders = g.listStateSenders(stageIndex, getEndVersion); len(senders) > 0 {
+		return senders
+	}
 	var unfinished []*controlstatepb.Connection
 	for _, connection := range g.Connections {
 		if int(connection.ReceiverIndex) != stageIndex {
@@ -110,9 +114,19 @@ func (g Graph) ListReadableSenders(stageIndex int, getEndVersion func(sender ide
 
 // AwaitsHandover reports whether a task of the stage has yet to receive some of the state of its predecessors.
 func (g Graph) AwaitsHandover(stageIndex int, getEndVersion func(sender ident.TaskID) uint64) bool {
-	return slices.ContainsFunc(g.Connections, func(connection *controlstatepb.Connection) bool {
-		return int(connection.ReceiverIndex) == stageIndex && isHandover(connection) && len(g.listPendingSenders(connection, getEndVersion)) > 0
-	})
+	return len(g.listStateSenders(stageIndex, getEndVersion)) > 0
+}
+
+// listStateSenders returns the predecessors whose state a task of the stage has not received completely.
+func (g Graph) listStateSenders(stageIndex int, getEndVersion func(sender ident.TaskID) uint64) []ident.TaskID {
+	for _, connection := range g.Connections {
+		if int(connection.ReceiverIndex) == stageIndex && isHandover(connection) {
+			return slices.DeleteFunc(g.ListTasks(int(connection.SenderIndex)), func(sender ident.TaskID) bool {
+				return getEndVersion(sender) >= connection.OpenVersion
+			})
+		}
+	}
+	return nil
 }
 
 // listPendingSenders also omits those whose end marker this node's record does not explain yet.

@@ -296,7 +296,10 @@ func (x *StartCheck) GetPipeline() *v1.PipelineSpec {
 type StartOutcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the code has started.
-	Error         string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// The kind of the code. Both are false for stateless code, and before protocol version 3.
+	IsKeyed       bool `protobuf:"varint,2,opt,name=is_keyed,json=isKeyed,proto3" json:"is_keyed,omitempty"`
+	IsStateful    bool `protobuf:"varint,3,opt,name=is_stateful,json=isStateful,proto3" json:"is_stateful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +339,20 @@ func (x *StartOutcome) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *StartOutcome) GetIsKeyed() bool {
+	if x != nil {
+		return x.IsKeyed
+	}
+	return false
+}
+
+func (x *StartOutcome) GetIsStateful() bool {
+	if x != nil {
+		return x.IsStateful
+	}
+	return false
 }
 
 // Report is what a node says about itself.
@@ -474,6 +491,7 @@ type TaskStatus struct {
 	RecoveryMs        uint64                 `protobuf:"varint,12,opt,name=recovery_ms,json=recoveryMs,proto3" json:"recovery_ms,omitempty"`
 	StatelessRevision uint64                 `protobuf:"varint,13,opt,name=stateless_revision,json=statelessRevision,proto3" json:"stateless_revision,omitempty"`
 	KeyedRevision     uint64                 `protobuf:"varint,60,opt,name=keyed_revision,json=keyedRevision,proto3" json:"keyed_revision,omitempty"`
+	StatefulRevision  uint64                 `protobuf:"varint,61,opt,name=stateful_revision,json=statefulRevision,proto3" json:"stateful_revision,omitempty"`
 	// Absent at protocol version 1.
 	Health        *v1.Health     `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	Consumers     []*v1.Consumer `protobuf:"bytes,51,rep,name=consumers,proto3" json:"consumers,omitempty"`
@@ -610,6 +628,13 @@ func (x *TaskStatus) GetKeyedRevision() uint64 {
 	return 0
 }
 
+func (x *TaskStatus) GetStatefulRevision() uint64 {
+	if x != nil {
+		return x.StatefulRevision
+	}
+	return 0
+}
+
 func (x *TaskStatus) GetHealth() *v1.Health {
 	if x != nil {
 		return x.Health
@@ -661,9 +686,12 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"StartCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x123\n" +
-	"\bpipeline\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\bpipeline\"$\n" +
+	"\bpipeline\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\bpipeline\"`\n" +
 	"\fStartOutcome\x12\x14\n" +
-	"\x05error\x18\x01 \x01(\tR\x05error\"\xdc\x03\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
+	"\bis_keyed\x18\x02 \x01(\bR\aisKeyed\x12\x1f\n" +
+	"\vis_stateful\x18\x03 \x01(\bR\n" +
+	"isStateful\"\xdc\x03\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -674,7 +702,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\rstart_outcome\x18F \x01(\v2\x1d.furrow.query.v1.StartOutcomeR\fstartOutcome\x129\n" +
 	"\x19has_standby_launch_failed\x18\a \x01(\bR\x16hasStandbyLaunchFailed\x12&\n" +
 	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
-	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\"\xd7\x04\n" +
+	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\"\x84\x05\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -694,7 +722,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\vrecovery_ms\x18\f \x01(\x04R\n" +
 	"recoveryMs\x12-\n" +
 	"\x12stateless_revision\x18\r \x01(\x04R\x11statelessRevision\x12%\n" +
-	"\x0ekeyed_revision\x18< \x01(\x04R\rkeyedRevision\x12)\n" +
+	"\x0ekeyed_revision\x18< \x01(\x04R\rkeyedRevision\x12+\n" +
+	"\x11stateful_revision\x18= \x01(\x04R\x10statefulRevision\x12)\n" +
 	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\x121\n" +
 	"\tconsumers\x183 \x03(\v2\x13.furrow.v1.ConsumerR\tconsumers\x12!\n" +
 	"\fdetection_ms\x184 \x01(\x04R\vdetectionMsB:Z8furrow.example/furrow/internal/node/status/query/querypbb\x06proto3"
