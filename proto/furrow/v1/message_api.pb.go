@@ -1595,8 +1595,10 @@ type ConsumeStreamRequest struct {
 	CreditBytes uint32 `protobuf:"varint,5,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
 	// If not zero, advances the durable cursor.
 	AcknowledgeSequence uint64 `protobuf:"varint,6,opt,name=acknowledge_sequence,json=acknowledgeSequence,proto3" json:"acknowledge_sequence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set in the first request only.
+	Scope         ConsumerScope `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConsumeStreamRequest) Reset() {
@@ -1669,6 +1671,13 @@ func (x *ConsumeStreamRequest) GetAcknowledgeSequence() uint64 {
 		return x.AcknowledgeSequence
 	}
 	return 0
+}
+
+func (x *ConsumeStreamRequest) GetScope() ConsumerScope {
+	if x != nil {
+		return x.Scope
+	}
+	return ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED
 }
 
 // An empty response is a keepalive. A node sends one after 250 ms without another response.
@@ -1782,7 +1791,7 @@ var File_furrow_v1_message_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/v1/message_api.proto\x12\tfurrow.v1\x1a\x18furrow/v1/pipeline.proto\"5\n" +
+	"\x1bfurrow/v1/message_api.proto\x12\tfurrow.v1\x1a\x1efurrow/v1/consumer_scope.proto\x1a\x18furrow/v1/pipeline.proto\"5\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\"\xc9\x01\n" +
@@ -1920,14 +1929,15 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x15PublishStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x123\n" +
-	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\x98\x02\n" +
+	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\xc8\x02\n" +
 	"\x14ConsumeStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
 	"\fdead_letters\x18\x03 \x01(\bR\vdeadLetters\x12*\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12!\n" +
 	"\fcredit_bytes\x18\x05 \x01(\rR\vcreditBytes\x121\n" +
-	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequenceB\x11\n" +
+	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequence\x12.\n" +
+	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scopeB\x11\n" +
 	"\x0f_after_sequence\"\xdd\x02\n" +
 	"\x15ConsumeStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x12+\n" +
@@ -1978,7 +1988,8 @@ var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*ConsumeStreamRequest)(nil),   // 22: furrow.v1.ConsumeStreamRequest
 	(*ConsumeStreamResponse)(nil),  // 23: furrow.v1.ConsumeStreamResponse
 	nil,                            // 24: furrow.v1.DeletionScope.LogIndexesEntry
-	(*PipelineLayout)(nil),         // 25: furrow.v1.PipelineLayout
+	(ConsumerScope)(0),             // 25: furrow.v1.ConsumerScope
+	(*PipelineLayout)(nil),         // 26: furrow.v1.PipelineLayout
 }
 var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
@@ -1997,14 +2008,15 @@ var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	18, // 13: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
 	7,  // 14: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
 	19, // 15: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
-	18, // 16: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
-	1,  // 17: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
-	25, // 18: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	25, // 16: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
+	18, // 17: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
+	1,  // 18: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
+	26, // 19: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_message_api_proto_init() }
@@ -2012,6 +2024,7 @@ func file_furrow_v1_message_api_proto_init() {
 	if File_furrow_v1_message_api_proto != nil {
 		return
 	}
+	file_furrow_v1_consumer_scope_proto_init()
 	file_furrow_v1_pipeline_proto_init()
 	file_furrow_v1_message_api_proto_msgTypes[2].OneofWrappers = []any{}
 	file_furrow_v1_message_api_proto_msgTypes[4].OneofWrappers = []any{}

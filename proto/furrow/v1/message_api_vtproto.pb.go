@@ -1437,6 +1437,13 @@ func (m *ConsumeStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Scope != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Scope))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.AcknowledgeSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AcknowledgeSequence))
 		i--
@@ -2172,6 +2179,9 @@ func (m *ConsumeStreamRequest) SizeVT() (n int) {
 	}
 	if m.AcknowledgeSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcknowledgeSequence))
+	}
+	if m.Scope != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Scope))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6002,6 +6012,25 @@ func (m *ConsumeStreamRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AcknowledgeSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
+			}
+			m.Scope = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Scope |= ConsumerScope(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

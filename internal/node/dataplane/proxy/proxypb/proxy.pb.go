@@ -1446,6 +1446,7 @@ type OpenCursor struct {
 	Edge          uint32                 `protobuf:"varint,1,opt,name=edge,proto3" json:"edge,omitempty"`
 	Consumer      string                 `protobuf:"bytes,2,opt,name=consumer,proto3" json:"consumer,omitempty"`
 	AfterSequence *uint64                `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3,oneof" json:"after_sequence,omitempty"`
+	Scope         v1.ConsumerScope       `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1499,6 +1500,13 @@ func (x *OpenCursor) GetAfterSequence() uint64 {
 		return *x.AfterSequence
 	}
 	return 0
+}
+
+func (x *OpenCursor) GetScope() v1.ConsumerScope {
+	if x != nil {
+		return x.Scope
+	}
+	return v1.ConsumerScope(0)
 }
 
 // Reply answers a Request.
@@ -1633,7 +1641,7 @@ var File_furrow_proxy_v1_proxy_proto protoreflect.FileDescriptor
 
 const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfurrow/proxy/v1/proxy.proto\x12\x0ffurrow.proxy.v1\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x1ffurrow/steplog/v1/steplog.proto\x1a\x19furrow/v1/state_api.proto\"\xfe\x03\n" +
+	"\x1bfurrow/proxy/v1/proxy.proto\x12\x0ffurrow.proxy.v1\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x1ffurrow/steplog/v1/steplog.proto\x1a\x1efurrow/v1/consumer_scope.proto\x1a\x19furrow/v1/state_api.proto\"\xfe\x03\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12:\n" +
@@ -1740,12 +1748,13 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0e_previous_hash\"5\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"{\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xab\x01\n" +
 	"\n" +
 	"OpenCursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12*\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01B\x11\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12.\n" +
+	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scopeB\x11\n" +
 	"\x0f_after_sequence\"\xed\x03\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
@@ -1808,6 +1817,7 @@ var file_furrow_proxy_v1_proxy_proto_goTypes = []any{
 	(*steplogpb.Cursor)(nil),   // 20: furrow.steplog.v1.Cursor
 	(*v1.StatePage)(nil),       // 21: furrow.v1.StatePage
 	(*steplogpb.Producer)(nil), // 22: furrow.steplog.v1.Producer
+	(v1.ConsumerScope)(0),      // 23: furrow.v1.ConsumerScope
 }
 var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	3,  // 0: furrow.proxy.v1.Envelope.subscribe:type_name -> furrow.proxy.v1.Subscribe
@@ -1834,17 +1844,18 @@ var file_furrow_proxy_v1_proxy_proto_depIdxs = []int32{
 	21, // 21: furrow.proxy.v1.StateRequest.page:type_name -> furrow.v1.StatePage
 	15, // 22: furrow.proxy.v1.Publish.messages:type_name -> furrow.proxy.v1.Message
 	22, // 23: furrow.proxy.v1.Publish.request_start:type_name -> furrow.steplog.v1.Producer
-	1,  // 24: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
-	19, // 25: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
-	22, // 26: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
-	18, // 27: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
-	22, // 28: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
-	21, // 29: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 24: furrow.proxy.v1.OpenCursor.scope:type_name -> furrow.v1.ConsumerScope
+	1,  // 25: furrow.proxy.v1.Reply.outcome:type_name -> furrow.proxy.v1.Outcome
+	19, // 26: furrow.proxy.v1.Reply.error:type_name -> furrow.ident.v1.Error
+	22, // 27: furrow.proxy.v1.Reply.producer:type_name -> furrow.steplog.v1.Producer
+	18, // 28: furrow.proxy.v1.Reply.position:type_name -> furrow.steplog.v1.Position
+	22, // 29: furrow.proxy.v1.Reply.producers:type_name -> furrow.steplog.v1.Producer
+	21, // 30: furrow.proxy.v1.Reply.state_page:type_name -> furrow.v1.StatePage
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_furrow_proxy_v1_proxy_proto_init() }

@@ -1324,6 +1324,13 @@ func (m *OpenCursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Scope != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Scope))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.AfterSequence != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AfterSequence))
 		i--
@@ -2122,6 +2129,9 @@ func (m *OpenCursor) SizeVT() (n int) {
 	}
 	if m.AfterSequence != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.AfterSequence))
+	}
+	if m.Scope != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Scope))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5056,6 +5066,25 @@ func (m *OpenCursor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfterSequence = &v
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)
+			}
+			m.Scope = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Scope |= v1.ConsumerScope(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@
 package steplogpb
 
 import (
+	v1 "furrow.example/furrow/proto/furrow/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1404,6 +1405,10 @@ type Cursor struct {
 	IsDeleted bool                   `protobuf:"varint,4,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// Only in a checkpoint: the sequence number at which the cursor was created.
 	MissedCount uint64 `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	// A lower value than the stored one has no effect.
+	Scope v1.ConsumerScope `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
+	// When the cursor is created, and in a checkpoint: the messages of deleted tasks that the consumer has missed.
+	DeletedCount uint64 `protobuf:"varint,61,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
 	// Only in a checkpoint: the index of the record that created the cursor, or 0 if unknown.
 	StartIndex    uint64 `protobuf:"varint,51,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1475,6 +1480,20 @@ func (x *Cursor) GetMissedCount() uint64 {
 	return 0
 }
 
+func (x *Cursor) GetScope() v1.ConsumerScope {
+	if x != nil {
+		return x.Scope
+	}
+	return v1.ConsumerScope(0)
+}
+
+func (x *Cursor) GetDeletedCount() uint64 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
 func (x *Cursor) GetStartIndex() uint64 {
 	if x != nil {
 		return x.StartIndex
@@ -1484,11 +1503,14 @@ func (x *Cursor) GetStartIndex() uint64 {
 
 // Failure counts the failed attempts to handle one message with the code of one revision.
 type Failure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MessageId     string                 `protobuf:"bytes,1,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
-	AttemptCount  uint32                 `protobuf:"varint,2,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	Error         string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MessageId    string                 `protobuf:"bytes,1,opt,name=message_id,json=messageId,proto3" json:"message_id,omitempty"`
+	AttemptCount uint32                 `protobuf:"varint,2,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	Revision     uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Error        string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// The kind of the code of that revision.
+	IsKeyed       bool `protobuf:"varint,60,opt,name=is_keyed,json=isKeyed,proto3" json:"is_keyed,omitempty"`
+	IsStateless   bool `protobuf:"varint,61,opt,name=is_stateless,json=isStateless,proto3" json:"is_stateless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1549,6 +1571,20 @@ func (x *Failure) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *Failure) GetIsKeyed() bool {
+	if x != nil {
+		return x.IsKeyed
+	}
+	return false
+}
+
+func (x *Failure) GetIsStateless() bool {
+	if x != nil {
+		return x.IsStateless
+	}
+	return false
 }
 
 // Checkpoint starts a checkpoint. It is complete with the record that holds the last byte of its snapshot.
@@ -1994,7 +2030,7 @@ var File_furrow_steplog_v1_steplog_proto protoreflect.FileDescriptor
 
 const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffurrow/steplog/v1/steplog.proto\x12\x11furrow.steplog.v1\"\xab\x01\n" +
+	"\x1ffurrow/steplog/v1/steplog.proto\x12\x11furrow.steplog.v1\x1a\x1efurrow/v1/consumer_scope.proto\"\xab\x01\n" +
 	"\x05Entry\x12'\n" +
 	"\x0fcheckpoint_span\x18\x01 \x01(\x04R\x0echeckpointSpan\x123\n" +
 	"\x06record\x18\x02 \x01(\v2\x19.furrow.steplog.v1.RecordH\x00R\x06record\x129\n" +
@@ -2108,22 +2144,26 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x11delay_nanoseconds\x18\x04 \x01(\x03R\x10delayNanoseconds\x12/\n" +
 	"\x13elapsed_nanoseconds\x18\x05 \x01(\x03R\x12elapsedNanoseconds\x12\x1d\n" +
 	"\n" +
-	"message_id\x18\x06 \x01(\tR\tmessageId\"\xd4\x01\n" +
+	"message_id\x18\x06 \x01(\tR\tmessageId\"\xa9\x02\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x127\n" +
 	"\bposition\x18\x03 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x04 \x01(\bR\tisDeleted\x12!\n" +
-	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x12\x1f\n" +
+	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x12.\n" +
+	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12#\n" +
+	"\rdeleted_count\x18= \x01(\x04R\fdeletedCount\x12\x1f\n" +
 	"\vstart_index\x183 \x01(\x04R\n" +
-	"startIndex\"\x7f\n" +
+	"startIndex\"\xbd\x01\n" +
 	"\aFailure\x12\x1d\n" +
 	"\n" +
 	"message_id\x18\x01 \x01(\tR\tmessageId\x12#\n" +
 	"\rattempt_count\x18\x02 \x01(\rR\fattemptCount\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xb6\x01\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12\x19\n" +
+	"\bis_keyed\x18< \x01(\bR\aisKeyed\x12!\n" +
+	"\fis_stateless\x18= \x01(\bR\visStateless\"\xb6\x01\n" +
 	"\n" +
 	"Checkpoint\x12.\n" +
 	"\x05state\x18\x01 \x01(\v2\x18.furrow.steplog.v1.StateR\x05state\x12!\n" +
@@ -2209,6 +2249,7 @@ var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(*EdgePosition)(nil),  // 20: furrow.steplog.v1.EdgePosition
 	(*DeadLetter)(nil),    // 21: furrow.steplog.v1.DeadLetter
 	(*State)(nil),         // 22: furrow.steplog.v1.State
+	(v1.ConsumerScope)(0), // 23: furrow.v1.ConsumerScope
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	3,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
@@ -2232,24 +2273,25 @@ var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	8,  // 18: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
 	13, // 19: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
 	5,  // 20: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	22, // 21: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	5,  // 22: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	5,  // 23: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	7,  // 24: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	20, // 25: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	8,  // 26: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	15, // 27: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	16, // 28: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	20, // 29: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	17, // 30: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	9,  // 31: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	21, // 32: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	0,  // 33: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	23, // 21: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
+	22, // 22: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	5,  // 23: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	5,  // 24: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	7,  // 25: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	20, // 26: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	8,  // 27: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	15, // 28: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	16, // 29: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	20, // 30: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	17, // 31: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	9,  // 32: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	21, // 33: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	0,  // 34: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
