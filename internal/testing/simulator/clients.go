@@ -26,25 +26,39 @@ type session struct {
 	generation   int
 	cancels      []func()
 	lastProgress time.Duration
+	isClosed     bool
 }
 
 // keepAttached calls attach with a new gateway whenever the current one has stopped or made no progress.
 func (s *session) keepAttached(attach func()) {
+	if s.isClosed {
+		return
+	}
 	world := s.cluster.World
 	world.After(clientCheckInterval, func() { s.keepAttached(attach) })
 	if s.isAttached() && world.Now()-s.lastProgress < clientTimeout {
 		return
 	}
+	s.cancelRequests()
+	s.node, s.cancels, s.lastProgress = s.cluster.DrawActiveNode(), nil, world.Now()
+	if s.node != nil {
+		attach()
+	}
+}
+
+func (s *session) cancelRequests() {
 	if s.isAttached() {
 		for _, cancel := range s.cancels {
 			cancel()
 		}
 	}
 	s.generation++
-	s.node, s.cancels, s.lastProgress = s.cluster.DrawActiveNode(), nil, world.Now()
-	if s.node != nil {
-		attach()
-	}
+}
+
+// Close ends the client.
+func (s *session) Close() {
+	s.cancelRequests()
+	s.node, s.isClosed = nil, true
 }
 
 func (s *session) isAttached() bool { return s.cluster.isActive(s.node) }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/platform"
@@ -52,6 +53,8 @@ type Subscription struct {
 	proxy  *Proxy
 	config SubscriptionConfig
 	id     uint64
+	// clusterGeneration is that of this node when the subscription started.
+	clusterGeneration uint64
 	// assembler holds the last message that was passed to Receive.
 	assembler       assembler
 	endSequence     uint64
@@ -76,6 +79,7 @@ type Subscription struct {
 // Subscribe starts a subscription. config.Receive never runs from within a call to the Subscription.
 func (p *Proxy) Subscribe(config SubscriptionConfig) *Subscription {
 	s := &Subscription{proxy: p, config: config, id: p.env.Random.Uint64(), reordered: map[uint64]*proxypb.Delivery{}}
+	s.clusterGeneration = p.config.Control.State().Generation()
 	s.assembler = assembler{
 		replica:  steplog.LocalReplica{Replicas: p.config.Replicas, Task: config.Task},
 		edge:     config.Edge,
@@ -132,7 +136,9 @@ func (s *Subscription) resubscribe() {
 }
 
 func (s *Subscription) sendSubscribe() {
-	if s.location.Node == "" {
+	// A forced recovery discards the tasks of earlier generations, whose positions the recovered log may lack.
+	isDiscarded := !s.config.Edge.IsClientEdge() && s.clusterGeneration < controlstate.GenerationOf(s.location.Epoch)
+	if s.location.Node == "" || isDiscarded {
 		s.alarm.Stop()
 		return
 	}

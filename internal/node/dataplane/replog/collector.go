@@ -37,7 +37,9 @@ type collector struct {
 	// mayHoldUnknownPipeline is false if every stored task belonged to a pipeline of the view at the last sweep.
 	mayHoldUnknownPipeline bool
 	isConfirming           map[ident.PipelineID]bool
-	deletionTimes          map[ident.PipelineID]time.Duration
+	// deletionTimes holds the deletions that the cluster generation has confirmed. A forced recovery may undo them.
+	deletionTimes map[ident.PipelineID]time.Duration
+	generation    uint64
 }
 
 func newCollector(env platform.Env, control Control, outbox *outbox, replicas *replica.Store, witnesses *witness.Store) *collector {
@@ -49,6 +51,7 @@ func newCollector(env platform.Env, control Control, outbox *outbox, replicas *r
 		witnesses:     witnesses,
 		isConfirming:  map[ident.PipelineID]bool{},
 		deletionTimes: map[ident.PipelineID]time.Duration{},
+		generation:    control.State().Generation(),
 	}
 	c.alarm = platform.NewAlarm(env.Clock, c.sweepRecords)
 	c.alarm.Reset(reviewDelay)
@@ -62,6 +65,10 @@ func (c *collector) isDeleted(task ident.TaskID) bool {
 }
 
 func (c *collector) handleControlChange(change controlstate.Change) {
+	if generation := c.control.State().Generation(); generation != c.generation {
+		c.generation = generation
+		clear(c.deletionTimes)
+	}
 	if slices.Contains(change.Nodes, c.env.Self.Name) {
 		c.fullSweepDeadline = 0 // This node was away, so it may have missed any Release.
 		c.alarm.FireWithin(reviewDelay)
@@ -149,9 +156,10 @@ func (c *collector) confirmDeletions() {
 		c.mayHoldUnknownPipeline = true
 		if !c.isConfirming[pipeline] {
 			c.isConfirming[pipeline] = true
+			generation := c.generation
 			c.control.ConfirmDeleted(pipeline, func(isDeleted bool) {
 				delete(c.isConfirming, pipeline)
-				if isDeleted {
+				if isDeleted && generation == c.control.State().Generation() {
 					c.deletePipeline(pipeline)
 				}
 			})

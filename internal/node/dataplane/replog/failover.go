@@ -50,7 +50,7 @@ func (l *Log) startFailover() {
 func (l *Log) assumeKnownManifest() {
 	l.needsSync = true
 	known, commitIndex := l.local.KnownManifest()
-	if known == nil || l.failover.isCreation {
+	if known == nil || l.failover.isCreation || precedesGeneration(known, l.epoch) {
 		return
 	}
 	if replicas := known.LastSegment().Replicas; slices.Contains(replicas[:], l.env.Self) {
@@ -90,6 +90,7 @@ func (l *Log) finishFencing() {
 	highest := l.witnesses.latest
 	l.logEvent("log fenced")
 	l.phase = phaseAdopting
+	l.local.ReplaceEarlierBounds(highest.WriterEpoch(), highest.FirstIndex, highest.CommitIndex)
 	holdings := l.local.ReportToFailover(l.epoch)
 	l.assumeManifest(highest, holdings.CommitIndex)
 	for _, segment := range highest.Segments {
@@ -139,7 +140,7 @@ func (l *Log) finishAdopting() {
 			l.discardAbsentReplies()
 		}
 		for _, named := range l.layout.LastSegment().Replicas {
-			request := &replogpb.Message_FenceReplica{FenceReplica: &replogpb.FenceReplica{}}
+			request := &replogpb.Message_FenceReplica{FenceReplica: &replogpb.FenceReplica{WriterEpoch: l.layout.WriterEpoch()}}
 			l.sendMessage(named.Name, platform.ClassUrgent, &replogpb.Message{Body: request})
 		}
 	}
@@ -211,6 +212,7 @@ func (l *Log) adoptEntries() {
 	l.needsSync = l.needsSync || !slices.Equal(l.synced, l.localExtents())
 	clear(l.failover.replies[:])
 	l.fetcher.cancelAll()
+	l.local.ReplaceEarlierBounds(l.epoch, l.firstIndex, l.commitIndex)
 	l.layout = l.layout.WithRun(l.lastIndex+1, l.epoch)
 	l.observer.OnAdopted(l.lastIndex)
 }

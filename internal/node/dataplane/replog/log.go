@@ -131,7 +131,7 @@ func (l *Log) Read(from uint64, maxBytes int, done func([]Entry)) {
 
 // Trim deletes the entries before firstIndex on all replicas. They, and whatever makes them obsolete, must be committed.
 func (l *Log) Trim(firstIndex uint64) {
-	if l.phase == phaseClosed || firstIndex <= l.firstIndex {
+	if l.phase == phaseClosed || l.isFenced || firstIndex <= l.firstIndex {
 		return
 	}
 	if firstIndex > l.CommitIndex()+1 {
@@ -218,9 +218,12 @@ func (l *Log) advanceProtocol() {
 		return
 	}
 	if l.layout != nil {
-		l.maintainFollowers()
-		l.advanceRepair()
-		l.replicateTail()
+		// A write replaces the bounds of earlier generations, which a salvage needs until it has adopted the log.
+		if !precedesGeneration(l.layout, l.epoch) {
+			l.maintainFollowers()
+			l.advanceRepair()
+			l.replicateTail()
+		}
 		l.fetcher.sendRequests()
 	}
 	l.witnesses.sendRequests()

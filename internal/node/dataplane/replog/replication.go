@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
@@ -188,7 +189,7 @@ func (l *Log) sendEmptyWrite(f *follower) { l.sendWrite(f, platform.ClassData, &
 // sendWrite adds the state of the log to write, whose entries have byteCount bytes.
 func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write, byteCount int) {
 	write.Ballot, write.Counter, write.Incarnation = l.encodeBallot(l.ballot), l.counter, f.member.Incarnation
-	write.IsPreparation = l.isPreparing()
+	write.IsPreparation, write.ReplacesEarlierBounds = l.isPreparing(), controlstate.GenerationOf(l.epoch) > 0
 	write.CommitIndex, write.FirstIndex = l.commitIndex, l.firstIndex
 	write.BacklogWeight = uint32(l.getBacklogWeight())
 	l.service.ownedBacklogs.SetWeight(l.task, int64(write.BacklogWeight), l.env.Clock.Now())

@@ -5,6 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -17,6 +18,12 @@ import (
 func isSalvage(task *controlstate.Task) bool {
 	generation := task.Witnesses.Generation
 	return generation > 0 && controlstate.GenerationOf(generation) < controlstate.GenerationOf(task.Epoch)
+}
+
+// precedesGeneration reports whether layout was written before the cluster generation of epoch. The salvaged log may lack
+// entries that it describes as committed.
+func precedesGeneration(layout *manifest.Manifest, epoch uint64) bool {
+	return layout.WriterEpoch() < controlstate.TruncateToGeneration(epoch)
 }
 
 // isAbandoned reports whether a salvaging failover has stopped waiting for member.

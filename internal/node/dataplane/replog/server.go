@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replica"
@@ -50,7 +51,7 @@ func (s *server) serveRequest(from string, message *replogpb.Message) (isRequest
 	case *replogpb.Message_Read:
 		s.serveRead(origin, body.Read)
 	case *replogpb.Message_FenceReplica:
-		s.serveFenceReplica(origin)
+		s.serveFenceReplica(origin, body.FenceReplica)
 	case *replogpb.Message_FenceWitness:
 		s.serveFenceWitness(origin, body.FenceWitness)
 	case *replogpb.Message_StoreManifest:
@@ -88,6 +89,11 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	}
 	if !write.IsPreparation {
 		target.Fence(origin.epoch)
+	}
+	if write.ReplacesEarlierBounds {
+		target.ReplaceEarlierBounds(origin.epoch, write.FirstIndex, write.CommitIndex)
+	} else { // An owner of protocol version 2 may write before it has read the bounds of the log that it salvages.
+		target.ReplaceEarlierBounds(origin.epoch, target.Holdings().FirstIndex, target.Holdings().CommitIndex)
 	}
 	target.Accept(manifest.Version{Epoch: origin.resolveBallot(write.Ballot), Counter: write.Counter})
 
@@ -134,7 +140,9 @@ func (s *server) serveRead(origin request, read *replogpb.Read) {
 	}
 	reply := &replogpb.ReadReply{Entries: &replogpb.Entries{Epoch: extent.Epoch, FirstIndex: extent.First}}
 	if source, found := s.replicas.Find(origin.task); found {
-		reply.FirstIndex = source.Holdings().FirstIndex
+		if !source.HasEarlierBounds(origin.epoch) {
+			reply.FirstIndex = source.Holdings().FirstIndex
+		}
 		reply.Entries.Data = source.Read(extent, int(min(read.MaxBytes, maxFetchBytes)))
 	}
 	s.sendReply(origin, class, &replogpb.Message{Body: &replogpb.Message_ReadReply{ReadReply: reply}})
@@ -160,7 +168,7 @@ func (s *server) isReplyQueued(read servedRead) bool {
 
 // serveFenceReplica does not wait for an fsync. Only a restart can lose the fence epoch, and a restarted replica
 // accepts no write for its earlier replica sets.
-func (s *server) serveFenceReplica(origin request) {
+func (s *server) serveFenceReplica(origin request, request *replogpb.FenceReplica) {
 	if s.rejectIfDeleted(origin) {
 		return
 	}
@@ -169,6 +177,7 @@ func (s *server) serveFenceReplica(origin request) {
 		s.sendRejection(origin, &replogpb.Rejection{})
 		return
 	}
+	target.ReplaceEarlierBounds(min(request.GetWriterEpoch(), origin.epoch), 1, 0)
 	reply := &replogpb.Message_FenceReplicaReply{FenceReplicaReply: target.ReportToFailover(origin.epoch).Encode()}
 	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
@@ -215,9 +224,10 @@ func (s *server) serveProbe(origin request, reservation *replogpb.Reservation) {
 	s.replyAfterSync(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
 
-// rejectIfDeleted takes the place of the fence epochs that were deleted with a pipeline.
+// rejectIfDeleted takes the place of the fence epochs that were deleted with a pipeline. Like those, it stops no owner of
+// a later cluster generation.
 func (s *server) rejectIfDeleted(origin request) (isRejected bool) {
-	isRejected = s.collector.isDeleted(origin.task)
+	isRejected = s.collector.isDeleted(origin.task) && controlstate.GenerationOf(origin.epoch) <= s.collector.generation
 	if isRejected {
 		s.sendRejection(origin, &replogpb.Rejection{})
 	}

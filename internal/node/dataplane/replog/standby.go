@@ -6,6 +6,8 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
+	"furrow.example/furrow/internal/node/dataplane/replog/replica"
 )
 
 const (
@@ -22,13 +24,21 @@ func (s *Service) Prepare(task ident.TaskID) {
 	}
 }
 
+// getCurrentManifest is local.KnownManifest without the manifests of earlier cluster generations.
+func (s *Service) getCurrentManifest(local *replica.Replica) (known *manifest.Manifest, commitIndex uint64) {
+	if known, commitIndex = local.KnownManifest(); known == nil || precedesGeneration(known, s.control.State().ConfigEpoch()) {
+		return nil, 0
+	}
+	return known, commitIndex
+}
+
 // IsKnownReplica reports whether the latest manifest that this node has seen makes the named node a current replica.
 func (s *Service) IsKnownReplica(task ident.TaskID, name string) bool {
 	local, found := s.replicas.Find(task)
 	if !found {
 		return false
 	}
-	known, _ := local.KnownManifest()
+	known, _ := s.getCurrentManifest(local)
 	if known == nil {
 		return false
 	}
@@ -41,7 +51,7 @@ func (s *Service) IsReplicaCurrent(task ident.TaskID) bool {
 	if !s.IsKnownReplica(task, s.env.Self.Name) {
 		return false
 	}
-	_, commitIndex := s.replicas.GetOrCreate(task).KnownManifest()
+	_, commitIndex := s.getCurrentManifest(s.replicas.GetOrCreate(task))
 	_, last := s.LocalCommitted(task)
 	return last == commitIndex
 }
@@ -49,7 +59,7 @@ func (s *Service) IsReplicaCurrent(task ident.TaskID) bool {
 // FindWriterEpoch returns the epoch in which the owner that this node last followed creates entries. It returns 0 unless
 // that owner has reached minBallot.
 func (s *Service) FindWriterEpoch(task ident.TaskID, minBallot uint64) uint64 {
-	if known, _ := s.replicas.GetOrCreate(task).KnownManifest(); known != nil && known.Version.Epoch >= minBallot {
+	if known, _ := s.getCurrentManifest(s.replicas.GetOrCreate(task)); known != nil && known.Version.Epoch >= minBallot {
 		return known.WriterEpoch()
 	}
 	return 0
@@ -72,7 +82,7 @@ func (s *Service) LocalCommitted(task ident.TaskID) (first, last uint64) {
 	if !found {
 		return first, last
 	}
-	known, commitIndex := local.KnownManifest()
+	known, commitIndex := s.getCurrentManifest(local)
 	if known == nil {
 		return first, last
 	}
@@ -89,7 +99,7 @@ func (s *Service) ReadLocalCommitted(task ident.TaskID, index uint64) (Entry, bo
 	if !found {
 		return Entry{}, false
 	}
-	known, commitIndex := local.KnownManifest()
+	known, commitIndex := s.getCurrentManifest(local)
 	if known == nil || index > commitIndex {
 		return Entry{}, false
 	}
@@ -119,7 +129,7 @@ func (s *Service) prepareSessions(task *controlstate.Task) {
 	if !found {
 		return
 	}
-	if known, _ := local.KnownManifest(); known != nil {
+	if known, _ := s.getCurrentManifest(local); known != nil {
 		for _, member := range known.LastSegment().Replicas {
 			if member.Name != task.Owner.Name && member.Name != s.env.Self.Name && s.control.State().IsLive(member) {
 				s.env.Network.EnsureSession(member.Name)

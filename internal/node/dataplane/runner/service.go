@@ -125,6 +125,7 @@ func (s *Service) listOpenTasks() []*ownedTask {
 }
 
 func (s *Service) handleChange(change controlstate.Change) {
+	s.standbys.discardEarlierGeneration()
 	for _, id := range change.Tasks {
 		s.reconcileTask(id)
 	}

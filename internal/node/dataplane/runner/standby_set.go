@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -24,10 +25,13 @@ type standbySet struct {
 	standbys  map[ident.TaskID]*standby
 	tickAlarm *platform.Alarm
 	tickCount int
+	// generation is the cluster generation in which the standbys started.
+	generation uint64
 }
 
 func newStandbySet(shared *dependencies, failures Detector) *standbySet {
 	s := &standbySet{dependencies: shared, detector: failures, standbys: map[ident.TaskID]*standby{}}
+	s.generation = s.control.State().Generation()
 	s.tickAlarm = platform.NewAlarm(s.env.Clock, s.handleTick)
 	failures.Watch(func(string, detector.Health) { s.checkOwners() })
 	// A restarted node may still be named in its stored control state.
@@ -101,11 +105,30 @@ func (s *standbySet) reconcileStandby(id ident.TaskID) {
 	case existing != nil && isStandby:
 		existing.wasStandby = true
 	case existing != nil && (!found || !s.isCandidateFor(record)):
-		existing.stopHotReplay()
-		existing.closeInbox()
-		existing.closeInstance()
-		existing.hasEnded = true
-		delete(s.standbys, id)
+		s.removeStandby(existing)
+	}
+}
+
+func (s *standbySet) removeStandby(existing *standby) {
+	existing.stopHotReplay()
+	existing.closeInbox()
+	existing.closeInstance()
+	existing.hasEnded = true
+	delete(s.standbys, existing.id)
+}
+
+// discardEarlierGeneration ends all preparations after a forced recovery, whose logs may lack the entries that they have
+// read. That recovery changes the record of every placed task, which starts new standbys.
+func (s *standbySet) discardEarlierGeneration() {
+	if s.generation == s.control.State().Generation() {
+		return
+	}
+	s.generation = s.control.State().Generation()
+	for _, existing := range s.listStandbys() {
+		s.removeStandby(existing)
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.directories.loaders)) {
+		s.directories.takeDirectory(id).Close()
 	}
 }
 

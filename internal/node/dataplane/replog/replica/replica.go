@@ -22,6 +22,8 @@ type Replica struct {
 	// accepted is the newest replica set for which a write was accepted.
 	accepted manifest.Version
 	holdings manifest.Holdings
+	// generation is the cluster generation of the first index and the commit index in holdings.
+	generation uint64
 	// damaged is disjoint from holdings.Extents. sizes counts both.
 	damaged manifest.Extents
 	sizes   sizeIndex
@@ -116,6 +118,7 @@ func (r *Replica) NoteManifest(sent *manifest.Manifest) {
 		r.knownCommitIndex = 0
 	}
 	r.known = sent
+	r.deleteDiscardedEntries()
 	r.NoteCommit(sent.WriterEpoch(), sent.CommitIndex)
 }
 
@@ -174,5 +177,6 @@ func (r *Replica) storeRecord() {
 		Accepted:    r.accepted.Encode(),
 		FirstIndex:  r.holdings.FirstIndex,
 		CommitIndex: r.holdings.CommitIndex,
+		Generation:  &r.generation,
 	}))
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
@@ -57,6 +58,9 @@ func Load(disk platform.Store) *Store {
 		loaded := store.GetOrCreate(ident.TaskID(task))
 		loaded.fenceEpoch, loaded.accepted = record.FenceEpoch, manifest.DecodeVersion(record.Accepted)
 		loaded.holdings.FirstIndex, loaded.holdings.CommitIndex = record.FirstIndex, record.CommitIndex
+		if loaded.generation = record.GetGeneration(); record.Generation == nil {
+			loaded.generation = controlstate.GenerationOf(loaded.accepted.Epoch)
+		}
 		loaded.deleteEntries(record.FirstIndex) // A crash may have interrupted Trim.
 	}
 	return store

@@ -503,8 +503,10 @@ type Write struct {
 	IsMove bool `protobuf:"varint,20,opt,name=is_move,json=isMove,proto3" json:"is_move,omitempty"`
 	// The log's claim on the receiver's downlink while it has a backlog, and otherwise 0.
 	BacklogWeight uint32 `protobuf:"varint,10,opt,name=backlog_weight,json=backlogWeight,proto3" json:"backlog_weight,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// first_index and commit_index replace those that the follower has from an earlier cluster generation.
+	ReplacesEarlierBounds bool `protobuf:"varint,11,opt,name=replaces_earlier_bounds,json=replacesEarlierBounds,proto3" json:"replaces_earlier_bounds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
@@ -626,6 +628,13 @@ func (x *Write) GetBacklogWeight() uint32 {
 		return x.BacklogWeight
 	}
 	return 0
+}
+
+func (x *Write) GetReplacesEarlierBounds() bool {
+	if x != nil {
+		return x.ReplacesEarlierBounds
+	}
+	return false
 }
 
 // WriteReply is sent when holdings are fsynced.
@@ -851,7 +860,10 @@ func (x *ReadReply) GetFirstIndex() uint64 {
 
 // FenceReplica makes a replica reject lower epochs and report its Holdings.
 type FenceReplica struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The creating epoch of the last run of the sender's manifest. The replica discards a first index and a commit index of
+	// an earlier cluster generation.
+	WriterEpoch   uint64 `protobuf:"varint,1,opt,name=writer_epoch,json=writerEpoch,proto3" json:"writer_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +896,13 @@ func (x *FenceReplica) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FenceReplica.ProtoReflect.Descriptor instead.
 func (*FenceReplica) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FenceReplica) GetWriterEpoch() uint64 {
+	if x != nil {
+		return x.WriterEpoch
+	}
+	return 0
 }
 
 // FenceWitness makes a witness reject lower ballots and report its manifest.
@@ -1813,9 +1832,11 @@ type ReplicaRecord struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FenceEpoch uint64                 `protobuf:"varint,1,opt,name=fence_epoch,json=fenceEpoch,proto3" json:"fence_epoch,omitempty"`
 	// The newest replica set for which it has accepted a write.
-	Accepted      *Version `protobuf:"bytes,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
-	FirstIndex    uint64   `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	CommitIndex   uint64   `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Accepted    *Version `protobuf:"bytes,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	FirstIndex  uint64   `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	CommitIndex uint64   `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The cluster generation of first_index and commit_index. If it is absent, that is the generation of accepted.
+	Generation    *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1874,6 +1895,13 @@ func (x *ReplicaRecord) GetFirstIndex() uint64 {
 func (x *ReplicaRecord) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ReplicaRecord) GetGeneration() uint64 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
 	}
 	return 0
 }
@@ -2094,7 +2122,7 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
 	"owner_poll\x18\x1e \x01(\v2\x1b.furrow.replog.v1.OwnerPollH\x00R\townerPoll\x12L\n" +
 	"\x10owner_poll_reply\x18\x1f \x01(\v2 .furrow.replog.v1.OwnerPollReplyH\x00R\x0eownerPollReplyB\x06\n" +
-	"\x04body\"\xd7\x03\n" +
+	"\x04body\"\x8f\x04\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06ballot\x18\x1e \x01(\x04R\x06ballot\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x12%\n" +
@@ -2111,7 +2139,8 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\x05owner\x18\t \x01(\tR\x05owner\x12\x17\n" +
 	"\ais_move\x18\x14 \x01(\bR\x06isMove\x12%\n" +
 	"\x0ebacklog_weight\x18\n" +
-	" \x01(\rR\rbacklogWeight\"\xfb\x01\n" +
+	" \x01(\rR\rbacklogWeight\x126\n" +
+	"\x17replaces_earlier_bounds\x18\v \x01(\bR\x15replacesEarlierBounds\"\xfb\x01\n" +
 	"\n" +
 	"WriteReply\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\x126\n" +
@@ -2134,8 +2163,9 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\tReadReply\x123\n" +
 	"\aentries\x18\x01 \x01(\v2\x19.furrow.replog.v1.EntriesR\aentries\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
-	"firstIndex\"\x0e\n" +
-	"\fFenceReplica\"a\n" +
+	"firstIndex\"1\n" +
+	"\fFenceReplica\x12!\n" +
+	"\fwriter_epoch\x18\x01 \x01(\x04R\vwriterEpoch\"a\n" +
 	"\fFenceWitness\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x1a\n" +
 	"\bclaimant\x18\x03 \x01(\x06R\bclaimant\x12\x1d\n" +
@@ -2208,14 +2238,18 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\aSegment\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x123\n" +
-	"\breplicas\x18\x02 \x03(\v2\x17.furrow.ident.v1.MemberR\breplicas\"\xab\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x17.furrow.ident.v1.MemberR\breplicas\"\xdf\x01\n" +
 	"\rReplicaRecord\x12\x1f\n" +
 	"\vfence_epoch\x18\x01 \x01(\x04R\n" +
 	"fenceEpoch\x125\n" +
 	"\baccepted\x18\x02 \x01(\v2\x19.furrow.replog.v1.VersionR\baccepted\x12\x1f\n" +
 	"\vfirst_index\x18\x03 \x01(\x04R\n" +
 	"firstIndex\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xa4\x01\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04H\x00R\n" +
+	"generation\x88\x01\x01B\r\n" +
+	"\v_generation\"\xa4\x01\n" +
 	"\rWitnessRecord\x12\x1f\n" +
 	"\vfence_epoch\x18\x01 \x01(\x04R\n" +
 	"fenceEpoch\x12\x1a\n" +
@@ -2336,6 +2370,7 @@ func file_furrow_replog_v1_replog_proto_init() {
 		(*Message_OwnerPoll)(nil),
 		(*Message_OwnerPollReply)(nil),
 	}
+	file_furrow_replog_v1_replog_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

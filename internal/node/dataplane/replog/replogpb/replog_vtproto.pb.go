@@ -562,6 +562,16 @@ func (m *Write) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.ReplacesEarlierBounds {
+		i--
+		if m.ReplacesEarlierBounds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.BacklogWeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogWeight))
 		i--
@@ -858,6 +868,11 @@ func (m *FenceReplica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriterEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriterEpoch))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1817,6 +1832,11 @@ func (m *ReplicaRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Generation != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Generation))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.CommitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
 		i--
@@ -2219,6 +2239,9 @@ func (m *Write) SizeVT() (n int) {
 	if m.BacklogWeight != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogWeight))
 	}
+	if m.ReplacesEarlierBounds {
+		n += 2
+	}
 	if m.IsMove {
 		n += 3
 	}
@@ -2309,6 +2332,9 @@ func (m *FenceReplica) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.WriterEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriterEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2669,6 +2695,9 @@ func (m *ReplicaRecord) SizeVT() (n int) {
 	}
 	if m.CommitIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
+	if m.Generation != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Generation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3996,6 +4025,26 @@ func (m *Write) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesEarlierBounds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesEarlierBounds = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsMove", wireType)
@@ -4542,6 +4591,25 @@ func (m *FenceReplica) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: FenceReplica: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterEpoch", wireType)
+			}
+			m.WriterEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriterEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6654,6 +6722,26 @@ func (m *ReplicaRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Generation = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,24 @@
+# LOSS-17: nodes that returned after a forced recovery stalled and erased logs
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** Four of seven nodes processed and trimmed a log, and were switched off. The cluster was recovered on the other three, and
+acknowledged 50 messages. When the four returned, logs with such a follower stalled. A move to one of them erased all 50.
+
+**Cause.** A replica's first index and commit index only grew. Those of the discarded branch exceeded the salvaged log, so the replica
+dropped its entries, and as an owner trimmed every other replica.
+
+**Fix.** A replica stores the cluster generation of these bounds (rule 16 of `docs/replicated-log.md`). The first write, fence or
+failover of a log of a later generation replaces them, and its manifest deletes the discarded entries. The same mistake was in three more places:
+
+- A failover or a standby used the discarded manifest that an unrestarted node had in memory.
+- Hot standbys and keyed directories survived the change of generation.
+- A discarded task resubscribed to its recovered upstream task with a discarded position, which stopped that task as `data_unavailable`.
+
+**Rejected.** Resetting at every write of a later generation: a salvage wrote to candidates before it had read their bounds, and would
+then have adopted a trimmed log as an empty one.
+
+**Cost.** One field in the replica record and two in messages, which older nodes ignore. A salvage takes one more round trip. A
+returning node that still runs an earlier release keeps the bug.
+
+**Tests.** `TestReturningNodesDiscardTheLogsOfTheirGeneration` and `TestDiscardedTaskDoesNotStopItsRecoveredUpstreamTask` in `internal/testing/simulator`.
