@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -84,7 +85,64 @@ func mountOverPath(path string) error {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
 		return unix.Mount("tmpfs", path, "tmpfs", unix.MS_RDONLY, "")
 	}
+	// Linux detaches the mount over a file when another namespace replaces that file.
+	if directory := filepath.Dir(path); directory != "/" && isReadOnlyDirectory(directory) {
+		if err := mountDirectoryCopy(directory, filepath.Base(path)); err != nil {
+			return err
+		}
+	}
 	return unix.Mount(os.DevNull, path, "", unix.MS_BIND, "")
+}
+
+// isReadOnlyDirectory reports whether this user may list directory, but not create files in it.
+func isReadOnlyDirectory(directory string) bool {
+	info, err := os.Stat(directory)
+	return err == nil && unix.Access(directory, unix.R_OK) == nil && (info.Mode()&0o222 == 0 || unix.Access(directory, unix.W_OK) != nil)
+}
+
+// mountDirectoryCopy fixes the entries that directory has in this namespace. That of hiddenName is an empty file.
+func mountDirectoryCopy(directory, hiddenName string) error {
+	original, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	entries, err := original.ReadDir(0)
+	if err != nil {
+		return err
+	}
+	if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "mode=755"); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		source, target := fmt.Sprintf("/proc/self/fd/%d/%s", original.Fd(), entry.Name()), filepath.Join(directory, entry.Name())
+		if entry.Name() == hiddenName {
+			err = os.WriteFile(target, nil, 0o600)
+		} else {
+			err = bindEntry(source, target, entry.IsDir())
+		}
+		if err != nil && !os.IsNotExist(err) {
+			return err
+		}
+	}
+	return unix.Mount("", directory, "", unix.MS_REMOUNT|unix.MS_RDONLY, "")
+}
+
+// bindEntry creates target as a bind mount of source, or as a copy if source is a symbolic link.
+func bindEntry(source, target string, isDirectory bool) error {
+	link, err := os.Readlink(source)
+	switch {
+	case err == nil:
+		return os.Symlink(link, target)
+	case isDirectory:
+		err = os.Mkdir(target, 0o700)
+	default:
+		err = os.WriteFile(target, nil, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return unix.Mount(source, target, "", unix.MS_BIND|unix.MS_REC, "")
 }
 
 func dropMountCapability() error {

@@ -28,6 +28,8 @@ type Config struct {
 	OpenOutput func(id ident.TaskID, stream string) io.WriteCloser
 	// StartCommand, if not nil, replaces exec.Cmd.Start for task processes.
 	StartCommand func(*exec.Cmd) error
+	// HiddenFile, if not empty, is a file that StartCommand hides. That may not cover a replacement, so one ends all processes.
+	HiddenFile string
 }
 
 // NewFactory returns a factory that runs the stages that have a command, and passes the others to inProcess.
@@ -55,10 +57,11 @@ type backend struct {
 	taskConfig task.Config
 
 	// ctx is the lifetime of the instance.
-	ctx     context.Context
-	cancel  context.CancelFunc
-	process *process
-	traits  executor.Traits
+	ctx        context.Context
+	cancel     context.CancelFunc
+	process    *process
+	hiddenFile hiddenFile
+	traits     executor.Traits
 	// version is the protocol version that the task has selected. stepCount counts its results.
 	version, stepCount uint64
 }
@@ -93,9 +96,11 @@ func (b *backend) launchProcess() error {
 	if b.config.OpenOutput != nil {
 		options.stdout, options.stderr = b.config.OpenOutput(b.id, "stdout"), b.config.OpenOutput(b.id, "stderr")
 	}
+	b.hiddenFile = openHiddenFile(b.ctx, b.config.HiddenFile)
 	if b.process, err = startProcess(b.ctx, options); err != nil {
 		return fmt.Errorf("start command %q: %w", b.stage.Command, err)
 	}
+	go b.hiddenFile.killOnReplacement(b.process)
 	return nil
 }
 
@@ -136,6 +141,9 @@ func (b *backend) InspectState() (executor.Inspection, error) {
 // thus the one that ended the process.
 func (b *backend) Process(steps []executor.Step, report func(executor.Result) error) error {
 	defer b.process.memory.startSampling()()
+	if err := b.hiddenFile.checkUnchanged(); err != nil {
+		return err
+	}
 	if _, isDisconnected := b.process.pollSocket(); isDisconnected {
 		return fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, b.process.explainDisconnection())
 	}

@@ -202,6 +202,7 @@ func (d *Daemon) startNode() (err error) {
 		return err
 	}
 	subprocesses.PrepareArtifact, subprocesses.StartCommand = artifacts.PrepareDirectory, d.startTaskCommand
+	subprocesses.HiddenFile = config.CredentialsPath
 	backends := subprocess.NewFactory(subprocesses, executor.NewInProcessFactory(config.Handlers))
 	d.Node = node.New(env, node.Config{
 		Control: control.Config{JoinAddresses: config.Join, Node: controlstate.Node{

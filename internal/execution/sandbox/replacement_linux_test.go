@@ -1,0 +1,39 @@
+package sandbox
+
+import (
+	"bufio"
+	"io"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReplacedFileInAReadOnlyDirectoryStaysHidden(t *testing.T) {
+	if !supportsNamespaces() {
+		t.Skip("the kernel does not allow mount namespaces")
+	}
+	directory, hiddenPaths := createNodeFiles(t)
+	require.NoError(t, os.WriteFile(directory+"/settings", []byte("maize"), 0o600))
+	require.NoError(t, os.Symlink("settings", directory+"/link"))
+	require.NoError(t, os.Chmod(directory, 0o500))
+	command := exec.CommandContext(t.Context(), "sh", "-c", `echo; read line; cat ../node.pem $0/node.pem $0/wal/* $0/work/model $0/link; true`, directory)
+	command.Dir = directory + "/work"
+	stdin, err := command.StdinPipe()
+	require.NoError(t, err)
+	stdout, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, startInNamespace(command, hiddenPaths))
+	_, err = bufio.NewReader(stdout).ReadString('\n')
+	require.NoError(t, err)
+
+	require.NoError(t, os.Chmod(directory, 0o700))
+	require.NoError(t, os.Remove(directory+"/node.pem"))
+	require.NoError(t, os.WriteFile(directory+"/node.pem", []byte("private"), 0o600))
+	require.NoError(t, stdin.Close())
+	output, err := io.ReadAll(stdout)
+	require.NoError(t, err)
+	require.NoError(t, command.Wait())
+	require.Equal(t, "weightsmaize", string(output))
+}

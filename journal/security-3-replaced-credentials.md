@@ -1,0 +1,12 @@
+# A running task could read its node's reinstalled private key
+
+- **Found by:** an independent model tester of access control.
+- **Symptom:** after the `install` command of the deployment guide was repeated, a plain `open()` in a task returned the key.
+- **Cause:** Linux detaches a mount over a file when another namespace unlinks that file.
+- **Fix:** if the node's user cannot write to the file's directory, as in the package, the task sees a fixed copy of that
+  directory's entries. In any case the node ends task processes once the file is replaced. It checks before each batch and every
+  second, and uses no attempt.
+- **Rejected:** hiding the directory always. Tasks could then create no file beside credentials in a home or data directory.
+- **Limit:** in such a writable directory, a step that is running during the replacement can read the new file for up to a second.
+- **Cost:** a `stat` per batch, and a restart of task processes after a replacement.
+- **Test:** `TestReplacedFileInAReadOnlyDirectoryStaysHidden`, `TestReplacementOfTheHiddenFileEndsTheProcessWithoutAnAttempt`.
