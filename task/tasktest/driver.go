@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ type Driver struct {
 	hasSnapshot bool
 	snapshot    []byte
 	loggedSteps []executor.Step
+	// loggedKeys holds the keys that each of loggedSteps has emitted.
+	loggedKeys [][]string
 }
 
 // timerID has a key only in a keyed task.
@@ -80,20 +83,21 @@ func (d *Driver) AdvanceTime(duration time.Duration) (outputs []Output, err erro
 }
 
 // FailOver recovers in a new instance by replay, and then once more from a snapshot of the result. It returns an error
-// if the task is a task.Checksummer, as those of task.Stateful are, and the replay reaches another state.
+// if the replay emits other keys or another number of outputs, or if the task is a task.Checksummer, as those of
+// task.Stateful are, and the replay reaches another state.
 func (d *Driver) FailOver() error {
-	expected, err := d.backend.ComputeChecksum()
+	expected, err := d.backend.InspectState()
 	if err := errors.Join(err, d.replayLog()); err != nil {
 		return err
 	}
-	if actual, err := d.backend.ComputeChecksum(); err != nil || actual != expected {
+	if actual, err := d.backend.InspectState(); err != nil || actual != expected {
 		return cmp.Or(err, errors.New("the replay reached another state: state must depend only on messages and the context"))
 	}
 	var snapshot bytes.Buffer
 	if _, err := d.backend.Snapshot(&snapshot); err != nil {
 		return err
 	}
-	d.hasSnapshot, d.snapshot, d.loggedSteps = true, snapshot.Bytes(), nil
+	d.hasSnapshot, d.snapshot, d.loggedSteps, d.loggedKeys = true, snapshot.Bytes(), nil, nil
 	return d.replayLog()
 }
 
@@ -106,7 +110,21 @@ func (d *Driver) replayLog() error {
 	if err != nil || traits.IsStateless {
 		return err
 	}
-	return d.backend.Process(d.loggedSteps, func(executor.Result) error { return nil })
+	stepIndex := 0
+	return d.backend.Process(d.loggedSteps, func(result executor.Result) error {
+		if keys, expected := listKeys(result.Outputs), d.loggedKeys[stepIndex]; !slices.Equal(keys, expected) {
+			return fmt.Errorf("the replay of a step emitted the keys %q; expected %q", keys, expected)
+		}
+		stepIndex++
+		return nil
+	})
+}
+
+func listKeys(outputs []Output) (keys []string) {
+	for _, output := range outputs {
+		keys = append(keys, output.Key)
+	}
+	return keys
 }
 
 // runStep appends the outputs of one step to outputs.
@@ -115,7 +133,7 @@ func (d *Driver) runStep(message task.Message, outputs []Output) ([]Output, erro
 	step := executor.Step{Message: message, Time: d.now, Seed: d.stepCount, Epoch: 1, Entries: &d.entries}
 	err := d.backend.Process([]executor.Step{step}, func(result executor.Result) error {
 		step.IsReplay, step.Records = true, result.Records
-		d.loggedSteps = append(d.loggedSteps, step)
+		d.loggedSteps, d.loggedKeys = append(d.loggedSteps, step), append(d.loggedKeys, listKeys(result.Outputs))
 		outputs = append(outputs, result.Outputs...)
 		d.entries.ApplyWrites(message.Key, result.Writes...)
 		for _, timer := range result.Timers {

@@ -66,10 +66,11 @@ class Driver:
     def fail_over(self) -> None:
         """Recover in a new instance by replay, and then once more from a snapshot of the result.
 
-        Raise AssertionError if the replay has other effects and reaches another state, which stops a task on a node.
+        Raise AssertionError if the replay emits other keys or another number of outputs, or if it has other effects
+        and reaches another state. Each of these stops a task on a node.
         """
-        checksum = self._instance.compute_checksum()
-        if not self._replay_log() and self._instance.compute_checksum() != checksum:
+        checksum = self._instance.inspect_state()[1]
+        if not self._replay_log() and self._instance.inspect_state()[1] != checksum:
             raise AssertionError("the replay reached another state: state must depend only on messages and the context")
         self.update_code(self._task)
         self._epoch += 1
@@ -86,7 +87,11 @@ class Driver:
         self._instance.restore_snapshot(io.BytesIO(self._snapshot))
         is_equivalent = True
         for step, logged in self._logged_steps:
-            is_equivalent &= vars(self._call_instance(step)) == vars(logged) and not logged.records
+            replayed = self._call_instance(step)
+            keys, expected_keys = ([output.key for output in effects.outputs] for effects in (replayed, logged))
+            if keys != expected_keys:
+                raise AssertionError(f"the replay of a step emitted the keys {keys}; expected {expected_keys}")
+            is_equivalent &= vars(replayed) == vars(logged) and not logged.records
         return is_equivalent
 
     def _call_instance(self, step: Step) -> Effects:

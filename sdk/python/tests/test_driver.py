@@ -1,0 +1,31 @@
+import itertools
+import unittest
+
+import furrow
+from furrow.testing import Driver
+
+
+class DriverTest(unittest.TestCase):
+    def test_replay_with_other_keys_or_another_output_count_is_reported(self):
+        for list_keys in lambda count: [str(count)], lambda count: [""] * count:
+
+            @furrow.stateful(dict)
+            def emit_keys(context, state, message, list_keys=list_keys):
+                for key in list_keys(int(context.is_replay)):
+                    context.emit(key, "")
+
+            driver = Driver(emit_keys)
+            driver.process("")
+            self.assertRaisesRegex(AssertionError, "emitted the keys", driver.fail_over)
+
+    def test_divergence_of_a_large_state_is_reported(self):
+        readings = itertools.count()
+
+        @furrow.stateful(lambda: [bytes(2 << 20)])
+        def store_reading(context, values, message):
+            values.append(next(readings))
+            context.emit("", str(values[-1]))
+
+        driver = Driver(store_reading)
+        driver.process("")
+        self.assertRaisesRegex(AssertionError, "reached another state", driver.fail_over)
