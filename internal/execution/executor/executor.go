@@ -33,6 +33,8 @@ type Traits struct {
 	IsKeyed bool
 	// HasStart means that the task's first step must be the expiry of task.StartTimer.
 	HasStart bool
+	// HasRandomInitialState means that instances start from different states, so a checkpoint must precede the first step.
+	HasRandomInitialState bool
 	// Runtime names what can make the same code behave differently on another node, such as the word size. It may be empty.
 	Runtime string
 }

@@ -45,6 +45,9 @@ func encodeTraits(version int, traits executor.Traits) (body encoder) {
 	body.writeBool(traits.HasStart)
 	body.writeString(traits.Runtime)
 	body.writeBool(traits.IsKeyed)
+	if version >= numberedVersion {
+		body.writeBool(traits.HasRandomInitialState)
+	}
 	return body
 }
 
@@ -57,6 +60,7 @@ func decodeTraits(d *decoder, version uint64) (executor.Traits, error) {
 		traits.Runtime, traits.IsKeyed = d.readString(), d.readBool()
 		traits.IsStateless = traits.IsStateless || traits.IsKeyed
 	}
+	traits.HasRandomInitialState = version >= numberedVersion && d.readBool() && !traits.IsStateless
 	return traits, d.checkEnd()
 }
 

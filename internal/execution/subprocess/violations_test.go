@@ -21,7 +21,7 @@ encode = lambda frame_type, body: struct.pack("<cI", frame_type, len(body)) + bo
 while header := reader.read(5):
     body = reader.read(struct.unpack("<I", header[1:])[0])
     if header[:1] == b"S":
-        connection.sendall(encode(b"s", struct.pack("<I??I?", int(sys.argv[1]), True, False, 0, False)))
+        connection.sendall(encode(b"s", struct.pack("<I?", int(sys.argv[1]), True) + bytes(7 if sys.argv[1] == "3" else 6)))
         continue
     for _ in range(struct.unpack_from("<I", body)[0]):
         number += 1

@@ -4,6 +4,7 @@ import contextlib
 import copyreg
 import dataclasses
 import pickle
+import random
 import types
 from collections import defaultdict
 from collections.abc import Callable
@@ -45,7 +46,9 @@ class Instance:
         self.is_keyed = definition.create_keyed_value is not None
         self.has_start = definition.start_handler is not None
         self._padding = [] if self.is_stateless else randomize_addresses()
+        random_state = random.getstate()
         self.state = self._create_state()
+        self.has_random_initial_state = not self.is_stateless and random.getstate() != random_state
         self._initial_attribute_names = set(read_attributes(self.state))
         self._initial_factory_checksum = _compute_factory_checksum(self.state)
 

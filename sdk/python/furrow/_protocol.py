@@ -203,7 +203,10 @@ class _Server:
     def answer_requests(self, definition: Definition) -> None:
         instance = Instance(definition, self._read_body().read_config(), self)
         traits = _TRAITS.pack(self._version, instance.is_stateless, instance.has_start)
-        self.write_frame(b"s", traits + _encode_string(describe_runtime()) + bytes([instance.is_keyed]))
+        traits += _encode_string(describe_runtime()) + bytes([instance.is_keyed])
+        if self._version > _UNNUMBERED_VERSION:
+            traits += bytes([instance.has_random_initial_state])
+        self.write_frame(b"s", traits)
         while True:
             frame_type, size = self._read_header()
             if frame_type == b"P":

@@ -36,6 +36,10 @@ type backlog struct {
 	firstRevision uint64
 	// hasUnverifiedSteps means that another replay of them could produce another state.
 	hasUnverifiedSteps bool
+	// followsOtherCode means that other code took the snapshot before them, so its restore may have migrated the state.
+	followsOtherCode bool
+	// lacksInitialState means that no snapshot precedes them, and that another instance would start from another state.
+	lacksInitialState bool
 }
 
 func (b *backlog) add(revision uint64, stepCount, inputBytes int, handlerTime time.Duration) {

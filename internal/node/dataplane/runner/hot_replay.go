@@ -163,5 +163,3 @@ func (h *hotReplay) haltTask(_, reason string) { h.abandonReplay(reason) }
 func (h *hotReplay) handleInstanceError(operation string, err error) {
 	h.abandonReplay(appendTaskError("failed to "+operation, err.Error()))
 }
-
-func (*hotReplay) mayRetryStep() bool { return true }

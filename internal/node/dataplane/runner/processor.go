@@ -37,6 +37,8 @@ type processor struct {
 	batchSteps int
 	unlogged   *unloggedBatch
 	isBusy     bool
+	// isInitialCheckpoint means that no step could be replayed without the last checkpoint, so steps wait for its chunks.
+	isInitialCheckpoint bool
 	// callStartTime is valid while isBusy.
 	callStartTime time.Duration
 	// unannouncedBytes is the size of the inputs that a stateless task has consumed since its last urgent release.
@@ -66,8 +68,10 @@ func (p *processor) advanceProcessing() {
 	}
 	task := p.task
 	isOutdated := !p.instance.adoptCode(getCurrentCode(task.pipeline, task.id))
-	// New code starts from a snapshot, because it must not replay the steps of other code.
-	requiresCheckpoint := p.backlog.stepCount > 0 && (isOutdated || !p.backlog.isReplayable(task.pipeline.GetCodeRevision(task.id.StageIndex())))
+	// New code starts from a snapshot, because it must not replay the steps of other code. It takes one itself
+	// even without a step, so that its successor gets the migrated state.
+	requiresCheckpoint := p.backlog.followsOtherCode || p.backlog.lacksInitialState && !task.pipeline.IsPaused ||
+		p.backlog.stepCount > 0 && (isOutdated || !p.backlog.isReplayable(task.pipeline.GetCodeRevision(task.id.StageIndex())))
 	if !isOutdated && !requiresCheckpoint && !task.checkpointer.hasUnsentChunks() {
 		task.releaser.releaseCode(task)
 	}
@@ -75,8 +79,8 @@ func (p *processor) advanceProcessing() {
 	switch {
 	case task.checkpointer.canStart() && (requiresCheckpoint || task.export.needsCheckpoint() || task.checkpointer.isDue(p.backlog)) &&
 		task.checkpointer.admitBytes(task.checkpointer.checkpointBytes):
-		p.takeSnapshot(chunkBytes, func(taken snapshot) { p.appendCheckpoint(nil, taken) })
-	case requiresCheckpoint:
+		p.takeSnapshot(nil, chunkBytes, func(taken snapshot) { p.appendCheckpoint(nil, taken) })
+	case requiresCheckpoint || p.isInitialCheckpoint && task.checkpointer.hasUnsentChunks():
 	case isOutdated:
 		task.supervisor.stop()
 	case !task.pipeline.IsPaused && limit.byteCount > 0 && !task.writer.HasQueuedEntries():
@@ -137,7 +141,7 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 			batch[index].writes = encodeKeyedWrites(steps[index].Message.Key, result.Writes)
 		}
 		if needsSnapshot && err == nil {
-			p.takeSnapshot(math.MaxInt, func(taken snapshot) {
+			p.takeSnapshot(batch[0], math.MaxInt, func(taken snapshot) {
 				p.appendWhenAdmitted(batch, len(taken.firstChunk), func() { p.appendCheckpoint(batch[0].step, taken) })
 			})
 			return
@@ -211,8 +215,9 @@ func (p *processor) appendFailure(pending *pendingStep, err error) {
 	p.task.supervisor.handleMessageFailure(failure)
 }
 
-// takeSnapshot passes the instance's state to done, unless that fails.
-func (p *processor) takeSnapshot(maxFirstBytes int, done func(snapshot)) {
+// takeSnapshot passes the instance's state to done, unless that fails. If pending is not nil, the snapshot is a part of
+// that step, and a failure uses one of its attempts.
+func (p *processor) takeSnapshot(pending *pendingStep, maxFirstBytes int, done func(snapshot)) {
 	if p.instance.traits.IsStateless {
 		done(snapshot{})
 		return
@@ -224,11 +229,14 @@ func (p *processor) takeSnapshot(maxFirstBytes int, done func(snapshot)) {
 		if err == nil {
 			taken, err = splitSnapshot(buffer, maxFirstBytes)
 		}
-		if err != nil {
+		switch {
+		case err == nil:
+			done(taken)
+		case pending != nil:
+			p.appendFailure(pending, err)
+		default:
 			p.task.supervisor.handleInstanceError("take a snapshot", err)
-			return
 		}
-		done(taken)
 	})
 }
 
@@ -238,7 +246,7 @@ func (p *processor) appendCheckpoint(step *steplogpb.Step, taken snapshot) {
 	if step != nil {
 		p.inputs.markLogged(record)
 	}
-	p.backlog = backlog{}
+	p.isInitialCheckpoint, p.backlog = p.backlog.lacksInitialState, backlog{}
 	p.task.supervisor.errorCount = 0
 	p.task.scheduleAdvance()
 }

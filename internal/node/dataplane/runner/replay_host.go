@@ -7,8 +7,6 @@ type replayHost interface {
 	getPipeline() *controlstate.Pipeline
 	scheduleAdvance()
 	logEvent(event string, attributes ...any)
-	// mayRetryStep reports whether another instance should replay a step that has failed.
-	mayRetryStep() bool
 
 	// These end the replay. After restartReplay, another one starts from the last checkpoint.
 	restartReplay()
@@ -18,7 +16,6 @@ type replayHost interface {
 
 func (s *supervisor) getPipeline() *controlstate.Pipeline { return s.task.pipeline }
 func (s *supervisor) scheduleAdvance()                    { s.task.scheduleAdvance() }
-func (s *supervisor) mayRetryStep() bool                  { return s.errorCount < s.task.getStage().MaxAttempts }
 func (s *supervisor) restartReplay()                      { s.stop() }
 
 func (s *supervisor) logEvent(event string, attributes ...any) { s.task.logEvent(event, attributes...) }

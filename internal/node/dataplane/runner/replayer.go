@@ -6,6 +6,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/proxy"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -86,6 +87,9 @@ func (r *replayer) advanceReplay() (isComplete bool) {
 		}
 		r.host.logEvent("task replayed", "steps", r.backlog.stepCount)
 		r.backlog.keepCostOf(r.history.StepCountSinceCheckpoint)
+		r.backlog.lacksInitialState = !r.history.HasSnapshot && r.instance.traits.HasRandomInitialState
+		r.backlog.followsOtherCode = r.history.HasSnapshot &&
+			!spec.HasSameCode(r.instance.stage, r.host.getPipeline().FindCode(r.id.StageIndex(), r.history.SnapshotRevision))
 		r.inbox.Seek(r.history.State.CopyInputs())
 	}
 	return r.isFinal
@@ -165,8 +169,8 @@ func (r *replayer) restoreSnapshot() {
 func (r *replayer) replayBatch() {
 	records := r.history.Steps[r.nextStepIndex:]
 	var steps []executor.Step
-	batchBytes := 0
-	for len(steps) < min(len(records), maxBatchSteps) && batchBytes < maxBatchBytes {
+	batchBytes, recordedBytes := 0, 0
+	for len(steps) < min(len(records), maxBatchSteps) && batchBytes+recordedBytes < maxBatchBytes {
 		record := records[len(steps)]
 		message, found, err := r.takeMessage(record.Step)
 		if err != nil {
@@ -178,6 +182,9 @@ func (r *replayer) replayBatch() {
 		}
 		steps = append(steps, decodeStep(record, message))
 		batchBytes += getMessageSize(message)
+		for _, recorded := range record.Step.RecordedValues {
+			recordedBytes += recorded.SizeVT()
+		}
 	}
 	if len(steps) == 0 {
 		isInputGone := r.inbox.Err() != nil || r.host.getPipeline().IsStageDeleted(r.awaitedUpstream.StageIndex())
@@ -240,14 +247,8 @@ func (r *replayer) checkResults(records []steplog.Record, results []executor.Res
 			return
 		}
 	}
-	if err == nil {
-		return
-	}
-	failed := records[len(results)]
-	if r.host.mayRetryStep() {
-		r.host.handleInstanceError(fmt.Sprintf("replay the step at log index %d", failed.Index), err)
-	} else {
-		r.reportDivergence(failed, fmt.Sprintf("failed: %v", err))
+	if err != nil { // It proves no divergence: the step may use an external system that is unavailable.
+		r.host.handleInstanceError(fmt.Sprintf("replay the step at log index %d", records[len(results)].Index), err)
 	}
 }
 

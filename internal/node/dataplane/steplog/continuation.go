@@ -2,6 +2,7 @@ package steplog
 
 // laterCheckpoint describes an incomplete checkpoint after that of a History.
 type laterCheckpoint struct {
+	revision                 uint64
 	index, missingBytes      uint64
 	encodedBytes, stepOffset int64
 	replayStart              InputPositions
@@ -25,7 +26,7 @@ func (h *History) trackLaterCheckpoint(record Record) error {
 	case checkpoint != nil:
 		h.laterCheckpointCount++
 		h.later = laterCheckpoint{
-			index: record.Index, missingBytes: checkpoint.SnapshotBytes - uint64(len(checkpoint.Data)),
+			revision: checkpoint.Revision, index: record.Index, missingBytes: checkpoint.SnapshotBytes - uint64(len(checkpoint.Data)),
 			stepOffset: h.bytesSinceCheckpoint - int64(record.EncodedBytes), replayStart: InputPositions{},
 		}
 	case chunk != nil && chunk.CheckpointIndex == h.later.index:
@@ -42,6 +43,7 @@ func (h *History) trackLaterCheckpoint(record Record) error {
 
 func (h *History) adoptLaterCheckpoint() {
 	h.CheckpointIndex, h.CheckpointBytes, h.replayStart = h.later.index, h.later.encodedBytes, h.later.replayStart
+	h.SnapshotRevision = h.later.revision
 	h.bytesSinceCheckpoint -= h.later.stepOffset + h.later.encodedBytes
 	if h.StepCountSinceCheckpoint = h.later.stepCount; h.later.stepCount == 0 {
 		h.TrailingSnapshotCount++

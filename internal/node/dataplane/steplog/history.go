@@ -22,6 +22,8 @@ type History struct {
 	// FirstChunk is the start of the snapshot, which has SnapshotBytes. NewSnapshotReader reads the rest from the log.
 	FirstChunk    []byte
 	SnapshotBytes uint64
+	// SnapshotRevision is the pipeline revision whose code took the snapshot.
+	SnapshotRevision uint64
 	// CheckpointTimers holds the timers that were pending at the snapshot.
 	CheckpointTimers []*steplogpb.Timer
 	// Steps holds the steps that need replay after the snapshot, without the payloads of their outputs.
@@ -88,7 +90,7 @@ func (h *History) addEntry(entry replog.Entry) error {
 	switch {
 	case record.Index == h.CheckpointIndex && record.Checkpoint != nil:
 		// A step in this record precedes the snapshot, so it is applied below and never replayed.
-		h.hasCheckpoint = true
+		h.hasCheckpoint, h.SnapshotRevision = true, record.Checkpoint.Revision
 		h.State = decodeState(record.Checkpoint.State)
 		h.HasSnapshot, h.FirstChunk = record.Checkpoint.HasSnapshot, record.Checkpoint.Data
 		h.MaxRevision, h.CheckpointTimers = record.Checkpoint.Revision, record.Checkpoint.State.GetTimers()
