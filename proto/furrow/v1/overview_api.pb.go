@@ -551,7 +551,8 @@ type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nodes have no trustworthy calendar time, so events have ages.
 	AgeMs uint64 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// "joined", "rejoined", "failed", "restarted", "degraded", "recovered", "draining", "left", or "moved" for a planned migration.
+	// "joined", "rejoined", "failed", "restarted", "degraded", "recovered", "draining", "left", "stopping", "stopped",
+	// or "moved" for a planned migration.
 	Kind           string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Node           string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	MovedTaskCount uint32 `protobuf:"varint,4,opt,name=moved_task_count,json=movedTaskCount,proto3" json:"moved_task_count,omitempty"`

@@ -96,7 +96,12 @@ type SetDegraded struct {
 	Member     ident.Member
 	Version    uint64
 	IsDegraded bool
+	// IsStopping needs StoppingProtocolVersion.
+	IsStopping bool
 }
+
+// StoppingProtocolVersion introduced Node.IsStopping.
+const StoppingProtocolVersion = 3
 
 func (o SetDegraded) String() string {
 	return fmt.Sprintf("set node %s to degraded=%t at version %d", o.Member, o.IsDegraded, o.Version)
@@ -112,7 +117,9 @@ func (o SetDegraded) apply(state *State) verdict {
 		return nodeRejoined
 	case node.Version != o.Version:
 	case o.IsDegraded && node.Status == NodeUp:
-		state.setNodeStatus(*node, NodeDegraded)
+		degraded := *node
+		degraded.IsStopping = o.IsStopping
+		state.setNodeStatus(degraded, NodeDegraded)
 	case !o.IsDegraded && node.Status == NodeDegraded:
 		state.setNodeStatus(*node, NodeUp)
 	}

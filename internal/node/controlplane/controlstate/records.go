@@ -50,6 +50,8 @@ type Node struct {
 	// OtherProtocolVersion is 0 for CurrentProtocolVersion. See ProtocolVersion.
 	OtherProtocolVersion uint32
 	Status               NodeStatus
+	// IsStopping means that the node became NodeDegraded at its own request, before a clean stop. Only reports use it.
+	IsStopping bool
 	// JoinCount counts the joins under this name since the record was created. It keeps a delayed MarkDown from
 	// affecting a later join of the same incarnation.
 	JoinCount uint64

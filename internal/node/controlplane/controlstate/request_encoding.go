@@ -41,7 +41,9 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return CancelDrain{Member: ident.DecodeMember(kind.CancelDrain)}
 	case *controlstatepb.Operation_SetDegraded:
 		change := kind.SetDegraded
-		return SetDegraded{Member: ident.DecodeMember(change.GetMember()), Version: change.GetVersion(), IsDegraded: change.GetIsDegraded()}
+		return SetDegraded{
+			Member: ident.DecodeMember(change.GetMember()), Version: change.GetVersion(), IsDegraded: change.GetIsDegraded(), IsStopping: change.GetIsStopping(),
+		}
 	case *controlstatepb.Operation_Remove:
 		return Remove{Member: ident.DecodeMember(kind.Remove.GetMember()), JoinCount: kind.Remove.GetJoinCount()}
 	case *controlstatepb.Operation_Revoke:
@@ -123,7 +125,7 @@ func (o CancelDrain) encode() *controlstatepb.Operation {
 }
 
 func (o SetDegraded) encode() *controlstatepb.Operation {
-	change := &controlstatepb.SetDegraded{Member: encodeRequiredMember(o.Member), Version: o.Version, IsDegraded: o.IsDegraded}
+	change := &controlstatepb.SetDegraded{Member: encodeRequiredMember(o.Member), Version: o.Version, IsDegraded: o.IsDegraded, IsStopping: o.IsStopping}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_SetDegraded{SetDegraded: change}}
 }
 

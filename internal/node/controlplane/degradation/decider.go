@@ -66,19 +66,20 @@ func (d *decider) scheduleChange(node *controlstate.Node) {
 	if rank := slices.Index(detector.ListDeciders(d.state, node.Member.Name), d.env.Self.Name); rank >= 0 {
 		d.env.Clock.AfterFunc(platform.ComputeTimeout(d.env.Network, "", rank*backoffRoundTrips, time.Duration(rank)*sampleInterval), func() {
 			if current, _ := d.state.Node(node.Member.Name); current == node {
-				d.proposeStatus(node, node.Status != controlstate.NodeDegraded)
+				d.proposeStatus(node, node.Status != controlstate.NodeDegraded, false)
 			}
 		})
 	}
 }
 
-func (d *decider) proposeStatus(node *controlstate.Node, isDegraded bool) {
+func (d *decider) proposeStatus(node *controlstate.Node, isDegraded, isStopping bool) {
 	name := node.Member.Name
 	if d.isProposing[name] || !d.control.IsConnected() || isDegraded && (node.Status != controlstate.NodeUp || !canSpareNode(d.state)) {
 		return
 	}
 	d.isProposing[name] = true
 	change := controlstate.SetDegraded{Member: node.Member, Version: node.Version, IsDegraded: isDegraded}
+	change.IsStopping = isStopping && d.state.ProtocolVersion() >= controlstate.StoppingProtocolVersion
 	d.control.Propose(0, []controlstate.Operation{change}, proposalTimeout, func([]error, error) { delete(d.isProposing, name) })
 }
 

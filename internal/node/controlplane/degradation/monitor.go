@@ -213,7 +213,8 @@ func (m *Monitor) handleMessage(from ident.Member, envelope *degradationpb.Envel
 		}
 	case *degradationpb.Envelope_StatusRequest:
 		if node, found := m.state.Node(from.Name); found && node.Member == from && node.Version == message.StatusRequest.GetVersion() {
-			m.decider.proposeStatus(node, message.StatusRequest.GetIsDegraded())
+			isStopping := message.StatusRequest.GetIsDegraded() // Only then does a node ask to be degraded.
+			m.decider.proposeStatus(node, isStopping, isStopping)
 		}
 	}
 }

@@ -82,6 +82,9 @@ func assessTask(subject Subject, status TaskStatus) *furrowv1.Health {
 func (s Subject) assessDeadLetters(status TaskStatus, consumer *runner.ConsumerStatus) *furrowv1.Health {
 	cause := fmt.Sprintf("%d of %d messages became dead letters", status.DeadLetterCount, status.InputCount)
 	remedy := "correct the errors in " + s.formatTaskCommand("logs")
+	if status.Epoch > 1 && !status.hasOwnDeadLetter {
+		remedy += " or " + s.formatTaskCommand("logs", "--node", "FORMER_OWNER")
+	}
 	if consumer != nil {
 		cause, remedy = cause+"; "+consumer.DescribeBacklog(), remedy+"; "+s.formatConsumerRemedy(*consumer)
 	}

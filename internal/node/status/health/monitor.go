@@ -33,6 +33,8 @@ type TaskStatus struct {
 
 	inputDelay          delay
 	hasRecentDeadLetter bool
+	// hasOwnDeadLetter means that a sample of this epoch has seen a new dead letter.
+	hasOwnDeadLetter bool
 }
 
 // Monitor samples the counts of this node's tasks, so that the message path measures nothing. Its measurements of a
@@ -81,6 +83,7 @@ func (m *Monitor) ListStatuses() (statuses []TaskStatus) {
 			DetectionTime:       m.detection.durations[current.Task].duration,
 			inputDelay:          history.inputs.measureDelay(now, countInputs(current)),
 			hasRecentDeadLetter: now < history.deadLetterDeadline,
+			hasOwnDeadLetter:    history.deadLetterDeadline > 0,
 		}
 		for _, consumer := range current.Consumers {
 			key, counts := countConsumed(consumer)

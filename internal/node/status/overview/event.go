@@ -23,6 +23,8 @@ type event struct {
 	tasks  []*affectedTask
 	// detectionTime is how long the node had been silent at time, or zero until a new owner has reported that.
 	detectionTime time.Duration
+	// isDelayed means that the event follows a time without a quorum, in which the outage may have begun.
+	isDelayed bool
 }
 
 // affectedTask is a task that an event has taken from its owner.
@@ -39,7 +41,7 @@ type affectedTask struct {
 }
 
 func (e *event) isFailure() bool {
-	return e.kind == kindFailed || e.kind == kindRestarted || e.kind == kindLeft
+	return e.kind == kindFailed || e.kind == kindRestarted || e.kind == kindLeft || e.kind == kindStopped
 }
 
 func (e *event) addStrandedTasks(state *controlstate.State) {
@@ -104,9 +106,9 @@ func (e *event) describeEvent(state *controlstate.State, now time.Duration) *fur
 	if isMeasured && description.GetMovedTaskCount() > 0 {
 		description.RecoveryMs = new(uint64(recoveryTime.Milliseconds()))
 	}
-	if outage := e.detectionTime + lastEndTime; outage > 0 {
+	if outage := e.detectionTime + lastEndTime; outage >= time.Millisecond {
 		description.OutageMs = new(uint64(outage.Milliseconds()))
-		description.IsOutagePartial = !isMeasured || description.GetStrandedTaskCount() > 0 || e.isFailure() && e.detectionTime == 0
+		description.IsOutagePartial = !isMeasured || description.GetStrandedTaskCount() > 0 || e.isFailure() && (e.detectionTime == 0 || e.isDelayed)
 	}
 	return description
 }

@@ -54,6 +54,7 @@ func New(env platform.Env, control Control, reporter Reporter, scheduler Schedul
 	s.sampler, s.timeline = newSampler(env.Clock, s.state, reporter), newTimeline(env, s.state)
 	control.Watch(s.sampler.forgetDeletedRecords)
 	control.Watch(s.timeline.recordChange)
+	s.timeline.watchConnection(control)
 	return s
 }
 

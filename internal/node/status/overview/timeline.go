@@ -14,6 +14,10 @@ const (
 	maxEventCount = 100
 	// moveMergeInterval joins the planned moves of one rebalancing step into one event.
 	moveMergeInterval = 2 * time.Second
+	// connectionCheckInterval is how often a timeline checks that it has a quorum.
+	connectionCheckInterval = 2 * time.Second
+	// reconnectionPeriod is how long after the return of a quorum the failures of the time without one are still recorded.
+	reconnectionPeriod = 10 * time.Second
 )
 
 // The values of furrowv1.Event.Kind.
@@ -26,6 +30,8 @@ const (
 	kindDegraded  = "degraded"
 	kindRecovered = "recovered"
 	kindLeft      = "left"
+	kindStopping  = "stopping"
+	kindStopped   = "stopped"
 	kindMoved     = "moved"
 )
 
@@ -44,12 +50,21 @@ type timeline struct {
 	absentNodes   absentNodes
 	// departedNodes holds the Down nodes that were drained. Their absence is intended.
 	departedNodes map[string]bool
+	// Events before delayedUntil may have happened much earlier.
+	delayedUntil time.Duration
 }
 
 func newTimeline(env platform.Env, state *controlstate.State) *timeline {
 	t := &timeline{env: env, state: state, absentNodes: absentNodes{}, departedNodes: map[string]bool{}}
 	t.recordChange(controlstate.Change{})
 	return t
+}
+
+func (t *timeline) watchConnection(control Control) {
+	t.env.Clock.AfterFunc(connectionCheckInterval, func() { t.watchConnection(control) })
+	if !control.IsConnected() && len(t.state.Pipelines()) > 0 {
+		t.delayedUntil = t.env.Clock.Now() + reconnectionPeriod
+	}
 }
 
 func (t *timeline) recordChange(change controlstate.Change) {
@@ -84,7 +99,7 @@ func (t *timeline) recordNode(name string) {
 	node, exists := t.state.Node(name)
 	switch kind := classifyNodeChange(previous, node); kind {
 	case "":
-	case kindFailed, kindLeft, kindRestarted:
+	case kindFailed, kindLeft, kindRestarted, kindStopped:
 		t.departedNodes[name] = kind == kindLeft
 		t.addEvent(kind, previous.Member).addStrandedTasks(t.state)
 	default:
@@ -117,6 +132,8 @@ func classifyNodeChange(previous, current *controlstate.Node) string {
 		return ""
 	case !isLive && previous.Status == controlstate.NodeDraining:
 		return kindLeft
+	case !isLive && previous.IsStopping:
+		return kindStopped
 	case !isLive:
 		return kindFailed
 	case previous == nil:
@@ -129,6 +146,8 @@ func classifyNodeChange(previous, current *controlstate.Node) string {
 		return ""
 	case current.Status == controlstate.NodeDraining:
 		return kindDraining
+	case current.Status == controlstate.NodeDegraded && current.IsStopping:
+		return kindStopping
 	case current.Status == controlstate.NodeDegraded:
 		return kindDegraded
 	}
@@ -187,7 +206,7 @@ func (t *timeline) findCause(owner ident.Member, isFailover bool) *event {
 }
 
 func (t *timeline) addEvent(kind string, member ident.Member) *event {
-	added := &event{time: t.env.Clock.Now(), kind: kind, member: member}
+	added := &event{time: t.env.Clock.Now(), kind: kind, member: member, isDelayed: t.env.Clock.Now() < t.delayedUntil}
 	if len(t.events) == maxEventCount {
 		t.events = slices.Delete(t.events, 0, 1)
 	}

@@ -73,7 +73,7 @@ function showOverview(overview) {
   updateContent(getElement("source"), `as seen by ${overview.node}`, sampleAge);
   updateContent(getElement("summary"), renderSummary(overview));
   updateContent(getElement("pipeline-list"), renderPipelineList(overview));
-  updateContent(getElement("pipeline-detail"), renderPipelineDetail(overview.detail, selectedPipeline));
+  updateContent(getElement("pipeline-detail"), renderPipelineDetail(overview.detail, selectedPipeline, overview.pipelineCount));
   updateContent(getElement("nodes"), renderNodes(overview));
   updateContent(getElement("timeline"), renderTimeline(overview));
   updateContent(getElement("other-nodes"), renderNodeLinks(overview));

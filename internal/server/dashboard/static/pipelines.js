@@ -7,6 +7,8 @@ import {
 import { renderGraph } from "./graph.js";
 
 const TASK_COLUMNS = ["State", "Owner", "Standby", "Replicas", "Epoch", "Inputs", "Backlog", "Retained"];
+// A command in backticks. Its quoted arguments may contain backticks too.
+const COMMAND_PATTERN = /`((?:'[^']*'|\\'|[^`'\\])*)`/;
 
 export function renderPipelineList({ pipelines = [], matchingPipelineCount = 0, detail }) {
   const omittedCount = matchingPipelineCount - pipelines.length;
@@ -24,7 +26,8 @@ function renderPipelineLink({ name, activity, health }, isSelected) {
     createElement("span", { class: hasProblem(health) ? "badge" : "note" }, health.state === "healthy" ? formatInputRate(activity) : health.state));
 }
 
-export function renderPipelineDetail(detail, requestedName) {
+export function renderPipelineDetail(detail, requestedName, pipelineCount) {
+  if (!detail && !requestedName && pipelineCount) return createElement("p", { class: "empty" }, "No pipeline matches the filter.");
   if (!detail) {
     return createElement("p", { class: "empty" },
       requestedName ? `Pipeline ${requestedName} does not exist. ` : "No pipeline. ",
@@ -49,7 +52,7 @@ function renderHealth(health) {
   const { cause, remedy = "" } = health;
   return createElement("div", { class: `health ${classifyHealth(health)}`, hidden: !cause && "" },
     createElement("p", { class: "cause" }, cause),
-    createElement("p", { class: "remedy" }, remedy.split("`").map((text, index) => (index % 2 ? createElement("code", {}, text) : text))));
+    createElement("p", { class: "remedy" }, remedy.split(COMMAND_PATTERN).map((text, index) => (index % 2 ? createElement("code", {}, text) : text))));
 }
 
 function renderTask(task) {

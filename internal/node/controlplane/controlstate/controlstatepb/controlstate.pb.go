@@ -791,6 +791,7 @@ type SetDegraded struct {
 	Member        *identpb.Member        `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	IsDegraded    bool                   `protobuf:"varint,3,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	IsStopping    bool                   `protobuf:"varint,4,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -842,6 +843,13 @@ func (x *SetDegraded) GetVersion() uint64 {
 func (x *SetDegraded) GetIsDegraded() bool {
 	if x != nil {
 		return x.IsDegraded
+	}
+	return false
+}
+
+func (x *SetDegraded) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
 	}
 	return false
 }
@@ -1037,6 +1045,7 @@ type Node struct {
 	Status        uint32   `protobuf:"varint,10,opt,name=status,proto3" json:"status,omitempty"`
 	JoinCount     uint64   `protobuf:"varint,11,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
 	Version       uint64   `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
+	IsStopping    bool     `protobuf:"varint,13,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1162,13 @@ func (x *Node) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Node) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
 }
 
 // Pipeline is the encoding of controlstate.Pipeline.
@@ -1912,12 +1928,14 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\vSetRecovery\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12<\n" +
-	"\brecovery\x18\x03 \x01(\v2 .furrow.controlstate.v1.RecoveryR\brecovery\"y\n" +
+	"\brecovery\x18\x03 \x01(\v2 .furrow.controlstate.v1.RecoveryR\brecovery\"\x9a\x01\n" +
 	"\vSetDegraded\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
 	"\vis_degraded\x18\x03 \x01(\bR\n" +
-	"isDegraded\"Y\n" +
+	"isDegraded\x12\x1f\n" +
+	"\vis_stopping\x18\x04 \x01(\bR\n" +
+	"isStopping\"Y\n" +
 	"\aSetLoad\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12$\n" +
@@ -1934,7 +1952,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xc4\x03\n" +
+	"generation\"\xe5\x03\n" +
 	"\x04Node\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -1951,7 +1969,9 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	" \x01(\rR\x06status\x12\x1d\n" +
 	"\n" +
 	"join_count\x18\v \x01(\x04R\tjoinCount\x12\x18\n" +
-	"\aversion\x18\f \x01(\x04R\aversion\x1a9\n" +
+	"\aversion\x18\f \x01(\x04R\aversion\x12\x1f\n" +
+	"\vis_stopping\x18\r \x01(\bR\n" +
+	"isStopping\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x03\n" +
