@@ -14,8 +14,11 @@ const (
 	checksumWindow      = 5 * time.Second
 )
 
-// maxStepChecksumBytes bounds the delay that a state checksum adds to a step.
+// maxStepChecksumBytes bounds Backend.ComputeChecksum. A larger state needs an inspection.
 const maxStepChecksumBytes = 1 << 20
+
+// A state whose inspection takes more than maxInspectionDelay gets only one checksum per snapshot.
+const maxInspectionDelay = time.Second
 
 // Inspection describes a replayed state of any size.
 type Inspection struct {
@@ -35,6 +38,8 @@ type Evidence struct {
 	EffectsChecksum uint32
 	// StateChecksum covers the state after the step. At most one result of each batch has it.
 	StateChecksum uint32
+	// HasAddressOrder is that of the Inspection, if StateChecksum needed one. It is not logged.
+	HasAddressOrder bool
 }
 
 // evidenceBackend adds Evidence to the results of a stateful task.
@@ -46,6 +51,15 @@ type evidenceBackend struct {
 	nextChecksumTime     time.Time
 	lastChecksumDuration time.Duration
 	snapshotCount        uint32
+	// extendTimeout gives the running batch time for an inspection.
+	extendTimeout func()
+	// isLarge means that the last checksum needed an inspection.
+	isLarge bool
+	// A checksum follows the first outputs of each instance and after each snapshot, whatever it costs. It shows a replay
+	// whether other payloads, such as those with a host name, come from another state.
+	hasUncoveredOutputs, hasCoveredOutputs bool
+	// isUnconfirmed means that a replayed step has had other effects or recorded values since the last matching checksum.
+	isUnconfirmed bool
 }
 
 func (b *evidenceBackend) Start() (_ Traits, err error) {
@@ -56,6 +70,7 @@ func (b *evidenceBackend) Start() (_ Traits, err error) {
 // takeSnapshot returns a buffer that the caller must close, or an error.
 func (b *evidenceBackend) takeSnapshot() (*SnapshotBuffer, error) {
 	buffer := &SnapshotBuffer{directory: b.snapshotDirectory}
+	b.hasUncoveredOutputs, b.hasCoveredOutputs = false, false
 	needsRestore, err := b.Snapshot(buffer)
 	if err = cmp.Or(buffer.sizeError, err); err == nil && needsRestore {
 		err = b.Restore(io.NewSectionReader(buffer, 0, int64(buffer.Size())), buffer.Size())
@@ -85,10 +100,10 @@ func (b *evidenceBackend) Process(steps []Step, report func(Result) error) error
 	return nil
 }
 
-// selectChecksumIndex returns the step after which the state checksum is computed, or -1.
+// selectChecksumIndex returns the step after which the state checksum may be computed, or -1.
 func (b *evidenceBackend) selectChecksumIndex(steps []Step) int {
 	index := len(steps) - 1
-	if index >= 0 && !steps[index].IsReplay && !b.now().Before(b.nextChecksumTime) {
+	if index >= 0 && !steps[index].IsReplay && !steps[index].HasSnapshot {
 		return index
 	}
 	for index >= 0 && steps[index].Logged.StateChecksum == 0 {
@@ -106,17 +121,44 @@ func (b *evidenceBackend) processRange(steps []Step, needsChecksum bool, report 
 		buffer.Close()
 	}
 	remainingCount := len(steps)
-	return b.Backend.Process(steps, func(result Result) (err error) {
+	return b.Backend.Process(steps, func(result Result) error {
 		result.Evidence = Evidence{SnapshotCount: b.snapshotCount, EffectsChecksum: computeEffectsChecksum(result)}
 		b.snapshotCount = 0
-		if remainingCount--; remainingCount == 0 && needsChecksum {
-			defer b.chargeChecksumTime(b.now())
-			if result.Evidence.StateChecksum, err = b.ComputeChecksum(); err != nil {
+		step := &steps[len(steps)-remainingCount]
+		if !step.IsReplay {
+			b.hasUncoveredOutputs = b.hasUncoveredOutputs || len(result.Outputs) > 0
+		} else if len(step.Records) > 0 || result.Evidence.EffectsChecksum != step.Logged.EffectsChecksum {
+			b.isUnconfirmed = true
+		}
+		if remainingCount--; remainingCount == 0 && needsChecksum && (step.IsReplay || b.isChecksumDue()) {
+			if err := b.addStateChecksum(step, &result.Evidence); err != nil {
 				return err
 			}
 		}
 		return report(result)
 	})
+}
+
+func (b *evidenceBackend) isChecksumDue() bool {
+	isSlow := b.isLarge && b.lastChecksumDuration > maxInspectionDelay
+	return b.hasUncoveredOutputs && !b.hasCoveredOutputs || !isSlow && !b.now().Before(b.nextChecksumTime)
+}
+
+// addStateChecksum completes the evidence of step. A replay inspects a large state only if its effects do not confirm it.
+func (b *evidenceBackend) addStateChecksum(step *Step, evidence *Evidence) (err error) {
+	defer b.chargeChecksumTime(b.now())
+	evidence.StateChecksum, err = b.ComputeChecksum()
+	b.isLarge = err == nil && evidence.StateChecksum == 0 && b.traits.Runtime != ""
+	if b.isLarge && (!step.IsReplay || b.isUnconfirmed) {
+		b.extendTimeout()
+		var inspection Inspection
+		inspection, err = b.InspectState()
+		evidence.StateChecksum, evidence.HasAddressOrder = inspection.Checksum, inspection.HasAddressOrder
+	}
+	b.hasCoveredOutputs = b.hasCoveredOutputs || b.hasUncoveredOutputs
+	b.hasUncoveredOutputs = false
+	b.isUnconfirmed = b.isUnconfirmed && evidence.StateChecksum != step.Logged.StateChecksum
+	return err
 }
 
 // chargeChecksumTime charges the shorter of the last two durations, so that one pause of the process suspends nothing.

@@ -62,6 +62,8 @@ type Step struct {
 	Seed     uint64
 	Epoch    uint64
 	IsReplay bool
+	// HasSnapshot means that the step commits with a snapshot, and is never replayed.
+	HasSnapshot bool
 	// Readers names the stages to which the step may emit. They can change while the instance runs.
 	Readers []string
 	// Records holds, in replay, the Records of the step's logged Result.

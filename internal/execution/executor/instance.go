@@ -24,8 +24,8 @@ type dispatcher interface {
 	getTime() time.Time
 }
 
-// watchdog times one call of task code.
-type watchdog struct{ restart, stop func() }
+// watchdog times one call of task code. extend restarts it with the longer timeout of an inspection.
+type watchdog struct{ restart, stop, extend func() }
 
 // instance adapts a blocking Backend to the event loop.
 type instance struct {
@@ -149,6 +149,7 @@ func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([
 		}
 	})
 	defer timeout.stop()
+	i.backend.extendTimeout = timeout.extend
 	var entries EntryOverlay
 	if callOnLoop != nil {
 		entries.base = &storeReader{store: steps[0].Store, loop: loopClient{callOnLoop, timeout}}

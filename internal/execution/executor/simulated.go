@@ -36,5 +36,5 @@ func (l *simulatedLauncher) runOnLoop(callback func()) {
 func (l *simulatedLauncher) getTime() time.Time { return time.Unix(0, int64(l.clock.Now())) }
 
 func (*simulatedLauncher) startWatchdog(func(error)) watchdog {
-	return watchdog{func() {}, func() {}}
+	return watchdog{func() {}, func() {}, func() {}}
 }

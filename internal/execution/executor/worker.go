@@ -9,6 +9,9 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
+// An inspection within a step may take a minute, or inspectionTimeoutFactor times the handler timeout.
+const inspectionTimeoutFactor = 20
+
 // NewLauncher returns a Launcher that runs each backend on its own goroutine. post queues a function on the event loop.
 // snapshotDirectory holds large snapshots until they are logged. If it is empty, they stay in memory.
 func NewLauncher(post func(func()), newBackend BackendFactory, snapshotDirectory string) Launcher {
@@ -71,8 +74,11 @@ func (w *worker) drainCalls() {
 
 func (w *worker) startWatchdog(expire func(error)) watchdog {
 	if w.timeout == 0 {
-		return watchdog{func() {}, func() {}}
+		return watchdog{func() {}, func() {}, func() {}}
 	}
 	countdown := newCountdown(w.timeout, func() { expire(fmt.Errorf("handler exceeded its timeout of %v", w.timeout)) })
-	return watchdog{restart: func() { countdown.setRemaining(w.timeout) }, stop: countdown.stop}
+	return watchdog{
+		restart: func() { countdown.setRemaining(w.timeout) }, stop: countdown.stop,
+		extend: func() { countdown.setRemaining(max(time.Minute, inspectionTimeoutFactor*w.timeout)) },
+	}
 }

@@ -11,6 +11,8 @@ PICKLE_PROTOCOL = 5
 _SET_TYPES = (set, frozenset)
 # Bounds the delay that a checksum adds to a step.
 _MAX_STEP_CHECKSUM_BYTES = 1 << 20
+# The canonical form repeats an object for each reference. Beyond this multiple of the plain pickle, that is used.
+_MAX_EXPANSION_FACTOR = 16
 
 
 class _StateTooLargeError(Exception):
@@ -20,12 +22,13 @@ class _StateTooLargeError(Exception):
 class _ChecksumWriter:
     def __init__(self, max_bytes: int) -> None:
         self.checksum = 0
-        self._remaining_bytes = max_bytes
+        self.byte_count = 0
+        self._max_bytes = max_bytes
 
     def write(self, data: bytes) -> None:
         view = pickle.PickleBuffer(data).raw()
-        self._remaining_bytes -= view.nbytes
-        if self._remaining_bytes < 0:
+        self.byte_count += view.nbytes
+        if self.byte_count > self._max_bytes:
             raise _StateTooLargeError
         self.checksum = zlib.crc32(view, self.checksum)
 
@@ -61,6 +64,15 @@ def compute_checksum(value: object, max_bytes: int = _MAX_STEP_CHECKSUM_BYTES) -
         except (ValueError, RecursionError):  # A cyclic value needs the memo.
             pickle.dump(value, writer := _ChecksumWriter(max_bytes), PICKLE_PROTOCOL)
         return writer.checksum or 1
+    return 0
+
+
+def compute_unbounded_checksum(value: object) -> int:
+    """Return a checksum of value, in a time that is proportional to its snapshot, or 0 if value is not picklable."""
+    with contextlib.suppress(Exception):  # The next snapshot reports a value that is not picklable.
+        pickle.dump(value, writer := _ChecksumWriter(sys.maxsize), PICKLE_PROTOCOL)
+        max_bytes = _MAX_EXPANSION_FACTOR * max(writer.byte_count, _MAX_STEP_CHECKSUM_BYTES)
+        return compute_checksum(value, max_bytes) or writer.checksum or 1
     return 0
 
 

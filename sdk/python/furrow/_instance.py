@@ -13,14 +13,12 @@ from typing import IO, Any, Protocol
 
 from furrow._attributes import has_custom_method, has_custom_reducer, read_attributes, write_attributes
 from furrow._callbacks import reject_generator_function, run_callback
-from furrow._checksum import PICKLE_PROTOCOL, compute_checksum
+from furrow._checksum import PICKLE_PROTOCOL, compute_checksum, compute_unbounded_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
 from furrow._keyed import EntryReader, KeyedState
 from furrow._set_order import has_address_order, randomize_addresses
 
 _IMMUTABLE_TYPES = (int, float, complex, str, bytes, tuple, frozenset, type(None))
-# Bounds the work for a value with many references to one object, which the checksum reads once per reference.
-_MAX_INSPECTED_BYTES = 1 << 31
 _restored_state: ContextVar[Any] = ContextVar("restored_state")
 
 
@@ -109,7 +107,7 @@ class Instance:
     def inspect_state(self) -> tuple[bool, int]:
         """Return whether the state has a set that is ordered by address, and its checksum at any size."""
         value = self._get_saved_value()
-        return has_address_order(value), compute_checksum(value, _MAX_INSPECTED_BYTES)
+        return has_address_order(value), compute_unbounded_checksum(value)
 
     def _omits_type(self) -> bool:
         """Return whether the state is saved without its type, which a later version of the code may then rename."""

@@ -21,7 +21,7 @@ class DriverTest(unittest.TestCase):
     def test_divergence_of_a_large_state_is_reported(self):
         readings = itertools.count()
 
-        @furrow.stateful(lambda: [bytes(2 << 20)])
+        @furrow.stateful(lambda: [bytes(2 << 20)] * 2000)
         def store_reading(context, values, message):
             values.append(next(readings))
             context.emit("", str(values[-1]))

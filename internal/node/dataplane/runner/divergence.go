@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 
@@ -23,6 +24,10 @@ type divergenceDetector struct {
 	differing *steplog.Record
 	// differingEffects is the effects checksum of its replay.
 	differingEffects uint32
+	// hasChecksums means that the log has state checksums, and thus one for the first outputs after each snapshot.
+	hasChecksums bool
+	// hasNondeterministicEffects means that a matching checksum has followed a step with other effects.
+	hasNondeterministicEffects bool
 }
 
 // compareStep describes how the replay of the next step shows a divergence, or returns "".
@@ -42,11 +47,17 @@ func (d *divergenceDetector) compareStep(record steplog.Record, result executor.
 	if d.differing == nil && hasOtherEffects {
 		d.differing, d.differingEffects = new(record), replayed.EffectsChecksum
 	}
+	d.hasChecksums = d.hasChecksums || record.Step.StateChecksum != 0
 	switch {
 	case logged.StateChecksum == 0 || replayed.StateChecksum == 0:
 	case logged.StateChecksum == replayed.StateChecksum:
-		*d = divergenceDetector{}
-	case d.unconfirmed != nil:
+		*d = divergenceDetector{hasChecksums: d.hasChecksums, hasNondeterministicEffects: d.hasNondeterministicEffects || d.differing != nil}
+	case d.unconfirmed == nil:
+	case record.Step.StateChecksum == 0: // A partial checksum can differ for an equal state, so the trials decide.
+		d.hasChecksums = true
+	case replayed.HasAddressOrder:
+		return "reached another state than the first run, with a set whose elements are hashed by address"
+	default:
 		return "reached another state than the first run"
 	}
 	return ""
@@ -60,6 +71,11 @@ func (d *divergenceDetector) finishReplay(runtime string) (steplog.Record, strin
 	return *d.foreign, fmt.Sprintf("had other effects than the first run, which used another runtime than %.80q", runtime)
 }
 
+// isUnexplained reports whether a step had other effects, although no checksum shows that they can differ for an equal state.
+func (d *divergenceDetector) isUnexplained() bool {
+	return d.differing != nil && d.hasChecksums && !d.hasNondeterministicEffects
+}
+
 func computeRuntimeChecksum(runtime string) uint32 { return crc32.ChecksumIEEE([]byte(runtime)) }
 
 func encodeEvidence(step *steplogpb.Step, evidence executor.Evidence, runtime string) {
@@ -68,5 +84,7 @@ func encodeEvidence(step *steplogpb.Step, evidence executor.Evidence, runtime st
 }
 
 func decodeEvidence(step *steplogpb.Step) executor.Evidence {
-	return executor.Evidence{SnapshotCount: step.SnapshotCount, EffectsChecksum: step.EffectsChecksum, StateChecksum: step.StateChecksum}
+	return executor.Evidence{
+		SnapshotCount: step.SnapshotCount, EffectsChecksum: step.EffectsChecksum, StateChecksum: cmp.Or(step.StateChecksum, step.PartialStateChecksum),
+	}
 }

@@ -122,7 +122,7 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 	wallTime := time.Unix(0, task.env.Clock.WallTime().UnixNano()).UTC() // As a replay will see it.
 	for index, pending := range batch {
 		steps[index] = executor.Step{Message: pending.message, Time: wallTime, Seed: task.env.Random.Uint64(), Epoch: task.log.Ballot()}
-		steps[index].Readers = task.router.readerNames
+		steps[index].Readers, steps[index].HasSnapshot = task.router.readerNames, needsSnapshot
 		if p.instance.traits.IsKeyed {
 			steps[index].Store = task.keyed
 		}

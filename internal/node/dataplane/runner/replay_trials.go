@@ -19,15 +19,19 @@ type replayTrial struct {
 	effectsChecksum uint32
 	// isStandby means that the replay began on the standby, possibly before the last checkpoint.
 	isStandby bool
+	// hasNondeterministicEffects is that of its divergenceDetector.
+	hasNondeterministicEffects bool
 }
 
 // replayTrials compares replays of one history, each in a new instance. If their states agree, whatever differed from
-// the first run is taken not to reach the state.
+// the first run is taken not to reach the state, unless the effects of the task appear to be deterministic.
 type replayTrials struct {
 	last              replayTrial
 	count             int
 	startTime         time.Duration
 	hasVaryingEffects bool
+	// hasNondeterministicEffects holds for any of the trials.
+	hasNondeterministicEffects bool
 }
 
 // addTrial reports false if two replays from the last checkpoint have reached different states.
@@ -40,7 +44,7 @@ func (t *replayTrials) addTrial(trial replayTrial, now time.Duration) bool {
 	default:
 		return false
 	}
-	t.last = trial
+	t.last, t.hasNondeterministicEffects = trial, t.hasNondeterministicEffects || trial.hasNondeterministicEffects
 	t.count++
 	return true
 }

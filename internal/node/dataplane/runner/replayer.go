@@ -130,6 +130,7 @@ func (r *replayer) inspectState() {
 	r.instance.InspectState(func(inspection executor.Inspection, err error) {
 		r.isBusy = false
 		trial := replayTrial{stateChecksum: inspection.Checksum, effectsChecksum: r.detector.differingEffects, isStandby: r.history.IsContinuous()}
+		trial.hasNondeterministicEffects = r.detector.hasNondeterministicEffects
 		switch {
 		case err != nil:
 			r.host.handleInstanceError("inspect the replayed state", err)
@@ -139,6 +140,8 @@ func (r *replayer) inspectState() {
 			r.reportDivergence(*r.detector.unconfirmed, "reached another state when it was repeated")
 		case inspection.Checksum != 0 && !r.trials.isSufficient(r.clock.Now()):
 			r.host.restartReplay()
+		case r.detector.isUnexplained() && r.trials.count > 1 && !r.trials.hasVaryingEffects && !r.trials.hasNondeterministicEffects:
+			r.reportDivergence(*r.detector.differing, "had the same effects in every replay, but others in the first run, which indicates another state")
 		default:
 			r.host.logEvent("replays agree", "replays", r.trials.count)
 			r.detector = divergenceDetector{}

@@ -255,7 +255,11 @@ type Record struct {
 	// If set, the new State.import_phase.
 	ImportPhase ImportPhase `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
 	// If not 0, the new State.min_revision. It needs protocol version 2.
-	MinRevision   uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
+	MinRevision uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
+	// If not 0, the new State.token_increment. It needs protocol version 3.
+	TokenIncrement uint64 `protobuf:"varint,90,opt,name=token_increment,json=tokenIncrement,proto3" json:"token_increment,omitempty"`
+	// If not 0, the new State.stable_ballot.
+	StableBallot  uint64 `protobuf:"varint,92,opt,name=stable_ballot,json=stableBallot,proto3" json:"stable_ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +395,20 @@ func (x *Record) GetImportPhase() ImportPhase {
 func (x *Record) GetMinRevision() uint64 {
 	if x != nil {
 		return x.MinRevision
+	}
+	return 0
+}
+
+func (x *Record) GetTokenIncrement() uint64 {
+	if x != nil {
+		return x.TokenIncrement
+	}
+	return 0
+}
+
+func (x *Record) GetStableBallot() uint64 {
+	if x != nil {
+		return x.StableBallot
 	}
 	return 0
 }
@@ -552,8 +570,10 @@ type Step struct {
 	// The executor.Evidence of a step that needs replay, and the CRC-32 of its executor.Traits.Runtime.
 	SnapshotCount   uint32 `protobuf:"varint,20,opt,name=snapshot_count,json=snapshotCount,proto3" json:"snapshot_count,omitempty"`
 	EffectsChecksum uint32 `protobuf:"fixed32,21,opt,name=effects_checksum,json=effectsChecksum,proto3" json:"effects_checksum,omitempty"`
-	StateChecksum   uint32 `protobuf:"fixed32,22,opt,name=state_checksum,json=stateChecksum,proto3" json:"state_checksum,omitempty"`
+	StateChecksum   uint32 `protobuf:"fixed32,24,opt,name=state_checksum,json=stateChecksum,proto3" json:"state_checksum,omitempty"`
 	RuntimeChecksum uint32 `protobuf:"fixed32,23,opt,name=runtime_checksum,json=runtimeChecksum,proto3" json:"runtime_checksum,omitempty"`
+	// The state_checksum of protocol version 2, whose SDKs omitted some values.
+	PartialStateChecksum uint32 `protobuf:"fixed32,22,opt,name=partial_state_checksum,json=partialStateChecksum,proto3" json:"partial_state_checksum,omitempty"`
 	// What Context.Epoch was, minus the epoch of the entry.
 	TokenOffset   uint64 `protobuf:"varint,15,opt,name=token_offset,json=tokenOffset,proto3" json:"token_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -718,6 +738,13 @@ func (x *Step) GetStateChecksum() uint32 {
 func (x *Step) GetRuntimeChecksum() uint32 {
 	if x != nil {
 		return x.RuntimeChecksum
+	}
+	return 0
+}
+
+func (x *Step) GetPartialStateChecksum() uint32 {
+	if x != nil {
+		return x.PartialStateChecksum
 	}
 	return 0
 }
@@ -1859,8 +1886,13 @@ type State struct {
 	MinRevision uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
 	KeyedStartIndex uint64 `protobuf:"varint,30,opt,name=keyed_start_index,json=keyedStartIndex,proto3" json:"keyed_start_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Context.Epoch is the owner's ballot plus token_increment, which the record at token_index has set.
+	TokenIncrement uint64 `protobuf:"varint,90,opt,name=token_increment,json=tokenIncrement,proto3" json:"token_increment,omitempty"`
+	TokenIndex     uint64 `protobuf:"varint,91,opt,name=token_index,json=tokenIndex,proto3" json:"token_index,omitempty"`
+	// The ballot of the last owner whose node has outlived the first steps of an in-process handler.
+	StableBallot  uint64 `protobuf:"varint,92,opt,name=stable_ballot,json=stableBallot,proto3" json:"stable_ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -2026,6 +2058,27 @@ func (x *State) GetKeyedStartIndex() uint64 {
 	return 0
 }
 
+func (x *State) GetTokenIncrement() uint64 {
+	if x != nil {
+		return x.TokenIncrement
+	}
+	return 0
+}
+
+func (x *State) GetTokenIndex() uint64 {
+	if x != nil {
+		return x.TokenIndex
+	}
+	return 0
+}
+
+func (x *State) GetStableBallot() uint64 {
+	if x != nil {
+		return x.StableBallot
+	}
+	return 0
+}
+
 var File_furrow_steplog_v1_steplog_proto protoreflect.FileDescriptor
 
 const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
@@ -2039,7 +2092,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x9d\x06\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xeb\x06\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -2058,7 +2111,9 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x11keyed_start_index\x18  \x01(\x04R\x0fkeyedStartIndex\x12,\n" +
 	"\x12clears_keyed_state\x18< \x01(\bR\x10clearsKeyedState\x12A\n" +
 	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12!\n" +
-	"\fmin_revision\x18> \x01(\x04R\vminRevision\"g\n" +
+	"\fmin_revision\x18> \x01(\x04R\vminRevision\x12'\n" +
+	"\x0ftoken_increment\x18Z \x01(\x04R\x0etokenIncrement\x12#\n" +
+	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot\"g\n" +
 	"\n" +
 	"KeyedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -2069,7 +2124,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xc2\x06\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xf8\x06\n" +
 	"\x04Step\x126\n" +
 	"\bupstream\x18\x01 \x01(\v2\x18.furrow.steplog.v1.InputH\x00R\bupstream\x12<\n" +
 	"\tpublished\x18\x02 \x01(\v2\x1c.furrow.steplog.v1.PublishedH\x00R\tpublished\x120\n" +
@@ -2087,8 +2142,9 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x11has_control_input\x18= \x01(\bR\x0fhasControlInput\x12%\n" +
 	"\x0esnapshot_count\x18\x14 \x01(\rR\rsnapshotCount\x12)\n" +
 	"\x10effects_checksum\x18\x15 \x01(\aR\x0feffectsChecksum\x12%\n" +
-	"\x0estate_checksum\x18\x16 \x01(\aR\rstateChecksum\x12)\n" +
-	"\x10runtime_checksum\x18\x17 \x01(\aR\x0fruntimeChecksum\x12!\n" +
+	"\x0estate_checksum\x18\x18 \x01(\aR\rstateChecksum\x12)\n" +
+	"\x10runtime_checksum\x18\x17 \x01(\aR\x0fruntimeChecksum\x124\n" +
+	"\x16partial_state_checksum\x18\x16 \x01(\aR\x14partialStateChecksum\x12!\n" +
 	"\ftoken_offset\x18\x0f \x01(\x04R\vtokenOffsetB\a\n" +
 	"\x05input\"u\n" +
 	"\x05Input\x12\x12\n" +
@@ -2182,7 +2238,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xdb\a\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xca\b\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2205,7 +2261,11 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12A\n" +
 	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12!\n" +
 	"\fmin_revision\x18> \x01(\x04R\vminRevision\x12*\n" +
-	"\x11keyed_start_index\x18\x1e \x01(\x04R\x0fkeyedStartIndex*`\n" +
+	"\x11keyed_start_index\x18\x1e \x01(\x04R\x0fkeyedStartIndex\x12'\n" +
+	"\x0ftoken_increment\x18Z \x01(\x04R\x0etokenIncrement\x12\x1f\n" +
+	"\vtoken_index\x18[ \x01(\x04R\n" +
+	"tokenIndex\x12#\n" +
+	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot*`\n" +
 	"\vImportPhase\x12\x1c\n" +
 	"\x18IMPORT_PHASE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14IMPORT_PHASE_STARTED\x10\x01\x12\x19\n" +

@@ -190,6 +190,20 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StableBallot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StableBallot))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.TokenIncrement != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenIncrement))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.MinRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRevision))
 		i--
@@ -509,6 +523,14 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.StateChecksum != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.StateChecksum))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc5
+	}
 	if m.RuntimeChecksum != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RuntimeChecksum))
@@ -517,9 +539,9 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xbd
 	}
-	if m.StateChecksum != 0 {
+	if m.PartialStateChecksum != 0 {
 		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.StateChecksum))
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.PartialStateChecksum))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1650,6 +1672,27 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StableBallot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StableBallot))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.TokenIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenIndex))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.TokenIncrement != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TokenIncrement))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.MinRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRevision))
 		i--
@@ -1965,6 +2008,12 @@ func (m *Record) SizeVT() (n int) {
 	if m.MinRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRevision))
 	}
+	if m.TokenIncrement != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenIncrement))
+	}
+	if m.StableBallot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StableBallot))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2065,10 +2114,13 @@ func (m *Step) SizeVT() (n int) {
 	if m.EffectsChecksum != 0 {
 		n += 6
 	}
-	if m.StateChecksum != 0 {
+	if m.PartialStateChecksum != 0 {
 		n += 6
 	}
 	if m.RuntimeChecksum != 0 {
+		n += 6
+	}
+	if m.StateChecksum != 0 {
 		n += 6
 	}
 	if m.LayoutVersion != 0 {
@@ -2577,6 +2629,15 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.MinRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRevision))
+	}
+	if m.TokenIncrement != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenIncrement))
+	}
+	if m.TokenIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TokenIndex))
+	}
+	if m.StableBallot != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StableBallot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3315,6 +3376,44 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenIncrement", wireType)
+			}
+			m.TokenIncrement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenIncrement |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StableBallot", wireType)
+			}
+			m.StableBallot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StableBallot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4013,13 +4112,13 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 4
 		case 22:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StateChecksum", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialStateChecksum", wireType)
 			}
-			m.StateChecksum = 0
+			m.PartialStateChecksum = 0
 			if (iNdEx + 4) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.StateChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			m.PartialStateChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 		case 23:
 			if wireType != 5 {
@@ -4030,6 +4129,16 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RuntimeChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 24:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateChecksum", wireType)
+			}
+			m.StateChecksum = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StateChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 		case 60:
 			if wireType != 0 {
@@ -6972,6 +7081,63 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenIncrement", wireType)
+			}
+			m.TokenIncrement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenIncrement |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenIndex", wireType)
+			}
+			m.TokenIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TokenIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StableBallot", wireType)
+			}
+			m.StableBallot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StableBallot |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

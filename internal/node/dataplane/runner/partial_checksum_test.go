@@ -1,0 +1,21 @@
+package runner
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+func TestChecksumOfProtocolVersion2ConfirmsButDoesNotRefute(t *testing.T) {
+	step := &steplogpb.Step{RecordedValues: make([]*steplogpb.RecordedValue, 1), PartialStateChecksum: 1}
+	for checksum, isConfirmed := range map[uint32]bool{1: true, 2: false} {
+		var detector divergenceDetector
+		result := executor.Result{Evidence: executor.Evidence{StateChecksum: checksum}}
+		require.Empty(t, detector.compareStep(steplog.Record{Record: &steplogpb.Record{Step: step}}, result, ""))
+		require.Equal(t, isConfirmed, detector.unconfirmed == nil)
+	}
+}

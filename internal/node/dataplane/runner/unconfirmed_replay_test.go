@@ -1,0 +1,73 @@
+package runner_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/task"
+)
+
+func TestLargeStateThatDependsOnItsNodeStopsTheTask(t *testing.T) {
+	for _, isZoneStored := range []bool{true, false} {
+		zone := 1
+		f := startChainWithHandler(t, 5, task.Stateful(func(ctx task.Context, state *surveyState, _ task.Message) error {
+			if state.Plots == nil {
+				*state = surveyState{Image: make([]byte, 1_100_000), Plots: map[int]bool{}}
+			}
+			if isZoneStored {
+				state.Plots[zone] = true
+			}
+			ctx.Emit("", fmt.Append(nil, zone))
+			return nil
+		}))
+		f.publishBeforeFailover(false)
+		zone = 2
+		f.failOver(f.middle)
+		if isZoneStored {
+			require.Contains(t, f.waitForState(f.middle, runner.StateReplayDiverged).Reason, "reached another state")
+		} else {
+			f.publish(1, 0)
+			f.waitForResultCount(21)
+		}
+	}
+}
+
+// partlyVerifiedTask has a checksum only for its first steps, like a task that has used up the time for checksums.
+type partlyVerifiedTask struct {
+	numberingTask
+	getSuffix func(count uint64) string
+	isReplay  bool
+}
+
+func (p *partlyVerifiedTask) Process(ctx task.Context, _ task.Message) error {
+	p.isReplay = ctx.IsReplay()
+	return p.numberingTask.Process(ctx, task.Message{Payload: []byte(p.getSuffix(p.count))})
+}
+
+func (p *partlyVerifiedTask) ComputeChecksum(int) uint32 {
+	if p.isReplay || p.count <= 10 {
+		return uint32(p.count)
+	}
+	return 0
+}
+
+func TestOtherEffectsAfterTheLastChecksumNeedEvidenceOfNondeterminism(t *testing.T) {
+	for firstDifferingIndex, expectedState := range map[uint64]string{0: runner.StateRunning, 15: runner.StateReplayDiverged} {
+		zone := "UTC"
+		f := startChainWithHandler(t, 6, func(task.Config) (task.Task, error) {
+			return &partlyVerifiedTask{numberingTask: numberingTask{fixture: &fixture{}}, getSuffix: func(count uint64) string {
+				if count < firstDifferingIndex {
+					return ""
+				}
+				return zone
+			}}, nil
+		})
+		f.publishBeforeFailover(false)
+		zone = "CEST"
+		f.failOver(f.middle)
+		f.waitForState(f.middle, expectedState)
+	}
+}

@@ -1,0 +1,20 @@
+# A state above 1 MiB changed silently in a failover
+
+- **Found by:** an independent model tester of documented limits.
+- **Symptom:** a task that counted by local date failed over to another time zone. A day's count fell from 12 to 3, and the task
+  kept running.
+- **Cause:** no checksum was logged above 1 MiB, and replays that agreed with each other were accepted although they contradicted
+  the log.
+- **Fix:** checksums are logged at any size, within 2% of the time, and always after the first outputs that follow a start or a
+  snapshot. If steps after the last checksum have other effects that are equal in all replays, the task stops, unless an earlier
+  checksum has shown that its effects differ for an equal state. Python state with many references to one object has a checksum
+  too.
+- **Rejected:** stopping whenever all replays differ from the log in the same way, which stops every task that emits its host
+  name; and a checksum for every batch, which makes large states unusable.
+- **Limit:** after the last checksum, a task whose payloads are nondeterministic as well can still diverge undetected. One whose
+  first node-dependent payload since a checkpoint lies there stops, although its state may be right.
+- **Cost:** a large state is read again after each checkpoint and before the first output of a new owner. Checksums are in a new
+  field, because the SDKs now cover more values; during an upgrade, a mismatch with an old checksum leads to repeated replays, and
+  old nodes see no checksum.
+- **Test:** `TestLargeStateThatDependsOnItsNodeStopsTheTask`, `TestOtherEffectsAfterTheLastChecksumNeedEvidenceOfNondeterminism`,
+  `TestChecksumOfProtocolVersion2ConfirmsButDoesNotRefute`.
