@@ -288,8 +288,8 @@ var catalog = []defect{
 	{
 		name:     "P6 ignore the marks of observers",
 		file:     "internal/node/controlplane/diskmark/verifier.go",
-		original: "if hasLaterMark(observed, own, start) {",
-		mutated:  "if false && hasLaterMark(observed, own, start) {",
+		original: "if a.hasLaterMark(observed, own, start) {",
+		mutated:  "if false && a.hasLaterMark(observed, own, start) {",
 		check:    check{"internal/testing/simulator", "TestRolledBackReplicasWaitForTheAbsentIntactOne", `P6:|actual  : "running"`},
 	},
 	{

@@ -26,18 +26,19 @@ type recorder struct {
 	// alarm is pending for markInterval after each mark or retransmission.
 	alarm *platform.Alarm
 
-	counter           uint64
-	hasUnmarkedWrites bool
-	observers         []ident.Member
+	startCount, counter uint64
+	hasUnmarkedWrites   bool
+	observers           []ident.Member
 	// unacknowledged holds the observers that have not stored counter.
 	unacknowledged []ident.Member
 }
 
 func newRecorder(env platform.Env, state *controlstate.State) *recorder {
-	r := &recorder{env: env, state: state}
+	r := &recorder{env: env, state: state, startCount: 1}
 	r.alarm = platform.NewAlarm(env.Clock, r.advanceMark)
 	if marks := loadHistory(env.Store, env.Self.Disk).Marks; len(marks) > 0 {
-		r.observers = ident.DecodeMembers(marks[len(marks)-1].Observers)
+		last := marks[len(marks)-1]
+		r.observers, r.startCount = ident.DecodeMembers(last.Observers), last.StartCount+1
 	}
 	r.storeOwnMark()
 	return r
@@ -66,7 +67,7 @@ func (r *recorder) advanceMark() {
 	}
 	r.alarm.Reset(markInterval)
 	// An observer must never have a mark that a power loss can remove from this disk.
-	envelope := &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_StoreCounter{StoreCounter: r.counter}}
+	envelope := &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_StoreCounter{StoreCounter: r.counter}, StartCount: r.startCount}
 	r.env.Store.Sync(func() {
 		for _, observer := range receivers {
 			sendEnvelope(r.env, observer.Name, envelope)
@@ -82,7 +83,9 @@ func (r *recorder) handleStored(from ident.Member, mark *diskmarkpb.Mark) {
 
 func (r *recorder) storeOwnMark() {
 	self := r.env.Self
-	storeMark(r.env.Store, self.Disk, &diskmarkpb.Mark{Incarnation: self.Incarnation, Counter: r.counter, Observers: ident.EncodeMembers(r.observers)})
+	storeMark(r.env.Store, self.Disk, &diskmarkpb.Mark{
+		Incarnation: self.Incarnation, StartCount: r.startCount, Counter: r.counter, Observers: ident.EncodeMembers(r.observers),
+	})
 }
 
 // chooseObservers replaces the unusable observers. Where there is no replacement, one that is only Down stays: after
@@ -96,7 +99,7 @@ func (r *recorder) chooseObservers() []ident.Member {
 	if len(chosen) == observerCount {
 		return chosen
 	}
-	key := rendezvous.NewKey("disk marks", r.env.Self.Name)
+	key := newObserverKey(r.env.Self.Name)
 	computeRank := func(node *controlstate.Node) int {
 		rank := 0
 		if r.areBothVoters(node.Member) {
@@ -118,6 +121,8 @@ func (r *recorder) chooseObservers() []ident.Member {
 	}
 	return chosen
 }
+
+func newObserverKey(subject string) rendezvous.Key { return rendezvous.NewKey("disk marks", subject) }
 
 func (r *recorder) areBothVoters(observer ident.Member) bool {
 	voters := r.state.Voters()

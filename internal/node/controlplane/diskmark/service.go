@@ -31,7 +31,7 @@ type Service struct {
 
 // New starts the Service. It must precede every other write of this incarnation that marks are to cover.
 func New(env platform.Env, state *controlstate.State) *Service {
-	s := &Service{env: env, recorder: newRecorder(env, state), verifier: newVerifier(env)}
+	s := &Service{env: env, recorder: newRecorder(env, state), verifier: newVerifier(env, state)}
 	platform.HandleMessages(env, platform.ServiceDiskMark, s.handleEnvelope)
 	return s
 }
@@ -39,7 +39,7 @@ func New(env platform.Env, state *controlstate.State) *Service {
 func (s *Service) handleEnvelope(from ident.Member, envelope *diskmarkpb.Envelope) {
 	switch body := envelope.Body.(type) {
 	case *diskmarkpb.Envelope_StoreCounter:
-		mark := &diskmarkpb.Mark{Incarnation: from.Incarnation, Counter: body.StoreCounter}
+		mark := &diskmarkpb.Mark{Incarnation: from.Incarnation, Counter: body.StoreCounter, StartCount: envelope.StartCount}
 		storeMark(s.env.Store, from.Disk, mark)
 		s.env.Store.Sync(func() {
 			sendEnvelope(s.env, from.Name, &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Stored{Stored: mark}})
@@ -69,14 +69,15 @@ func loadHistory(store platform.Store, disk uint64) *diskmarkpb.History {
 	return history
 }
 
-// storeMark adds mark to the history of disk, unless that holds a higher counter of the same incarnation.
+// storeMark adds mark to the history of disk, unless that holds a higher counter of the same incarnation. A new
+// counter moves its incarnation to the end, and thus behind a duplicate agent that it has outlived.
 func storeMark(store platform.Store, disk uint64, mark *diskmarkpb.Mark) {
 	marks := loadHistory(store, disk).Marks
 	switch index := findIncarnation(marks, mark.Incarnation); {
 	case index < 0:
 		marks = append(marks[max(0, len(marks)+1-maxHistoryLength):], mark)
-	case marks[index].Counter <= mark.Counter:
-		marks[index] = mark
+	case marks[index].Counter < mark.Counter:
+		marks = append(slices.Delete(marks, index, index+1), mark)
 	}
 	store.Put(historyStream, disk, platform.Encode(&diskmarkpb.History{Marks: marks}))
 }

@@ -1,11 +1,13 @@
 package diskmark
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/diskmark/diskmarkpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -17,6 +19,13 @@ const (
 	auditLifetime = time.Minute
 	// toleratedLossCount is the number of simultaneous losses that the promises cover.
 	toleratedLossCount = 2
+	// minorityTimeout is how long the other live observers are awaited after a majority has confirmed a disk. That majority
+	// may have missed the later marks.
+	minorityTimeout = time.Second
+	// reportTimeout is how long an observer is awaited without a verdict, after which it counts as a loss.
+	reportTimeout = 7 * time.Second
+	// minQueryRoundCount keeps a lost datagram or a pause of this node from ending either wait.
+	minQueryRoundCount = 3
 )
 
 // Verdict says whether a disk holds what earlier incarnations wrote to it.
@@ -33,7 +42,8 @@ const (
 
 // verifier compares the history that a disk holds of itself with those that its observers hold.
 type verifier struct {
-	env platform.Env
+	env  platform.Env
+	view *controlstate.State
 	// audits is indexed by the disk id.
 	audits map[uint64]*audit
 }
@@ -45,9 +55,16 @@ type audit struct {
 	queryTime time.Duration
 	// histories is indexed by the disk id of the reporting node.
 	histories map[uint64][]*diskmarkpb.Mark
+	// silentObservers holds the nodes that may have marks and have not reported. They have been asked roundCount times
+	// since the subject reported, at reportTime.
+	silentObservers []ident.Member
+	roundCount      int
+	reportTime      time.Duration
 }
 
-func newVerifier(env platform.Env) *verifier { return &verifier{env: env, audits: map[uint64]*audit{}} }
+func newVerifier(env platform.Env, view *controlstate.State) *verifier {
+	return &verifier{env: env, view: view, audits: map[uint64]*audit{}}
+}
 
 // VerifyDisk returns whether the disk of current holds what earlier, an incarnation on the same disk, and all
 // incarnations since have written. It asks the nodes that have not answered, so callers repeat it while it is Unknown.
@@ -68,22 +85,62 @@ func (v *verifier) VerifyDiskWithout(earlier, current ident.Member, isAbsent fun
 	} else if now-running.queryTime >= queryInterval {
 		v.sendQueries(running)
 	}
-	return running.computeVerdict(earlier.Incarnation, isAbsent)
+	verdict := running.computeVerdict(earlier.Incarnation, isAbsent)
+	isAwaited := func(observer ident.Member) bool {
+		node, found := v.view.Node(observer.Name)
+		return found && node.Status != controlstate.NodeDown && !isAbsent(observer)
+	}
+	if verdict == Intact && slices.ContainsFunc(running.silentObservers, isAwaited) && !v.hasWaited(running, minorityTimeout) {
+		return Unknown
+	}
+	return verdict
+}
+
+// IsAuditComplete reports whether VerifyDisk has had the time to hear every observer of current. Only then does Unknown
+// mean that no reachable observer knows of a rollback.
+func (v *verifier) IsAuditComplete(current ident.Member, isAbsent func(observer ident.Member) bool) bool {
+	a := v.audits[current.Disk]
+	if a == nil || a.subject != current || a.roundCount == 0 {
+		return false
+	}
+	isAwaited := func(observer ident.Member) bool { return !isAbsent(observer) }
+	// A node that counts as absent may just have returned.
+	return len(a.silentObservers) == 0 || v.hasWaited(a, reportTimeout) ||
+		!slices.ContainsFunc(a.silentObservers, isAwaited) && v.hasWaited(a, minorityTimeout)
+}
+
+func (v *verifier) hasWaited(a *audit, timeout time.Duration) bool {
+	return a.roundCount >= minQueryRoundCount && v.env.Clock.Now()-a.reportTime >= platform.ComputeTimeout(v.env.Network, "", minQueryRoundCount, timeout)
 }
 
 func (v *verifier) sendQueries(a *audit) {
 	a.queryTime = v.env.Clock.Now()
 	receivers := []ident.Member{a.subject}
-	for _, mark := range a.histories[a.subject.Disk] {
-		receivers = append(receivers, ident.DecodeMembers(mark.GetObservers())...)
+	if _, hasReported := a.histories[a.subject.Disk]; hasReported {
+		receivers, a.roundCount = a.silentObservers, a.roundCount+1
 	}
-	slices.SortFunc(receivers, ident.Member.Compare)
 	query := &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Query{Query: &diskmarkpb.Query{Id: a.id, Disk: a.subject.Disk}}}
-	for _, receiver := range slices.CompactFunc(receivers, ident.Member.HasSameDisk) {
-		if _, hasReported := a.histories[receiver.Disk]; !hasReported {
-			sendEnvelope(v.env, receiver.Name, query)
+	for _, receiver := range receivers {
+		sendEnvelope(v.env, receiver.Name, query)
+	}
+}
+
+// listObservers returns the observers that own names, and the nodes that subject would choose next. An old copy of its
+// disk does not name the observers that it has chosen since.
+func (v *verifier) listObservers(subject ident.Member, own []*diskmarkpb.Mark) (observers []ident.Member) {
+	for _, node := range v.view.Nodes() {
+		if node.Member.Name != subject.Name && node.Status != controlstate.NodeDown {
+			observers = append(observers, node.Member)
 		}
 	}
+	key := newObserverKey(subject.Name)
+	slices.SortFunc(observers, func(a, b ident.Member) int { return cmp.Compare(key.Score(a.Name), key.Score(b.Name)) })
+	observers = slices.Clone(observers[:min(len(observers), 2*observerCount)])
+	for _, mark := range own {
+		observers = append(observers, ident.DecodeMembers(mark.GetObservers())...)
+	}
+	slices.SortFunc(observers, ident.Member.Compare)
+	return slices.CompactFunc(observers, ident.Member.HasSameDisk)
 }
 
 func (v *verifier) handleReport(from ident.Member, report *diskmarkpb.Report) {
@@ -93,7 +150,9 @@ func (v *verifier) handleReport(from ident.Member, report *diskmarkpb.Report) {
 	}
 	_, isDuplicate := a.histories[from.Disk]
 	a.histories[from.Disk] = report.GetHistory().GetMarks()
+	a.silentObservers = slices.DeleteFunc(a.silentObservers, func(observer ident.Member) bool { return observer.Name == from.Name })
 	if from == a.subject && !isDuplicate {
+		a.silentObservers, a.reportTime = v.listObservers(from, a.histories[from.Disk]), v.env.Clock.Now()
 		v.sendQueries(a)
 	}
 }
@@ -105,23 +164,24 @@ func (a *audit) computeVerdict(firstIncarnation uint64, isAbsent func(ident.Memb
 	}
 	start := findIncarnation(own, firstIncarnation)
 	if start < 0 {
-		// An incarnation is also missing if it ended before its first fsync, or if later ones have displaced it.
 		for _, observed := range a.histories {
-			if findIncarnation(observed, firstIncarnation) >= 0 && len(own) < maxHistoryLength {
+			if hasLostIncarnation(observed, own, firstIncarnation) {
 				return RolledBack
 			}
 		}
 		return Unknown
 	}
+	for _, observed := range a.histories {
+		if a.hasLaterMark(observed, own, start) {
+			return RolledBack
+		}
+	}
 	verdict := Intact
 	for _, mark := range own[start : len(own)-1] {
 		reportCount, absentCount := 0, 0
 		for _, observer := range mark.GetObservers() {
-			if observed, found := a.histories[observer.GetDisk()]; found {
+			if _, found := a.histories[observer.GetDisk()]; found {
 				reportCount++
-				if hasLaterMark(observed, own, start) {
-					return RolledBack
-				}
 			} else if isAbsent(ident.DecodeMember(observer)) {
 				absentCount++
 			}
@@ -134,17 +194,46 @@ func (a *audit) computeVerdict(firstIncarnation uint64, isAbsent func(ident.Memb
 	return verdict
 }
 
+// hasLostIncarnation reports whether observed shows that a rollback has removed incarnation from own. One is also
+// missing there if it ended before its first fsync, or if later ones have displaced it.
+func hasLostIncarnation(observed, own []*diskmarkpb.Mark, incarnation uint64) bool {
+	index := findIncarnation(observed, incarnation)
+	switch {
+	case index < 0:
+		return false
+	case len(own) < maxHistoryLength:
+		return true
+	case observed[index].GetStartCount() > 0:
+		return observed[index].GetStartCount() >= own[0].GetStartCount()
+	default:
+		return slices.ContainsFunc(observed[:index], func(mark *diskmarkpb.Mark) bool { return findIncarnation(own, mark.GetIncarnation()) >= 0 })
+	}
+}
+
 // hasLaterMark reports whether observed has a mark that own lacks. It starts at the first mark of an incarnation in
 // own[start:], because an earlier rollback has removed nothing that those wrote.
-func hasLaterMark(observed, own []*diskmarkpb.Mark, start int) bool {
-	hasStarted := false
+func (a *audit) hasLaterMark(observed, own []*diskmarkpb.Mark, start int) bool {
+	var previous *diskmarkpb.Mark
 	for _, mark := range observed {
 		index := findIncarnation(own, mark.GetIncarnation())
 		hasEnded := index < len(own)-1 // The running incarnation may have written marks since it reported.
-		if index < 0 && hasStarted || index >= start && hasEnded && mark.GetCounter() > own[index].GetCounter() {
+		isMissing := index < 0 && previous != nil && !a.hasOutlived(previous, mark)
+		if isMissing || index >= start && hasEnded && mark.GetCounter() > own[index].GetCounter() {
 			return true
 		}
-		hasStarted = hasStarted || index >= start
+		if index >= start {
+			previous = mark
+		}
+	}
+	return false
+}
+
+// hasOutlived reports whether some observer has received a mark of original after the last one of duplicate.
+func (a *audit) hasOutlived(original, duplicate *diskmarkpb.Mark) bool {
+	for _, observed := range a.histories {
+		if index := findIncarnation(observed, duplicate.GetIncarnation()); index >= 0 && index < findIncarnation(observed, original.GetIncarnation()) {
+			return true
+		}
 	}
 	return false
 }

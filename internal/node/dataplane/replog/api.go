@@ -81,6 +81,7 @@ type Detector interface {
 type DiskMarks interface {
 	NoteWrite()
 	VerifyDiskWithout(earlier, current ident.Member, isAbsent func(observer ident.Member) bool) diskmark.Verdict
+	IsAuditComplete(current ident.Member, isAbsent func(observer ident.Member) bool) bool
 }
 
 // Placement chooses followers and witnesses.

@@ -195,7 +195,8 @@ func (l *Log) canTrustRestarted() bool {
 		case reply != nil && l.isDamaged(reply):
 		case reply != nil:
 			verdict := l.verifyDisk(request, named, reply.member)
-			hasIntact, hasUnverified = hasIntact || verdict == diskmark.Intact, hasUnverified || verdict == diskmark.Unknown
+			hasIntact = hasIntact || verdict == diskmark.Intact
+			hasUnverified = hasUnverified || verdict == diskmark.Unknown && l.isAuditComplete(request, reply.member)
 		case !l.isAbsent(request, named):
 			return false
 		case !l.isLost(request, named):

@@ -15,7 +15,8 @@ const ticksPerRank = 3
 
 // ownerWatcher replaces the voters' verdicts while this node has no path to their majority. Once per follower timeout, it
 // polls the owner of each idle or stalled log that this node is a replica of. If that owner stays silent while most of
-// the log's witnesses answer, it claims the log, and takes over one tick later.
+// the log's witnesses answer, it claims the log, and takes over one tick later. It also has the logs of this node poll
+// their followers.
 type ownerWatcher struct {
 	service *Service
 	watches map[ident.TaskID]*ownerWatch
@@ -37,6 +38,11 @@ func startOwnerWatcher(service *Service) *ownerWatcher {
 func (w *ownerWatcher) handleTick() {
 	s := w.service
 	s.env.Clock.AfterFunc(s.detector.FollowerTimeout(), w.handleTick)
+	if !s.control.IsConnected() {
+		for _, log := range s.listLogs() {
+			log.pollIdleFollowers()
+		}
+	}
 	if !s.control.IsMember() || s.control.IsConnected() {
 		clear(w.watches)
 		return

@@ -26,6 +26,17 @@ func (l *Log) watchProgress(f *follower) {
 	}
 }
 
+// pollIdleFollowers sends an empty write to each follower that has not answered recently, so that the follower timeout
+// applies to an idle log.
+func (l *Log) pollIdleFollowers() {
+	for _, f := range l.followers {
+		if l.phase == phaseOpen && !f.isAwaited() && !l.hasAnsweredRecently(f.member.Name) {
+			f.needsWrite = true
+			l.scheduleAdvance()
+		}
+	}
+}
+
 // computeFollowerTimeout allows for the lag of f, which delays a write and then the completion of its fsync.
 func (l *Log) computeFollowerTimeout(f *follower) time.Duration {
 	return l.detector.FollowerTimeout() + 2*l.peers.get(f.member.Name).lag

@@ -96,6 +96,10 @@ func (s *session) verifyDisk(request *retry, earlier, current ident.Member) disk
 	return s.marks.VerifyDiskWithout(earlier, current, func(observer ident.Member) bool { return s.isAbsent(request, observer) })
 }
 
+func (s *session) isAuditComplete(request *retry, current ident.Member) bool {
+	return s.marks.IsAuditComplete(current, func(observer ident.Member) bool { return s.isAbsent(request, observer) })
+}
+
 func (s *session) logEvent(event string, attributes ...any) {
 	s.env.Logger.Info(event, append([]any{"task", s.task.String(), "epoch", s.assignedEpoch}, attributes...)...)
 }

@@ -31,7 +31,9 @@ type Envelope struct {
 	//	*Envelope_Stored
 	//	*Envelope_Query
 	//	*Envelope_Report
-	Body          isEnvelope_Body `protobuf_oneof:"body"`
+	Body isEnvelope_Body `protobuf_oneof:"body"`
+	// With store_counter: Mark.start_count.
+	StartCount    uint64 `protobuf:"varint,5,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *Envelope) GetReport() *Report {
 	return nil
 }
 
+func (x *Envelope) GetStartCount() uint64 {
+	if x != nil {
+		return x.StartCount
+	}
+	return 0
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -145,7 +154,9 @@ type Mark struct {
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Counter     uint64                 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
 	// The nodes that are asked to store the mark. It is set only in the history that a disk holds of itself.
-	Observers     []*identpb.Member `protobuf:"bytes,3,rep,name=observers,proto3" json:"observers,omitempty"`
+	Observers []*identpb.Member `protobuf:"bytes,3,rep,name=observers,proto3" json:"observers,omitempty"`
+	// One more than that of the previous incarnation on the disk. It is 0 if a node of protocol version 2 wrote or stored the mark.
+	StartCount    uint64 `protobuf:"varint,4,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,7 +212,14 @@ func (x *Mark) GetObservers() []*identpb.Member {
 	return nil
 }
 
-// History holds the last known mark of each recent incarnation of one disk, oldest first.
+func (x *Mark) GetStartCount() uint64 {
+	if x != nil {
+		return x.StartCount
+	}
+	return 0
+}
+
+// History holds the last known mark of each recent incarnation of one disk, in the order of those marks.
 type History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Marks         []*Mark                `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
@@ -356,17 +374,21 @@ var File_furrow_diskmark_v1_diskmark_proto protoreflect.FileDescriptor
 
 const file_furrow_diskmark_v1_diskmark_proto_rawDesc = "" +
 	"\n" +
-	"!furrow/diskmark/v1/diskmark.proto\x12\x12furrow.diskmark.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xd6\x01\n" +
+	"!furrow/diskmark/v1/diskmark.proto\x12\x12furrow.diskmark.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xf7\x01\n" +
 	"\bEnvelope\x12%\n" +
 	"\rstore_counter\x18\x01 \x01(\x04H\x00R\fstoreCounter\x122\n" +
 	"\x06stored\x18\x02 \x01(\v2\x18.furrow.diskmark.v1.MarkH\x00R\x06stored\x121\n" +
 	"\x05query\x18\x03 \x01(\v2\x19.furrow.diskmark.v1.QueryH\x00R\x05query\x124\n" +
-	"\x06report\x18\x04 \x01(\v2\x1a.furrow.diskmark.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"y\n" +
+	"\x06report\x18\x04 \x01(\v2\x1a.furrow.diskmark.v1.ReportH\x00R\x06report\x12\x1f\n" +
+	"\vstart_count\x18\x05 \x01(\x04R\n" +
+	"startCountB\x06\n" +
+	"\x04body\"\x9a\x01\n" +
 	"\x04Mark\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\x125\n" +
-	"\tobservers\x18\x03 \x03(\v2\x17.furrow.ident.v1.MemberR\tobservers\"9\n" +
+	"\tobservers\x18\x03 \x03(\v2\x17.furrow.ident.v1.MemberR\tobservers\x12\x1f\n" +
+	"\vstart_count\x18\x04 \x01(\x04R\n" +
+	"startCount\"9\n" +
 	"\aHistory\x12.\n" +
 	"\x05marks\x18\x01 \x03(\v2\x18.furrow.diskmark.v1.MarkR\x05marks\"+\n" +
 	"\x05Query\x12\x0e\n" +

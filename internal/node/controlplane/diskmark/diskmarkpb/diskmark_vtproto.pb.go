@@ -60,6 +60,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.StartCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartCount))
+		i--
+		dAtA[i] = 0x28
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -161,6 +166,11 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Observers) > 0 {
 		for iNdEx := len(m.Observers) - 1; iNdEx >= 0; iNdEx-- {
@@ -352,6 +362,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.StartCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -424,6 +437,9 @@ func (m *Mark) SizeVT() (n int) {
 			}
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StartCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -651,6 +667,25 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Envelope_Report{Report: v}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartCount", wireType)
+			}
+			m.StartCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -773,6 +808,25 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartCount", wireType)
+			}
+			m.StartCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
