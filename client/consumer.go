@@ -123,8 +123,12 @@ func (c *Client) DeleteConsumer(ctx context.Context, config ConsumerConfig) erro
 	if err != nil {
 		return err
 	}
-	request := &furrowv1.DeleteConsumerRequest{Pipeline: config.Pipeline, PipelineId: pipeline.GetId(), Consumer: config.Name, DeadLetters: config.DeadLetters}
-	_, err = callIdempotent(ctx, c, c.rpc.DeleteConsumer, request)
+	_, err = deleteInScope(func(scope *furrowv1.DeletionScope) (*furrowv1.DeleteConsumerResponse, error) {
+		return callIdempotent(ctx, c, c.rpc.DeleteConsumer, &furrowv1.DeleteConsumerRequest{
+			Pipeline: config.Pipeline, PipelineId: pipeline.GetId(), Consumer: config.Name, DeadLetters: config.DeadLetters,
+			IsPreparation: scope == nil, Scope: scope,
+		})
+	})
 	return err
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -17,12 +18,16 @@ type pendingMessage struct {
 	done         func(error)
 	// offset is the total size of the messages before this one.
 	offset int64
+	// index is Producer.enqueuedCount before this message.
+	index uint64
 }
 
 // partitionProducer is the part of a Producer that serves one task. Producer.mutex guards its fields.
 type partitionProducer struct {
 	producer *Producer
 	task     *furrowv1.TaskReference
+	// runID changes only while no stream is open.
+	runID uint64
 
 	// stored is what the task has acknowledged, and last is what Publish has accepted. While an earlier run is being
 	// repeated, last is behind stored. Otherwise pending holds the messages between the two.
@@ -55,7 +60,8 @@ func (q *partitionProducer) enqueueMessage(message Message, done func(error)) er
 		p.streams.Go(q.run)
 	}
 	if q.last.sequence > q.stored.sequence {
-		q.pending = append(q.pending, pendingMessage{message, previous.hash, done, q.enqueuedBytes})
+		q.pending = append(q.pending, pendingMessage{message, previous.hash, done, q.enqueuedBytes, p.enqueuedCount})
+		p.enqueuedCount++
 		q.enqueuedBytes += int64(message.getSize())
 		p.pendingBytes += message.getSize()
 		q.sendable.broadcast()
@@ -80,6 +86,9 @@ func (q *partitionProducer) enqueueMessage(message Message, done func(error)) er
 func (q *partitionProducer) run() {
 	p := q.producer
 	err := q.sendMessages()
+	if errcode.Of(err) == errcode.NotFound { // Only the source stage may have been removed.
+		err = cmp.Or(p.checkDeletion(p.lifetime), err)
+	}
 	p.mutex.Lock()
 	p.recordFailure(err)
 	failure, callbacks := p.failure, q.repeated
@@ -133,7 +142,7 @@ func (q *partitionProducer) recordRetry(err error) {
 
 func (q *partitionProducer) runAttempt(attempt *streamAttempt) error {
 	var sentSequence uint64
-	first := &furrowv1.PublishStreamRequest{Task: q.task, Producer: q.producer.config.Name}
+	first := &furrowv1.PublishStreamRequest{Task: q.task, Producer: q.producer.config.Name, RunId: q.runID}
 	nextRequest := func(ctx context.Context) *furrowv1.PublishStreamRequest {
 		request := q.waitForBatch(ctx, sentSequence)
 		sentSequence = request.GetPrevious().GetSequence() + uint64(len(request.GetMessages()))
@@ -155,7 +164,7 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, sentSequence uint6
 			allowed = allowed[:min(1, len(allowed))]
 		}
 		unsent = allowed[min(sentSequence-q.stored.sequence, uint64(len(allowed))):]
-		return len(unsent) > 0 && q.isWithinWindow(unsent[0])
+		return len(unsent) > 0 && q.isWithinWindow(unsent[0]) && !q.wouldLeaveGap(sentSequence)
 	}
 	if !q.sendable.waitUntil(ctx, &q.producer.mutex, hasUnsent) {
 		return nil
@@ -163,12 +172,18 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, sentSequence uint6
 	request := &furrowv1.PublishStreamRequest{Previous: &furrowv1.ProducerPosition{Sequence: sentSequence, Hash: unsent[0].previousHash}}
 	batchBytes := 0
 	for index, message := range unsent {
-		if batchBytes += message.getSize(); batchBytes > maxBatchBytes && index > 0 || !q.isWithinWindow(message) {
+		if batchBytes += message.getSize(); batchBytes > maxBatchBytes && index > 0 || !q.isWithinWindow(message) || q.wouldLeaveGap(sentSequence+uint64(index)) {
 			break
 		}
 		request.Messages = append(request.Messages, &furrowv1.Message{Key: message.Key, Payload: message.Payload})
 	}
 	return request
+}
+
+// wouldLeaveGap reports whether the pending message after previousSequence must wait for one of another partition.
+func (q *partitionProducer) wouldLeaveGap(previousSequence uint64) bool {
+	pendingIndex := previousSequence - q.stored.sequence
+	return !q.producer.config.AllowGaps && q.pending[pendingIndex].index > q.producer.acknowledgedCount+pendingIndex
 }
 
 func (q *partitionProducer) isWithinWindow(message pendingMessage) bool {
@@ -211,5 +226,10 @@ func (q *partitionProducer) removeAcknowledged(sequence uint64) (callbacks []fun
 	responseTime, _ := q.producer.client.endpoints.getResponseTime()
 	q.window.recordAcknowledgement(windowBytes, time.Now(), responseTime)
 	q.sendable.broadcast()
+	if q.producer.acknowledgedCount += uint64(len(acknowledged)); !q.producer.config.AllowGaps {
+		for _, partition := range q.producer.partitions {
+			partition.sendable.broadcast()
+		}
+	}
 	return callbacks, windowBytes
 }

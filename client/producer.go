@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	forgetTimeout        = time.Second
 	// closeConfirmTimeout allows for one node without a quorum, and then for the search among the others.
 	closeConfirmTimeout = 2 * maxSilenceTimeout
+	// firstRunID precedes all ids that GetProducer returns. A producer with a new, random name uses it without that call.
+	firstRunID = 1
 )
 
 // Message is one input of a pipeline.
@@ -43,7 +46,13 @@ type ProducerConfig struct {
 	Name string
 	// Append makes a Producer with the name of an earlier one continue after the stored messages, instead of repeating
 	// them. Set it for a source that cannot repeat its input, such as a camera.
+	//
+	// The messages are then stored in the order of Publish across partitions, so that the next run can resume its input
+	// at StoredCount. That takes one round trip for each change of the partition.
 	Append bool
+	// AllowGaps lets an appending Producer send to all partitions concurrently, as any other does. An interrupted run may
+	// then have stored a message without an earlier one of another partition, so StoredCount is no index into the input.
+	AllowGaps bool
 	// WindowBytes bounds the unacknowledged messages. The default is 8 MiB. A larger message is sent alone.
 	WindowBytes int
 }
@@ -56,6 +65,7 @@ type Producer struct {
 	client      *Client
 	config      ProducerConfig
 	pipelineID  uint64
+	groupIndex  *uint32
 	isAnonymous bool
 	partitions  []*partitionProducer
 
@@ -71,6 +81,8 @@ type Producer struct {
 	failure       error
 	isUnconfirmed bool
 	isClosing     bool
+	// These count the messages of this run that were sent or are pending, and those of them that are stored.
+	enqueuedCount, acknowledgedCount uint64
 }
 
 // NewProducer returns a Producer. ctx bounds only this call.
@@ -91,29 +103,45 @@ func (c *Client) NewProducer(ctx context.Context, config ProducerConfig) (*Produ
 		Stage:       source.GetStage(),
 		Name:        cmp.Or(config.Name, rand.Text()),
 		Append:      config.Append,
+		AllowGaps:   config.AllowGaps || !config.Append || p.isAnonymous,
 		WindowBytes: cmp.Or(config.WindowBytes, defaultProducerWindowBytes),
 	}
 	if err := wire.ValidateName("producer", p.config.Name); err != nil {
 		return nil, err
 	}
+	p.groupIndex = new(uint32(groupIndex))
 	for partition := range source.GetParallelism() {
-		reference := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: source.GetStage(), Partition: partition}
-		p.partitions = append(p.partitions, &partitionProducer{producer: p, task: reference})
+		reference := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: source.GetStage(), Partition: partition, GroupIndex: p.groupIndex}
+		p.partitions = append(p.partitions, &partitionProducer{producer: p, task: reference, runID: firstRunID})
 	}
 	if !p.isAnonymous {
-		positions, err := p.getStoredPositions(ctx)
-		if err != nil {
+		if err := p.startRun(ctx); err != nil {
 			return nil, err
-		}
-		for index, partition := range p.partitions {
-			partition.stored = positions[index]
-			if config.Append {
-				partition.last = partition.stored
-			}
 		}
 	}
 	p.lifetime, p.cancel = context.WithCancel(c.lifetime)
 	return p, nil
+}
+
+// startRun reads the stored positions. An appending run then ends the earlier runs and reads again, so that no message
+// that they left in flight can be stored after the positions.
+func (p *Producer) startRun(ctx context.Context) error {
+	starts, err := p.getStoredPositions(ctx, nil)
+	if err == nil && p.config.Append {
+		var minRunIDs []uint64
+		for _, start := range starts {
+			minRunIDs = append(minRunIDs, start.run.GetId())
+		}
+		starts, err = p.getStoredPositions(ctx, minRunIDs)
+	}
+	for index, start := range starts {
+		partition := p.partitions[index]
+		partition.stored, partition.runID = start.position, cmp.Or(start.run.GetId(), firstRunID)
+		if p.config.Append {
+			partition.last = partition.stored
+		}
+	}
+	return err
 }
 
 // Publish queues message, and blocks only while the window is full. The caller must not modify the payload afterwards.
@@ -137,19 +165,20 @@ func (p *Producer) Publish(ctx context.Context, message Message, done func(error
 	return partition.enqueueMessage(message, done)
 }
 
-// Flush waits until no message is pending. It returns PRODUCER_MISMATCH while a partition has been given only some of
-// the messages that an earlier run stored, because only the complete repetition can be verified.
+// Flush waits until no message is pending. It returns PRODUCER_MISMATCH while this run has repeated only some of the
+// messages that earlier runs stored in any partition, because only the complete repetition can be verified.
 func (p *Producer) Flush(ctx context.Context) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err := p.waitUntil(ctx, func() bool { return p.pendingBytes == 0 }); err != nil {
 		return err
 	}
+	if !slices.ContainsFunc(p.partitions, func(partition *partitionProducer) bool { return partition.isStarted }) {
+		return nil
+	}
 	for _, partition := range p.partitions {
-		if partition.isStarted {
-			if err := partition.verifyRepetition(); err != nil {
-				return err
-			}
+		if err := partition.verifyRepetition(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -160,6 +189,7 @@ func (p *Producer) Flush(ctx context.Context) error {
 func (p *Producer) Name() string { return p.config.Name }
 
 // StoredCount returns the number of messages that are known to be stored under the Producer's name, in all of its runs.
+// If all runs had Append without AllowGaps, its value after NewProducer is the index at which to resume the input.
 func (p *Producer) StoredCount() uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -210,7 +240,8 @@ func (p *Producer) checkDeletion(ctx context.Context) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if errcode.Of(err) == errcode.NotFound {
-		p.recordFailure(err)
+		p.recordFailure(errcode.New(errcode.NotFound, "pipeline %q was deleted, which discarded its unconsumed messages; it had stored %d of producer %q",
+			p.config.Pipeline, p.countStored(), p.config.Name))
 		return p.failure
 	}
 	p.isUnconfirmed = err != nil || pipeline.GetIsUnconfirmed()
@@ -218,7 +249,9 @@ func (p *Producer) checkDeletion(ctx context.Context) error {
 }
 
 func (p *Producer) forgetName(ctx context.Context) {
-	request := &furrowv1.ForgetProducerRequest{Pipeline: p.config.Pipeline, PipelineId: p.pipelineID, Stage: p.config.Stage, Producer: p.config.Name}
+	request := &furrowv1.ForgetProducerRequest{
+		Pipeline: p.config.Pipeline, PipelineId: p.pipelineID, Stage: p.config.Stage, GroupIndex: p.groupIndex, Producer: p.config.Name,
+	}
 	for _, partition := range p.partitions {
 		if partition.isStarted {
 			request.Partitions = append(request.Partitions, partition.task.GetPartition())
@@ -232,8 +265,16 @@ func (p *Producer) forgetName(ctx context.Context) {
 	}
 }
 
-func (p *Producer) getStoredPositions(ctx context.Context) ([]producerPosition, error) {
-	request := &furrowv1.GetProducerRequest{Pipeline: p.config.Pipeline, PipelineId: p.pipelineID, Stage: p.config.Stage, Producer: p.config.Name}
+// runStart is one partition's answer to GetProducer. A node before protocol version 3 returns no run.
+type runStart struct {
+	position producerPosition
+	run      *furrowv1.ProducerRun
+}
+
+func (p *Producer) getStoredPositions(ctx context.Context, minRunIDs []uint64) ([]runStart, error) {
+	request := &furrowv1.GetProducerRequest{
+		Pipeline: p.config.Pipeline, PipelineId: p.pipelineID, Stage: p.config.Stage, GroupIndex: p.groupIndex, Producer: p.config.Name, MinRunIds: minRunIDs,
+	}
 	response, err := callIdempotent(ctx, p.client, p.client.rpc.GetProducer, request)
 	if err != nil {
 		return nil, err
@@ -242,9 +283,12 @@ func (p *Producer) getStoredPositions(ctx context.Context) ([]producerPosition, 
 		return nil, errcode.New(errcode.Conflict, "pipeline %q was replaced: stage %q has %d partitions, expected %d",
 			p.config.Pipeline, p.config.Stage, len(response.GetPositions()), len(p.partitions))
 	}
-	positions := make([]producerPosition, len(p.partitions))
+	positions := make([]runStart, len(p.partitions))
 	for index, position := range response.GetPositions() {
-		positions[index] = producerPosition{position.GetSequence(), position.GetHash()}
+		positions[index].position = producerPosition{position.GetSequence(), position.GetHash()}
+		if index < len(response.GetRuns()) {
+			positions[index].run = response.GetRuns()[index]
+		}
 	}
 	return positions, nil
 }
@@ -259,10 +303,6 @@ func (p *Producer) waitUntil(ctx context.Context, isSatisfied func() bool) error
 
 // recordFailure stops all partitions, which then fail their pending messages. It requires the mutex.
 func (p *Producer) recordFailure(err error) {
-	if errcode.Of(err) == errcode.NotFound {
-		err = errcode.New(errcode.NotFound, "pipeline %q was deleted, which discarded its unconsumed messages; it had stored %d of producer %q",
-			p.config.Pipeline, p.countStored(), p.config.Name)
-	}
 	p.failure = cmp.Or(p.failure, err)
 	p.progress.broadcast()
 	p.cancel()

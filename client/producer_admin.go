@@ -21,11 +21,28 @@ func (c *Client) DeleteProducers(ctx context.Context, pipeline, stage string, na
 		return 0, err
 	}
 	for batch := range slices.Chunk(names, wire.MaxDeletedProducers) {
-		request := &furrowv1.DeleteProducersRequest{Pipeline: pipeline, PipelineId: current.GetId(), Stage: stage, Producers: batch}
-		response, err := callIdempotent(ctx, c, c.rpc.DeleteProducers, request)
+		response, err := deleteInScope(func(scope *furrowv1.DeletionScope) (*furrowv1.DeleteProducersResponse, error) {
+			return callIdempotent(ctx, c, c.rpc.DeleteProducers, &furrowv1.DeleteProducersRequest{
+				Pipeline: pipeline, PipelineId: current.GetId(), Stage: stage, Producers: batch, IsPreparation: scope == nil, Scope: scope,
+			})
+		})
 		if deletedCount += int(response.GetDeletedCount()); err != nil {
 			return deletedCount, err
 		}
 	}
 	return deletedCount, nil
+}
+
+// deleteInScope calls sendRequest without a scope, to prepare a deletion, and then with the scope of the response. A
+// node before protocol version 3 deletes at the first call, and returns none.
+func deleteInScope[Response interface {
+	GetScope() *furrowv1.DeletionScope
+}](
+	sendRequest func(*furrowv1.DeletionScope) (Response, error),
+) (Response, error) {
+	response, err := sendRequest(nil)
+	if response.GetScope() == nil {
+		return response, err
+	}
+	return sendRequest(response.GetScope())
 }

@@ -64,11 +64,16 @@ func (q *partitionProducer) confirmRepetition() bool {
 // NewProducer read the position. Otherwise it returns mismatch. No stream may be open.
 func (q *partitionProducer) resolveMismatch(mismatch error) error {
 	p := q.producer
-	positions, err := p.getStoredPositions(p.lifetime)
+	positions, err := p.getStoredPositions(p.lifetime, nil)
 	if err != nil {
 		return err
 	}
-	position := positions[q.task.GetPartition()]
+	position, run := positions[q.task.GetPartition()].position, positions[q.task.GetPartition()].run
+	if q.runID <= run.GetMaxDeletedId() {
+		return mismatch
+	}
+	// A later run that has ended this one may only have read the position.
+	q.runID = max(q.runID, run.GetId())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {

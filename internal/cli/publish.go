@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -32,6 +33,8 @@ type publisher struct {
 	publishedCount    atomic.Uint64
 	acknowledgedCount atomic.Uint64
 	onCompletion      func(error)
+	// unacknowledged holds the input indexes of the published messages that are not known to be stored.
+	unacknowledged sync.Map
 }
 
 func newPublishCommand(connector *connector) *cobra.Command {
@@ -91,6 +94,7 @@ func (p *publisher) addPositionalPaths(arguments []string) {
 func (p *publisher) run(ctx context.Context, in *invocation) error {
 	p.invocation, p.config.Pipeline = in, in.arguments[0]
 	p.addPositionalPaths(in.arguments)
+	p.config.AllowGaps = true // The command never resumes its input at a count.
 	if p.isSpooling {
 		return p.runSpooler(ctx, in.Flag("address").Value.String())
 	}
@@ -112,7 +116,7 @@ func (p *publisher) run(ctx context.Context, in *invocation) error {
 
 // addRetryAdvice says how to repeat the command without duplicates, if it may have stored a message.
 func (p *publisher) addRetryAdvice(err error) error {
-	acknowledgedCount, publishedCount := p.acknowledgedCount.Load(), p.publishedCount.Load()
+	acknowledgedCount, publishedCount := p.countAcknowledgedPrefix(), p.publishedCount.Load()
 	if code := errcode.Of(err); publishedCount == 0 || code == errcode.NotFound || code == errcode.ProducerMismatch {
 		return err
 	}
@@ -122,8 +126,20 @@ func (p *publisher) addRetryAdvice(err error) error {
 		advice = "With --append, repeating them adds duplicates"
 	case p.config.Name != "":
 		advice = "Repeating the command with the same input adds no duplicates"
+	case p.config.Append:
+		advice += " and no --append"
 	}
-	return fmt.Errorf("%w\nMessages: %d acknowledged, %d more may still be stored. %s", err, acknowledgedCount, max(publishedCount, acknowledgedCount)-acknowledgedCount, advice)
+	return fmt.Errorf("%w\nMessages: %d acknowledged, %d more may still be stored. %s", err, acknowledgedCount, publishedCount-acknowledgedCount, advice)
+}
+
+// countAcknowledgedPrefix omits the messages that one partition has acknowledged ahead of an earlier one of another.
+func (p *publisher) countAcknowledgedPrefix() uint64 {
+	count := p.publishedCount.Load()
+	for key := range p.unacknowledged.Range {
+		index, _ := key.(uint64)
+		count = min(count, index)
+	}
+	return count
 }
 
 func (p *publisher) publishAndClose(ctx context.Context) (err error) {
@@ -177,7 +193,15 @@ func (p *publisher) waitWhileProgressing(ctx context.Context, wait func(context.
 
 func (p *publisher) publishInput(ctx context.Context) error {
 	publish := func(message client.Message) error {
-		err := p.waitWhileProgressing(ctx, func(ctx context.Context) error { return p.producer.Publish(ctx, message, p.onCompletion) })
+		index := p.publishedCount.Load()
+		p.unacknowledged.Store(index, nil)
+		done := func(err error) {
+			if err == nil {
+				p.unacknowledged.Delete(index)
+			}
+			p.onCompletion(err)
+		}
+		err := p.waitWhileProgressing(ctx, func(ctx context.Context) error { return p.producer.Publish(ctx, message, done) })
 		if err == nil {
 			p.publishedCount.Add(1)
 		}

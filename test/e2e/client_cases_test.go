@@ -32,6 +32,11 @@ func TestClients(t *testing.T) {
 		{"late commit of other input is refused", identity, testLateCommitOfOtherInput, nil},
 		{"replaced run is refused", identity, testReplacedRun, nil},
 		{"producer ends with its pipeline", identity, testProducerOfDeletedPipeline, nil},
+		{"repetition that omits a partition is refused", identity, testRepetitionWithoutPartition, []string{"JSON"}},
+		{"deleted producer cannot use another partition", identity, testDeletedProducerIsRefused, []string{"JSON"}},
+		{"appending run refuses late requests", identity, testLateRequestIsRefused, []string{"JSON"}},
+		{"producer ends with its source stage", identity, testProducerOfReplacedSource, []string{"JSON"}},
+		{"advice after an unnamed append adds no duplicates", identity, testUnnamedAppendAdvice, []string{"Go", "Python", "JSON"}},
 		{"close reports discarded messages", identity, testCloseAfterDeletion, nil},
 		{"consumer ends with its pipeline", identity, testConsumerOfDeletedPipeline, nil},
 		{"result of a deleted pipeline moves no cursor", identity, testStaleAcknowledgement, []string{"CLI"}},
@@ -113,7 +118,7 @@ func testAppend(t *testing.T, f *clientFixture) {
 // startBeforeLateCommit returns a producer that read its positions before frames 1 to 5 of partition 1 committed.
 func (f *clientFixture) startBeforeLateCommit(mode producerMode) producerDriver {
 	producer := f.startProducer(mode, newFrames(1, 1, 0), 1)
-	require.NoError(f.t, f.publishMessages(repeatMode, newFrames(1, 5, 1)))
+	require.NoError(f.t, f.publishMessages(appendMode, newFrames(1, 5, 1)))
 	return producer
 }
 
@@ -134,7 +139,7 @@ func testRepetitionOfLateCommit(t *testing.T, f *clientFixture) {
 		messages[index].Payload = bytes.Repeat(messages[index].Payload, 40_000)
 	}
 	producer := f.startProducer(repeatMode, newFrames(1, 1, 0), 1)
-	require.NoError(t, f.publishMessages(repeatMode, messages[:3]))
+	require.NoError(t, f.publishMessages(appendMode, messages[:3]))
 	require.NoError(t, producer.publishMessages(messages, true))
 	f.requireMessages(newFrames(1, 1, 0), messages)
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"furrow.example/furrow/internal/model/ident"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -55,20 +54,25 @@ func (s *server) DeleteConsumer(
 	if err != nil {
 		return nil, err
 	}
-	err = s.awaitTasks(ctx, tasks, func(task ident.TaskID, done func(error)) func() {
-		return s.node.Gateway.DeleteConsumer(task, selectOutput(deadLetters), consumer, done)
+	if request.Msg.GetIsPreparation() {
+		scope, err := s.readDeletionScope(ctx, tasks)
+		return buildResponse(&furrowv1.DeleteConsumerResponse{Scope: scope}, err)
+	}
+	err = runForEachTask(ctx, tasks, func(ctx context.Context, task ident.TaskID) error {
+		maxStartIndex, isInScope, err := s.findScopeIndex(ctx, request.Msg.GetScope(), task)
+		if !isInScope {
+			return err
+		}
+		return s.awaitCompletion(ctx, func(done func(error)) func() {
+			return s.node.Gateway.DeleteConsumer(task, selectOutput(deadLetters), consumer, maxStartIndex, done)
+		})
 	})
 	return buildResponse(&furrowv1.DeleteConsumerResponse{}, err)
 }
 
 // awaitTasks runs one operation per task, concurrently, and returns the first error.
 func (s *server) awaitTasks(ctx context.Context, tasks []ident.TaskID, start func(ident.TaskID, func(error)) (cancel func())) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentTasks)
-	for _, task := range tasks {
-		group.Go(func() error {
-			return s.awaitCompletion(ctx, func(done func(error)) func() { return start(task, done) })
-		})
-	}
-	return group.Wait()
+	return runForEachTask(ctx, tasks, func(ctx context.Context, task ident.TaskID) error {
+		return s.awaitCompletion(ctx, func(done func(error)) func() { return start(task, done) })
+	})
 }

@@ -48,10 +48,22 @@ func (s *server) DeleteProducers(
 			return nil, err
 		}
 	}
+	if request.Msg.GetIsPreparation() {
+		tasks, err := s.findSourceTasks(ctx, request.Msg.GetPipeline(), request.Msg.GetPipelineId(), request.Msg.GetStage())
+		if err != nil {
+			return nil, err
+		}
+		scope, err := s.readDeletionScope(ctx, tasks)
+		return buildResponse(&furrowv1.DeleteProducersResponse{Scope: scope}, err)
+	}
 	deleted, err := s.collectProducers(ctx, request.Msg.GetPipeline(), request.Msg.GetPipelineId(), request.Msg.GetStage(),
 		func(ctx context.Context, id ident.TaskID) ([]*steplogpb.Producer, error) {
+			maxStartIndex, isInScope, err := s.findScopeIndex(ctx, request.Msg.GetScope(), id)
+			if !isInScope {
+				return nil, err
+			}
 			return awaitResult(ctx, s, func(done func([]*steplogpb.Producer, error)) func() {
-				return s.node.Gateway.DeleteProducers(id, names, done)
+				return s.node.Gateway.DeleteProducers(id, names, maxStartIndex, done)
 			})
 		})
 	return buildResponse(&furrowv1.DeleteProducersResponse{DeletedCount: uint32(len(deleted))}, err)

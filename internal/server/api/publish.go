@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/producerhash"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/server/api/wire"
@@ -42,7 +43,7 @@ func (s *server) Publish(
 	if err != nil {
 		return nil, err
 	}
-	tasks, err := listSourceTasks(pipeline, request.Msg.GetStage())
+	tasks, err := listSourceTasks(pipeline, request.Msg.GetStage(), request.Msg.GroupIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +61,7 @@ func (s *server) Publish(
 	var group errgroup.Group
 	for id, batch := range batches {
 		group.Go(func() error {
-			position, err := s.publishBatch(ctx, id, producer, firstSequence, request.Msg.PreviousHash, batch)
+			position, err := s.publishBatch(ctx, id, producer, request.Msg.GetRunId(), firstSequence, request.Msg.PreviousHash, batch)
 			if isAnonymous {
 				s.loop.Post(func() { s.node.Gateway.ForgetProducer(id, producer) })
 			} else {
@@ -74,7 +75,7 @@ func (s *server) Publish(
 
 // publishBatch succeeds only if the stored messages of producer end with batch.
 func (s *server) publishBatch(
-	ctx context.Context, id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, batch []gateway.Message,
+	ctx context.Context, id ident.TaskID, producer string, runID, firstSequence uint64, previousHash *uint64, batch []gateway.Message,
 ) (gateway.ProducerPosition, error) {
 	var start *gateway.ProducerPosition
 	var err error
@@ -88,10 +89,9 @@ func (s *server) publishBatch(
 		}
 	}
 	stored, err := awaitResult(ctx, s, func(done func(gateway.ProducerPosition, error)) func() {
-		if start != nil {
-			return s.node.Gateway.PublishAfter(id, producer, *start, batch, done)
-		}
-		return s.node.Gateway.Publish(id, producer, firstSequence, previousHash, batch, done)
+		return s.node.Gateway.PublishBatch(id, gateway.Batch{
+			Producer: producer, FirstSequence: firstSequence, PreviousHash: previousHash, Messages: batch, RunID: runID, StoresStart: start != nil,
+		}, done)
 	})
 	if err == nil && stored.Sequence == 0 { // The owner runs protocol version 1.
 		stored, err = s.getProducerPosition(ctx, id, producer)
@@ -174,11 +174,16 @@ type producerRequest interface {
 }
 
 // findProducerTasks returns the tasks that hold the positions of the producer, indexed by partition.
-func (s *server) findProducerTasks(ctx context.Context, request producerRequest) ([]ident.TaskID, error) {
+func (s *server) findProducerTasks(ctx context.Context, request producerRequest, groupIndex *uint32) (*controlstate.Pipeline, []ident.TaskID, error) {
 	if err := wire.ValidateName("producer", request.GetProducer()); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return s.findSourceTasks(ctx, request.GetPipeline(), request.GetPipelineId(), request.GetStage())
+	pipeline, _, err := s.resolvePipeline(ctx, request.GetPipeline(), request.GetPipelineId(), request.GetPipelineId() == 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	tasks, err := listSourceTasks(pipeline, request.GetStage(), groupIndex)
+	return pipeline, tasks, err
 }
 
 // findSourceTasks confirms the pipeline with a quorum if pipelineID is 0.
@@ -187,43 +192,74 @@ func (s *server) findSourceTasks(ctx context.Context, pipelineName string, pipel
 	if err != nil {
 		return nil, err
 	}
-	return listSourceTasks(pipeline, stageName)
+	return listSourceTasks(pipeline, stageName, nil)
 }
 
 // listSourceTasks returns the tasks of a source stage, indexed by partition.
-func listSourceTasks(pipeline *controlstate.Pipeline, stageName string) ([]ident.TaskID, error) {
-	stageIndex, err := wire.SelectSource(pipeline.Spec, stageName)
+func listSourceTasks(pipeline *controlstate.Pipeline, stageName string, groupIndex *uint32) ([]ident.TaskID, error) {
+	stageIndex, err := findSourceIndex(pipeline, stageName, groupIndex)
 	if err != nil {
 		return nil, err
 	}
 	return listTasks(pipeline, stageIndex), nil
 }
 
+// findSourceIndex returns the index of the source that a producer is bound to or, without groupIndex, of the named one.
+func findSourceIndex(pipeline *controlstate.Pipeline, stageName string, groupIndex *uint32) (int, error) {
+	if groupIndex == nil {
+		return wire.SelectSource(pipeline.Spec, stageName)
+	}
+	stages := pipeline.Spec.GetStages()
+	if *groupIndex >= uint32(len(stages)) {
+		return 0, errcode.New(errcode.Unavailable, "the node has yet to receive group_index %d of pipeline %q", *groupIndex, pipeline.Spec.GetName())
+	}
+	index := int(*groupIndex)
+	switch name := spec.GetDefinedName(stages[index]); {
+	case stageName != "" && stageName != name:
+		return 0, errcode.New(errcode.InvalidArgument, "group_index %d does not belong to stage %.200q", index, stageName)
+	case !slices.Contains(spec.ListSources(pipeline.Spec), index):
+		return 0, errcode.New(errcode.NotFound, "source stage %q was removed from pipeline %q", name, pipeline.Spec.GetName())
+	}
+	return index, nil
+}
+
 func (s *server) GetProducer(
 	ctx context.Context, request *connect.Request[furrowv1.GetProducerRequest],
 ) (*connect.Response[furrowv1.GetProducerResponse], error) {
 	producer := request.Msg.GetProducer()
-	tasks, err := s.findProducerTasks(ctx, request.Msg)
+	pipeline, tasks, err := s.findProducerTasks(ctx, request.Msg, request.Msg.GroupIndex)
 	if err != nil {
 		return nil, err
 	}
-	positions := make([]*furrowv1.ProducerPosition, len(tasks))
+	minRunIDs := request.Msg.GetMinRunIds()
+	if len(minRunIDs) == 0 {
+		minRunIDs = make([]uint64, len(tasks))
+	} else if len(minRunIDs) != len(tasks) {
+		return nil, errcode.New(errcode.InvalidArgument, "min_run_ids has %d values, expected one for each of the %d partitions", len(minRunIDs), len(tasks))
+	}
+	response := &furrowv1.GetProducerResponse{
+		PipelineId: uint64(pipeline.ID), Stage: getStageName(pipeline, tasks[0]), GroupIndex: new(uint32(tasks[0].StageIndex())),
+		Positions: make([]*furrowv1.ProducerPosition, len(tasks)), Runs: make([]*furrowv1.ProducerRun, len(tasks)),
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for partition, id := range tasks {
 		group.Go(func() error {
-			position, err := s.getProducerPosition(ctx, id, producer)
-			positions[partition] = encodePosition(position)
+			run, err := awaitResult(ctx, s, func(done func(gateway.ProducerRun, error)) func() {
+				return s.node.Gateway.GetProducerRun(id, producer, minRunIDs[partition], done)
+			})
+			response.Positions[partition] = encodePosition(run.Position)
+			response.Runs[partition] = &furrowv1.ProducerRun{Id: run.ID, MaxDeletedId: run.MaxDeletedID}
 			return err
 		})
 	}
-	return buildResponse(&furrowv1.GetProducerResponse{Positions: positions, PipelineId: uint64(tasks[0].Pipeline())}, group.Wait())
+	return buildResponse(response, group.Wait())
 }
 
 func (s *server) ForgetProducer(
 	ctx context.Context, request *connect.Request[furrowv1.ForgetProducerRequest],
 ) (*connect.Response[furrowv1.ForgetProducerResponse], error) {
 	producer := request.Msg.GetProducer()
-	tasks, err := s.findProducerTasks(ctx, request.Msg)
+	_, tasks, err := s.findProducerTasks(ctx, request.Msg, request.Msg.GroupIndex)
 	if err != nil {
 		return nil, err
 	}

@@ -1,16 +1,19 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
 )
 
 const (
@@ -21,8 +24,10 @@ const (
 
 type publishSession struct {
 	*session
-	producer string
-	window   *semaphore.Weighted
+	producer       string
+	runID          uint64
+	partitionCount int
+	window         *semaphore.Weighted
 
 	receivedSequence atomic.Uint64
 	committed        atomic.Pointer[committedBatch]
@@ -52,7 +57,7 @@ func (s *server) PublishStream(
 	if err != nil {
 		return err
 	}
-	stageIndex, err := wire.SelectSource(pipeline.Spec, first.GetTask().GetStage())
+	stageIndex, err := findSourceIndex(pipeline, first.GetTask().GetStage(), cmp.Or(first.GetTask(), &furrowv1.TaskReference{}).GroupIndex)
 	if err != nil {
 		return err
 	}
@@ -61,10 +66,12 @@ func (s *server) PublishStream(
 		return err
 	}
 	p := &publishSession{
-		session:  s.newSession(ctx, task, s.node.Gateway.SelectProducerNodes),
-		producer: first.GetProducer(),
-		window:   semaphore.NewWeighted(publishWindowBytes),
-		cancels:  map[*furrowv1.PublishStreamRequest]func(){},
+		session:        s.newSession(ctx, task, s.node.Gateway.SelectProducerNodes),
+		producer:       first.GetProducer(),
+		runID:          first.GetRunId(),
+		partitionCount: int(pipeline.Spec.GetStages()[stageIndex].GetParallelism()),
+		window:         semaphore.NewWeighted(publishWindowBytes),
+		cancels:        map[*furrowv1.PublishStreamRequest]func(){},
 	}
 	p.committed.Store(&committedBatch{})
 	s.loop.Post(func() { s.routePusher.addTracker(p.routes) })
@@ -81,6 +88,12 @@ func (p *publishSession) handleRequest(request *furrowv1.PublishStreamRequest) e
 	if len(messages) == 0 {
 		return err
 	}
+	for _, message := range messages { // A client without group_index may still have the partitions of a removed source.
+		if expected := task.SelectPartition(message.Key, p.partitionCount); expected != p.task.Partition() {
+			return errcode.New(errcode.Conflict, "key %.200q was sent to partition %d, expected partition %d of %d; the source stage may have been replaced",
+				message.Key, p.task.Partition(), expected, p.partitionCount)
+		}
+	}
 	windowBytes := int64(min(request.SizeVT()+len(messages)*messageOverheadBytes, publishWindowBytes))
 	if err := p.window.Acquire(p.ctx, windowBytes); err != nil {
 		return err
@@ -96,7 +109,9 @@ func (p *publishSession) handleRequest(request *furrowv1.PublishStreamRequest) e
 			p.window.Release(windowBytes)
 			p.finishBatch(&committedBatch{lastSequence, stored}, err)
 		}
-		p.cancels[request] = p.node.Gateway.Publish(p.task, p.producer, firstSequence, &previousHash, messages, done)
+		p.cancels[request] = p.node.Gateway.PublishBatch(p.task, gateway.Batch{
+			Producer: p.producer, FirstSequence: firstSequence, PreviousHash: &previousHash, Messages: messages, RunID: p.runID,
+		}, done)
 	})
 	return nil
 }

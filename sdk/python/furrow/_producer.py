@@ -2,10 +2,13 @@
 
 import logging
 import secrets
+from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
-from itertools import accumulate
+from itertools import accumulate, groupby
+from operator import itemgetter
+from typing import NamedTuple
 
 from furrow._connection import Connection, FurrowError
 from furrow._messages import (
@@ -28,13 +31,22 @@ def _decode_position(fields: dict[str, str]) -> Position:
     return Position(int(fields.get("sequence", 0)), int(fields.get("hash", 0)))
 
 
+class _RunStart(NamedTuple):
+    """One partition's answer to GetProducer."""
+
+    stored: Position
+    run_id: int
+    max_deleted_run_id: int
+
+
 @dataclass
 class _Partition:
     index: int
     stored: Position
     # How far this run has repeated the stored messages; None if there are no more to repeat.
     repeated: Position | None
-    # The messages that follow stored.
+    run_id: int
+    # The messages of the batch that is being sent, which follow stored.
     pending: list[Message] = field(default_factory=list)
     has_acknowledgement: bool = False
 
@@ -55,18 +67,28 @@ class Producer:
         # No quorum confirmed the pipeline at the start of this run or, once it has ended, at its end.
         self.is_unconfirmed = bool(bound.get("isUnconfirmed"))
         self._target = {"pipeline": pipeline, "pipelineId": self._pipeline_id, "stage": stage, "producer": self._name}
+        self._is_ordered = append and self._is_named
+        starts = self._get_stored_positions()
+        if self._is_ordered:  # After this, no message that an earlier run left in flight can be stored.
+            starts = self._get_stored_positions([start.run_id for start in starts])
         self._partitions = [
-            _Partition(index, stored, repeated=Position() if stored.sequence and not append else None)
-            for index, stored in enumerate(self._get_stored_positions())
+            _Partition(index, stored, Position() if stored.sequence and not append else None, run_id)
+            for index, (stored, run_id, _) in enumerate(starts)
         ]
+        # A message moves from _enqueued, with its partition's index, to _batches, and then to _Partition.pending.
+        self._enqueued: list[tuple[int, Message]] = []
+        self._batches: deque[tuple[_Partition, list[Message]]] = deque()
         self._pending_bytes = 0
-        self._has_failed_send = False
+        self._has_failed_send = self._has_messages = False
         # The messages of the last publish_all that are not in a batch yet.
         self._remainder: Iterator[Message] = iter(())
 
     @property
     def stored_count(self) -> int:
-        """The number of messages that are known to be stored under this producer's name, in all of its runs."""
+        """The number of messages that are known to be stored under this producer's name, in all of its runs.
+
+        If all runs had append=True, its value at the start of a run is the index at which to resume the input.
+        """
         return sum(partition.stored.sequence for partition in self._partitions)
 
     def publish(self, payload: bytes | str, key: str = "") -> None:
@@ -92,11 +114,12 @@ class Producer:
             raise FurrowError("CONFLICT", PENDING_CALL_MESSAGE)
 
     def _add_message(self, message: Message) -> None:
+        self._has_messages = True
         partition = self._partitions[compute_hash(message.key) % len(self._partitions)]
         if partition.repeated is not None:
             self._repeat_message(partition, partition.repeated.add_message(message))
             return
-        partition.pending.append(message)
+        self._enqueued.append((partition.index, message))
         self._pending_bytes += len(message.key) + len(message.payload) + MESSAGE_OVERHEAD_BYTES
         if self._pending_bytes >= _BATCH_BYTES:
             self._send_pending()
@@ -116,7 +139,7 @@ class Producer:
             if not self._has_failed_send:
                 self._remainder = iter(())
         for partition in self._partitions:
-            if partition.repeated is not None and partition.repeated.sequence:
+            if partition.repeated is not None and self._has_messages:
                 raise self._create_mismatch(
                     partition, f"the {partition.repeated.sequence} of this run cannot be verified"
                 )
@@ -136,10 +159,19 @@ class Producer:
 
     def _send_pending(self) -> None:
         self._has_failed_send = True
+        if not self._batches:
+            # Only the order of the input makes the stored messages of an interrupted run a prefix of it.
+            ordered = self._enqueued if self._is_ordered else sorted(self._enqueued, key=itemgetter(0))
+            groups = groupby(ordered, itemgetter(0))
+            batches = deque((self._partitions[index], [message for _, message in group]) for index, group in groups)
+            self._batches, self._enqueued = batches, []
         with self._explain_deletion():
-            for partition in self._partitions:
+            while self._batches:
+                partition, batch = self._batches[0]
+                partition.pending = batch  # The same list, so a retry finds only what is left of it.
                 while partition.pending:
                     self._send_batch(partition)
+                self._batches.popleft()
         self._has_failed_send, self._pending_bytes = False, 0
 
     def _send_batch(self, partition: _Partition) -> None:
@@ -147,6 +179,7 @@ class Producer:
             **self._target,
             "firstSequence": partition.stored.sequence + 1,
             "previousHash": str(partition.stored.running_hash),
+            "runId": str(partition.run_id),
             "messages": format_messages(partition.pending),
         }
         try:
@@ -157,42 +190,49 @@ class Producer:
             return
         # A node of protocol version 1 reports no position.
         stored = _decode_position(response["position"]) if "position" in response else partition.list_positions()[-1]
-        partition.stored, partition.pending, partition.has_acknowledgement = stored, [], True
+        partition.stored, partition.pending[:], partition.has_acknowledgement = stored, [], True
 
     def _resolve_mismatch(self, partition: _Partition) -> bool:
         """Adopt messages that an earlier run had in flight, and that have committed since. Return False otherwise."""
-        stored, positions = self._get_stored_positions()[partition.index], partition.list_positions()
+        stored, run_id, max_deleted_run_id = self._get_stored_positions()[partition.index]
+        if partition.run_id <= max_deleted_run_id:
+            return False
+        positions = partition.list_positions()
         if stored in positions:
             del partition.pending[: positions.index(stored)]
         elif not self._is_appending and stored.sequence > positions[-1].sequence:
-            partition.repeated, partition.pending = positions[-1], []
+            partition.repeated, partition.pending[:] = positions[-1], []
         elif not self._is_appending or partition.has_acknowledgement or stored.sequence <= partition.stored.sequence:
             return False
-        partition.stored = stored
+        # A later run that has ended this one may only have read the position.
+        partition.stored, partition.run_id = stored, max(partition.run_id, run_id)
         return True
 
-    def _get_stored_positions(self) -> list[Position]:
-        return list(map(_decode_position, self._connection.call_procedure("GetProducer", self._target)["positions"]))
+    def _get_stored_positions(self, min_run_ids: Iterable[int] = ()) -> list[_RunStart]:
+        request = {**self._target, "minRunIds": list(map(str, min_run_ids))}
+        response = self._connection.call_procedure("GetProducer", request)
+        # A node before protocol version 3 returns neither the source nor runs. Id 1 precedes all others.
+        self._target.update({name: response[name] for name in ("stage", "groupIndex") if name in response})
+        runs = response.get("runs") or [{}] * len(response["positions"])
+        return [
+            _RunStart(_decode_position(position), int(run.get("id", 1)), int(run.get("maxDeletedId", 0)))
+            for position, run in zip(response["positions"], runs, strict=True)
+        ]
 
     @contextmanager
     def _explain_deletion(self) -> Iterator[None]:
         try:
             yield
         except FurrowError as error:
-            if error.code != "NOT_FOUND":
-                raise
-            raise FurrowError(
-                "NOT_FOUND",
-                f"pipeline {self._pipeline!r} was deleted, which discarded its unconsumed messages; "
-                f"it had stored {self.stored_count} of producer {self._name!r}",
-            ) from error
+            if error.code == "NOT_FOUND":
+                self._confirm_pipeline()  # It returns if only the source stage was removed.
+            raise
 
     def _finish_run(self) -> None:
         self.flush()
         if not self.stored_count:
             return
-        with self._explain_deletion():
-            self.is_unconfirmed = not self._confirm_pipeline()
+        self.is_unconfirmed = not self._confirm_pipeline()
         if self.is_unconfirmed:
             logging.getLogger("furrow").warning(
                 "no quorum confirmed that pipeline %r still exists; if it was deleted, the messages are discarded",
@@ -208,6 +248,10 @@ class Producer:
             pipeline = self._connection.confirm_pipeline(self._pipeline, self._pipeline_id, _CLOSE_TIMEOUT_SECONDS)
         except FurrowError as error:
             if error.code == "NOT_FOUND":
-                raise
+                raise FurrowError(
+                    "NOT_FOUND",
+                    f"pipeline {self._pipeline!r} was deleted, which discarded its unconsumed messages; "
+                    f"it had stored {self.stored_count} of producer {self._name!r}",
+                ) from error
             return False
         return not pipeline.get("isUnconfirmed")

@@ -75,3 +75,11 @@ class ProducerTest(unittest.TestCase):
         connection.request_budget = float("inf")
         spool.spool("99")
         self.assertEqual([0, 1, 2, 99], list(map(int, connection.payloads)))
+
+    def test_interrupted_appending_run_stores_a_prefix(self) -> None:
+        connection = FakeConnection(partition_count=8)
+        producer = Producer(connection, "survey", "", "camera", True)
+        connection.request_budget = 5
+        self.assertRaises(FurrowError, producer.publish_all, create_messages(100, 0))
+        self.assertGreaterEqual(producer.stored_count, 5)
+        self.assertEqual(list(range(producer.stored_count)), list(map(int, connection.payloads)))

@@ -143,19 +143,20 @@ func (s *Subscription) fail(err error) {
 // Acknowledge moves a consumer's cursor forward to sequence. done(nil) means that the cursor has committed.
 func (g *Gateway) Acknowledge(task ident.TaskID, output Output, consumer string, sequence uint64, done func(error)) (cancel func()) {
 	position := &steplogpb.Position{Sequence: sequence}
-	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, Position: position}, done)
+	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, Position: position}, 0, done)
 }
 
-// DeleteConsumer removes a consumer's cursor, so that it retains no results while other consumers exist.
-func (g *Gateway) DeleteConsumer(task ident.TaskID, output Output, consumer string, done func(error)) (cancel func()) {
-	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, IsDeleted: true}, done)
+// DeleteConsumer removes a consumer's cursor, so that it retains no results while other consumers exist. maxStartIndex,
+// if not 0, is a result of ReadNextIndex, and exempts a cursor that was created later.
+func (g *Gateway) DeleteConsumer(task ident.TaskID, output Output, consumer string, maxStartIndex uint64, done func(error)) (cancel func()) {
+	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, IsDeleted: true}, maxStartIndex, done)
 }
 
-func (g *Gateway) setCursor(task ident.TaskID, cursor *steplogpb.Cursor, done func(error)) (cancel func()) {
+func (g *Gateway) setCursor(task ident.TaskID, cursor *steplogpb.Cursor, maxStartIndex uint64, done func(error)) (cancel func()) {
 	if err := checkName("consumer", cursor.Consumer); err != nil {
 		return g.failLater(err, done)
 	}
-	content := &proxypb.Request{Operation: &proxypb.Request_SetCursor{SetCursor: cursor}}
+	content := &proxypb.Request{MaxStartIndex: maxStartIndex, Operation: &proxypb.Request_SetCursor{SetCursor: cursor}}
 	return g.sendRequest(task, content, func(_ *proxypb.Reply, err error) {
 		if g.control.State().IsTaskDeleted(task) { // All its results were acknowledged.
 			err = nil

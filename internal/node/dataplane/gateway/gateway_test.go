@@ -119,13 +119,13 @@ func TestCursorsAreDurableAndIndependent(t *testing.T) {
 	f.requireResults(t, "fast", "c")
 	f.requireResults(t, "slow", "b", "c")
 
-	require.NoError(t, f.Await(func(done func(error)) { f.gateway.DeleteConsumer(f.task, gateway.OutputResults, "slow", done) }))
+	require.NoError(t, f.Await(func(done func(error)) { f.gateway.DeleteConsumer(f.task, gateway.OutputResults, "slow", 0, done) }))
 	f.requireResults(t, "new", "c")
 	require.Equal(t, errcode.NotFound, errcode.Of(f.acknowledge("slow", 3)))
 	require.Equal(t, errcode.InvalidArgument, errcode.Of(f.acknowledge("fast", 4)))
-	for _, afterSequence := range []uint64{1, 4} {
+	for afterSequence, expectedCode := range map[uint64]errcode.Code{1: errcode.Conflict, 4: errcode.DataUnavailable} {
 		_, err := f.consume("fast", &afterSequence)
-		require.Equal(t, errcode.DataUnavailable, errcode.Of(err))
+		require.Equal(t, expectedCode, errcode.Of(err))
 	}
 }
 

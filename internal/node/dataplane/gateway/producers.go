@@ -14,9 +14,10 @@ func (g *Gateway) ListProducers(id ident.TaskID, afterName string, done func([]*
 }
 
 // DeleteProducers deletes the positions of the named producers in a task, and returns the names of those that it had.
-func (g *Gateway) DeleteProducers(id ident.TaskID, names []string, done func([]*steplogpb.Producer, error)) (cancel func()) {
+// maxStartIndex, if not 0, is a result of ReadNextIndex, and exempts the producers that started later.
+func (g *Gateway) DeleteProducers(id ident.TaskID, names []string, maxStartIndex uint64, done func([]*steplogpb.Producer, error)) (cancel func()) {
 	operation := &proxypb.Request_DeleteProducers{DeleteProducers: &proxypb.DeleteProducers{Names: names}}
-	return g.requestProducers(id, &proxypb.Request{Operation: operation}, done)
+	return g.requestProducers(id, &proxypb.Request{MaxStartIndex: maxStartIndex, Operation: operation}, done)
 }
 
 func (g *Gateway) requestProducers(id ident.TaskID, content *proxypb.Request, done func([]*steplogpb.Producer, error)) (cancel func()) {

@@ -33,7 +33,7 @@ func (f *fixture) listProducers(t *testing.T) (producers []*steplogpb.Producer) 
 }
 
 func (f *fixture) deleteProducers(t *testing.T, names ...string) (deletedCount int) {
-	return len(f.awaitProducers(t, func(done func([]*steplogpb.Producer, error)) { f.gateway.DeleteProducers(f.task, names, done) }))
+	return len(f.awaitProducers(t, func(done func([]*steplogpb.Producer, error)) { f.gateway.DeleteProducers(f.task, names, 0, done) }))
 }
 
 func TestDeletedProducerCannotContinueAndItsNameStartsAgain(t *testing.T) {

@@ -26,7 +26,7 @@ type ProducerPosition struct {
 	Sequence uint64
 	// Hash is the running hash of package producerhash.
 	Hash uint64
-	// RequestStart is the position before the request of that message, if that was sent with PublishAfter.
+	// RequestStart is the position before the request of that message, if that had Batch.StoresStart.
 	RequestStart *ProducerPosition
 }
 
@@ -47,15 +47,20 @@ type producerKey struct {
 func (g *Gateway) Publish(
 	id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, messages []Message, done func(ProducerPosition, error),
 ) (cancel func()) {
-	return g.publishMessages(id, producer, firstSequence, previousHash, nil, messages, done)
+	return g.PublishBatch(id, Batch{Producer: producer, FirstSequence: firstSequence, PreviousHash: previousHash, Messages: messages}, done)
 }
 
-// PublishAfter is Publish for a client that does not know its hash. The task stores start as RequestStart, so that a
-// retry can be verified through any gateway, and after a failover.
-func (g *Gateway) PublishAfter(
-	id ident.TaskID, producer string, start ProducerPosition, messages []Message, done func(ProducerPosition, error),
-) (cancel func()) {
-	return g.publishMessages(id, producer, start.Sequence+1, &start.Hash, &steplogpb.Producer{Sequence: start.Sequence, Hash: start.Hash}, messages, done)
+// Batch holds the arguments of Publish, and the optional ones.
+type Batch struct {
+	Producer      string
+	FirstSequence uint64
+	PreviousHash  *uint64
+	Messages      []Message
+	// RunID, if not 0, is the ProducerRun.ID of the sender. The task refuses the batch once that run has been ended.
+	RunID uint64
+	// StoresStart is for a client that does not know its hash. The task stores the position before the batch as
+	// RequestStart, so that a retry can be verified through any gateway, and after a failover. It needs PreviousHash.
+	StoresStart bool
 }
 
 // PublishInBackground is Publish at the priority of bulk transfers, which then applies to all requests of the producer.
@@ -63,7 +68,7 @@ func (g *Gateway) PublishInBackground(
 	id ident.TaskID, producer string, start ProducerPosition, messages []Message, done func(ProducerPosition, error),
 ) (cancel func()) {
 	g.getProducerQueue(id, producer).class = platform.ClassBulk
-	return g.publishMessages(id, producer, start.Sequence+1, &start.Hash, nil, messages, done)
+	return g.Publish(id, producer, start.Sequence+1, &start.Hash, messages, done)
 }
 
 func (g *Gateway) getProducerQueue(id ident.TaskID, producer string) *requestQueue {
@@ -74,14 +79,12 @@ func (g *Gateway) getProducerQueue(id ident.TaskID, producer string) *requestQue
 	return g.producers[key]
 }
 
-func (g *Gateway) publishMessages(
-	id ident.TaskID, producer string, firstSequence uint64, previousHash *uint64, requestStart *steplogpb.Producer,
-	messages []Message, done func(ProducerPosition, error),
-) (cancel func()) {
-	if err := g.checkPublish(producer, firstSequence, messages); err != nil {
+// PublishBatch is Publish with the optional fields of Batch.
+func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerPosition, error)) (cancel func()) {
+	if err := g.checkPublish(batch.Producer, batch.FirstSequence, batch.Messages); err != nil {
 		return g.failLater(err, func(err error) { done(ProducerPosition{}, err) })
 	}
-	queue := g.getProducerQueue(id, producer)
+	queue := g.getProducerQueue(id, batch.Producer)
 
 	var requests []*request
 	cancel = func() {
@@ -89,9 +92,12 @@ func (g *Gateway) publishMessages(
 			queued.cancel()
 		}
 	}
-	publishes := splitMessages(producer, firstSequence, previousHash, messages)
+	publishes := splitMessages(batch.Producer, batch.FirstSequence, batch.PreviousHash, batch.Messages)
 	for index, publish := range publishes {
-		publish.RequestStart = requestStart
+		publish.RunId = batch.RunID
+		if batch.StoresStart {
+			publish.RequestStart = &steplogpb.Producer{Sequence: batch.FirstSequence - 1, Hash: *batch.PreviousHash}
+		}
 		content := &proxypb.Request{Operation: &proxypb.Request_Publish{Publish: publish}}
 		requests = append(requests, queue.add(content, func(reply *proxypb.Reply, err error) {
 			if err != nil {
@@ -158,8 +164,27 @@ func continuePublish(previous *proxypb.Publish) *proxypb.Publish {
 
 // GetProducerPosition returns a position that includes every message that the task accepted before the call.
 func (g *Gateway) GetProducerPosition(id ident.TaskID, producer string, done func(ProducerPosition, error)) (cancel func()) {
-	content := &proxypb.Request{Operation: &proxypb.Request_GetProducer{GetProducer: producer}}
-	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) { done(decodePosition(reply), err) })
+	return g.GetProducerRun(id, producer, 0, func(run ProducerRun, err error) { done(run.Position, err) })
+}
+
+// ProducerRun is the start of a run of a producer in one task. Its ids are 0 before protocol version 3.
+type ProducerRun struct {
+	Position ProducerPosition
+	// ID is the task's next log index. Deletions of the producer have ended the runs up to MaxDeletedID.
+	ID, MaxDeletedID uint64
+}
+
+// GetProducerRun is GetProducerPosition after the task has ended the producer's runs with ids below minRunID.
+func (g *Gateway) GetProducerRun(id ident.TaskID, producer string, minRunID uint64, done func(ProducerRun, error)) (cancel func()) {
+	content := &proxypb.Request{MinRunId: minRunID, Operation: &proxypb.Request_GetProducer{GetProducer: producer}}
+	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) {
+		done(ProducerRun{Position: decodePosition(reply), ID: reply.GetNextIndex(), MaxDeletedID: reply.GetMaxDeletedRunId()}, err)
+	})
+}
+
+// ReadNextIndex returns a log index that no producer or cursor of the task has started after, or 0 before protocol version 3.
+func (g *Gateway) ReadNextIndex(id ident.TaskID, done func(uint64, error)) (cancel func()) {
+	return g.GetProducerRun(id, "", 0, func(run ProducerRun, err error) { done(run.ID, err) })
 }
 
 func decodePosition(reply *proxypb.Reply) ProducerPosition {

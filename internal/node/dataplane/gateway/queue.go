@@ -65,6 +65,8 @@ type requestQueue struct {
 	// producer is empty for a queue of one request that is not a publish.
 	producer             string
 	acknowledgedSequence uint64
+	// acknowledgedStartIndex identifies the use of the producer's name that acknowledgedSequence belongs to.
+	acknowledgedStartIndex uint64
 	// class also applies to polls, which must not overtake their request.
 	class platform.Class
 
@@ -151,6 +153,7 @@ func (q *requestQueue) advanceRequests() {
 func (q *requestQueue) sendRequest(r *request) {
 	if publish := r.content.GetPublish(); publish != nil {
 		publish.IsOldest, publish.AcknowledgedSequence = q.sentCount == 0, q.acknowledgedSequence
+		publish.AcknowledgedStartIndex = q.acknowledgedStartIndex
 	}
 	r.content.Id, r.isSent, r.reply = q.gateway.env.Random.Uint64(), true, nil
 	q.sentCount++
@@ -237,6 +240,9 @@ func (q *requestQueue) handleReply(answered *request, reply *proxypb.Reply) {
 		q.pollCount = 0
 		q.alarm.Stop()
 		if publish := completed.content.GetPublish(); publish != nil {
+			if startIndex := completed.reply.GetProducer().GetStartIndex(); startIndex != q.acknowledgedStartIndex {
+				q.acknowledgedSequence, q.acknowledgedStartIndex = 0, startIndex
+			}
 			q.acknowledgedSequence = max(q.acknowledgedSequence, publish.FirstSequence-1+uint64(len(publish.Messages)))
 		}
 		if completed.done != nil {

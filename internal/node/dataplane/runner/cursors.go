@@ -22,7 +22,12 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	}
 	start := cursor.Position
 	if after := request.AfterSequence; after != nil {
-		if *after < acknowledged.Sequence || *after > end.Sequence {
+		if *after < acknowledged.Sequence {
+			c.failIfOwner(errcode.New(errcode.Conflict, "task %s has released its %s up to sequence %d, and consumer %q has received only %d; "+
+				"its cursor was deleted, or another process uses that name", task.id, edge, acknowledged.Sequence, request.Consumer, *after))
+			return
+		}
+		if *after > end.Sequence {
 			c.failIfOwner(errcode.New(errcode.DataUnavailable, "task %s cannot serve its %s after sequence %d: it holds those after %d, up to %d",
 				task.id, edge, *after, acknowledged.Sequence, end.Sequence))
 			return
@@ -50,7 +55,9 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 	cursor, isRegistered := task.writer.State().Cursor(edge, request.Consumer)
 	switch {
 	case request.IsDeleted:
-		appendCursor(task, request)
+		if cursor.StartIndex <= getMaxStartIndex(task, c) {
+			appendCursor(task, request)
+		}
 	case !isRegistered:
 		c.failIfOwner(errcode.New(errcode.NotFound, "consumer %q has not subscribed to the %s of task %s", request.Consumer, edge, task.id))
 		return

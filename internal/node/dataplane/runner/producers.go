@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"cmp"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
@@ -13,6 +15,8 @@ const (
 	MaxProducers = 10_000
 	// producerPageSize bounds a reply to about 160 KiB.
 	producerPageSize = 1000
+	// producerFenceProtocolVersion introduced the fences, start indexes and incarnations of producers.
+	producerFenceProtocolVersion = 3
 )
 
 // isProducerLimitReached is false while producers cannot be deleted.
@@ -41,14 +45,68 @@ func listProducers(task *ownedTask, c *call, afterName string) {
 	task.writer.ConfirmOwnership(func() { c.complete(reply) })
 }
 
-// deleteProducers has no lasting effect on a producer with queued messages, whose steps store its position again.
+func canFenceProducers(task *ownedTask) bool {
+	return task.control.State().ProtocolVersion() >= producerFenceProtocolVersion
+}
+
+// getProducer ends the runs below the request's MinRunId, and reports the position that their accepted messages yield.
+func getProducer(task *ownedTask, c *call, name string) {
+	minRunID := min(c.request.MinRunId, task.writer.GetNextIndex())
+	if canFenceProducers(task) && minRunID > task.writer.State().GetProducerFence(name).GetMinRunId() {
+		task.writer.Append(&steplogpb.Record{ProducerFences: []*steplogpb.ProducerFence{{Name: name, MinRunId: minRunID}}})
+	}
+	task.requests.publishes.reportAcceptedPosition(c, name)
+}
+
+// checkProducerFence returns an error if the run of publish has been ended.
+func checkProducerFence(task *ownedTask, publish *proxypb.Publish) error {
+	switch fence := task.writer.State().GetProducerFence(publish.Producer); {
+	case publish.RunId == 0:
+	case publish.RunId <= fence.GetMaxDeletedRunId():
+		return newDeletedProducerError(publish.Producer)
+	case publish.RunId < fence.GetMinRunId():
+		return errcode.New(errcode.ProducerMismatch, "producer %q sent run id %d to task %s, and a later run has started with id %d",
+			publish.Producer, publish.RunId, task.id, fence.GetMinRunId())
+	}
+	return nil
+}
+
+func newDeletedProducerError(name string) error {
+	return errcode.New(errcode.ProducerMismatch, "producer %q was deleted during this run", name)
+}
+
+// getMaxStartIndex returns the start index of the newest producer or cursor to which the deletion c applies.
+func getMaxStartIndex(task *ownedTask, c *call) uint64 {
+	nextIndex := task.writer.GetNextIndex()
+	return min(cmp.Or(c.request.MaxStartIndex, nextIndex), nextIndex)
+}
+
+// deleteProducers also ends the runs that have yet to publish to this task.
 func deleteProducers(task *ownedTask, c *call, names []string) {
 	record, reply := &steplogpb.Record{}, &proxypb.Reply{}
+	queue, maxStartIndex, isDeleted := task.requests.publishes, getMaxStartIndex(task, c), map[string]bool{}
+	var fences []*steplogpb.ProducerFence
 	for _, name := range names {
-		if task.writer.State().Producer(name) != nil {
+		fence := &steplogpb.ProducerFence{Name: name, MaxDeletedRunId: maxStartIndex}
+		if last, startIndex := queue.findLastAccepted(name); last != nil && startIndex <= maxStartIndex {
 			record.DeletedProducers, reply.Producers = append(record.DeletedProducers, name), append(reply.Producers, &steplogpb.Producer{Name: name})
+			fence.MaxDeletedRunId, isDeleted[name] = task.writer.GetNextIndex(), true
 		}
+		fences = append(fences, fence)
+	}
+	var refusedCalls []*call
+	if canFenceProducers(task) {
+		record.ProducerFences, refusedCalls = fences, queue.markDeleted(isDeleted)
 	}
 	task.writer.Append(record)
-	task.writer.AfterCommit(func() { c.complete(reply) })
+	task.writer.AfterCommit(func() {
+		c.complete(reply)
+		for _, refused := range refusedCalls {
+			if publish := refused.request.GetPublish(); publish != nil {
+				refused.fail(newDeletedProducerError(publish.Producer))
+			} else {
+				refused.requestResend()
+			}
+		}
+	})
 }

@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"cmp"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
@@ -20,6 +22,8 @@ type publishQueue struct {
 
 type queuedMessage struct {
 	published *steplogpb.Published
+	// startIndex is the StartIndex of the producer's first message.
+	startIndex uint64
 	// calls are complete when this message has committed.
 	calls []*call
 }
@@ -34,12 +38,14 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 			"expected a stage without inputs, a producer name and a sequence from 1", q.task.getStage().Name, publish.Producer, publish.FirstSequence))
 		return
 	}
-	last := q.task.writer.State().Producer(publish.Producer)
-	isLogged := publish.FirstSequence-1+uint64(len(publish.Messages)) <= last.GetSequence()
-	if queued := q.newest[publish.Producer]; queued != nil {
-		last = queued.published.Producer
+	if err := checkProducerFence(q.task, publish); err != nil {
+		c.failIfOwner(err)
+		return
 	}
-	if !q.checkContinuity(c, publish, last) {
+	state := q.task.writer.State()
+	isLogged := publish.FirstSequence-1+uint64(len(publish.Messages)) <= state.Producer(publish.Producer).GetSequence()
+	last, startIndex := q.findLastAccepted(publish.Producer)
+	if !q.checkContinuity(c, publish, last, startIndex) {
 		return
 	}
 	if last == nil && len(publish.Messages) > 0 && q.isProducerLimitReached() {
@@ -55,8 +61,15 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 	duplicateCount := min(last.GetSequence()+1-publish.FirstSequence, uint64(len(publish.Messages)))
 	for _, message := range publish.Messages[duplicateCount:] {
 		hash := producerhash.Extend(last.GetHash(), string(message.Key), message.Payload)
-		last = &steplogpb.Producer{Name: publish.Producer, Sequence: last.GetSequence() + 1, Hash: hash, RequestStart: publish.RequestStart}
-		queued := &queuedMessage{published: &steplogpb.Published{Producer: last, Key: message.Key, Payload: message.Payload}}
+		last = &steplogpb.Producer{
+			Name: publish.Producer, Sequence: last.GetSequence() + 1, Hash: hash, RequestStart: publish.RequestStart, Incarnation: last.GetIncarnation(),
+		}
+		if last.Sequence == 1 && canFenceProducers(q.task) {
+			nextIndex := q.task.writer.GetNextIndex()
+			startIndex = min(cmp.Or(publish.RunId, nextIndex), nextIndex)
+			last.StartIndex, last.Incarnation = startIndex, state.GetNextIncarnation(publish.Producer)
+		}
+		queued := &queuedMessage{published: &steplogpb.Published{Producer: last, Key: message.Key, Payload: message.Payload}, startIndex: startIndex}
 		q.messages = append(q.messages, queued)
 		q.newest[publish.Producer] = queued
 	}
@@ -68,20 +81,55 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 	q.task.scheduleAdvance()
 }
 
+// findLastAccepted returns the last queued or logged message of producer, or nil, and the StartIndex of its first.
+func (q *publishQueue) findLastAccepted(producer string) (last *steplogpb.Producer, startIndex uint64) {
+	if queued := q.newest[producer]; queued != nil {
+		return queued.published.Producer, queued.startIndex
+	}
+	state := q.task.writer.State()
+	return state.Producer(producer), state.GetProducerStartIndex(producer)
+}
+
+// markDeleted keeps the queued messages of the named producers from storing a position. It returns the calls that
+// waited for them, which the caller must answer.
+func (q *publishQueue) markDeleted(isDeleted map[string]bool) (calls []*call) {
+	for _, queued := range q.messages {
+		if producer := queued.published.Producer; isDeleted[producer.Name] {
+			producer.IsDeleted = true
+			calls, queued.calls = append(calls, queued.calls...), nil
+			delete(q.newest, producer.Name)
+		}
+	}
+	return calls
+}
+
+// forgetQueued keeps the queued messages of a finished producer from leaving it active.
+func (q *publishQueue) forgetQueued(producer string) {
+	if newest := q.newest[producer]; newest != nil && canFenceProducers(q.task) {
+		newest.published.Producer.IsForgotten = true
+	}
+}
+
 // reportAcceptedPosition answers c with the position of producer, once all of its accepted messages have committed.
 func (q *publishQueue) reportAcceptedPosition(c *call, producer string) {
 	if newest := q.newest[producer]; newest != nil {
 		newest.calls = append(newest.calls, c)
 		return
 	}
-	reply := newPositionReply(q.task.writer.State().Producer(producer))
-	q.task.writer.ConfirmOwnership(func() { c.complete(reply) })
+	// The record confirms the ownership, and makes the reply's NextIndex exceed those of earlier replies.
+	q.task.writer.Append(&steplogpb.Record{})
+	q.reportLoggedPosition(c, producer)
 }
 
 // reportLoggedPosition acknowledges a duplicate. The task cannot verify one that ends before the position of its
 // producer, so the sender compares that position with its own messages.
 func (q *publishQueue) reportLoggedPosition(c *call, producer string) {
-	reply := newPositionReply(q.task.writer.State().Producer(producer))
+	state := q.task.writer.State()
+	reply := newPositionReply(state.Producer(producer))
+	reply.Producer.StartIndex = state.GetProducerStartIndex(producer)
+	if c.request.GetPublish() == nil && canFenceProducers(q.task) {
+		reply.NextIndex, reply.MaxDeletedRunId = q.task.writer.GetNextIndex(), state.GetProducerFence(producer).GetMaxDeletedRunId()
+	}
 	q.task.writer.AfterCommit(func() { c.complete(reply) })
 }
 
@@ -90,17 +138,16 @@ func newPositionReply(producer *steplogpb.Producer) *proxypb.Reply {
 }
 
 // checkContinuity reports whether publish agrees with the producer's last accepted message. If not, it answers c.
-func (q *publishQueue) checkContinuity(c *call, publish *proxypb.Publish, last *steplogpb.Producer) bool {
-	task, lastSequence := q.task, last.GetSequence()
+func (q *publishQueue) checkContinuity(c *call, publish *proxypb.Publish, last *steplogpb.Producer, startIndex uint64) bool {
+	task, lastSequence, state := q.task, last.GetSequence(), q.task.writer.State()
+	// A gateway may remember the acknowledgements of a deleted or evicted producer. The gap is then reported as a mismatch.
+	mayBeEvicted := state.MayHaveEvictedProducers() && (startIndex == 0 || startIndex != publish.AcknowledgedStartIndex)
 	switch {
-	// A gateway may remember the acknowledgements of a deleted producer. The gap is then reported below.
-	case publish.AcknowledgedSequence > lastSequence && !task.writer.State().HasDeletedProducers():
+	case publish.AcknowledgedSequence > lastSequence && !state.HasDeletedProducers() && !mayBeEvicted:
 		err := errcode.New(errcode.DataUnavailable, "task %s acknowledged sequence %d of producer %q, but its recovered log ends at sequence %d",
 			task.id, publish.AcknowledgedSequence, publish.Producer, lastSequence)
 		c.failIfOwner(err)
-		if last != nil || !task.writer.State().MayHaveEvictedProducers() {
-			task.writer.AfterCommit(func() { task.reportDataLoss(err) })
-		}
+		task.writer.AfterCommit(func() { task.reportDataLoss(err) })
 	case publish.FirstSequence-1 > lastSequence && !publish.IsOldest:
 		c.requestResend()
 	case publish.FirstSequence-1 > lastSequence:

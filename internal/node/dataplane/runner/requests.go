@@ -98,8 +98,9 @@ func (s *requestServer) executeCall(c *call) {
 	case *proxypb.Request_Publish:
 		s.publishes.acceptPublish(c, operation.Publish)
 	case *proxypb.Request_GetProducer:
-		s.publishes.reportAcceptedPosition(c, operation.GetProducer)
+		getProducer(s.task, c, operation.GetProducer)
 	case *proxypb.Request_ForgetProducer:
+		s.publishes.forgetQueued(operation.ForgetProducer)
 		writer.Append(&steplogpb.Record{ForgottenProducer: operation.ForgetProducer})
 		c.completeAfterCommit()
 	case *proxypb.Request_ListProducersAfter:

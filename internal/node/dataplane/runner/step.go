@@ -37,11 +37,11 @@ func decodeInput(pipeline *furrowv1.PipelineSpec, input proxy.Input) (message ta
 // message that was never acknowledged.
 func newPublishedMessage(id ident.TaskID, published *steplogpb.Published) task.Message {
 	producer := published.Producer
-	return task.Message{
-		ID:      fmt.Sprintf("%s/published/%s/%d/%08x", id, producer.GetName(), producer.GetSequence(), producer.GetHash()>>32),
-		Key:     string(published.Key),
-		Payload: published.Payload,
+	messageID := fmt.Sprintf("%s/published/%s/%d/%08x", id, producer.GetName(), producer.GetSequence(), producer.GetHash()>>32)
+	if producer.GetIncarnation() != 0 {
+		messageID += fmt.Sprintf("-%d", producer.GetIncarnation())
 	}
+	return task.Message{ID: messageID, Key: string(published.Key), Payload: published.Payload}
 }
 
 func newTimerMessage(id ident.TaskID, timer *steplogpb.Timer) task.Message {

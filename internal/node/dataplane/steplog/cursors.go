@@ -16,6 +16,8 @@ type Cursor struct {
 	Position
 	// MissedCount is the number of messages that other consumers had released when this one first subscribed.
 	MissedCount uint64
+	// StartIndex is the index of the record that created the cursor, or 0 if that is unknown.
+	StartIndex uint64
 }
 
 type cursorKey struct {
@@ -40,20 +42,22 @@ func (s *State) ListCursors() []Cursor {
 // start there. It stands still while the edge has no consumer.
 func (s *State) Acknowledged(edge Edge) Position { return s.acknowledged[edge] }
 
-func (s *State) storeCursor(encoded *steplogpb.Cursor, missedCount uint64) {
-	cursor := Cursor{Edge: Edge(encoded.Edge), Consumer: encoded.Consumer, Position: DecodePosition(encoded.Position), MissedCount: missedCount}
+func (s *State) storeCursor(encoded *steplogpb.Cursor, missedCount, startIndex uint64) {
+	cursor := Cursor{
+		Edge: Edge(encoded.Edge), Consumer: encoded.Consumer, Position: DecodePosition(encoded.Position), MissedCount: missedCount, StartIndex: startIndex,
+	}
 	s.cursors[cursorKey{cursor.Edge, cursor.Consumer}] = cursor
 }
 
-func (s *State) applyCursor(change *steplogpb.Cursor) {
+func (s *State) applyCursor(change *steplogpb.Cursor, index uint64) {
 	edge := Edge(change.Edge)
 	switch previous, found := s.Cursor(edge, change.Consumer); {
 	case change.IsDeleted:
 		delete(s.cursors, cursorKey{edge, change.Consumer})
 	case found:
-		s.storeCursor(change, previous.MissedCount)
+		s.storeCursor(change, previous.MissedCount, previous.StartIndex)
 	default:
-		s.storeCursor(change, change.Position.GetSequence())
+		s.storeCursor(change, change.Position.GetSequence(), index)
 	}
 
 	var lowest Position

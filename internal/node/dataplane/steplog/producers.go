@@ -1,6 +1,7 @@
 package steplog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -18,11 +19,13 @@ type producerTable struct {
 	// forgotten is the eviction order of entries.
 	forgotten  []string
 	hasDeleted bool
+	fences     fenceTable
 }
 
 type producerEntry struct {
 	last        *steplogpb.Producer
 	unixSeconds int64
+	startIndex  uint64
 }
 
 func (e producerEntry) isActive() bool { return e.last != nil && !e.last.IsForgotten }
@@ -31,6 +34,7 @@ func (e producerEntry) encode() *steplogpb.Producer {
 	last := e.last
 	return &steplogpb.Producer{
 		Name: last.Name, Sequence: last.Sequence, Hash: last.Hash, IsForgotten: last.IsForgotten, RequestStart: last.RequestStart, UnixSeconds: e.unixSeconds,
+		StartIndex: e.startIndex, Incarnation: last.Incarnation,
 	}
 }
 
@@ -39,6 +43,7 @@ func decodeProducers(encoded *steplogpb.State) producerTable {
 	for _, producer := range encoded.GetProducers() {
 		table.storeProducer(producer, producer.UnixSeconds)
 	}
+	table.fences = fenceTable{indexValues(encoded.GetProducerFences(), (*steplogpb.ProducerFence).GetName), encoded.GetMaxEvictedIncarnation()}
 	return table
 }
 
@@ -49,11 +54,21 @@ func (t *producerTable) listAll() (producers []*steplogpb.Producer) {
 	return producers
 }
 
+func (t *producerTable) applyMessage(last *steplogpb.Producer, unixSeconds int64) {
+	if last.IsDeleted {
+		return
+	}
+	if t.storeProducer(last, unixSeconds); last.IsForgotten {
+		t.scheduleEviction(last.Name)
+	}
+}
+
 func (t *producerTable) storeProducer(last *steplogpb.Producer, unixSeconds int64) {
 	if t.entries[last.Name].isActive() {
 		t.activeCount--
 	}
-	if t.entries[last.Name] = (producerEntry{last, unixSeconds}); !last.IsForgotten {
+	startIndex := cmp.Or(last.StartIndex, t.entries[last.Name].startIndex)
+	if t.entries[last.Name] = (producerEntry{last, unixSeconds, startIndex}); !last.IsForgotten {
 		t.activeCount++
 	}
 }
@@ -63,7 +78,11 @@ func (t *producerTable) forgetProducer(name string) {
 	if !entry.isActive() {
 		return
 	}
-	t.storeProducer(&steplogpb.Producer{Name: name, Sequence: entry.last.Sequence, Hash: entry.last.Hash, IsForgotten: true}, 0)
+	t.storeProducer(&steplogpb.Producer{Name: name, Sequence: entry.last.Sequence, Hash: entry.last.Hash, Incarnation: entry.last.Incarnation, IsForgotten: true}, 0)
+	t.scheduleEviction(name)
+}
+
+func (t *producerTable) scheduleEviction(name string) {
 	t.forgotten = append(t.forgotten, name)
 	if len(t.forgotten) > maxForgottenProducers {
 		oldest := t.forgotten[0]
@@ -86,6 +105,11 @@ func (t *producerTable) deleteProducers(names []string) {
 
 // Producer returns the last logged message of the named producer, or nil.
 func (s *State) Producer(name string) *steplogpb.Producer { return s.producers.entries[name].last }
+
+// GetProducerStartIndex returns the StartIndex of the named producer's first message, or 0 if that is unknown.
+func (s *State) GetProducerStartIndex(name string) uint64 {
+	return s.producers.entries[name].startIndex
+}
 
 // CountActiveProducers returns the number of producers that are neither forgotten nor deleted.
 func (s *State) CountActiveProducers() int { return s.producers.activeCount }

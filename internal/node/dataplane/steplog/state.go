@@ -99,12 +99,13 @@ func (s *State) apply(record Record) {
 	}
 	s.importPhase = cmp.Or(record.ImportPhase, s.importPhase)
 	s.minRevision = max(s.minRevision, record.MinRevision)
+	s.producers.fences.raiseFences(record.ProducerFences)
 	s.timers.advanceClock(record.ElapsedNanoseconds)
 	switch {
 	case record.Step != nil:
 		s.applyStep(record)
 	case record.Cursor != nil:
-		s.applyCursor(record.Cursor)
+		s.applyCursor(record.Cursor, record.Index)
 	case record.Failure != nil:
 		maps.DeleteFunc(s.failures, func(_ string, f *steplogpb.Failure) bool { return f.Revision != record.Failure.Revision })
 		s.failures[record.Failure.MessageId] = record.Failure
@@ -129,7 +130,7 @@ func (s *State) applyStep(record Record) {
 	case *steplogpb.Step_Published:
 		s.inputCount++
 		if producer := input.Published.Producer; producer != nil {
-			s.producers.storeProducer(producer, step.UnixNanoseconds/int64(time.Second))
+			s.producers.applyMessage(producer, step.UnixNanoseconds/int64(time.Second))
 		}
 	case *steplogpb.Step_Timer:
 		s.timers.removeTimer(input.Timer.Name)

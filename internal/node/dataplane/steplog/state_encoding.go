@@ -12,28 +12,31 @@ import (
 // encode returns the form of s that a checkpoint holds. Equal states have equal encodings.
 func (s *State) encode() *steplogpb.State {
 	encoded := &steplogpb.State{
-		Outputs:             encodeEdgePositions(s.outputs),
-		Producers:           s.producers.listAll(),
-		ForgottenProducers:  slices.Clone(s.producers.forgotten),
-		HasDeletedProducers: s.producers.hasDeleted,
-		Timers:              s.ListTimers(),
-		Acknowledged:        encodeEdgePositions(s.acknowledged),
-		Failures:            platform.ListSortedValues(s.failures),
-		HasStarted:          s.hasStarted,
-		InputCount:          s.inputCount,
-		OutputCount:         s.outputCount,
-		KeyedStartIndex:     s.keyedStartIndex,
-		LayoutVersion:       s.layoutVersion,
-		MinRevision:         s.minRevision,
-		ImportPhase:         s.importPhase,
+		Outputs:               encodeEdgePositions(s.outputs),
+		Producers:             s.producers.listAll(),
+		ForgottenProducers:    slices.Clone(s.producers.forgotten),
+		HasDeletedProducers:   s.producers.hasDeleted,
+		ProducerFences:        platform.ListSortedValues(s.producers.fences.byName),
+		MaxEvictedIncarnation: s.producers.fences.maxEvictedIncarnation,
+		Timers:                s.ListTimers(),
+		Acknowledged:          encodeEdgePositions(s.acknowledged),
+		Failures:              platform.ListSortedValues(s.failures),
+		HasStarted:            s.hasStarted,
+		InputCount:            s.inputCount,
+		OutputCount:           s.outputCount,
+		KeyedStartIndex:       s.keyedStartIndex,
+		LayoutVersion:         s.layoutVersion,
+		MinRevision:           s.minRevision,
+		ImportPhase:           s.importPhase,
 	}
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
 		encoded.Inputs = append(encoded.Inputs,
 			&steplogpb.Input{Task: uint64(upstream), Position: s.inputs[upstream].Encode(), EndVersion: s.endVersions[upstream]})
 	}
 	for _, cursor := range s.ListCursors() {
-		encoded.Cursors = append(encoded.Cursors,
-			&steplogpb.Cursor{Edge: uint32(cursor.Edge), Consumer: cursor.Consumer, Position: cursor.Encode(), MissedCount: cursor.MissedCount})
+		encoded.Cursors = append(encoded.Cursors, &steplogpb.Cursor{
+			Edge: uint32(cursor.Edge), Consumer: cursor.Consumer, Position: cursor.Encode(), MissedCount: cursor.MissedCount, StartIndex: cursor.StartIndex,
+		})
 	}
 	for _, message := range s.deadLetters.messages {
 		deadLetter := &steplogpb.DeadLetter{Position: message.Encode(), Key: []byte(message.Key), Payload: message.Payload}
@@ -65,7 +68,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		state.applyInput(input)
 	}
 	for _, cursor := range encoded.GetCursors() {
-		state.storeCursor(cursor, cursor.MissedCount)
+		state.storeCursor(cursor, cursor.MissedCount, cursor.StartIndex)
 	}
 	for _, deadLetter := range encoded.GetDeadLetters() {
 		state.deadLetters.add(Message{Position: DecodePosition(deadLetter.Position), Key: string(deadLetter.Key), Payload: deadLetter.Payload})

@@ -76,6 +76,9 @@ func (w *Writer) State() *State { return w.state }
 // BytesSinceCheckpoint returns the size of the records after the start of the last checkpoint, without its snapshot.
 func (w *Writer) BytesSinceCheckpoint() int64 { return w.bytesSinceCheckpoint }
 
+// GetNextIndex returns the index of the next record.
+func (w *Writer) GetNextIndex() uint64 { return w.lastIndex + 1 }
+
 // HasQueuedEntries reports whether the log lacks entries of appended records. They follow as earlier entries commit.
 func (w *Writer) HasQueuedEntries() bool { return len(w.queue) > 0 }
 

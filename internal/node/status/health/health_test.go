@@ -106,7 +106,7 @@ func TestForgottenConsumerIsNamedAndRaisesTheDiskAlertBeforeItBlocks(t *testing.
 	f.requireHealth(40*time.Second, "blocked", `^detect/0: the disk .* consumer "it's a typo" has not acknowledged \d+ results$`, remedy)
 
 	require.NoError(t, f.Await(func(done func(error)) {
-		f.DrawActiveNode().Gateway.DeleteConsumer(f.detect, gateway.OutputResults, "it's a typo", done)
+		f.DrawActiveNode().Gateway.DeleteConsumer(f.detect, gateway.OutputResults, "it's a typo", 0, done)
 	}))
 	f.requireHealthy(30 * time.Second)
 }

@@ -1,0 +1,28 @@
+package steplog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+func TestCheckpointKeepsIdentitiesOfProducersAndCursors(t *testing.T) {
+	writer := NewWriter(&memoryLog{}, 1, newHistory(0), func(Record) {})
+	for _, producer := range []*steplogpb.Producer{{Name: "camera", Sequence: 1, StartIndex: 7, Incarnation: 5}, {Name: "camera", Sequence: 2, Incarnation: 5}} {
+		writer.Append(&steplogpb.Record{Step: &steplogpb.Step{Input: &steplogpb.Step_Published{Published: &steplogpb.Published{Producer: producer}}}})
+	}
+	writer.Append(&steplogpb.Record{ProducerFences: []*steplogpb.ProducerFence{{Name: "camera", MinRunId: 7}, {Name: "camera", MaxDeletedRunId: 5}}})
+	created := writer.Append(&steplogpb.Record{Cursor: &steplogpb.Cursor{Edge: uint32(ResultEdge), Consumer: "report"}})
+	writer.State().producers.fences.maxEvictedIncarnation = 3
+
+	state := decodeState(writer.State().encode())
+	cursor, _ := state.Cursor(ResultEdge, "report")
+	require.Equal(t, created.Index, cursor.StartIndex)
+	require.EqualValues(t, 7, state.GetProducerStartIndex("camera"))
+	require.EqualValues(t, 7, state.GetProducerFence("camera").MinRunId)
+	require.EqualValues(t, 5, state.Producer("camera").Incarnation)
+	require.EqualValues(t, 5, state.GetNextIncarnation("camera"))
+	require.EqualValues(t, 3, state.GetNextIncarnation("other"))
+}

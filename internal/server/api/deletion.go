@@ -1,0 +1,61 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// implicitScopeTimeout bounds the read for a deletion without a scope. Its client may have repeated it on another node
+// since, and have used the name again.
+const implicitScopeTimeout = 2 * time.Second
+
+// readDeletionScope answers the preparation of a deletion.
+func (s *server) readDeletionScope(ctx context.Context, tasks []ident.TaskID) (*furrowv1.DeletionScope, error) {
+	scope := &furrowv1.DeletionScope{LogIndexes: map[uint64]uint64{}}
+	var mutex sync.Mutex
+	err := runForEachTask(ctx, tasks, func(ctx context.Context, task ident.TaskID) error {
+		index, err := s.readNextIndex(ctx, task)
+		mutex.Lock()
+		defer mutex.Unlock()
+		scope.LogIndexes[uint64(task)] = index
+		return err
+	})
+	return scope, err
+}
+
+// findScopeIndex returns the log index up to which a deletion applies in task. A task that is newer than scope is not in it.
+func (s *server) findScopeIndex(ctx context.Context, scope *furrowv1.DeletionScope, task ident.TaskID) (index uint64, isInScope bool, err error) {
+	if scope != nil {
+		index, isInScope = scope.GetLogIndexes()[uint64(task)]
+		return index, isInScope, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, implicitScopeTimeout)
+	defer cancel()
+	index, err = s.readNextIndex(ctx, task)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = errcode.New(errcode.Unavailable, "task %s did not answer within %v", task, implicitScopeTimeout)
+	}
+	return index, err == nil, err
+}
+
+func (s *server) readNextIndex(ctx context.Context, task ident.TaskID) (uint64, error) {
+	return awaitResult(ctx, s, func(done func(uint64, error)) func() { return s.node.Gateway.ReadNextIndex(task, done) })
+}
+
+// runForEachTask calls run concurrently, and returns the first error.
+func runForEachTask(ctx context.Context, tasks []ident.TaskID, run func(context.Context, ident.TaskID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentTasks)
+	for _, task := range tasks {
+		group.Go(func() error { return run(ctx, task) })
+	}
+	return group.Wait()
+}

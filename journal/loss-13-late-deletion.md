@@ -1,0 +1,23 @@
+# LOSS-13: a deletion took effect a second time
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** `consumer delete` and `producer delete` moved to another node and succeeded. The first node returned, and deleted the
+new consumer and producer of those names.
+
+**Cause.** A deletion named no incarnation, yet was repeated as if it were idempotent.
+
+**Fix.** Cursors and producers store the log index at which they began. The client first reads each task's next index, and the
+deletion applies only to what began up to it. For a request without these indexes, the node reads them, and gives up if that takes
+over 2 s.
+
+**Rejected.** Logging request ids: the request of a command that timed out could still arrive after the operator had repeated the
+command and reused the name.
+
+**Cost.** One more commit for each deletion, and a few bytes for each cursor and producer. It needs protocol version 3 on all
+nodes.
+
+**What remains.** A request without a scope, as older clients send it, is not protected against a delay before it reaches the
+node.
+
+**Test.** `TestRepeatedDeletionDoesNotAffectReusedName` and `TestCheckpointKeepsIdentitiesOfProducersAndCursors`.
