@@ -65,6 +65,7 @@ func printClusterStatus(command *cobra.Command, status *furrowv1.ClusterStatus) 
 	}
 	command.Printf("Voters:       %s (target %d)\n", formatNames(status.GetVoters()), status.GetTargetVoterCount())
 	printNames(command, "absent", status.GetAbsentVoters())
+	printNames(command, "absent, without a replacement", status.GetRetainedVoters())
 	command.Printf("Nodes:        %d live of %d\n", status.GetLiveNodeCount(), int(status.GetNodeCount())+len(status.GetAbsentNodes()))
 	printNames(command, "silent", status.GetSilentNodes())
 	printNames(command, "down", status.GetDownNodes())

@@ -6,7 +6,6 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/node/controlplane/scheduler"
 	"furrow.example/furrow/internal/node/status/overview"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -19,11 +18,13 @@ func summarizeQuorum(state *controlstate.State, quorum control.QuorumStatus) *fu
 		NoQuorumReason:   quorum.Reason,
 		SilentNodes:      quorum.SilentVoters,
 		ProtocolVersion:  state.ProtocolVersion(),
-		TargetVoterCount: uint32(scheduler.CountVoters(len(placement.ListUpNodes(state)))),
+		TargetVoterCount: uint32(scheduler.CountTargetVoters(state)),
 	}
 	for _, voter := range slices.SortedFunc(slices.Values(state.Voters()), ident.Member.Compare) {
 		status.Voters = append(status.Voters, voter.Name)
-		if !state.IsLive(voter) || slices.Contains(quorum.SilentVoters, voter.Name) {
+		if quorum.HasQuorum && scheduler.IsRetainedVoter(state, voter) {
+			status.RetainedVoters = append(status.RetainedVoters, voter.Name)
+		} else if !state.IsLive(voter) || slices.Contains(quorum.SilentVoters, voter.Name) {
 			status.AbsentVoters = append(status.AbsentVoters, voter.Name)
 		}
 	}

@@ -1,18 +1,16 @@
 package simulator
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/scheduler"
 )
 
 // WaitUntilHealthy runs the world until the cluster can take any two further losses: every active node is a member,
-// all voters are active, and every task runs with three replicas and its witnesses.
+// all voters with a possible replacement are active, and every task runs with three replicas and its witnesses.
 func (c *Cluster) WaitUntilHealthy() error { return c.WaitUntil(c.checkHealth) }
 
 func (c *Cluster) checkHealth() error {
@@ -26,8 +24,8 @@ func (c *Cluster) checkHealth() error {
 			return fmt.Errorf("node %v is in configuration %d, and %v in %d", member.Env.Self, epoch, active[0].Env.Self, state.ConfigEpoch())
 		}
 	}
-	voters := state.Voters()
-	if minimum := min(9, scheduler.CountVoters(len(active))); len(voters) < minimum {
+	voters := listExpectedVoters(state)
+	if minimum := min(9, scheduler.CountTargetVoters(state)); len(voters) < minimum {
 		return fmt.Errorf("voters are %v; expected at least %d", voters, minimum)
 	}
 	for _, voter := range voters {
@@ -43,6 +41,11 @@ func (c *Cluster) checkHealth() error {
 		}
 	}
 	return nil
+}
+
+// listExpectedVoters omits the absent voters that no node can replace.
+func listExpectedVoters(state *controlstate.State) []ident.Member {
+	return slices.DeleteFunc(slices.Clone(state.Voters()), func(voter ident.Member) bool { return scheduler.IsRetainedVoter(state, voter) })
 }
 
 func (c *Cluster) checkTaskHealth(record *controlstate.Task) error {
@@ -63,22 +66,4 @@ func (c *Cluster) countInactive(members []ident.Member) (count int) {
 		}
 	}
 	return count
-}
-
-// isShrunkQuorumDestroyed reports whether absent nodes have made the cluster shrink below initialVoterCount, and lost
-// disks leave those voters without a possible quorum. The initial voters must survive their fault budget unattended.
-func (c *Cluster) isShrunkQuorumDestroyed(initialVoterCount int) bool {
-	voters := slices.MaxFunc(c.ListActiveNodes(), func(a, b *node.Node) int {
-		return cmp.Compare(a.Control.State().ConfigEpoch(), b.Control.State().ConfigEpoch())
-	}).Control.State().Voters()
-	if len(voters) >= initialVoterCount {
-		return false
-	}
-	diskCount, majority := 0, len(voters)/2+1
-	for _, voter := range voters {
-		if current := c.nodes[voter.Name]; c.isActive(current) && current.Env.Self.HasSameDisk(voter) {
-			diskCount++
-		}
-	}
-	return len(voters)-c.countInactive(voters) < majority && diskCount < min(len(voters), majority+2)
 }

@@ -9,7 +9,6 @@ import (
 
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node"
-	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 )
 
@@ -83,19 +82,4 @@ func (t *trial) undoOperatorActions() error {
 		}
 	}
 	return err
-}
-
-// waitForRecovery follows a round that began with voterCount voters. It forces a recovery only if the promises require one.
-func (f *faultInjector) waitForRecovery(voterCount int, checkRecovered func() error) error {
-	if err := f.cluster.WaitUntil(checkRecovered); err == nil || !f.cluster.isShrunkQuorumDestroyed(voterCount) {
-		return err
-	}
-	f.counts["rounds that needed a forced recovery"]++
-	err := f.cluster.Await(func(done func(error)) {
-		f.cluster.DrawActiveNode().Control.ForceRecovery(false, func(_ control.RecoveryReport, err error) { done(err) })
-	})
-	if err != nil {
-		return err
-	}
-	return f.cluster.WaitUntil(checkRecovered)
 }

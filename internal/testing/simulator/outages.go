@@ -22,7 +22,7 @@ func (t *trial) runOutageRound() error {
 // runShutdownRound cuts the power of all nodes of a healthy cluster in the middle of requests. Some voters return only
 // after the others have resumed without them.
 func (t *trial) runShutdownRound() error {
-	world, voters := t.cluster.World, t.cluster.DrawActiveNode().Control.State().Voters()
+	world, voters := t.cluster.World, listExpectedVoters(t.cluster.DrawActiveNode().Control.State())
 	spareCount := len(voters) - max(3, len(voters)/2+1)
 	if spareCount == 0 {
 		return nil
@@ -56,7 +56,7 @@ func (t *trial) runShutdownRound() error {
 	for _, name := range absent {
 		world.Host(name).Start()
 	}
-	return t.checkRecovery(len(voters))
+	return t.checkRecovery()
 }
 
 // runFounderRollbackRound requires that the founder's disk from the bootstrap forms no second cluster.
@@ -65,14 +65,13 @@ func (t *trial) runFounderRollbackRound() error {
 		return nil
 	}
 	t.counts["fault: stale founder"]++
-	voterCount := len(t.cluster.DrawActiveNode().Control.State().Voters())
 	for _, name := range t.cluster.PartitionStaleFounder() {
 		if err := t.readPipeline(name); errcode.Of(err) != errcode.NoQuorum {
 			return fmt.Errorf("P6: %s is cut off with the rolled-back founder; expected NO_QUORUM, got code %q", name, errcode.Of(err))
 		}
 	}
 	t.cluster.World.Heal()
-	return t.checkRecovery(voterCount)
+	return t.checkRecovery()
 }
 
 func (t *trial) readPipeline(through string) error {

@@ -74,9 +74,9 @@ func (t *spoolTrial) run(seed uint64) (err error) {
 	})
 
 	for round := 0; round < roundCount && !t.faults.isRetired[t.host.Name]; round++ {
-		voterCount := len(t.cluster.DrawActiveNode().Control.State().Voters())
+		voterCount := len(listExpectedVoters(t.cluster.DrawActiveNode().Control.State()))
 		t.faults.runRound(maxRoundDuration, drawFaultBudget(t.cluster.World, voterCount))
-		if err := t.faults.waitForRecovery(voterCount, func() error { return cmp.Or(t.cluster.checkHealth(), t.checkUploaded()) }); err != nil {
+		if err := t.cluster.WaitUntil(func() error { return cmp.Or(t.cluster.checkHealth(), t.checkUploaded()) }); err != nil {
 			return fmt.Errorf("liveness in round %d: %w", round, err)
 		}
 		if err := t.cluster.WaitUntil(t.checkResults); err != nil {

@@ -147,18 +147,18 @@ func (t *trial) run(seed uint64) error {
 func (t *trial) runRound() error {
 	world := t.cluster.World
 	t.stallConsumers(t.hasSmallDisks && world.DrawChance(0.7))
-	duration, voterCount := world.DrawDuration(maxRoundDuration), len(t.cluster.DrawActiveNode().Control.State().Voters())
+	duration, voterCount := world.DrawDuration(maxRoundDuration), len(listExpectedVoters(t.cluster.DrawActiveNode().Control.State()))
 	t.faults.runRound(duration, drawFaultBudget(world, voterCount))
 	t.stallConsumers(false)
-	return t.checkRecovery(voterCount)
+	return t.checkRecovery()
 }
 
-// checkRecovery ends a round that began with voterCount voters.
-func (t *trial) checkRecovery(voterCount int) error {
+// checkRecovery ends a round.
+func (t *trial) checkRecovery() error {
 	checkRecovered := func() error {
 		return cmp.Or(t.undoOperatorActions(), t.checkProgress(), t.cluster.checkHealth())
 	}
-	err := t.faults.waitForRecovery(voterCount, checkRecovered)
+	err := t.cluster.WaitUntil(checkRecovered)
 	t.countStoredDirectories()
 	t.checkRecords(err == nil)
 	if err != nil {

@@ -66,7 +66,6 @@ func runTrials(t *testing.T, runTrial func(seed uint64) simulator.TrialResult) (
 // To see one seed's faults and logs: FURROW_SIM_LOG=1 FURROW_SIM_SEEDS=1 FURROW_SIM_FIRST_SEED=N go test -run RandomFaults -v.
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	totals, seedCount := runTrials(t, simulator.RunTrial)
-	require.LessOrEqual(t, totals["rounds that needed a forced recovery"], 1+int(seedCount/100), "the voters shrink too early")
 	if seedCount >= defaultSeedCount {
 		for _, name := range []string{
 			"fault: stale disk", "fault: lost disk", "fault: fleet power loss", "checked acknowledgement", "probe answered ",

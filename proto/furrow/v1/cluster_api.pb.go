@@ -293,9 +293,11 @@ type ClusterStatus struct {
 	WaitingTasks []*TaskStatus `protobuf:"bytes,10,rep,name=waiting_tasks,json=waitingTasks,proto3" json:"waiting_tasks,omitempty"`
 	// The tasks with data on fewer than three live nodes.
 	UnderReplicatedTasks []*TaskStatus `protobuf:"bytes,11,rep,name=under_replicated_tasks,json=underReplicatedTasks,proto3" json:"under_replicated_tasks,omitempty"`
-	// The voters that are silent, down, removed or restarted, and not yet replaced.
-	AbsentVoters  []string `protobuf:"bytes,12,rep,name=absent_voters,json=absentVoters,proto3" json:"absent_voters,omitempty"`
-	DrainingNodes []string `protobuf:"bytes,13,rep,name=draining_nodes,json=drainingNodes,proto3" json:"draining_nodes,omitempty"`
+	// The voters that are silent, down, removed or restarted, and not yet replaced, except for retained_voters.
+	AbsentVoters []string `protobuf:"bytes,12,rep,name=absent_voters,json=absentVoters,proto3" json:"absent_voters,omitempty"`
+	// The voters that are down or removed, and that no live node can replace, while at least three others have a quorum.
+	RetainedVoters []string `protobuf:"bytes,70,rep,name=retained_voters,json=retainedVoters,proto3" json:"retained_voters,omitempty"`
+	DrainingNodes  []string `protobuf:"bytes,13,rep,name=draining_nodes,json=drainingNodes,proto3" json:"draining_nodes,omitempty"`
 	// The tasks that still have a replica on one of draining_nodes.
 	DrainingTasks []*TaskStatus `protobuf:"bytes,14,rep,name=draining_tasks,json=drainingTasks,proto3" json:"draining_tasks,omitempty"`
 	// Those of draining_nodes that a task still needs as a witness.
@@ -426,6 +428,13 @@ func (x *ClusterStatus) GetUnderReplicatedTasks() []*TaskStatus {
 func (x *ClusterStatus) GetAbsentVoters() []string {
 	if x != nil {
 		return x.AbsentVoters
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetRetainedVoters() []string {
+	if x != nil {
+		return x.RetainedVoters
 	}
 	return nil
 }
@@ -1250,7 +1259,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
-	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xa4\a\n" +
+	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xcd\a\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tis_member\x18\x02 \x01(\bR\bisMember\x12\x1d\n" +
@@ -1267,7 +1276,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\rwaiting_tasks\x18\n" +
 	" \x03(\v2\x15.furrow.v1.TaskStatusR\fwaitingTasks\x12K\n" +
 	"\x16under_replicated_tasks\x18\v \x03(\v2\x15.furrow.v1.TaskStatusR\x14underReplicatedTasks\x12#\n" +
-	"\rabsent_voters\x18\f \x03(\tR\fabsentVoters\x12%\n" +
+	"\rabsent_voters\x18\f \x03(\tR\fabsentVoters\x12'\n" +
+	"\x0fretained_voters\x18F \x03(\tR\x0eretainedVoters\x12%\n" +
 	"\x0edraining_nodes\x18\r \x03(\tR\rdrainingNodes\x12<\n" +
 	"\x0edraining_tasks\x18\x0e \x03(\v2\x15.furrow.v1.TaskStatusR\rdrainingTasks\x12-\n" +
 	"\x12draining_witnesses\x18\x0f \x03(\tR\x11drainingWitnesses\x12(\n" +

@@ -51,14 +51,14 @@ func (b *addressBook) applyChange(change controlstate.Change) {
 	}
 }
 
-// recordAddress notes the address that a node reports for itself.
+// recordAddress notes the address that a node reports for itself. An absent voter may have no record any more.
 func (b *addressBook) recordAddress(name, address string) {
 	node, found := b.state.Node(name)
-	if !found || address == "" {
+	if address == "" || !found && !slices.Contains(b.listOtherVoters(), name) {
 		return
 	}
 	b.env.Network.SetAddress(name, address)
-	if address == node.Address {
+	if found && address == node.Address {
 		delete(b.moved, name)
 	} else {
 		b.moved[name] = address

@@ -67,7 +67,7 @@ func New(env platform.Env, config Config) *Service {
 	consensusEnv := env
 	consensusEnv.Network = s.relayedNetwork
 	s.diskMarks = diskmark.New(consensusEnv, s.state)
-	s.group = epaxos.NewGroup(consensusEnv, application{s}, s.diskMarks)
+	s.group = epaxos.NewGroup(consensusEnv, application{s}, voterMarks{s.diskMarks, s.local})
 	s.addresses = newAddressBook(s.local, config)
 	s.fetcher = newFetcher(s.local)
 	s.publisher = newPublisher(s.local)
@@ -215,6 +215,17 @@ func listNames(members []ident.Member) []string {
 	return names
 }
 
+// voterMarks verifies the disks of voters without the observers that consensus has marked Down. In a fleet that has shrunk,
+// those are the majority.
+type voterMarks struct {
+	*diskmark.Service
+	local local
+}
+
+func (m voterMarks) VerifyDisk(earlier, current ident.Member) diskmark.Verdict {
+	return m.VerifyDiskWithout(earlier, current, func(observer ident.Member) bool { return m.local.isDown(observer.Name) })
+}
+
 // application connects the view to consensus.
 type application struct{ *Service }
 
@@ -239,3 +250,5 @@ func (a application) Restore(config epaxos.Config, snapshot []byte) error {
 func (a application) Abandon(command epaxos.Command) { a.batcher.finishCommand(command) }
 
 func (a application) CanResume(epoch uint64) bool { return !a.founder.isSuspended(epoch) }
+
+func (a application) IsDown(name string) bool { return a.isDown(name) }

@@ -19,11 +19,13 @@ const (
 //
 // A voter that has been silent for absenceProbeCount probes is one of the maxRollbacks losses, so fewer of the responders
 // can have lost state. Each of those probes needs the replies of the same majority: a voter that is itself isolated
-// proves nothing. There are two exceptions to the quorum sizes:
+// proves nothing. There are three exceptions to the quorum sizes:
 //
 //   - Two of three unrestarted voters are a regular quorum.
 //   - Absent voters complete an enlarged quorum as wiped ones do, if disk marks leave a regular quorum of intact
 //     responders. Only as many are counted as are missing, so every decision needs every responder.
+//   - So do the voters that consensus has marked Down, if all others answer. A configuration of up to TolerantVoterCount
+//     keeps such voters, and must still tolerate the rollbacks that it would without them.
 //
 // The first message of another voter or incarnation ends the exception. Quorums are majorities even after a wrong verdict.
 type absenceCheck struct {
@@ -59,7 +61,7 @@ func (c *absenceCheck) handleProbeResult(result *probeResult) {
 	switch hasWaited := c.probeCount == absenceProbeCount; {
 	case hasWaited && result.responders.unrestarted.count() >= q.majority:
 		q.regular = q.majority
-	case hasWaited && intactCount >= max(q.majority, maxRollbacks+1):
+	case hasWaited && (intactCount >= max(q.majority, maxRollbacks+1) || c.areOnlyRetainedVotersSilent(result)):
 		q.completeWithAbsentVoters(result.responders.all)
 	default:
 		c.start()
@@ -68,6 +70,17 @@ func (c *absenceCheck) handleProbeResult(result *probeResult) {
 	r.env.Logger.Warn("voting without an absent voter", "epoch", r.config.Epoch, "responders", c.responders)
 	r.counters.AbsenceExceptions++
 	r.restartAttempts()
+}
+
+// areOnlyRetainedVotersSilent reports whether the responders would be an enlarged quorum without the voters that are Down.
+func (c *absenceCheck) areOnlyRetainedVotersSilent(result *probeResult) bool {
+	voters, answering := c.replica.config.Voters, result.responders.all|c.replica.quorums.wiped
+	for index, member := range voters {
+		if !answering.contains(index) && !c.group.application.IsDown(member.Name) {
+			return false
+		}
+	}
+	return len(voters) <= TolerantVoterCount && len(result.replies) > maxRollbacks
 }
 
 // countIntactResponders returns how many responders may be relied on to have all their votes.

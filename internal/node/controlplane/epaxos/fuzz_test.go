@@ -123,3 +123,5 @@ func FuzzHandleEnvelope(f *testing.F) {
 }
 
 func (discardingApplication) CanResume(uint64) bool { return true }
+
+func (discardingApplication) IsDown(string) bool { return false }

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// TolerantVoterCount is the smallest configuration that keeps a quorum after maxRollbacks losses.
+	TolerantVoterCount = 2*maxRollbacks + 1
 	// restartProbeRounds is how long a restarted voter waits for the other voters before it counts them as absent.
 	restartProbeRounds = 10
 	// restartPauseRounds separates its probes.
@@ -18,7 +20,8 @@ const (
 //
 // The voter's disk may be an old copy, so it does not vote while a quorum of unrestarted voters answers: those
 // can replace it. Otherwise it waits for an enlarged quorum, copies all commits of that quorum, and only then votes.
-// The only command that it proposes is a Reconfigure to the voters that answer, under their current incarnations.
+// The only command that it proposes is a Reconfigure to the voters that answer, under their current incarnations, and
+// to as many of the others as TolerantVoterCount requires.
 // A configuration thus resumes unattended after all of its voters have lost power; see absence.go if some do not return.
 type restart struct {
 	group   *Group
@@ -68,11 +71,11 @@ func (s *restart) handleProbeResult(result *probeResult) {
 
 	// The restarted voters propose one probe apart, in the order of the configuration, so that usually only one does.
 	var voters []ident.Member
-	rank := 0
+	rank, retained := 0, s.selectRetainedVoters(result.responders.all)
 	for index, member := range r.config.Voters {
 		reply, hasReplied := result.replies[index]
 		if !hasReplied {
-			if len(result.replies) <= maxRollbacks { // The responders alone would not outlast maxRollbacks losses.
+			if retained.contains(index) {
 				voters = append(voters, member)
 			}
 			continue
@@ -88,6 +91,19 @@ func (s *restart) handleProbeResult(result *probeResult) {
 		s.nextVoters = voters
 		s.submitReconfigure()
 	}
+}
+
+// selectRetainedVoters extends responders to TolerantVoterCount, first with the voters that may still have their disks.
+func (s *restart) selectRetainedVoters(responders voterSet) voterSet {
+	retained := responders
+	for _, isWiped := range []bool{false, true} {
+		for index := range s.replica.config.Voters {
+			if retained.count() < TolerantVoterCount && s.replica.quorums.wiped.contains(index) == isWiped {
+				retained = retained.with(index)
+			}
+		}
+	}
+	return retained
 }
 
 // mergeProgress requests the commits of the responders. Once this voter has them all, it also adopts their knowledge

@@ -8,11 +8,13 @@ import (
 	"furrow.example/furrow/internal/base/rendezvous"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/controlplane/epaxos"
 	"furrow.example/furrow/internal/node/controlplane/placement"
 )
 
 const (
-	// minVoterCount is the least that a cluster which has reached it keeps, absent voters included.
+	// minVoterCount is the least that a cluster which has reached it keeps, draining and revoked voters included.
 	minVoterCount = 3
 	// evenVoterCount is the only useful even count. A quorum has at least three voters, so a fourth is a spare.
 	evenVoterCount = 4
@@ -41,6 +43,49 @@ func CountVoters(nodeCount int) int {
 	return count - (1 - count%2)
 }
 
+// CountTargetVoters returns the least number of live voters that the cluster should have.
+func CountTargetVoters(state *controlstate.State) int {
+	nodes := listUsableNodes(state)
+	count, _ := fitVotersToZones(nodes, CountVoters(len(nodes)))
+	return count
+}
+
+// listUsableNodes includes degraded nodes: without a replacement they vote, because fewer voters tolerate fewer losses.
+func listUsableNodes(state *controlstate.State) []*controlstate.Node {
+	return slices.DeleteFunc(slices.Clone(state.Nodes()), func(node *controlstate.Node) bool {
+		return node.Status != controlstate.NodeUp && node.Status != controlstate.NodeDegraded
+	})
+}
+
+// IsRetainedVoter reports whether voter is Down or removed, and keeps its vote beside at least three live voters because
+// no node can replace it.
+func IsRetainedVoter(state *controlstate.State, voter ident.Member) bool {
+	voters := state.Voters()
+	if node, found := state.Node(voter.Name); found && node.Status != controlstate.NodeDown || state.IsRevoked(voter.Name) {
+		return false
+	}
+	isLearner := func(node *controlstate.Node) bool { return !slices.Contains(voters, node.Member) }
+	return len(voters) <= epaxos.TolerantVoterCount && len(detector.RankVoters(state, "")) >= minVoterCount &&
+		!slices.ContainsFunc(placement.ListUpNodes(state), isLearner)
+}
+
+// fitVotersToZones returns maxCount, or two less if only that keeps every zone below a majority, and the most voters that
+// a zone may have. If some zone needs a majority either way, both results are maxCount.
+func fitVotersToZones(nodes []*controlstate.Node, maxCount int) (count, zoneLimit int) {
+	for count = maxCount; count >= max(maxCount-2, epaxos.TolerantVoterCount); count -= 2 {
+		usableCount, zoneCounts := 0, map[string]int{}
+		for _, node := range nodes {
+			if zoneCounts[node.Zone]++; zoneCounts[node.Zone] <= count/2 {
+				usableCount++
+			}
+		}
+		if usableCount >= count {
+			return count, count / 2
+		}
+	}
+	return maxCount, maxCount
+}
+
 // voterTier groups the candidates for a vote. A tier is used only when all lower ones are exhausted.
 type voterTier uint8
 
@@ -49,11 +94,16 @@ const (
 	tierProven
 	tierRecentlyJoined
 	tierUnreliable
+	// tierZoneMajority would give its zone the majority.
+	tierZoneMajority
 	tierDegraded
 	tierDraining
 	tierAbsent
+	// tierSurplusDraining is a draining node that a quorum does not need.
+	tierSurplusDraining
 	// tierFailed is a non-voter that has failed and is not yet Down. It is no better than the absent voter it would replace.
 	tierFailed
+	tierRevoked
 )
 
 type voterCandidate struct {
@@ -64,31 +114,47 @@ type voterCandidate struct {
 	seniority time.Duration
 }
 
-// chooseVoters returns the voters that the cluster should have, sorted. It prefers labeled nodes, then a spread over
-// zones, then long uptimes. Applied to its own result, it returns that result.
-func chooseVoters(state *controlstate.State, getCondition func(string) placement.Condition, getUptime func(string) time.Duration) []ident.Member {
-	candidates := listVoterCandidates(state, getCondition, getUptime)
-	upCount, currentCount := len(placement.ListUpNodes(state)), len(state.Voters())
+// chooseVoterCount returns the number of voters, and the most that one zone should have.
+//
+// Up to epaxos.TolerantVoterCount, an absent voter stays until it is replaced or revoked. The live voters could otherwise
+// not resume with its help, for example after a shutdown node by node.
+func chooseVoterCount(state *controlstate.State, candidates []voterCandidate) (count, zoneLimit int) {
+	nodes, tierCounts := listUsableNodes(state), map[voterTier]int{}
 	for _, candidate := range candidates {
-		if candidate.tier == tierDegraded {
-			upCount++ // A degraded voter without a replacement stays, because fewer voters tolerate fewer losses.
-		}
+		tierCounts[candidate.tier]++
 	}
-	count := CountVoters(upCount)
+	upCount, currentCount := len(nodes), len(state.Voters())
+	count = CountVoters(upCount)
 	if currentCount%2 == 1 && currentCount > count && currentCount <= min(upCount, CountVoters(upCount+shrinkHysteresis)) {
 		count = currentCount
 	}
 	if currentCount >= minVoterCount {
-		count = max(count, minVoterCount)
+		count = max(count, min(epaxos.TolerantVoterCount, currentCount, max(upCount, minVoterCount)+tierCounts[tierAbsent]))
 	}
+	return fitVotersToZones(nodes, count)
+}
 
+// chooseVoters returns the voters that the cluster should have, sorted. It prefers labeled nodes, then a spread over
+// zones, then long uptimes. Applied to its own result, it returns that result.
+func chooseVoters(state *controlstate.State, getCondition func(string) placement.Condition, getUptime func(string) time.Duration) []ident.Member {
+	candidates := listVoterCandidates(state, getCondition, getUptime)
+	count, zoneLimit := chooseVoterCount(state, candidates)
 	key := rendezvous.NewKey("voters", "")
 	var voters []ident.Member
 	zoneCounts := map[string]int{}
+	computeTier := func(candidate voterCandidate) voterTier {
+		switch {
+		case candidate.tier == tierDraining && len(voters) >= minVoterCount:
+			return tierSurplusDraining
+		case candidate.tier != tierPreferred && zoneCounts[candidate.zone] >= zoneLimit:
+			return max(candidate.tier, tierZoneMajority)
+		}
+		return candidate.tier
+	}
 	for len(voters) < count && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(a, b voterCandidate) int {
 			return cmp.Or(
-				cmp.Compare(a.tier, b.tier),
+				cmp.Compare(computeTier(a), computeTier(b)),
 				cmp.Compare(zoneCounts[a.zone], zoneCounts[b.zone]),
 				cmp.Compare(b.seniority, a.seniority),
 				cmp.Compare(key.Score(a.member.Name), key.Score(b.member.Name)),
@@ -130,7 +196,9 @@ func listVoterCandidates(state *controlstate.State, getCondition func(string) pl
 		candidates = append(candidates, candidate)
 	}
 	for _, voter := range state.Voters() {
-		if node, found := state.Node(voter.Name); !found || node.Status == controlstate.NodeDown {
+		if state.IsRevoked(voter.Name) {
+			candidates = append(candidates, voterCandidate{member: voter, tier: tierRevoked})
+		} else if node, found := state.Node(voter.Name); !found || node.Status == controlstate.NodeDown {
 			candidates = append(candidates, voterCandidate{member: voter, tier: tierAbsent})
 		}
 	}

@@ -1,0 +1,14 @@
+# OTHER-1: one zone got the majority of the voters
+
+**Found by** an independent model tester of the control plane. With zones of 4, 2 and 2 nodes, two restarts of one node gave the
+large zone four of seven voters, and its loss ended the quorum.
+
+**Cause.** A flapping node ranked below every stable one, whatever their zones. The voter count ignored zones too, so all nodes of
+zones with 5, 2 and 2 voted.
+
+**Fix.** A node that would give its zone the majority ranks below a flapping one. The cluster has two voters fewer, but at least
+five, if only that avoids a zone's majority. The label `voter: preferred` still ranks first.
+
+**Cost.** Such a cluster tolerates one unrelated node failure less.
+
+**Test.** `TestNoZoneGetsTheMajorityOfVoters`.
