@@ -3,30 +3,30 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"strings"
 
-	"furrow.example/furrow/internal/network/pki"
+	"furrow.example/furrow/errcode"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// Bootstrap founds the cluster on the node at address. It never moves to another node, which could found a second one.
-// authorityPEM is the content of authority.pem, which signs the request and is not sent.
-func (c *Client) Bootstrap(ctx context.Context, address string, authorityPEM []byte) error {
-	authority, err := pki.ParseAuthority(authorityPEM)
-	if err != nil {
-		return err
-	}
-	token, err := authority.IssueFounderToken()
-	if err != nil {
-		return err
-	}
-	_, err = callNode(context.WithValue(ctx, tokenKey{}, token), c, address, c.rpc.Bootstrap, &furrowv1.BootstrapRequest{})
-	return err
-}
-
-// RecoverCluster makes the node at address the only voter. It is the remedy for a quorum that will never return, and
-// loses the changes that only the missing nodes knew. With isDryRun it only reports what it would do.
+// RecoverCluster with isDryRun reports what ForceRecovery would do on the node at address. Without it, the request fails
+// with PERMISSION_DENIED, because no stored token allows a recovery.
 func (c *Client) RecoverCluster(ctx context.Context, address string, isDryRun bool) (*furrowv1.RecoverClusterResponse, error) {
 	return callNode(ctx, c, address, c.rpc.RecoverCluster, &furrowv1.RecoverClusterRequest{IsDryRun: isDryRun})
+}
+
+// ForceRecovery makes the node at address the only voter. It is the remedy for a quorum that will never return, and
+// loses the changes that only the missing nodes knew. authorityPEM is as for Bootstrap.
+func (c *Client) ForceRecovery(ctx context.Context, address string, authorityPEM []byte) (*furrowv1.RecoverClusterResponse, error) {
+	founderCtx, err := withFounderToken(ctx, authorityPEM)
+	if err != nil {
+		return nil, err
+	}
+	report, err := c.RecoverCluster(founderCtx, address, false)
+	if errcode.Of(err) == errcode.PermissionDenied && strings.Contains(err.Error(), `needs the role "admin"`) {
+		return c.RecoverCluster(ctx, address, false) // The node implements a protocol version below 3.
+	}
+	return report, err
 }
 
 // GetClusterStatus reports the quorum, the voters, and the nodes, pipelines and tasks that need attention. It queries every node.

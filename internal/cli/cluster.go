@@ -4,14 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"path/filepath"
 	"strings"
 
 	"github.com/jedib0t/go-pretty/v6/table"
 	"github.com/spf13/cobra"
 
 	"furrow.example/furrow/internal/cli/devcluster"
-	"furrow.example/furrow/internal/network/pki"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -33,24 +31,21 @@ func newClusterCommand(connector *connector) *cobra.Command {
 }
 
 func newBootstrapCommand(connector *connector) *cobra.Command {
-	var directory string
+	var isForced bool
+	location := &authorityFlag{connector: connector}
 	command := &cobra.Command{
 		Use:   "bootstrap",
 		Short: "Found the cluster, once",
 		Long: "Found the cluster on the node at --address, or at the first configured address. This needs " + devcluster.AuthorityFile + ".\n\n" +
 			"Run it once in a cluster's life. The other nodes join through their --join addresses.\n" +
-			"A founder that restarts before the cluster has three nodes may need it again; `furrow cluster status` then says so.",
+			"A founder that restarts before the cluster has three nodes needs it again; `furrow cluster status` then says so.",
 		Args: requireArguments(0),
 		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
-			authority, err := pki.LoadAuthority(filepath.Join(cmp.Or(directory, filepath.Dir(connector.getConfigPath())), devcluster.AuthorityFile))
-			if err != nil {
-				return fmt.Errorf("%w; set --dir to the directory that `furrow init` wrote", err)
-			}
-			address := in.configuredAddresses[0]
-			return in.printOnSuccess(in.client.Bootstrap(ctx, address, authority.Encode()), "Founded the cluster on the node at %s.", address)
+			return bootstrapCluster(ctx, in, location, isForced)
 		}),
 	}
-	command.Flags().StringVar(&directory, "dir", "", "`DIRECTORY` of "+devcluster.AuthorityFile+" (default: that of the client configuration)")
+	location.registerFlag(command)
+	command.Flags().BoolVar(&isForced, "force", false, "proceed although a cluster of this authority may still be running")
 	return command
 }
 
@@ -123,19 +118,16 @@ func formatNames(names []string) string { return cmp.Or(strings.Join(names, ",")
 
 func newRecoverCommand(connector *connector) *cobra.Command {
 	var isForced bool
+	location := &authorityFlag{connector: connector}
 	command := addJSONFlag(&cobra.Command{
 		Use:   "recover",
 		Short: "Force a new quorum after the permanent loss of most voters",
 		Long: "Force a new quorum after the permanent loss of most voters.\n\nChanges that only the missing nodes knew are lost. " +
-			"If the voters can return, wait for them instead:\nthe quorum resumes by itself. Without --force, the command only reports what it would do.",
+			"If the voters can return, wait for them instead:\nthe quorum resumes by itself. Without --force, the command only reports what it would do.\n" +
+			"--force needs " + devcluster.AuthorityFile + ".",
 		Args: requireArguments(0),
 		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
-			address, err := in.client.FindLiveNode(ctx)
-			if err != nil {
-				return err
-			}
-			in.PrintErrf("The node at %s is contacting all members, which takes 5 s or more ...\n", address)
-			report, err := in.client.RecoverCluster(ctx, address, !isForced)
+			report, err := recoverCluster(ctx, in, location, isForced)
 			if err != nil {
 				return err
 			}
@@ -143,7 +135,28 @@ func newRecoverCommand(connector *connector) *cobra.Command {
 		}),
 	})
 	command.Flags().BoolVar(&isForced, "force", false, "perform the recovery")
+	location.registerFlag(command)
 	return command
+}
+
+func recoverCluster(ctx context.Context, in *invocation, location *authorityFlag, isForced bool) (*furrowv1.RecoverClusterResponse, error) {
+	var authorityPEM []byte
+	if isForced {
+		authority, err := location.loadAuthority()
+		if err != nil {
+			return nil, err
+		}
+		authorityPEM = authority.Encode()
+	}
+	address, err := in.client.FindLiveNode(ctx)
+	if err != nil {
+		return nil, err
+	}
+	in.PrintErrf("The node at %s is contacting all members, which takes 5 s or more ...\n", address)
+	if isForced {
+		return in.client.ForceRecovery(ctx, address, authorityPEM)
+	}
+	return in.client.RecoverCluster(ctx, address, true)
 }
 
 func printRecoveryReport(command *cobra.Command, report *furrowv1.RecoverClusterResponse, isForced bool) {

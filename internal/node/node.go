@@ -51,6 +51,7 @@ func New(env platform.Env, config Config) *Node {
 	env.Store = timedStore
 	n := &Node{Env: env}
 	n.Control = control.New(env, config.Control)
+	env.Network = n.Control.Network()
 	n.Detector = detector.New(env, n.Control)
 	n.Degradation = degradation.New(env, n.Control, n.Detector, timedStore)
 	n.Placement = placement.New(env, n.Control, n.Detector)

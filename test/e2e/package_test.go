@@ -53,7 +53,7 @@ func TestPackagedServiceCommandRunsNode(t *testing.T) {
 
 	execStart := regexp.MustCompile(`ExecStart=(.*)`).FindStringSubmatch(c.readFile("root/lib/systemd/system/furrow.service"))[1]
 	argv := strings.Fields(strings.ReplaceAll(" "+execStart, " /", " root/"))
-	c.runCommand("", "init")
+	c.runCommand("", "init", "--address", "127.0.0.1:0")
 	c.runCommand("", "node", "enroll", "mast1")
 	command := c.newCommand(t.Context(), argv[1:]...)
 	command.Path = c.getPath(argv[0])

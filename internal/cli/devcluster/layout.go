@@ -32,8 +32,7 @@ const maxJoinCount = 16
 
 // layout is what must stay the same when a cluster resumes.
 type layout struct {
-	IsBootstrapped bool         `json:"is_bootstrapped"`
-	Nodes          []nodeLayout `json:"nodes"`
+	Nodes []nodeLayout `json:"nodes"`
 }
 
 type nodeLayout struct {

@@ -17,12 +17,9 @@ const (
 	pollTimeout  = 5 * time.Second
 )
 
-// bootstrapOnce founds the cluster, unless an earlier run did: the first node's disk may have been wiped since.
-// A single node has no join address to confirm its disk, and so needs the request after each restart.
+// bootstrapOnce founds the cluster, unless the first node or its join addresses know one. A founder that is still the only
+// voter needs the request after each restart.
 func (c *Cluster) bootstrapOnce(ctx context.Context) error {
-	if c.layout.IsBootstrapped && len(c.processes) > 1 {
-		return nil
-	}
 	founder := c.processes[0]
 	// The founder waits for its join addresses, so the exit of any node ends the attempt.
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -36,17 +33,12 @@ func (c *Cluster) bootstrapOnce(ctx context.Context) error {
 			}
 		}()
 	}
-	err := c.pollNode(ctx, founder, func(ctx context.Context, connection *client.Client) error {
+	return c.pollNode(ctx, founder, func(ctx context.Context, connection *client.Client) error {
 		if err := connection.Bootstrap(ctx, founder.node.APIAddress, c.authority.Encode()); errcode.Of(err) != errcode.AlreadyExists {
 			return err
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	c.layout.IsBootstrapped = true
-	return c.writeJSON(layoutFile, c.layout)
 }
 
 // WaitUntilReady waits until every node that has not been killed or paused is a member, and sees a quorum, exactly

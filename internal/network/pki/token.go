@@ -59,7 +59,7 @@ func ParseTokenID(text string) (string, error) {
 type Role string
 
 const (
-	// RoleAdmin allows every request but Bootstrap, including those that run code on the nodes.
+	// RoleAdmin allows every request but Bootstrap and a forced recovery, including those that run code on the nodes.
 	RoleAdmin Role = "admin"
 	// RolePublish allows publishing messages.
 	RolePublish Role = "publish"
@@ -67,7 +67,7 @@ const (
 	RoleRead Role = "read"
 	// RoleMonitor allows reading status and metrics. It changes nothing.
 	RoleMonitor Role = "monitor"
-	// RoleFounder allows Bootstrap. A node that can be bootstrapped knows no revocations, so no stored token has this role.
+	// RoleFounder allows Bootstrap and a forced recovery. A node that accepts those may lack revocations, so no stored token has this role.
 	RoleFounder Role = "founder"
 )
 
@@ -104,7 +104,7 @@ func (a *Authority) IssueToken(role Role, consumers ...string) (string, error) {
 	return a.signToken(strings.Join(scope, consumerSeparator))
 }
 
-// IssueFounderToken creates a token for one Bootstrap request. The caller must not store it.
+// IssueFounderToken creates a token for one Bootstrap or RecoverCluster request. The caller must not store it.
 func (a *Authority) IssueFounderToken() (string, error) { return a.signToken(string(RoleFounder)) }
 
 func (a *Authority) signToken(scope string) (string, error) {

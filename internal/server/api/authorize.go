@@ -35,6 +35,8 @@ var requiredRoles = map[string]pki.Role{
 	rpc.SpoolServiceListSpoolsProcedure: pki.RoleMonitor,
 
 	rpc.FurrowServiceBootstrapProcedure: pki.RoleFounder,
+	// The handler checks the role, which depends on the request.
+	rpc.FurrowServiceRecoverClusterProcedure: anyRole,
 
 	metricsPath: pki.RoleMonitor,
 
@@ -88,10 +90,14 @@ func (a authorizer) authorizeRequest(request *http.Request) (*verifiedToken, err
 	if !found {
 		required = pki.RoleAdmin
 	}
-	if required != anyRole && !token.Role.Allows(required) {
-		return nil, errcode.New(errcode.PermissionDenied, "%q needs the role %q; the token has the role %q", request.URL.Path, required, token.Role)
+	return token, checkRole(request.URL.Path, token.Role, required)
+}
+
+func checkRole(procedure string, role, required pki.Role) error {
+	if required != anyRole && !role.Allows(required) {
+		return errcode.New(errcode.PermissionDenied, "%q needs the role %q; the token has the role %q", procedure, required, role)
 	}
-	return token, nil
+	return nil
 }
 
 func getClaims(ctx context.Context) pki.Claims {

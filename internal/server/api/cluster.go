@@ -56,6 +56,13 @@ func (s *server) Bootstrap(
 func (s *server) RecoverCluster(
 	ctx context.Context, request *connect.Request[furrowv1.RecoverClusterRequest],
 ) (*connect.Response[furrowv1.RecoverClusterResponse], error) {
+	required := pki.RoleFounder
+	if request.Msg.GetIsDryRun() {
+		required = pki.RoleAdmin
+	}
+	if err := checkRole(request.Spec().Procedure, getClaims(ctx).Role, required); err != nil {
+		return nil, err
+	}
 	report, err := awaitResult(ctx, s, func(done func(control.RecoveryReport, error)) func() {
 		s.node.Control.ForceRecovery(request.Msg.GetIsDryRun(), done)
 		return nil

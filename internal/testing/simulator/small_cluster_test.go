@@ -156,6 +156,7 @@ func TestFirstSubmissionSurvivesARollbackOfTheFounder(t *testing.T) {
 			image := founder.CopyDisk()
 			founder.Crash()
 			founder.Start()
+			cluster.Node(founder.Name).Control.Bootstrap(func(err error) { require.NoError(t, err) })
 			cluster.AddNode()
 			var pipeline *controlstate.Pipeline
 			require.NoError(t, cluster.WaitUntil(func() error {

@@ -15,5 +15,5 @@
 //   - publisher serves entries and snapshots; fetcher applies them and requests what is missing.
 //   - joiner proposes this node's Join whenever the view lacks it.
 //   - prober asks several nodes about their durable views, for submissions, bootstrap and forced recovery.
-//   - founderCheck keeps a restarted founder from voting until it has evidence that the cluster has not grown.
+//   - founderCheck keeps a restarted founder from voting until an operator confirms that the cluster has not grown.
 package control

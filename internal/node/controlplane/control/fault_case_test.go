@@ -84,10 +84,8 @@ func checkPowerLossDuringBootstrap(t *testing.T, joinAddresses ...string) {
 		c.crashNodes("n0")
 		c.startNodes("n0")
 		c.RunFor(5 * time.Second)
-		// A founder with nobody to ask cannot tell this from a rollback, and needs the command again.
-		if !c.services["n0"].view.HasCluster() || len(joinAddresses) == 1 {
-			require.NoError(t, c.bootstrap("n0"))
-		}
+		// A founder cannot tell this from a rollback, and needs the command again.
+		require.NoError(t, c.bootstrap("n0"))
 		c.waitForConvergence()
 	}
 }

@@ -54,7 +54,7 @@ func TestRolledBackFounderAdmitsNoNode(t *testing.T) {
 	}
 }
 
-func TestRestartedFounderResumesWhenItsJoinAddressesAnswer(t *testing.T) {
+func TestRestartedFounderIsConfirmedOnlyWhenItsJoinAddressesAnswer(t *testing.T) {
 	c := newTestCluster(t, 1)
 	c.addNode("n0", "n1")
 	c.addNode("n1", "n0")
@@ -62,10 +62,13 @@ func TestRestartedFounderResumesWhenItsJoinAddressesAnswer(t *testing.T) {
 	c.crashNodes("n0", "n1")
 	c.startNodes("n0")
 	c.RunFor(time.Minute)
-	require.Contains(t, c.inspectQuorum("n0").Reason, "waits for the nodes at [n1]")
+	require.Contains(t, c.inspectQuorum("n0").Reason, "furrow cluster bootstrap")
 	require.Equal(t, errcode.Unavailable, errcode.Of(c.bootstrap("n0")))
 
 	c.startNodes("n1")
+	c.RunFor(time.Minute)
+	require.False(t, c.services["n0"].IsMember())
+	require.NoError(t, c.bootstrap("n0"))
 	c.waitForConvergence()
 }
 

@@ -22,9 +22,6 @@ type local struct {
 
 func (l local) sendMessage(to string, class platform.Class, envelope *controlpb.Envelope) {
 	envelope.ClusterId, envelope.ProtocolVersion = l.state.ClusterID(), controlstate.CurrentProtocolVersion
-	if class == platform.ClassHeartbeat && envelope.SizeVT() > platform.MaxHeartbeatBytes {
-		class = platform.ClassUrgent
-	}
 	l.env.Network.Send(to, platform.ServiceControl, class, envelope)
 }
 

@@ -46,6 +46,7 @@ func TestNodesOfDifferentClustersIgnoreEachOther(t *testing.T) {
 	c.startNodes("n0")
 	require.NoError(t, c.bootstrap("n0"), "n0 has no join address to ask")
 	c.Heal()
+	c.proposalTimeout += 7 * time.Second // n0 takes no part in the other cluster's consensus, and so is a silent voter there.
 	c.mustPropose("n1", newCreation(1))
 	c.RunFor(10 * time.Second)
 	require.False(t, c.hasPipeline("n0", 1))
@@ -129,6 +130,9 @@ func TestClusterRestartsAfterEveryNodeLosesPower(t *testing.T) {
 				c.crashNodes(nameNodes(0, size.nodeCount)...)
 				c.startNodes(nameNodes(0, size.nodeCount)...)
 				restartTime := c.Now()
+				if size.voterCount == 1 {
+					require.NoError(t, c.bootstrap("n0"))
+				}
 				c.waitForConvergence()
 				require.Less(t, c.Now()-restartTime, 3*time.Second)
 				require.Len(t, c.services["n1"].state.Pipelines(), int(id))

@@ -78,7 +78,7 @@ func TestLearnerCatchesUpWhenItsOverloadEnds(t *testing.T) {
 	// The durations end the overload during a tick, during the wait for entries in transit, and during a Fetch.
 	for duration := 3 * time.Second; duration <= 40*time.Second; duration += 3 * time.Second {
 		c := startCluster(t, 1, 4, 3)
-		network := c.services["n3"].env.Network.(*addressedNetwork)
+		network := c.services["n3"].peerFilter.Network.(*addressedNetwork)
 		network.addedInboxDelay = 2 * time.Second
 		c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool { return envelope.GetEntries() == nil })
 		c.mustPropose("n0", newCreation(1))

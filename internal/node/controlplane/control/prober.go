@@ -37,9 +37,8 @@ type surveyReply struct {
 	member ident.Member
 	// position is durable on member.
 	position view.Position
-	// founder and joinAddresses answer a bootstrap probe.
-	founder       string
-	joinAddresses []string
+	// founder answers a bootstrap probe.
+	founder string
 }
 
 // prober runs surveys and answers those of other nodes.
@@ -100,7 +99,7 @@ func (p *prober) handleProbeReply(from ident.Member, reply *controlpb.ProbeReply
 	if s == nil || !slices.Contains(s.targets, reply.GetTarget()) {
 		return
 	}
-	s.replies[reply.GetTarget()] = surveyReply{from, view.DecodePosition(reply.GetPosition()), reply.GetFounder(), reply.GetJoinAddresses()}
+	s.replies[reply.GetTarget()] = surveyReply{from, view.DecodePosition(reply.GetPosition()), reply.GetFounder()}
 	if len(s.replies) >= s.requiredCount {
 		s.alarm.Reset(0)
 	}

@@ -18,7 +18,11 @@ type QuorumStatus struct {
 
 // InspectQuorum is CheckQuorum for an operator. It also waits for each voter that the view shows as live.
 func (s *Service) InspectQuorum(done func(QuorumStatus)) {
-	s.group.FindSilentVoters(s.state.IsLive, quorumTimeout, func(silent []ident.Member, hasQuorum bool) {
+	timeout := quorumTimeout
+	if !s.view.HasCluster() {
+		timeout = 0 // There is no voter to wait for.
+	}
+	s.group.FindSilentVoters(s.state.IsLive, timeout, func(silent []ident.Member, hasQuorum bool) {
 		status := QuorumStatus{HasQuorum: hasQuorum, SilentVoters: slices.Sorted(slices.Values(listNames(silent)))}
 		if !hasQuorum {
 			status.Reason = s.explainMissingQuorum(status.SilentVoters)

@@ -45,6 +45,7 @@ type Service struct {
 	joiner    *joiner
 	founder   *founderCheck
 
+	peerFilter     *peerFilter
 	relayedNetwork *relay.Network
 	diskMarks      *diskmark.Service
 
@@ -61,7 +62,9 @@ type Service struct {
 // next event see the stored records as their first change.
 func New(env platform.Env, config Config) *Service {
 	loaded := view.Load(env)
-	s := &Service{local: local{env: env, view: loaded, state: loaded.State()}, outdatedNodes: map[string]bool{}}
+	filter := newPeerFilter(env, loaded.State())
+	env.Network = filter
+	s := &Service{local: local{env: env, view: loaded, state: loaded.State()}, peerFilter: filter, outdatedNodes: map[string]bool{}}
 	// A quorum of three voters needs each of them, so one failed link must not separate two.
 	s.relayedNetwork = relay.NewNetwork(env, s.state)
 	consensusEnv := env
@@ -75,7 +78,7 @@ func New(env platform.Env, config Config) *Service {
 	s.pusher = newPusher(s.local)
 	s.batcher = newBatcher(s.local, s.group, s.pusher)
 	s.prober = newProber(s.local, s.addresses)
-	s.founder = &founderCheck{local: s.local, addresses: s.addresses, prober: s.prober}
+	s.founder = &founderCheck{local: s.local}
 	s.requester = newRequester(s.local, s.group, s.batcher, s.prober)
 	s.joiner = newJoiner(s.local, config.Node, s.requester)
 	platform.HandleMessages(env, platform.ServiceControl, s.handleEnvelope)
@@ -91,7 +94,10 @@ func New(env platform.Env, config Config) *Service {
 // State returns this node's view. The pointer never changes. Until IsMember, the view may be arbitrarily old.
 func (s *Service) State() *controlstate.State { return s.state }
 
-// RelayedNetwork returns the node's network with routes through the members of the view.
+// Network returns the node's network without the messages of other clusters. All services must use it or RelayedNetwork.
+func (s *Service) Network() platform.Network { return s.peerFilter }
+
+// RelayedNetwork returns Network with routes through the members of the view.
 func (s *Service) RelayedNetwork() *relay.Network { return s.relayedNetwork }
 
 // DiskMarks returns the node's detector of rolled-back disks.
@@ -155,6 +161,9 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *controlpb.Envelope
 		}
 		return
 	}
+	if s.view.HasCluster() && envelope.GetClusterId() != 0 {
+		s.peerFilter.confirmPeer(from)
+	}
 	switch body := envelope.GetBody().(type) {
 	case *controlpb.Envelope_Poll:
 		s.uplink.handlePoll(from, body.Poll)
@@ -196,7 +205,6 @@ func (s *Service) announceChange() {
 		s.env.Logger.Info("voters changed", "voters", listNames(s.state.Voters()), "config_epoch", s.state.ConfigEpoch())
 		s.group.Adopt(epaxos.Config{Epoch: s.state.ConfigEpoch(), Voters: s.state.Voters()})
 		s.requester.redirectCalls()
-		s.founder.start()
 	}
 	if !change.IsEmpty() {
 		s.joiner.reconcileMembership()
@@ -252,3 +260,8 @@ func (a application) Abandon(command epaxos.Command) { a.batcher.finishCommand(c
 func (a application) CanResume(epoch uint64) bool { return !a.founder.isSuspended(epoch) }
 
 func (a application) IsDown(name string) bool { return a.isDown(name) }
+
+// CanAdopt leaves a forced recovery to the view, which peerFilter protects.
+func (a application) CanAdopt(epoch uint64) bool {
+	return controlstate.GenerationOf(epoch) <= a.state.Generation()
+}

@@ -18,6 +18,10 @@ func (s *State) ConfigEpoch() uint64 { return s.configEpoch }
 // Generation returns the cluster generation, which only a forced recovery raises.
 func (s *State) Generation() uint64 { return GenerationOf(s.configEpoch) }
 
+// GenerationFounder returns the name of the node on which the authority started this generation. It is "" for the first
+// generation, and for one from a release whose forced recovery did not need the authority's key.
+func (s *State) GenerationFounder() string { return s.generationFounder }
+
 // GenerationOf returns the cluster generation of a configuration epoch, task epoch or witness generation.
 func GenerationOf(epoch uint64) uint64 { return epoch >> generationShift }
 
@@ -86,6 +90,7 @@ func (s *State) StartGeneration(generation uint64, survivor Node) {
 	}
 	s.fencedAddresses = sortUnique(addresses)
 	s.configEpoch = generation<<generationShift + ident.FoundingConfigEpoch
+	s.generationFounder = survivor.Member.Name
 	s.Reconfigure([]ident.Member{survivor.Member})
 	Join{Node: survivor}.apply(s)
 	for _, task := range s.listReplicatedTasks() {

@@ -23,6 +23,8 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 		Tasks:           EncodeTasks(s.listReplicatedTasks()),
 		Proposals:       s.proposals.encode(),
 		Submissions:     s.submissions.encode(),
+
+		GenerationFounder: s.generationFounder,
 	}
 	for _, node := range s.nodes.values {
 		snapshot.Nodes = append(snapshot.Nodes, node.encode())
@@ -50,7 +52,7 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	state := NewState()
 	state.clusterID, state.configEpoch = snapshot.GetClusterId(), snapshot.GetConfigEpoch()
 	state.voters, state.fencedAddresses = ident.DecodeMembers(snapshot.GetVoters()), snapshot.GetFencedAddresses()
-	state.taskEpochFloor = snapshot.GetTaskEpochFloor()
+	state.taskEpochFloor, state.generationFounder = snapshot.GetTaskEpochFloor(), snapshot.GetGenerationFounder()
 	for _, encoded := range snapshot.GetNodes() {
 		node := decodeNode(encoded)
 		node.Labels = state.interner.internMap(node.Labels)

@@ -13,6 +13,8 @@ type State struct {
 	configEpoch     uint64
 	voters          []ident.Member
 	fencedAddresses []string
+	// generationFounder is the value of GenerationFounder. No operation reads it.
+	generationFounder string
 	// taskEpochFloor is below the epoch of every later Assign. See epoch_floor.go.
 	taskEpochFloor uint64
 	// protocolVersion rises only at a barrier. See protocol_version.go.

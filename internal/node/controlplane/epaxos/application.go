@@ -31,6 +31,8 @@ type Application interface {
 	// so neither votes nor counts as available. A configuration of fewer than three voters has no other defense
 	// against a rolled-back disk.
 	CanResume(epoch uint64) bool
+	// CanAdopt reports whether the announcement of another node suffices to enter the configuration of epoch.
+	CanAdopt(epoch uint64) bool
 	// IsDown reports whether an executed command has declared the named node failed, and none has readmitted it.
 	IsDown(name string) bool
 }

@@ -149,3 +149,5 @@ func (n *testNode) learnFrom(parent *testNode) {
 func (*testNode) CanResume(uint64) bool { return true }
 
 func (*testNode) IsDown(string) bool { return false }
+
+func (*testNode) CanAdopt(uint64) bool { return true }

@@ -125,3 +125,5 @@ func FuzzHandleEnvelope(f *testing.F) {
 func (discardingApplication) CanResume(uint64) bool { return true }
 
 func (discardingApplication) IsDown(string) bool { return false }
+
+func (discardingApplication) CanAdopt(uint64) bool { return true }

@@ -21,7 +21,7 @@ func (g *Group) sendAnnouncement(to string, isRequest bool) {
 func (g *Group) handleAnnouncement(from ident.Member, epoch uint64, announcement *epaxospb.Announcement) {
 	if epoch > g.config.Epoch {
 		config := Config{Epoch: epoch, Voters: ident.DecodeMembers(announcement.GetVoters())}
-		if validateVoters(config.Voters) != nil {
+		if validateVoters(config.Voters) != nil || !g.application.CanAdopt(epoch) {
 			return
 		}
 		g.enterConfig(config, func() { g.beginCatchUp(from) })

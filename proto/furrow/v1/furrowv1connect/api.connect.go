@@ -128,7 +128,7 @@ type FurrowServiceClient interface {
 	// GetClusterStatus reports the quorum, the voters and the tasks that need attention.
 	GetClusterStatus(context.Context, *connect.Request[v1.GetClusterStatusRequest]) (*connect.Response[v1.ClusterStatus], error)
 	// RecoverCluster forces a new voter set after a permanent loss of the quorum. Never send it to two nodes.
-	// It needs a token that `furrow cluster bootstrap` signs with the authority's key.
+	// Unless is_dry_run, it needs a token that `furrow cluster recover --force` signs with the authority's key.
 	RecoverCluster(context.Context, *connect.Request[v1.RecoverClusterRequest]) (*connect.Response[v1.RecoverClusterResponse], error)
 	// ListNodes lists the members with their load.
 	ListNodes(context.Context, *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error)
@@ -572,7 +572,7 @@ type FurrowServiceHandler interface {
 	// GetClusterStatus reports the quorum, the voters and the tasks that need attention.
 	GetClusterStatus(context.Context, *connect.Request[v1.GetClusterStatusRequest]) (*connect.Response[v1.ClusterStatus], error)
 	// RecoverCluster forces a new voter set after a permanent loss of the quorum. Never send it to two nodes.
-	// It needs a token that `furrow cluster bootstrap` signs with the authority's key.
+	// Unless is_dry_run, it needs a token that `furrow cluster recover --force` signs with the authority's key.
 	RecoverCluster(context.Context, *connect.Request[v1.RecoverClusterRequest]) (*connect.Response[v1.RecoverClusterResponse], error)
 	// ListNodes lists the members with their load.
 	ListNodes(context.Context, *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error)

@@ -268,6 +268,69 @@ func (*Envelope_Probe) isEnvelope_Body() {}
 
 func (*Envelope_ProbeReply) isEnvelope_Body() {}
 
+// Origin describes the view of a message's sender. It precedes the messages of all services, as their field 2047.
+type Origin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if the sender knows no cluster.
+	ClusterHash uint32 `protobuf:"fixed32,1,opt,name=cluster_hash,json=clusterHash,proto3" json:"cluster_hash,omitempty"`
+	Generation  uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The hash of Snapshot.generation_founder, or 0 if that is empty.
+	FounderHash   uint32 `protobuf:"fixed32,3,opt,name=founder_hash,json=founderHash,proto3" json:"founder_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_furrow_control_v1_control_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_control_v1_control_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Origin) GetClusterHash() uint32 {
+	if x != nil {
+		return x.ClusterHash
+	}
+	return 0
+}
+
+func (x *Origin) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Origin) GetFounderHash() uint32 {
+	if x != nil {
+		return x.FounderHash
+	}
+	return 0
+}
+
 // Position is the encoding of view.Position.
 type Position struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -282,7 +345,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[1]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +357,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[1]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +370,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{1}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Position) GetEpoch() uint64 {
@@ -342,7 +405,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[2]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +417,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[2]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +430,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{2}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Instance) GetCoordinator() uint32 {
@@ -399,7 +462,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[3]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +474,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[3]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +487,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{3}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Entry) GetEpoch() uint64 {
@@ -466,7 +529,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[4]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +541,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[4]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +554,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{4}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetPosition() *Position {
@@ -524,7 +587,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[5]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +599,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[5]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +612,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{5}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Poll) GetPosition() *Position {
@@ -597,7 +660,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[6]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +672,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[6]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +685,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{6}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PollReply) GetPosition() *Position {
@@ -670,7 +733,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[7]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +745,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[7]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +758,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{7}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fetch) GetPosition() *Position {
@@ -716,7 +779,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[8]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +791,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[8]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +804,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{8}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entries) GetBase() *Position {
@@ -769,7 +832,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[9]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +844,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[9]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +857,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{9}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChunkRequest) GetSnapshotId() uint64 {
@@ -824,7 +887,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[10]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +899,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[10]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +912,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{10}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Chunk) GetSnapshotId() uint64 {
@@ -890,7 +953,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[11]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +965,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[11]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +978,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{11}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Forward) GetRequest() *controlstatepb.Request {
@@ -937,7 +1000,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[12]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1012,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[12]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1025,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{12}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Push) GetId() uint64 {
@@ -996,7 +1059,7 @@ type PushReply struct {
 
 func (x *PushReply) Reset() {
 	*x = PushReply{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[13]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1071,7 @@ func (x *PushReply) String() string {
 func (*PushReply) ProtoMessage() {}
 
 func (x *PushReply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[13]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1084,7 @@ func (x *PushReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushReply.ProtoReflect.Descriptor instead.
 func (*PushReply) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PushReply) GetId() uint64 {
@@ -1047,7 +1110,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[14]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1122,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[14]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1135,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1119,7 +1182,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[15]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1194,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[15]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1207,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeReply) GetId() uint64 {
@@ -1192,7 +1255,7 @@ type PollReply_Address struct {
 
 func (x *PollReply_Address) Reset() {
 	*x = PollReply_Address{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[16]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1267,7 @@ func (x *PollReply_Address) String() string {
 func (*PollReply_Address) ProtoMessage() {}
 
 func (x *PollReply_Address) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[16]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1280,7 @@ func (x *PollReply_Address) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply_Address.ProtoReflect.Descriptor instead.
 func (*PollReply_Address) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{6, 0}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *PollReply_Address) GetName() string {
@@ -1258,7 +1321,13 @@ const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"\x05probe\x18\v \x01(\v2\x18.furrow.control.v1.ProbeH\x00R\x05probe\x12@\n" +
 	"\vprobe_reply\x18\f \x01(\v2\x1d.furrow.control.v1.ProbeReplyH\x00R\n" +
 	"probeReplyB\x06\n" +
-	"\x04body\"u\n" +
+	"\x04body\"n\n" +
+	"\x06Origin\x12!\n" +
+	"\fcluster_hash\x18\x01 \x01(\aR\vclusterHash\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12!\n" +
+	"\ffounder_hash\x18\x03 \x01(\aR\vfounderHash\"u\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\x04R\bprefixes\x127\n" +
@@ -1339,56 +1408,57 @@ func file_furrow_control_v1_control_proto_rawDescGZIP() []byte {
 	return file_furrow_control_v1_control_proto_rawDescData
 }
 
-var file_furrow_control_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_furrow_control_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_furrow_control_v1_control_proto_goTypes = []any{
 	(*Envelope)(nil),                // 0: furrow.control.v1.Envelope
-	(*Position)(nil),                // 1: furrow.control.v1.Position
-	(*Instance)(nil),                // 2: furrow.control.v1.Instance
-	(*Entry)(nil),                   // 3: furrow.control.v1.Entry
-	(*Snapshot)(nil),                // 4: furrow.control.v1.Snapshot
-	(*Poll)(nil),                    // 5: furrow.control.v1.Poll
-	(*PollReply)(nil),               // 6: furrow.control.v1.PollReply
-	(*Fetch)(nil),                   // 7: furrow.control.v1.Fetch
-	(*Entries)(nil),                 // 8: furrow.control.v1.Entries
-	(*ChunkRequest)(nil),            // 9: furrow.control.v1.ChunkRequest
-	(*Chunk)(nil),                   // 10: furrow.control.v1.Chunk
-	(*Forward)(nil),                 // 11: furrow.control.v1.Forward
-	(*Push)(nil),                    // 12: furrow.control.v1.Push
-	(*PushReply)(nil),               // 13: furrow.control.v1.PushReply
-	(*Probe)(nil),                   // 14: furrow.control.v1.Probe
-	(*ProbeReply)(nil),              // 15: furrow.control.v1.ProbeReply
-	(*PollReply_Address)(nil),       // 16: furrow.control.v1.PollReply.Address
-	(*identpb.Member)(nil),          // 17: furrow.ident.v1.Member
-	(*controlstatepb.Snapshot)(nil), // 18: furrow.controlstate.v1.Snapshot
-	(*controlstatepb.Request)(nil),  // 19: furrow.controlstate.v1.Request
-	(*controlstatepb.TaskList)(nil), // 20: furrow.controlstate.v1.TaskList
+	(*Origin)(nil),                  // 1: furrow.control.v1.Origin
+	(*Position)(nil),                // 2: furrow.control.v1.Position
+	(*Instance)(nil),                // 3: furrow.control.v1.Instance
+	(*Entry)(nil),                   // 4: furrow.control.v1.Entry
+	(*Snapshot)(nil),                // 5: furrow.control.v1.Snapshot
+	(*Poll)(nil),                    // 6: furrow.control.v1.Poll
+	(*PollReply)(nil),               // 7: furrow.control.v1.PollReply
+	(*Fetch)(nil),                   // 8: furrow.control.v1.Fetch
+	(*Entries)(nil),                 // 9: furrow.control.v1.Entries
+	(*ChunkRequest)(nil),            // 10: furrow.control.v1.ChunkRequest
+	(*Chunk)(nil),                   // 11: furrow.control.v1.Chunk
+	(*Forward)(nil),                 // 12: furrow.control.v1.Forward
+	(*Push)(nil),                    // 13: furrow.control.v1.Push
+	(*PushReply)(nil),               // 14: furrow.control.v1.PushReply
+	(*Probe)(nil),                   // 15: furrow.control.v1.Probe
+	(*ProbeReply)(nil),              // 16: furrow.control.v1.ProbeReply
+	(*PollReply_Address)(nil),       // 17: furrow.control.v1.PollReply.Address
+	(*identpb.Member)(nil),          // 18: furrow.ident.v1.Member
+	(*controlstatepb.Snapshot)(nil), // 19: furrow.controlstate.v1.Snapshot
+	(*controlstatepb.Request)(nil),  // 20: furrow.controlstate.v1.Request
+	(*controlstatepb.TaskList)(nil), // 21: furrow.controlstate.v1.TaskList
 }
 var file_furrow_control_v1_control_proto_depIdxs = []int32{
-	5,  // 0: furrow.control.v1.Envelope.poll:type_name -> furrow.control.v1.Poll
-	6,  // 1: furrow.control.v1.Envelope.poll_reply:type_name -> furrow.control.v1.PollReply
-	7,  // 2: furrow.control.v1.Envelope.fetch:type_name -> furrow.control.v1.Fetch
-	8,  // 3: furrow.control.v1.Envelope.entries:type_name -> furrow.control.v1.Entries
-	9,  // 4: furrow.control.v1.Envelope.chunk_request:type_name -> furrow.control.v1.ChunkRequest
-	10, // 5: furrow.control.v1.Envelope.chunk:type_name -> furrow.control.v1.Chunk
-	11, // 6: furrow.control.v1.Envelope.forward:type_name -> furrow.control.v1.Forward
-	12, // 7: furrow.control.v1.Envelope.push:type_name -> furrow.control.v1.Push
-	13, // 8: furrow.control.v1.Envelope.push_reply:type_name -> furrow.control.v1.PushReply
-	14, // 9: furrow.control.v1.Envelope.probe:type_name -> furrow.control.v1.Probe
-	15, // 10: furrow.control.v1.Envelope.probe_reply:type_name -> furrow.control.v1.ProbeReply
-	2,  // 11: furrow.control.v1.Position.outliers:type_name -> furrow.control.v1.Instance
-	2,  // 12: furrow.control.v1.Entry.instance:type_name -> furrow.control.v1.Instance
-	17, // 13: furrow.control.v1.Entry.voters:type_name -> furrow.ident.v1.Member
-	1,  // 14: furrow.control.v1.Snapshot.position:type_name -> furrow.control.v1.Position
-	18, // 15: furrow.control.v1.Snapshot.state:type_name -> furrow.controlstate.v1.Snapshot
-	1,  // 16: furrow.control.v1.Poll.position:type_name -> furrow.control.v1.Position
-	1,  // 17: furrow.control.v1.PollReply.position:type_name -> furrow.control.v1.Position
-	16, // 18: furrow.control.v1.PollReply.moved_voters:type_name -> furrow.control.v1.PollReply.Address
-	1,  // 19: furrow.control.v1.Fetch.position:type_name -> furrow.control.v1.Position
-	1,  // 20: furrow.control.v1.Entries.base:type_name -> furrow.control.v1.Position
-	3,  // 21: furrow.control.v1.Entries.entries:type_name -> furrow.control.v1.Entry
-	19, // 22: furrow.control.v1.Forward.request:type_name -> furrow.controlstate.v1.Request
-	20, // 23: furrow.control.v1.Push.tasks:type_name -> furrow.controlstate.v1.TaskList
-	1,  // 24: furrow.control.v1.ProbeReply.position:type_name -> furrow.control.v1.Position
+	6,  // 0: furrow.control.v1.Envelope.poll:type_name -> furrow.control.v1.Poll
+	7,  // 1: furrow.control.v1.Envelope.poll_reply:type_name -> furrow.control.v1.PollReply
+	8,  // 2: furrow.control.v1.Envelope.fetch:type_name -> furrow.control.v1.Fetch
+	9,  // 3: furrow.control.v1.Envelope.entries:type_name -> furrow.control.v1.Entries
+	10, // 4: furrow.control.v1.Envelope.chunk_request:type_name -> furrow.control.v1.ChunkRequest
+	11, // 5: furrow.control.v1.Envelope.chunk:type_name -> furrow.control.v1.Chunk
+	12, // 6: furrow.control.v1.Envelope.forward:type_name -> furrow.control.v1.Forward
+	13, // 7: furrow.control.v1.Envelope.push:type_name -> furrow.control.v1.Push
+	14, // 8: furrow.control.v1.Envelope.push_reply:type_name -> furrow.control.v1.PushReply
+	15, // 9: furrow.control.v1.Envelope.probe:type_name -> furrow.control.v1.Probe
+	16, // 10: furrow.control.v1.Envelope.probe_reply:type_name -> furrow.control.v1.ProbeReply
+	3,  // 11: furrow.control.v1.Position.outliers:type_name -> furrow.control.v1.Instance
+	3,  // 12: furrow.control.v1.Entry.instance:type_name -> furrow.control.v1.Instance
+	18, // 13: furrow.control.v1.Entry.voters:type_name -> furrow.ident.v1.Member
+	2,  // 14: furrow.control.v1.Snapshot.position:type_name -> furrow.control.v1.Position
+	19, // 15: furrow.control.v1.Snapshot.state:type_name -> furrow.controlstate.v1.Snapshot
+	2,  // 16: furrow.control.v1.Poll.position:type_name -> furrow.control.v1.Position
+	2,  // 17: furrow.control.v1.PollReply.position:type_name -> furrow.control.v1.Position
+	17, // 18: furrow.control.v1.PollReply.moved_voters:type_name -> furrow.control.v1.PollReply.Address
+	2,  // 19: furrow.control.v1.Fetch.position:type_name -> furrow.control.v1.Position
+	2,  // 20: furrow.control.v1.Entries.base:type_name -> furrow.control.v1.Position
+	4,  // 21: furrow.control.v1.Entries.entries:type_name -> furrow.control.v1.Entry
+	20, // 22: furrow.control.v1.Forward.request:type_name -> furrow.controlstate.v1.Request
+	21, // 23: furrow.control.v1.Push.tasks:type_name -> furrow.controlstate.v1.TaskList
+	2,  // 24: furrow.control.v1.ProbeReply.position:type_name -> furrow.control.v1.Position
 	25, // [25:25] is the sub-list for method output_type
 	25, // [25:25] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
@@ -1420,7 +1490,7 @@ func file_furrow_control_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_control_v1_control_proto_rawDesc), len(file_furrow_control_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1483,8 +1483,10 @@ type Snapshot struct {
 	TaskEpochFloor uint64 `protobuf:"varint,12,opt,name=task_epoch_floor,json=taskEpochFloor,proto3" json:"task_epoch_floor,omitempty"`
 	// 0 for version 1. Otherwise, the first element of pipelines is empty.
 	ProtocolVersion uint32 `protobuf:"varint,13,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node on which the authority started this generation. Nodes below protocol version 3 drop it, and do not set it.
+	GenerationFounder string `protobuf:"bytes,14,opt,name=generation_founder,json=generationFounder,proto3" json:"generation_founder,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1606,6 +1608,13 @@ func (x *Snapshot) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *Snapshot) GetGenerationFounder() string {
+	if x != nil {
+		return x.GenerationFounder
+	}
+	return ""
 }
 
 type SetWitnesses_Change struct {
@@ -2020,7 +2029,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\fmin_revision\x18\x0f \x01(\x04R\vminRevision\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
-	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\x89\x05\n" +
+	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xb8\x05\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -2036,7 +2045,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	" \x03(\tR\x0ffencedAddresses\x12%\n" +
 	"\x0erevoked_tokens\x18\v \x03(\tR\rrevokedTokens\x12(\n" +
 	"\x10task_epoch_floor\x18\f \x01(\x04R\x0etaskEpochFloor\x12)\n" +
-	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersionBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
+	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersion\x12-\n" +
+	"\x12generation_founder\x18\x0e \x01(\tR\x11generationFounderBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once

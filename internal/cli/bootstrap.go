@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"furrow.example/furrow/client"
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/cli/devcluster"
+	"furrow.example/furrow/internal/network/pki"
+)
+
+// bootstrapRecordFile is beside the authority's key. No node's disk can show that a cluster exists once it is wiped.
+const bootstrapRecordFile = "bootstrap.json"
+
+// bootstrapRecord maps the fingerprint of an authority to the API addresses that were configured at its bootstrap.
+type bootstrapRecord map[string][]string
+
+// authorityFlag locates the authority's key for a command that also has a client configuration.
+type authorityFlag struct {
+	connector *connector
+	directory string
+}
+
+func (f *authorityFlag) registerFlag(command *cobra.Command) {
+	command.Flags().StringVar(&f.directory, "dir", "", "`DIRECTORY` of "+devcluster.AuthorityFile+" (default: that of the client configuration)")
+}
+
+func (f *authorityFlag) getPath(name string) string {
+	return filepath.Join(cmp.Or(f.directory, filepath.Dir(f.connector.getConfigPath())), name)
+}
+
+func (f *authorityFlag) loadAuthority() (*pki.Authority, error) {
+	authority, err := pki.LoadAuthority(f.getPath(devcluster.AuthorityFile))
+	if err != nil {
+		return nil, fmt.Errorf("%w; set --dir to the directory that `furrow init` wrote", err)
+	}
+	return authority, nil
+}
+
+func bootstrapCluster(ctx context.Context, in *invocation, location *authorityFlag, isForced bool) error {
+	authority, err := location.loadAuthority()
+	if err != nil {
+		return err
+	}
+	config, err := client.LoadConfig(location.connector.getConfigPath())
+	if err != nil {
+		return err
+	}
+	path, fingerprint, address := location.getPath(bootstrapRecordFile), authority.Trust().ClusterID(), in.configuredAddresses[0]
+	record, err := loadBootstrapRecord(path)
+	if err != nil {
+		return err
+	}
+	in.client.AddAddresses(config.Addresses...) // --address selects only the founder.
+	err = in.client.BootstrapWithOptions(ctx, address, authority.Encode(), client.BootstrapOptions{EarlierAddresses: record[fingerprint], IsForced: isForced})
+	if err == nil || errcode.Of(err) == errcode.AlreadyExists && record[fingerprint] == nil {
+		record[fingerprint] = append([]string{address}, config.Addresses...)
+		encoded, _ := json.Marshal(record) // Strings always have an encoding.
+		if err := renameio.WriteFile(path, append(encoded, '\n'), 0o644); err != nil {
+			in.PrintErrln("furrow: warning: the bootstrap is not recorded, so a repetition may found a second cluster:", err)
+		}
+	}
+	return in.printOnSuccess(err, "Founded the cluster on the node at %s.", address)
+}
+
+func loadBootstrapRecord(path string) (bootstrapRecord, error) {
+	var record bootstrapRecord
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &record)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	if record == nil {
+		record = bootstrapRecord{}
+	}
+	return record, nil
+}

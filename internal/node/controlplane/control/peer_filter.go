@@ -1,0 +1,169 @@
+package control
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// originProtocolVersion introduced controlpb.Origin, and the need for the authority's key in a forced recovery.
+	originProtocolVersion = 3
+	// originFieldNumber is reserved in the messages of all services. A node of an earlier version skips that field.
+	originFieldNumber = 2047
+)
+
+var originTag = protowire.AppendTag(nil, originFieldNumber, protowire.BytesType)
+
+// peerFilter is a platform.Network that keeps other clusters, and generations without authorization, away from every
+// service. Credentials cannot do that, because one authority may have founded several clusters.
+//
+// It precedes each message with the controlpb.Origin of this node's view, and checks and removes that of the sender.
+type peerFilter struct {
+	platform.Network
+	env   platform.Env
+	state *controlstate.State
+
+	// header is the encoded origin field for the configuration epoch headerEpoch.
+	header      []byte
+	headerEpoch uint64
+	// confirmedPeers holds the incarnations whose control messages have had this cluster's id.
+	confirmedPeers map[string]ident.Member
+	// reportedPeers holds the incarnations that were reported in the log as ignored.
+	reportedPeers map[string]ident.Member
+}
+
+func newPeerFilter(env platform.Env, state *controlstate.State) *peerFilter {
+	return &peerFilter{
+		Network: env.Network, env: env, state: state, confirmedPeers: map[string]ident.Member{}, reportedPeers: map[string]ident.Member{},
+	}
+}
+
+func (f *peerFilter) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+	message = f.addHeader(message)
+	if class == platform.ClassHeartbeat && message.SizeVT() > platform.MaxHeartbeatBytes {
+		class = platform.ClassUrgent
+	}
+	f.Network.Send(to, service, class, message)
+}
+
+func (f *peerFilter) SendToAddress(address string, service platform.Service, message platform.Message) {
+	f.Network.SendToAddress(address, service, f.addHeader(message))
+}
+
+func (f *peerFilter) Handle(service platform.Service, handler func(from ident.Member, payload []byte)) {
+	f.Network.Handle(service, func(from ident.Member, payload []byte) {
+		if body, hasOwnHeader := bytes.CutPrefix(payload, f.getHeader()); hasOwnHeader {
+			handler(from, body)
+		} else if origin, body := cutOrigin(payload); f.acceptsMessage(from, origin, service) {
+			handler(from, body)
+		}
+	})
+}
+
+// acceptsMessage takes a nil origin for a sender below originProtocolVersion.
+func (f *peerFilter) acceptsMessage(from ident.Member, origin *controlpb.Origin, service platform.Service) bool {
+	switch isControl := service == platform.ServiceControl; {
+	case f.state.ClusterID() == 0: // The control service selects the cluster.
+		return isControl
+	case origin == nil: // Control envelopes have their own cluster id and protocol version.
+		return isControl || f.state.ProtocolVersion() < originProtocolVersion && f.isKnownPeer(from)
+	case origin.GetClusterHash() == 0:
+		return isControl
+	}
+	reason := f.explainRejection(origin)
+	if reason != "" && f.reportedPeers[from.Name] != from {
+		f.reportedPeers[from.Name] = from
+		f.env.Logger.Warn("ignoring a node until its data directory is emptied", "node", from.Name, "reason", reason)
+	}
+	return reason == ""
+}
+
+// explainRejection returns "" if this node may accept state from a view with that origin.
+func (f *peerFilter) explainRejection(origin *controlpb.Origin) string {
+	isFounder := func(name string) bool { return hashFounder(name) == origin.GetFounderHash() }
+	switch {
+	case origin.GetClusterHash() != hashClusterID(f.state.ClusterID()):
+		return "it belongs to another cluster"
+	case origin.GetGeneration() <= f.state.Generation():
+	case origin.GetFounderHash() == 0 && f.state.ProtocolVersion() >= originProtocolVersion:
+		return "its state is from a forced recovery without the authority's key"
+	case slices.ContainsFunc(f.state.RevokedNames(), isFounder):
+		return "its state is from a forced recovery on a revoked node"
+	}
+	return ""
+}
+
+// confirmPeer records that a control message of member had this cluster's id.
+func (f *peerFilter) confirmPeer(member ident.Member) {
+	if f.state.ProtocolVersion() < originProtocolVersion {
+		f.confirmedPeers[member.Name] = member
+	}
+}
+
+// isKnownPeer reports whether the view or a control message shows that member belongs to this cluster.
+func (f *peerFilter) isKnownPeer(member ident.Member) bool {
+	node, found := f.state.Node(member.Name)
+	return found && node.Member.HasSameDisk(member) || f.confirmedPeers[member.Name] == member ||
+		slices.ContainsFunc(f.state.Voters(), member.HasSameDisk)
+}
+
+func (f *peerFilter) getHeader() []byte {
+	if f.header == nil || f.headerEpoch != f.state.ConfigEpoch() {
+		origin := &controlpb.Origin{
+			ClusterHash: hashClusterID(f.state.ClusterID()), Generation: f.state.Generation(), FounderHash: hashFounder(f.state.GenerationFounder()),
+		}
+		f.header, f.headerEpoch = protowire.AppendBytes(slices.Clone(originTag), platform.Encode(origin)), f.state.ConfigEpoch()
+	}
+	return f.header
+}
+
+func (f *peerFilter) addHeader(message platform.Message) platform.Message {
+	return &prefixedMessage{prefix: f.getHeader(), body: message}
+}
+
+// cutOrigin returns a nil origin and the whole payload if that does not start with a valid origin field.
+func cutOrigin(payload []byte) (origin *controlpb.Origin, body []byte) {
+	field, hasTag := bytes.CutPrefix(payload, originTag)
+	if !hasTag {
+		return nil, payload
+	}
+	origin = &controlpb.Origin{}
+	encoded, size := protowire.ConsumeBytes(field)
+	if size < 0 || origin.UnmarshalVT(encoded) != nil {
+		return nil, payload
+	}
+	return origin, field[size:]
+}
+
+// hashClusterID returns 0 only for the id 0.
+func hashClusterID(id uint64) uint32 { return max(uint32(id), uint32(min(id, 1))) }
+
+// hashFounder returns 0 only for the empty name.
+func hashFounder(name string) uint32 {
+	if name == "" {
+		return 0
+	}
+	return max(1, uint32(xxhash.Sum64String(name)))
+}
+
+// prefixedMessage is encoded as prefix followed by body.
+type prefixedMessage struct {
+	prefix []byte
+	body   platform.Message
+}
+
+func (m *prefixedMessage) SizeVT() int { return len(m.prefix) + m.body.SizeVT() }
+
+func (m *prefixedMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	prefixSize := copy(buffer, m.prefix)
+	bodySize, err := m.body.MarshalToSizedBufferVT(buffer[prefixSize:])
+	return prefixSize + bodySize, err
+}
