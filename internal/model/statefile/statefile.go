@@ -6,6 +6,7 @@ package statefile
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,13 +18,17 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
 )
 
 const (
 	// Version is the format that this release writes and reads.
 	Version         = 1
 	firstLineFormat = "furrow state %d\n"
-	maxMessageBytes = 16 << 20
+	// A node of protocol version 2 can export a whole snapshot as one page.
+	maxMessageBytes = task.MaxSnapshotBytes + 1<<20
+	// maxSnapshotDataBytes is the size at which ReadPage divides such a page.
+	maxSnapshotDataBytes = 1 << 20
 )
 
 // Writer writes a state file.
@@ -59,6 +64,8 @@ type Reader struct {
 	input     *bufio.Reader
 	checksum  uint32
 	partition uint32
+	// remainder is the part of a stored page that ReadPage has yet to return.
+	remainder *furrowv1.StatePage
 }
 
 // NewReader reads the header of a file.
@@ -92,8 +99,15 @@ func (r *Reader) ReadPage() (partition uint32, page *furrowv1.StatePage, err err
 		}
 		return 0, nil, newDamageError("data follows its last page")
 	}
-	partition, page = r.partition, &furrowv1.StatePage{}
-	if err = r.readMessage(page); page.GetIsLast() {
+	if partition, page, r.remainder = r.partition, r.remainder, nil; page == nil {
+		page = &furrowv1.StatePage{}
+		err = r.readMessage(page)
+	}
+	if data := page.GetSnapshotData(); len(data) > maxSnapshotDataBytes {
+		r.remainder = &furrowv1.StatePage{SnapshotData: data[maxSnapshotDataBytes:], IsLast: page.GetIsLast()}
+		page.SnapshotData, page.IsLast = data[:maxSnapshotDataBytes], false
+	}
+	if page.GetIsLast() {
 		r.partition++
 	}
 	return partition, page, err
@@ -104,8 +118,9 @@ func (r *Reader) readMessage(message proto.Message) error {
 	_, err := io.ReadFull(r.input, frame)
 	size := binary.BigEndian.Uint32(frame)
 	if err == nil && size <= maxMessageBytes {
-		frame = make([]byte, size+4)
-		_, err = io.ReadFull(r.input, frame)
+		var buffer bytes.Buffer // It grows with the input, so a damaged size allocates little.
+		_, err = io.CopyN(&buffer, r.input, int64(size)+4)
+		frame = buffer.Bytes()
 	}
 	switch {
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):

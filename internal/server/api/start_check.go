@@ -74,8 +74,12 @@ func (s *server) checkStageStarts(ctx context.Context, current *controlstate.Pip
 	defer cancel()
 	pipeline := &furrowv1.PipelineSpec{Name: current.Spec.GetName(), Stages: []*furrowv1.StageSpec{stage}}
 	for _, node := range nodes {
-		if failure = s.startOnNode(checkCtx, node, pipeline); failure == nil || ctx.Err() != nil {
+		var outcome *querypb.StartOutcome
+		if outcome, failure = s.startOnNode(checkCtx, node, pipeline); ctx.Err() != nil {
 			return ctx.Err()
+		}
+		if failure == nil {
+			return s.checkCodeKind(ctx, current, stage, outcome)
 		}
 		if checkCtx.Err() != nil {
 			failure = fmt.Errorf("it has not started on node %q within %v; raise --timeout if it is slow", node, timeout.Round(time.Second))
@@ -107,19 +111,19 @@ func selectCheckingNodes(state *controlstate.State, pipeline *controlstate.Pipel
 }
 
 // startOnNode returns why the first stage of pipeline does not start on the named node.
-func (s *server) startOnNode(ctx context.Context, node string, pipeline *furrowv1.PipelineSpec) error {
+func (s *server) startOnNode(ctx context.Context, node string, pipeline *furrowv1.PipelineSpec) (*querypb.StartOutcome, error) {
 	request := &querypb.Request{StartCheck: &querypb.StartCheck{Id: rand.Uint64(), Pipeline: pipeline}}
 	for ; ; time.Sleep(startCheckPollInterval) {
 		reports, err := s.collectReports(ctx, []string{node}, request)
 		switch outcome := reports[node].GetStartOutcome(); {
 		case err != nil:
-			return err
+			return nil, err
 		case reports[node] == nil:
-			return fmt.Errorf("node %q did not answer", node)
+			return nil, fmt.Errorf("node %q did not answer", node)
 		case outcome.GetError() != "":
-			return fmt.Errorf("on node %q: %s", node, outcome.GetError())
+			return nil, fmt.Errorf("on node %q: %s", node, outcome.GetError())
 		case outcome != nil:
-			return nil
+			return outcome, nil
 		}
 	}
 }

@@ -72,7 +72,7 @@ func (s *server) checkUpdate(
 		if err := s.requireProtocolVersion(ctx, layout.ProtocolVersion, "a change of stages, inputs or parallelism"); err != nil {
 			return nil, err
 		}
-		if _, _, err := current.GetGraph().ApplyUpdate(layout.Update{Definition: definition, Revision: current.Revision + 1}); err != nil {
+		if err := checkGraphChange(current, definition); err != nil {
 			return nil, err
 		}
 	}
@@ -81,6 +81,9 @@ func (s *server) checkUpdate(
 		return s.explainStageState(ctx, current, stageIndex, ignoresKeyed)
 	}
 	if err := spec.CheckUpdate(previous, definition, discardedStages, explainState); err != nil || hasSameGraph {
+		return nil, err
+	}
+	if err := s.checkRetiredStages(ctx, current, definition); err != nil {
 		return nil, err
 	}
 	return s.listInheritedConsumers(ctx, current, definition)

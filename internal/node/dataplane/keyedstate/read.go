@@ -16,7 +16,7 @@ func (d *Directory) Load(clock platform.Clock, log steplog.Reader, startIndex, l
 	var alarm *platform.Alarm
 	isCanceled := false
 	alarm = platform.NewAlarm(clock, func() {
-		if d.nextIndex < startIndex || d.IsDamaged() { // Skipped records may have deleted entries.
+		if startIndex == 0 || d.nextIndex < startIndex || d.IsDamaged() { // Skipped records may have deleted entries.
 			d.Close()
 			d.nextIndex = startIndex
 		}

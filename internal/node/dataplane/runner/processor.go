@@ -165,6 +165,9 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 	inputBytes, loggedBytes := 0, 0
 	for _, pending := range batch {
 		inputBytes += getMessageSize(pending.message)
+		if pending.step.GetPublished() != nil && pending.step.UnixNanoseconds == 0 { // No code has run, but the producer needs a time.
+			pending.step.UnixNanoseconds = p.task.env.Clock.WallTime().UnixNano()
+		}
 		record, byteCount := p.task.keyed.appendRecord(p.task.timerClock.addElapsedTime(&steplogpb.Record{Step: pending.step}), pending.writes)
 		p.inputs.markLogged(record)
 		loggedBytes += byteCount
@@ -209,6 +212,8 @@ func (p *processor) appendFailure(pending *pendingStep, err error) {
 		MessageId:    pending.message.ID,
 		AttemptCount: pending.attemptCount + 1,
 		Revision:     p.instance.revision,
+		IsKeyed:      p.instance.traits.IsKeyed,
+		IsStateless:  p.instance.traits.IsStateless,
 		Error:        strings.ToValidUTF8(text[:min(len(text), maxErrorBytes)], "?"),
 	}
 	p.task.writer.Append(&steplogpb.Record{Failure: failure})

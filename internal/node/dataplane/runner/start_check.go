@@ -17,11 +17,12 @@ type startCheck struct {
 	instance   executor.Instance
 	expiry     *platform.Alarm
 	isFinished bool
+	traits     executor.Traits
 	err        error
 }
 
 // CheckStart starts the code of the first stage of pipeline, unless an earlier call with checkID has, and returns the outcome so far.
-func (s *Service) CheckStart(checkID uint64, pipeline *furrowv1.PipelineSpec) (isFinished bool, err error) {
+func (s *Service) CheckStart(checkID uint64, pipeline *furrowv1.PipelineSpec) (isFinished bool, traits executor.Traits, err error) {
 	check := s.startChecks[checkID]
 	if check == nil {
 		check = &startCheck{}
@@ -29,12 +30,12 @@ func (s *Service) CheckStart(checkID uint64, pipeline *furrowv1.PipelineSpec) (i
 			check.instance.Close()
 			delete(s.startChecks, checkID)
 		})
-		check.instance = s.launcher.Launch(ident.NewTaskID(ident.NewPipelineID(checkID), 0, 0), pipeline, func(_ executor.Traits, err error) {
-			check.isFinished, check.err = true, err
+		check.instance = s.launcher.Launch(ident.NewTaskID(ident.NewPipelineID(checkID), 0, 0), pipeline, func(traits executor.Traits, err error) {
+			check.isFinished, check.traits, check.err = true, traits, err
 			check.instance.Close()
 		})
 		s.startChecks[checkID] = check
 	}
 	check.expiry.Reset(startCheckTimeout)
-	return check.isFinished, check.err
+	return check.isFinished, check.traits, check.err
 }

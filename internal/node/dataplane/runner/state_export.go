@@ -15,6 +15,9 @@ import (
 // exportIdleTimeout is how long an export keeps the log from being trimmed after its last request.
 const exportIdleTimeout = time.Minute
 
+// exportPageBytes bounds the part of a snapshot's first chunk in one page.
+const exportPageBytes = 256 << 10
+
 // stateExport reads a task's state from a committed prefix of its log, while the task continues. It has its own directory
 // of keyed state, which ends with that prefix.
 type stateExport struct {
@@ -35,6 +38,7 @@ type stateExport struct {
 	// These hold what remains to be read.
 	timers                 []*steplogpb.Timer
 	nextIndex, lastIndex   uint64
+	firstChunk             []byte
 	snapshot               *steplog.SnapshotReader
 	remainingSnapshotBytes uint64
 }
@@ -126,8 +130,8 @@ func (e *stateExport) selectState(history *steplog.History, err error) {
 		if e.timers = history.State.ListTimers(); len(history.Steps) > 0 {
 			e.timers = history.CheckpointTimers
 		}
-		e.snapshot, e.remainingSnapshotBytes = history.NewSnapshotReader(), history.SnapshotBytes-uint64(len(history.FirstChunk))
-		e.finishPage(&furrowv1.StatePage{SnapshotBytes: new(history.SnapshotBytes), SnapshotData: history.FirstChunk})
+		e.snapshot, e.firstChunk, e.remainingSnapshotBytes = history.NewSnapshotReader(), history.FirstChunk, history.SnapshotBytes
+		e.finishPage(&furrowv1.StatePage{SnapshotBytes: new(history.SnapshotBytes), SnapshotData: e.takeFromFirstChunk()})
 	default:
 		e.timers, e.nextIndex, e.lastIndex = history.State.ListTimers(), history.State.KeyedStartIndex(), history.LastIndex
 		e.cancelLoad = e.directory.Load(e.task.env.Clock, e.task.log, e.nextIndex, e.lastIndex, func(err error) {
@@ -168,6 +172,9 @@ func (e *stateExport) readPage() {
 		}
 	}
 	switch {
+	case len(e.firstChunk) > 0:
+		page.SnapshotData = e.takeFromFirstChunk()
+		e.finishPage(page)
 	case e.remainingSnapshotBytes > 0:
 		e.snapshot.ReadChunks(func(chunks [][]byte, err error) {
 			for _, chunk := range chunks {
@@ -194,6 +201,13 @@ func (e *stateExport) readPage() {
 		e.timers = e.timers[count:]
 		e.finishPage(page)
 	}
+}
+
+// takeFromFirstChunk returns the data of one page. With a checkpoint at every step, the first chunk is the whole snapshot.
+func (e *stateExport) takeFromFirstChunk() []byte {
+	data := e.firstChunk[:min(len(e.firstChunk), exportPageBytes)]
+	e.firstChunk, e.remainingSnapshotBytes = e.firstChunk[len(data):], e.remainingSnapshotBytes-uint64(len(data))
+	return data
 }
 
 func (e *stateExport) hasUnreadEntries() bool { return e.nextIndex != 0 && e.nextIndex < e.lastIndex }

@@ -43,6 +43,8 @@ type TaskStatus struct {
 	StatelessRevision uint64
 	// KeyedRevision is the last one at which it ran with only keyed state, or 0.
 	KeyedRevision uint64
+	// StatefulRevision is the last one at which it ran stateful code, or 0.
+	StatefulRevision uint64
 	// CallTime is how long the present call of the task's code has run, or zero between calls.
 	CallTime time.Duration
 	// DeadLetterCount and Consumers are set if HasCounts.
@@ -67,6 +69,7 @@ func (t *ownedTask) getStatus() TaskStatus {
 		RecoveryTime:      t.recoveryTime,
 		StatelessRevision: t.supervisor.statelessRevision,
 		KeyedRevision:     t.supervisor.keyedRevision,
+		StatefulRevision:  t.supervisor.statefulRevision,
 	}
 	status.State, status.Reason = t.describeState(log)
 	if t.writer != nil {

@@ -44,8 +44,8 @@ type supervisor struct {
 	isLogOnly bool
 	// statelessRevision is the last revision whose code was stateless, with no task state in the log, or 0.
 	statelessRevision uint64
-	// keyedRevision is the same for keyed code.
-	keyedRevision uint64
+	// keyedRevision and statefulRevision are the same for keyed and for stateful code.
+	keyedRevision, statefulRevision uint64
 }
 
 // newSupervisor continues with the instance and the replay that a standby has prepared, if any. The first instance gets
@@ -164,6 +164,7 @@ func (s *supervisor) advanceInstance() {
 	case s.instance.traits.IsKeyed && task.control.State().ProtocolVersion() < keyedProtocolVersion:
 		s.handleInstanceError("start the task", errKeyedProtocolVersion)
 	case !s.instance.traits.IsKeyed && task.keyed != nil && task.keyed.CountLiveBytes() > 0 && !task.router.isForwarding():
+		s.statelessRevision, s.statefulRevision = 0, 0 // Moved entries can arrive after the code has started.
 		s.haltTask(StateFailed, fmt.Sprintf("the code of revision %d is not keyed, but the task has keyed state; the state is kept: "+
 			"update the pipeline with keyed code to resume, or submit a new pipeline to run without it", s.instance.revision))
 	case s.processor != nil:
@@ -173,10 +174,20 @@ func (s *supervisor) advanceInstance() {
 		s.replayer, s.trials, s.state, s.reason = nil, replayTrials{}, "", ""
 		s.processor.advanceProcessing()
 	}
-	if s.processor != nil && s.instance.traits.IsKeyed {
-		s.keyedRevision = s.instance.revision
-	} else if s.processor != nil && s.instance.traits.IsStateless {
-		s.statelessRevision = s.instance.revision
+	if s.processor != nil {
+		s.recordCodeKind(s.instance.revision, s.instance.traits.IsKeyed, s.instance.traits.IsStateless)
+	}
+}
+
+// recordCodeKind requires that the code of revision has reached the end of the log.
+func (s *supervisor) recordCodeKind(revision uint64, isKeyed, isStateless bool) {
+	switch {
+	case isKeyed:
+		s.keyedRevision = revision
+	case isStateless:
+		s.statelessRevision = revision
+	default:
+		s.statefulRevision = revision
 	}
 }
 
@@ -239,6 +250,9 @@ func (s *supervisor) haltIfAttemptsExhausted() {
 	stage := s.task.getStage()
 	for _, failure := range s.task.writer.State().ListFailures(s.task.pipeline.Revision) {
 		if failure.AttemptCount >= stage.MaxAttempts && !stage.DeadLetter {
+			if failure.IsKeyed || failure.IsStateless { // An owner of protocol version 2 logs no kind.
+				s.recordCodeKind(failure.Revision, failure.IsKeyed, failure.IsStateless)
+			}
 			reason := fmt.Sprintf("a message failed %d attempts; update the pipeline with corrected code or with on_failure: dead_letter",
 				failure.AttemptCount)
 			s.haltTask(StateFailed, appendMessageFailure(reason, failure))

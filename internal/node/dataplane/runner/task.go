@@ -162,6 +162,7 @@ func (t *ownedTask) OnAdopted(lastIndex uint64) {
 
 func (t *ownedTask) loadKeyedState(history *steplog.History, err error) {
 	if err != nil || history.State.KeyedStartIndex() == 0 {
+		t.directory.Close() // A standby may have loaded entries that were cleared since.
 		t.finishRecovery(history, err)
 		return
 	}

@@ -7,6 +7,7 @@ package query
 import (
 	"time"
 
+	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
@@ -39,7 +40,7 @@ type Service struct {
 	// ReadLogs, if not nil, returns the output of a task on this node.
 	ReadLogs func(ident.TaskID, *furrowv1.TaskLogCursor) *furrowv1.TaskLogs
 	// CheckStart, if not nil, is runner.Service.CheckStart.
-	CheckStart func(checkID uint64, pipeline *furrowv1.PipelineSpec) (isFinished bool, err error)
+	CheckStart func(checkID uint64, pipeline *furrowv1.PipelineSpec) (isFinished bool, traits executor.Traits, err error)
 	// ListSpools, if not nil, returns the spools of this node.
 	ListSpools func() []*furrowv1.Spool
 

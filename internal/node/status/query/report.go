@@ -44,10 +44,10 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 		report.Spools = s.ListSpools()
 	}
 	if check := request.GetStartCheck(); len(check.GetPipeline().GetStages()) > 0 && s.CheckStart != nil {
-		if isFinished, err := s.CheckStart(check.GetId(), check.GetPipeline()); err != nil {
+		if isFinished, traits, err := s.CheckStart(check.GetId(), check.GetPipeline()); err != nil {
 			report.StartOutcome = &querypb.StartOutcome{Error: "task error: " + limitReason(err.Error())}
 		} else if isFinished {
-			report.StartOutcome = &querypb.StartOutcome{}
+			report.StartOutcome = &querypb.StartOutcome{IsKeyed: traits.IsKeyed, IsStateful: !traits.IsStateless && !traits.IsKeyed}
 		}
 	}
 	if task := ident.TaskID(request.GetStandbyTask()); request.StandbyTask != nil {
@@ -89,6 +89,7 @@ func encodeStatus(status health.TaskStatus) *querypb.TaskStatus {
 		RecoveryMs:        uint64(status.RecoveryTime.Milliseconds()),
 		StatelessRevision: status.StatelessRevision,
 		KeyedRevision:     status.KeyedRevision,
+		StatefulRevision:  status.StatefulRevision,
 	}
 }
 

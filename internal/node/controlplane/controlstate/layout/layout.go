@@ -6,6 +6,7 @@
 //
 //  1. A task logs the version by which it routes. The same record puts an end marker on each edge that closes.
 //  2. A task reads an edge only after the end markers of all its edges that closed when that one opened, or earlier.
+//     An edge that only replaces one from a rescaled stage waits for that one alone.
 //  3. A retired task reaches its end version only after the end markers of all its inputs, and after it has sent its state.
 //
 // An update has two versions. At the first, the tasks of a rescaled stage close their outputs, and connect to their
@@ -102,14 +103,30 @@ func (g Graph) ListReadableSenders(stageIndex int, getEndVersion func(sender ide
 		if int(connection.ReceiverIndex) != stageIndex {
 			continue
 		}
-		if slices.ContainsFunc(unfinished, func(earlier *controlstatepb.Connection) bool { return isClosedAt(earlier, connection.OpenVersion) }) {
-			break
-		}
 		if pending := g.listPendingSenders(connection, getEndVersion); len(pending) > 0 {
-			unfinished, senders = append(unfinished, connection), append(senders, pending...)
+			if !slices.ContainsFunc(unfinished, func(earlier *controlstatepb.Connection) bool { return g.mustFollow(connection, earlier) }) {
+				senders = append(senders, pending...)
+			}
+			unfinished = append(unfinished, connection)
 		}
 	}
 	return senders
+}
+
+// mustFollow reports whether connection is read only after the end of earlier, which has the same receiver.
+func (g Graph) mustFollow(connection, earlier *controlstatepb.Connection) bool {
+	for _, handover := range g.Connections {
+		if !isHandover(handover) || handover.ReceiverIndex != connection.SenderIndex || handover.CloseVersion != connection.OpenVersion {
+			continue
+		}
+		if slices.ContainsFunc(g.Connections, func(replaced *controlstatepb.Connection) bool {
+			return replaced != earlier && replaced.SenderIndex == handover.SenderIndex && replaced.ReceiverIndex == connection.ReceiverIndex &&
+				replaced.CloseVersion == handover.OpenVersion
+		}) {
+			return false
+		}
+	}
+	return isClosedAt(earlier, connection.OpenVersion)
 }
 
 // AwaitsHandover reports whether a task of the stage has yet to receive some of the state of its predecessors.

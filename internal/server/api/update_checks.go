@@ -1,0 +1,110 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/query/querypb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// checkGraphChange returns why the graph of current cannot become that of definition now.
+func checkGraphChange(current *controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
+	recorded, history, err := current.GetGraph().ApplyUpdate(layout.Update{Definition: definition, Revision: current.Revision + 1})
+	if err != nil {
+		return err
+	}
+	_, hadDeadlock := current.GetGraph().FindDeadlock()
+	if stageIndex, found := layout.NewGraph(current.ID, recorded, history).FindDeadlock(); found && !hadDeadlock {
+		return errcode.New(errcode.InvalidSpec, "stage %q: the backlog of its old tasks would have to pass an input that waits for their end, which can "+
+			"deadlock; change one stage at a time, each after `furrow pipeline status` no longer lists old tasks", spec.GetDefinedName(recorded.GetStages()[stageIndex]))
+	}
+	return nil
+}
+
+// checkRetiredStages returns why the tasks of a stage that definition removes or rescales could not reach their end.
+func (s *server) checkRetiredStages(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
+	for stageIndex, before := range current.Spec.GetStages() {
+		after := spec.GetStage(definition, before.GetName())
+		if spec.IsRetired(before) || after != nil {
+			continue
+		}
+		statuses, err := s.collectStatuses(ctx, current, stageIndex)
+		if err != nil {
+			return err
+		}
+		for partition, status := range statuses {
+			isProcessing := slices.Contains([]string{runner.StateRunning, runner.StatePaused, runner.StateBlocked}, status.GetState())
+			hasStarted := max(status.GetStatelessRevision(), status.GetKeyedRevision(), status.GetStatefulRevision()) >= current.GetCodeRevision(stageIndex)
+			if !isProcessing && (!hasStarted || status.GetState() == runner.StateUnplaced) {
+				return errcode.New(errcode.InvalidSpec, "stage %q: its tasks must run to reach their end, but no owner has started the code of partition %d; "+
+					"retry when it is running, if necessary after an update with code and requirements that a node can run", before.GetName(), partition)
+			}
+		}
+	}
+	return nil
+}
+
+// checkCodeKind refuses a change between keyed and stateful code for several partitions. Those with state would stop,
+// while the others would create state of the new kind, so that no code could run all of them.
+func (s *server) checkCodeKind(ctx context.Context, current *controlstate.Pipeline, stage *furrowv1.StageSpec, started *querypb.StartOutcome) error {
+	stageIndex, found := spec.FindStage(current.Spec, stage.GetName())
+	if !found || stage.GetParallelism() <= 1 || !started.GetIsKeyed() && !started.GetIsStateful() {
+		return nil
+	}
+	statuses, err := s.collectStatuses(ctx, current, stageIndex)
+	// A stopped partition may have state of the new kind, because the update reverts an earlier one.
+	if err != nil || slices.ContainsFunc(statuses, func(status *querypb.TaskStatus) bool {
+		return isFailed(status) && max(status.GetKeyedRevision(), status.GetStatefulRevision()) < current.GetCodeRevision(stageIndex)
+	}) {
+		return err
+	}
+	for partition, status := range statuses {
+		change, revision := "keyed to stateful", status.GetKeyedRevision()
+		if started.GetIsKeyed() {
+			change, revision = "stateful to keyed", status.GetStatefulRevision()
+		}
+		if revision >= current.GetCodeRevision(stageIndex) {
+			return errcode.New(errcode.InvalidSpec, "stage %q: the code of partition %d would change from %s, which cannot use its state; to run without "+
+				"that state, give the stage another name and pass --discard-state %[1]s", stage.GetName(), partition, change)
+		}
+	}
+	return nil
+}
+
+func isFailed(status *querypb.TaskStatus) bool {
+	return status.GetState() == runner.StateFailed || status.GetState() == runner.StateReplayDiverged
+}
+
+// collectStatuses returns what the owner of each partition of a stage reports, or nil without a report.
+func (s *server) collectStatuses(ctx context.Context, pipeline *controlstate.Pipeline, stageIndex int) ([]*querypb.TaskStatus, error) {
+	tasks := pipeline.GetGraph().ListTasks(stageIndex)
+	owners, err := readState(ctx, s, func(state *controlstate.State) ([]string, error) {
+		names := make([]string, len(tasks))
+		for partition, id := range tasks {
+			if task, found := state.Task(id); found {
+				names[partition] = task.Owner.Name
+			}
+		}
+		return names, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	nodes := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(owners))), func(name string) bool { return name == "" })
+	reports, err := s.collectReports(ctx, nodes, &querypb.Request{Pipeline: uint64(pipeline.ID)})
+	statuses := make([]*querypb.TaskStatus, len(tasks))
+	for partition, id := range tasks {
+		for _, status := range reports[owners[partition]].GetTasks() {
+			if status.GetTask() == uint64(id) {
+				statuses[partition] = status
+			}
+		}
+	}
+	return statuses, err
+}

@@ -1,0 +1,10 @@
+# An update from keyed to stateful code could not be reverted
+
+- **Found by:** an independent model tester of live changes.
+- **Symptom:** after the revert, some partitions demanded keyed code and others stateful code.
+- **Cause:** only partitions with state stopped. The others ran the new code, and so gained state of the other kind.
+- **Fix:** the start check reports the kind of the new code, and an update that changes it in either direction is refused for more
+  than one partition. A new task runs no step before its moved entries, so no task has both kinds.
+- **Remains:** `--skip-start-check`, or a detour through stateless code, bypasses the refusal.
+- **Cost:** the update is also refused if no partition has state yet.
+- **Test:** `TestUpdatesThatWouldStallThePipelineAreRefused`.

@@ -1,0 +1,24 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestUpdatesThatWouldStallThePipelineAreRefused(t *testing.T) {
+	const keyed = "{name: count, parallelism: 2, KEYED}"
+	r := startRescaleRun(t, keyed)
+	script := r.writeFile("stateful.py", "import furrow\nfurrow.stateful(dict)(lambda context, state, message: None).run()\n")
+	stateful := fmt.Sprintf("{name: count, parallelism: 2, command: [python3, stateful.py], artifact: %s}", script)
+	r.requireFailure("would change from keyed to stateful", r.formatPipeline(stateful), "pipeline", "update", "-")
+
+	const added = keyed + ", {name: output, inputs: [count], handler: identity"
+	r.runCommand(r.formatPipeline(added+", constraints: {class: absent}}"), "pipeline", "update", "-", "--skip-start-check")
+	r.requireFailure("no owner has started the code of partition 0", r.formatPipeline(keyed), "pipeline", "update", "-", "--discard-state", "output")
+	r.updateStages(added + "}")
+	r.updateStages(keyed, "--discard-state", "output")
+	r.runCommand("tile\n", "publish", "live")
+	require.Equal(t, "1 tile\n", r.runCommand("", "consume", "live", "--consumer", "test", "--count", "1"))
+}
