@@ -144,8 +144,10 @@ func (p *SpoolProducer) sendPending(ctx context.Context) error {
 		return nil
 	}
 	err := p.sendMessages(ctx, p.pending)
-	// An earlier attempt may have spooled the first of the refused messages.
-	p.isOutcomeUnknown = err != nil && (errcode.Of(err) != errcode.SpoolFull || p.sendMessages(ctx, nil) != nil)
+	if errcode.Of(err) == errcode.SpoolFull { // An earlier attempt may have spooled the first of the refused messages.
+		err = cmp.Or(p.sendMessages(ctx, nil), err)
+	}
+	p.isOutcomeUnknown = err != nil && errcode.Of(err) != errcode.SpoolFull
 	if !p.isOutcomeUnknown {
 		p.pending, p.pendingBytes = nil, 0
 		if err != nil {
@@ -154,6 +156,9 @@ func (p *SpoolProducer) sendPending(ctx context.Context) error {
 	}
 	return err
 }
+
+// Name returns the producer's name. That of a producer without SpoolConfig.Name is random.
+func (p *SpoolProducer) Name() string { return p.config.Name }
 
 // IsRepeating reports whether the producer still expects messages that an earlier run has spooled. Flush fails meanwhile.
 func (p *SpoolProducer) IsRepeating() bool { return p.isRepeating }
@@ -193,6 +198,7 @@ func (p *SpoolProducer) sendMessages(ctx context.Context, messages []*furrowv1.M
 func (p *SpoolProducer) sendRequest(ctx context.Context, request *furrowv1.SpoolRequest) (*furrowv1.SpoolResponse, error) {
 	request.Pipeline, request.PipelineId, request.Stage, request.Producer = p.config.Pipeline, p.pipelineID, p.config.Stage, p.config.Name
 	request.MinSpooledCount = max(p.config.MinSpooledCount, p.spooled.sequence)
+	request.MayRepeat = !p.isAnonymous && !p.config.Append
 	selectNode := func(context.Context) (string, error) { return p.config.Address, nil }
 	return callSelectedNode(ctx, p.client, selectNode, p.client.spoolRPC.Spool, request, wire.IsRetryable)
 }

@@ -24,11 +24,18 @@ type fakeSpool struct {
 	cluster  *fakeCluster
 	keys     []string
 	maxCount int
+	// refusals are the codes of the next responses.
+	refusals []errcode.Code
 }
 
 func (s *fakeSpool) Spool(_ context.Context, request *connect.Request[furrowv1.SpoolRequest]) (*connect.Response[furrowv1.SpoolResponse], error) {
 	s.cluster.mutex.Lock()
 	defer s.cluster.mutex.Unlock()
+	if len(s.refusals) > 0 {
+		code := s.refusals[0]
+		s.refusals = s.refusals[1:]
+		return nil, wire.EncodeError(errcode.New(code, "the request is refused"))
+	}
 	if len(s.keys)+len(request.Msg.GetMessages()) > s.maxCount {
 		return nil, wire.EncodeError(errcode.New(errcode.Unavailable, "the request exceeds maxCount %d", s.maxCount))
 	}
@@ -38,19 +45,23 @@ func (s *fakeSpool) Spool(_ context.Context, request *connect.Request[furrowv1.S
 	return connect.NewResponse(&furrowv1.SpoolResponse{SpooledCount: uint64(len(s.keys))}), nil
 }
 
+func startFakeSpool(t *testing.T, cluster *fakeCluster) (*fakeSpool, *client.SpoolProducer) {
+	credentials, err := cluster.authority.IssueCredentials("vehicle")
+	require.NoError(t, err)
+	_, socket := cluster.openSocket()
+	spool := &fakeSpool{cluster: cluster}
+	_, handler := furrowv1connect.NewSpoolServiceHandler(spool)
+	server, err := radioquic.ServeHTTP3(socket, credentials.APIServerTLS(), handler, nil)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = server.Close() })
+	producer, err := cluster.newClient().NewSpoolProducer(cluster.ctx, client.SpoolConfig{Address: socket.LocalAddr().String()})
+	require.NoError(t, err)
+	return spool, producer
+}
+
 func TestFlushCompletesFailedSpoolCall(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		credentials, err := cluster.authority.IssueCredentials("vehicle")
-		require.NoError(t, err)
-		_, socket := cluster.openSocket()
-		spool := &fakeSpool{cluster: cluster}
-		_, handler := furrowv1connect.NewSpoolServiceHandler(spool)
-		server, err := radioquic.ServeHTTP3(socket, credentials.APIServerTLS(), handler, nil)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = server.Close() })
-		producer, err := cluster.newClient().NewSpoolProducer(cluster.ctx, client.SpoolConfig{Address: socket.LocalAddr().String()})
-		require.NoError(t, err)
-
+		spool, producer := startFakeSpool(t, cluster)
 		var messages []client.Message
 		for index := range 4 {
 			messages = append(messages, client.Message{Key: strconv.Itoa(index), Payload: make([]byte, 400_000)})
@@ -62,5 +73,15 @@ func TestFlushCompletesFailedSpoolCall(t *testing.T) {
 		cluster.runLocked(func() { spool.maxCount = math.MaxInt })
 		require.NoError(t, producer.Flush(cluster.ctx))
 		cluster.runLocked(func() { require.Equal(t, []string{"0", "1", "2", "3"}, spool.keys) })
+	})
+}
+
+func TestSpoolFullIsReportedOnlyForDroppedMessages(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		spool, producer := startFakeSpool(t, cluster)
+		cluster.runLocked(func() { spool.maxCount, spool.refusals = 1, []errcode.Code{errcode.SpoolFull, errcode.Conflict} })
+		require.Equal(t, errcode.Conflict, errcode.Of(producer.Spool(cluster.ctx, client.Message{Key: "pending"})))
+		require.NoError(t, producer.Flush(cluster.ctx))
+		cluster.runLocked(func() { require.Equal(t, []string{"pending"}, spool.keys) })
 	})
 }

@@ -199,6 +199,9 @@ func (p *resultPrinter) printResult(result client.Result) (err error) {
 	if p.isTerminal {
 		line = []byte(escapeControls(string(line)))
 	}
+	if p.printedBytes == 0 && endsWithIncompleteLine(p.rawOutput) {
+		line = append([]byte{'\n'}, line...)
+	}
 	if err == nil {
 		_, _ = p.output.Write(line) // WriteByte repeats the error.
 		err = p.output.WriteByte('\n')

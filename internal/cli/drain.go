@@ -76,6 +76,9 @@ func pollDrain(ctx context.Context, in *invocation, name string) ([]string, erro
 // listDependencies describes what depends on the named node. A task that is under-replicated, or whose owner did not
 // report its replicas, may still need the node's copy.
 func listDependencies(status *furrowv1.ClusterStatus, name string) (descriptions []string) {
+	if slices.Contains(status.GetSilentNodes(), name) {
+		descriptions = append(descriptions, "the node does not answer, so its spools are unknown")
+	}
 	if slices.Contains(status.GetVoters(), name) {
 		descriptions = append(descriptions, "the node is a voter")
 	}

@@ -16,3 +16,9 @@ func TestDrainWaitsForTheSpooledMessagesOfItsNode(t *testing.T) {
 	}}
 	require.Equal(t, []string{"messages in its held spool a1: 7"}, listDependencies(status, "drone"))
 }
+
+func TestDrainWaitsForANodeThatDidNotReportItsSpools(t *testing.T) {
+	status := &furrowv1.ClusterStatus{SilentNodes: []string{"drone"}}
+	require.Equal(t, []string{"the node does not answer, so its spools are unknown"}, listDependencies(status, "drone"))
+	require.Empty(t, listDependencies(status, "tractor"))
+}

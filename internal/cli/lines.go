@@ -38,7 +38,8 @@ func (f lineFormat) readMessages(input io.Reader, handleMessage func(client.Mess
 	}
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, 256<<10), maxLineBytes)
-	scanner.Split(split)
+	// A scanner also sets atEOF after a read error, which may have truncated the last line.
+	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) { return split(data, atEOF && scanner.Err() == nil) })
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		if f.requiresSeparator() && f.isBlank(scanner.Bytes()) {

@@ -3,27 +3,41 @@ package cli
 import (
 	"errors"
 	"io"
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-// inspectPipe returns the zero value unless output is a pipe.
+// inspectPipe returns the zero value unless output is a pipe or a socket.
 func inspectPipe(output io.Writer) (state pipeState) {
 	file, isFile := output.(*os.File)
 	if !isFile {
 		return state
 	}
-	if info, err := file.Stat(); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
-		return state
+	switch info, err := file.Stat(); {
+	case err != nil:
+	case info.Mode()&os.ModeNamedPipe != 0:
+		// In this order, unreadBytes is final whenever isClosed is true.
+		state.isClosed = hasPollError(file)
+		unreadBytes, _ := unix.IoctlGetUint32(int(file.Fd()), unix.TIOCINQ)
+		state.unreadBytes = int64(unreadBytes)
+	case info.Mode()&os.ModeSocket != 0:
+		// This is an upper bound. A reader that closes discards its unread bytes, after it has set the error.
+		unreadBytes, _ := unix.IoctlGetUint32(int(file.Fd()), unix.SIOCOUTQ)
+		if state.unreadBytes, state.isClosed = int64(unreadBytes), hasPollError(file); state.isClosed {
+			state.unreadBytes = math.MaxInt64
+		}
 	}
-	// In this order, unreadBytes is final whenever isClosed is true.
+	return state
+}
+
+func hasPollError(file *os.File) bool {
 	events := []unix.PollFd{{Fd: int32(file.Fd())}}
 	for {
 		if _, err := unix.Poll(events, 0); !errors.Is(err, unix.EINTR) {
 			break
 		}
 	}
-	unreadBytes, _ := unix.IoctlGetUint32(int(file.Fd()), unix.TIOCINQ)
-	return pipeState{unreadBytes: int64(unreadBytes), isClosed: events[0].Revents&unix.POLLERR != 0}
+	return events[0].Revents&unix.POLLERR != 0
 }

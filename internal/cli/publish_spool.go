@@ -16,6 +16,7 @@ type spooler struct {
 	producer *client.SpoolProducer
 	// spooledCount is that of producer, for the goroutine that reports a signal.
 	spooledCount atomic.Uint64
+	initialCount uint64
 }
 
 func (p *publisher) runSpooler(ctx context.Context, address string) error {
@@ -30,7 +31,7 @@ func (p *publisher) runSpooler(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	initialCount := s.spooledCount.Load()
+	s.initialCount = s.spooledCount.Load()
 
 	// A read of standard input cannot be interrupted, so it must not delay the report of a signal.
 	result := make(chan error, 1)
@@ -40,9 +41,11 @@ func (p *publisher) runSpooler(ctx context.Context, address string) error {
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	summary := fmt.Sprintf("Messages spooled: %d", s.spooledCount.Load()-initialCount)
+	summary := fmt.Sprintf("Messages spooled: %d", s.spooledCount.Load()-s.initialCount)
 	if p.config.Name != "" {
 		summary += fmt.Sprintf(" (%d in all runs of %s)", s.spooledCount.Load(), p.config.Name)
+	} else if err != nil {
+		summary += ". Repeating the input adds duplicates, unless the command has --producer " + s.producer.Name() + " and no --append"
 	}
 	if err != nil {
 		return fmt.Errorf("%w\n%s", err, summary)
@@ -51,9 +54,13 @@ func (p *publisher) runSpooler(ctx context.Context, address string) error {
 	return nil
 }
 
+// callProducer applies the default timeout only until a message has been spooled.
 func (s *spooler) callProducer(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
-	defer cancel()
+	if s.spooledCount.Load() == s.initialCount || s.Flags().Changed("timeout") {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, s.timeout)
+		defer cancel()
+	}
 	err := call(ctx)
 	if s.producer != nil {
 		s.spooledCount.Store(s.producer.SpooledCount())
@@ -73,7 +80,7 @@ func (s *spooler) spoolInput(ctx context.Context) error {
 		if err := wire.ValidateMessage(message.Key, message.Payload); err != nil {
 			return err
 		}
-		if producerError == nil { // A scanner passes on an incomplete line after an error of its reader.
+		if producerError == nil {
 			producerError = s.callProducer(ctx, func(ctx context.Context) error { return s.producer.Enqueue(ctx, message) })
 		}
 		return producerError

@@ -42,6 +42,10 @@ func newSpoolCommand(connector *connector) *cobra.Command {
 				if err != nil {
 					return err
 				}
+				if !spool.NeedsOperator(discarded) {
+					return in.printOnSuccess(in.client.DiscardSpool(ctx, discarded),
+						"Discarded spool %s with %d messages, except for those that it has already sent.", discarded.GetId(), discarded.GetMessageCount())
+				}
 				return in.printOnSuccess(in.client.DiscardSpool(ctx, discarded), "Discarded spool %s with %d messages.", discarded.GetId(), discarded.GetMessageCount())
 			}),
 		},

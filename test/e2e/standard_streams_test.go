@@ -12,22 +12,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// startPipedConsumer publishes lineCount lines to a new pipeline. It returns a consumer whose first byte was read.
 func (c *cluster) startPipedConsumer(pipeline string, lineCount int, flags ...string) (*exec.Cmd, *os.File) {
+	reader, writer, err := os.Pipe()
+	require.NoError(c.t, err)
+	return c.startConsumerWithReader(pipeline, lineCount, reader, writer, flags...), reader
+}
+
+// startConsumerWithReader publishes lineCount lines to a new pipeline. It returns a consumer whose first byte was read.
+func (c *cluster) startConsumerWithReader(pipeline string, lineCount int, reader, writer *os.File, flags ...string) *exec.Cmd {
 	c.submitCountingPipeline(pipeline)
 	input, _ := formatLines(1, lineCount)
 	c.runCommand(input, "publish", pipeline)
 	c.waitUntil("all results exist", func() bool { return c.listTasks(pipeline)[2].OutputCount == lineCount })
-	reader, writer, err := os.Pipe()
-	require.NoError(c.t, err)
 	defer writer.Close()
 	command := c.newCommand(c.t.Context(), append([]string{"consume", pipeline, "--consumer", "test"}, flags...)...)
 	command.Stdout = writer
 	c.startCommand(pipeline, command)
 	c.t.Cleanup(func() { _ = reader.Close() })
-	_, err = reader.Read(make([]byte, 1))
+	_, err := reader.Read(make([]byte, 1))
 	require.NoError(c.t, err)
-	return command, reader
+	return command
 }
 
 func (c *cluster) waitForExitCode(command *exec.Cmd) int {
@@ -63,6 +67,23 @@ func TestStandardStreamsAndFiles(t *testing.T) {
 				listed := queryJSON[struct{ Consumers []map[string]any }](c, "consumer", "list", "slow").Consumers
 				return len(listed) == 1 && listed[0]["unacknowledged_count"].(float64) < 1000
 			})
+		},
+		"UnreadResultsInASocketAreNotAcknowledged": func(c *cluster) {
+			descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+			require.NoError(c.t, err)
+			syscall.CloseOnExec(descriptors[0])
+			reader, writer := os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer")
+			command := c.startConsumerWithReader("socket", 10, reader, writer)
+			require.NoError(c.t, reader.Close())
+			require.NotZero(c.t, c.waitForExitCode(command))
+			c.requireResults("socket", 1, 10)
+		},
+		"ResultDoesNotContinueAnIncompleteLine": func(c *cluster) {
+			c.submitCountingPipeline("appended")
+			c.runCommand("line-1\n", "publish", "appended")
+			c.writeFile("appended.log", "1 li")
+			require.NoError(c.t, c.startProcess("appended", "consume", "appended", "--consumer", "test", "--count", "1").Wait())
+			require.Contains(c.t, strings.Split(c.readFile("appended.log"), "\n"), "1 line-1")
 		},
 		"FilesKeepTheOrderOfTheCommandLine": func(c *cluster) {
 			for name := range strings.FieldsSeq("a b c d e f") {

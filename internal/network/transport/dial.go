@@ -172,12 +172,18 @@ func isRefusal(err error) bool {
 	return ok && closeErr.ErrorCode == closeRevoked
 }
 
+// IsRevoked reports whether a peer has refused this node as revoked since its last successful handshake.
+func (t *Transport) IsRevoked() bool { return t.isRevoked.Load() }
+
 // logDialFailure warns of refusals, which may need an operator. Silent peers are routine.
 func (t *Transport) logDialFailure(address string, err error) {
 	const noApplicationProtocol = 0x100 + 120 // the TLS alert, as a QUIC error code
 	if transportErr, ok := errors.AsType[*quic.TransportError](err); ok && transportErr.ErrorCode == noApplicationProtocol {
 		err = fmt.Errorf("the peer supports none of the protocols %q: it runs an incompatible release, or this is its API address: %w",
 			protocolVersions, err)
+	}
+	if closeErr, ok := errors.AsType[*quic.ApplicationError](err); ok && closeErr.Remote && closeErr.ErrorCode == closeRevoked {
+		t.isRevoked.Store(true)
 	}
 	level := slog.LevelDebug
 	if isRefusal(err) {

@@ -45,6 +45,7 @@ type Transport struct {
 	goroutines  sync.WaitGroup
 
 	connectionCount atomic.Int32
+	isRevoked       atomic.Bool
 
 	mutex              sync.Mutex
 	peers              map[string]*peer

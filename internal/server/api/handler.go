@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -34,6 +35,8 @@ type Config struct {
 	Credentials *pki.Credentials
 	Logger      *slog.Logger
 	Metrics     http.Handler
+	// IsRevoked reports whether peers refuse this node. Its own view may never learn of the revocation.
+	IsRevoked func() bool
 }
 
 // server implements furrowv1connect.FurrowServiceHandler, ArtifactServiceHandler, SpoolServiceHandler and StateServiceHandler.
@@ -41,6 +44,8 @@ type server struct {
 	loop   *eventloop.Loop
 	node   *node.Node
 	logger *slog.Logger
+	// isRevoked is Config.IsRevoked.
+	isRevoked func() bool
 
 	routePusher   routePusher
 	pipelineReads pipelineReads
@@ -49,7 +54,7 @@ type server struct {
 // NewHandler returns the handler of the API, gRPC reflection, /metrics, /healthz and the dashboard. Only /healthz
 // and the dashboard's static files need no token.
 func NewHandler(config Config) http.Handler {
-	s := &server{loop: config.Loop, node: config.Node, logger: config.Logger, routePusher: routePusher{}, pipelineReads: pipelineReads{}}
+	s := &server{loop: config.Loop, node: config.Node, logger: config.Logger, isRevoked: config.IsRevoked, routePusher: routePusher{}, pipelineReads: pipelineReads{}}
 	s.loop.Post(func() {
 		s.node.Control.Watch(s.routePusher.handleControlChange)
 		s.node.Detector.Watch(s.routePusher.handleHealthChange)
@@ -81,9 +86,17 @@ func NewHandler(config Config) http.Handler {
 	return mux
 }
 
+// checkOwnRevocation runs on the event loop.
+func (s *server) checkOwnRevocation() error {
+	if name := s.node.Env.Self.Name; s.node.Control.State().IsRevoked(name) || !s.node.Control.IsConnected() && s.isRevoked() {
+		return errcode.New(errcode.PermissionDenied, "node %q is revoked, so no other node accepts its messages", name)
+	}
+	return nil
+}
+
 // serveHealth answers 200 if the event loop runs and the node is a member.
 func (s *server) serveHealth(writer http.ResponseWriter, request *http.Request) {
-	body, err := readState(request.Context(), s, func(*controlstate.State) (string, error) { return "ok", nil })
+	body, err := readState(request.Context(), s, func(*controlstate.State) (string, error) { return "ok", s.checkOwnRevocation() })
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return

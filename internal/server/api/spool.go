@@ -45,6 +45,7 @@ func decodeSpoolRequest(request *furrowv1.SpoolRequest) (decoded spool.Request, 
 	decoded = spool.Request{
 		Pipeline: request.GetPipeline(), Producer: request.GetProducer(), FirstSequence: request.GetFirstSequence(),
 		PreviousHash: request.PreviousHash, MinSpooledCount: request.GetMinSpooledCount(), IsFinal: request.GetIsFinal(),
+		MayRepeat: request.GetMayRepeat(), IsBound: request.GetPipelineId() != 0,
 	}
 	if decoded.Producer == "" && decoded.FirstSequence == 0 && decoded.MinSpooledCount == 0 {
 		decoded.Producer, decoded.FirstSequence, decoded.IsFinal = rand.Text(), 1, true
@@ -60,7 +61,9 @@ func (s *server) findStoredPipeline(ctx context.Context, name string, id uint64)
 	pipeline, err = awaitResult(ctx, s, func(done func(*controlstate.Pipeline, error)) func() {
 		state := s.node.Control.State()
 		stored, found := state.PipelineByName(name)
-		switch {
+		switch revocation := s.checkOwnRevocation(); {
+		case revocation != nil:
+			done(nil, revocation)
 		case found && (id == 0 || stored.ID == ident.PipelineID(id)):
 			done(stored, nil)
 		case id == 0 && !s.node.Control.IsMember() && len(state.Nodes()) > 0:
@@ -87,7 +90,9 @@ func (s *server) ListSpools(
 	self := s.node.Env.Self.Name
 	var nodes []*furrowv1.Node
 	asked := []string{self}
+	var revocation error
 	err := s.loop.Call(ctx, func() {
+		revocation = s.checkOwnRevocation()
 		if nodes = s.node.Overview.DescribeNodes(); s.node.Control.IsConnected() && !request.Msg.GetIsLocal() {
 			asked = listLiveNames(nodes)
 		}
@@ -100,6 +105,11 @@ func (s *server) ListSpools(
 	}
 	reports, err := s.collectReports(ctx, asked, &querypb.Request{WithSpools: true})
 	response := &furrowv1.ListSpoolsResponse{Spools: listReportedSpools(nodes, reports, self)}
+	for _, listed := range response.Spools {
+		if revocation != nil && listed.GetState() == spool.StateWaiting {
+			listed.Cause = revocation.Error()
+		}
+	}
 	for _, node := range nodes {
 		if reports[node.GetName()] == nil {
 			response.UnknownNodes = append(response.UnknownNodes, node.GetName())

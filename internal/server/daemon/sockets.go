@@ -69,7 +69,7 @@ func listenTCPAndUDP(address string, listenPacket func(string) (net.PacketConn, 
 func (d *Daemon) startAPI() error {
 	logger := d.config.Logger
 	handler := api.NewHandler(api.Config{
-		Loop: d.Loop, Node: d.Node, Credentials: d.credentials, Logger: logger,
+		Loop: d.Loop, Node: d.Node, Credentials: d.credentials, Logger: logger, IsRevoked: d.Transport.IsRevoked,
 		Metrics: metrics.NewHandler(d.Loop, d.Node, d.Store, d.Transport),
 	})
 	quicLimiter := &connlimit.Limiter{MaxCount: maxUnauthenticatedQUICCount, Timeout: authenticationTimeout}

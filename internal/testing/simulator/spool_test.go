@@ -253,7 +253,7 @@ func TestSpoolOfAnUnknownFormatIsLeftUnchanged(t *testing.T) {
 	c := startCamera(t)
 	c.World.Isolate(c.drone.Name)
 	c.capture(5, 0)
-	store, state := c.Node(c.drone.Name).Env.Store, platform.Encode(&spoolpb.State{FormatVersion: 2})
+	store, state := c.Node(c.drone.Name).Env.Store, platform.Encode(&spoolpb.State{FormatVersion: 3})
 	store.Put(c.findSpoolStream(0), 0, state)
 	require.NoError(t, c.Await(func(done func(error)) { store.Sync(func() { done(nil) }) }))
 	c.reboot()
@@ -261,7 +261,7 @@ func TestSpoolOfAnUnknownFormatIsLeftUnchanged(t *testing.T) {
 	c.requireFrames()
 
 	held := c.listSpools(spool.StateHeld)
-	require.Regexp(t, "format version 2.*upgrade Furrow", held)
+	require.Regexp(t, "format version 3.*upgrade Furrow", held)
 	require.Equal(t, errcode.InvalidArgument, errcode.Of(c.runCommand(c.Node(c.drone.Name).Spool.Release, held[0])))
 	stored, _ := c.drone.SyncedDisk().Get(c.findSpoolStream(0), 0)
 	require.Equal(t, state, stored)

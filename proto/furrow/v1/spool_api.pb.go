@@ -38,7 +38,10 @@ type SpoolRequest struct {
 	// The spooled_count of an earlier response. If the node has fewer, it reports that to the operator and fails with SPOOL_LOST.
 	MinSpooledCount uint64 `protobuf:"varint,8,opt,name=min_spooled_count,json=minSpooledCount,proto3" json:"min_spooled_count,omitempty"`
 	// The producer will never spool again, so the node may forget it after 1,024 more have finished.
-	IsFinal       bool `protobuf:"varint,9,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	IsFinal bool `protobuf:"varint,9,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
+	// Each run of the producer starts with its first message, and skips spooled_count messages. If a disk fault may have lowered
+	// that count, the node holds the messages instead of uploading duplicates.
+	MayRepeat     bool `protobuf:"varint,10,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +135,13 @@ func (x *SpoolRequest) GetMinSpooledCount() uint64 {
 func (x *SpoolRequest) GetIsFinal() bool {
 	if x != nil {
 		return x.IsFinal
+	}
+	return false
+}
+
+func (x *SpoolRequest) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
 	}
 	return false
 }
@@ -619,7 +629,7 @@ var File_furrow_v1_spool_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\n" +
-	"\x19furrow/v1/spool_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\"\xd7\x02\n" +
+	"\x19furrow/v1/spool_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\"\xf6\x02\n" +
 	"\fSpoolRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12.\n" +
@@ -630,7 +640,10 @@ const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\vpipeline_id\x18\a \x01(\x04R\n" +
 	"pipelineId\x12*\n" +
 	"\x11min_spooled_count\x18\b \x01(\x04R\x0fminSpooledCount\x12\x19\n" +
-	"\bis_final\x18\t \x01(\bR\aisFinalB\x10\n" +
+	"\bis_final\x18\t \x01(\bR\aisFinal\x12\x1d\n" +
+	"\n" +
+	"may_repeat\x18\n" +
+	" \x01(\bR\tmayRepeatB\x10\n" +
 	"\x0e_previous_hash\"\xae\x01\n" +
 	"\rSpoolResponse\x12#\n" +
 	"\rspooled_count\x18\x01 \x01(\x04R\fspooledCount\x12\x12\n" +

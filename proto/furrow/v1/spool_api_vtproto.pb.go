@@ -49,6 +49,16 @@ func (m *SpoolRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayRepeat {
+		i--
+		if m.MayRepeat {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsFinal {
 		i--
 		if m.IsFinal {
@@ -566,6 +576,9 @@ func (m *SpoolRequest) SizeVT() (n int) {
 	if m.IsFinal {
 		n += 2
 	}
+	if m.MayRepeat {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -979,6 +992,26 @@ func (m *SpoolRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFinal = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayRepeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayRepeat = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,7 @@ class SpoolProducer:
             raise FurrowError("INVALID_ARGUMENT", f"min_spooled_count {min_spooled_count} needs a producer name")
         self._connection, self._is_named, self._min_spooled_count = connection, bool(name), min_spooled_count
         self._target = {"pipeline": pipeline, "stage": stage, "producer": name or secrets.token_hex(16)}
+        self._may_repeat = bool(name) and not append
         self._spooled = Position()
         self._send_messages([])
         # How far this run has repeated the spooled messages; None if there are no more to repeat.
@@ -140,7 +141,8 @@ class SpoolProducer:
     def _send_request(self, fields: dict[str, Any]) -> Any:
         min_spooled_count = max(self._min_spooled_count, self._spooled.sequence)
         return self._connection.call_procedure(
-            "SpoolService/Spool", {**self._target, "minSpooledCount": min_spooled_count, **fields}
+            "SpoolService/Spool",
+            {**self._target, "minSpooledCount": min_spooled_count, "mayRepeat": self._may_repeat, **fields},
         )
 
     def _finish_run(self) -> None:

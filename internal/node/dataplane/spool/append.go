@@ -34,6 +34,10 @@ type Request struct {
 	Messages []gateway.Message
 	// IsFinal declares that the producer will never spool again.
 	IsFinal bool
+	// MayRepeat declares that each run of the producer starts with its first message, and skips those that the spool counts.
+	MayRepeat bool
+	// IsBound means that an earlier request of the same run has selected the pipeline.
+	IsBound bool
 }
 
 // Position describes the messages of one producer in a spool.
@@ -66,13 +70,21 @@ func (r Request) getTarget() *spoolpb.Target {
 	return &spoolpb.Target{PipelineId: uint64(r.PipelineID), Pipeline: r.Pipeline, Stage: r.Stage}
 }
 
-func (s *Service) appendMessages(request Request) (Position, error) {
+func (s *Service) appendMessages(request Request) (_ Position, err error) {
 	var producer *spoolpb.Producer
 	open := s.findOpenSpool(request.PipelineID, request.Stage)
 	if open != nil {
 		producer = open.producers[request.Producer]
 	}
-	if err := s.checkSpooledCount(request, producer.GetPosition().GetSequence()); err != nil {
+	if producer != nil {
+		err = open.checkLostMessages(request, producer)
+	} else if request.MinSpooledCount > 0 {
+		producer, err = s.continueEarlierProducer(request)
+	}
+	if err == nil {
+		err = s.checkSpooledCount(request, producer.GetPosition().GetSequence())
+	}
+	if err != nil {
 		return Position{}, err
 	}
 	batches, err := s.buildBatches(request, producer)
@@ -83,16 +95,24 @@ func (s *Service) appendMessages(request Request) (Position, error) {
 		return Position{}, err
 	}
 	if len(batches) > 0 {
-		if open == nil {
-			open = s.addSpool(s.env.Random.Uint64()>>idShift, &spoolpb.State{FormatVersion: formatVersion, Target: request.getTarget()})
-			open.writeState()
-		}
-		producer = open.appendBatches(batches)
+		producer = s.ensureOpenSpool(request).appendBatches(batches)
 	}
 	if request.IsFinal && producer != nil {
-		open.finishProducer(producer)
+		s.ensureOpenSpool(request).finishProducer(producer)
 	}
 	return Position{producer.GetPosition().GetSequence(), producer.GetPosition().GetHash(), producer.GetAcknowledgedCount()}, nil
+}
+
+func (s *Service) ensureOpenSpool(request Request) *spool {
+	open := s.findOpenSpool(request.PipelineID, request.Stage)
+	if open == nil {
+		open = s.addSpool(s.env.Random.Uint64()>>idShift, &spoolpb.State{
+			FormatVersion: formatVersion, Target: request.getTarget(), FirstDiscardableBatch: new(uint64(0)),
+		})
+		open.writeState()
+		s.markAlarm.FireWithin(spoolMarkInterval)
+	}
+	return open
 }
 
 // buildBatches returns the messages of request that follow those of producer, which may be nil.
@@ -121,7 +141,8 @@ func (s *Service) buildBatches(request Request, producer *spoolpb.Producer) (bat
 		if batchWeight += measureWeight(added); batch == nil || batchWeight > maxBatchWeightBytes {
 			batch = &spoolpb.Batch{
 				Target: request.getTarget(), Incarnation: s.env.Self.Incarnation, UnixMilliseconds: s.env.Clock.WallTime().UnixMilli(),
-				Producer: &spoolpb.Producer{Name: request.Producer, RequestStart: start.encode(), Position: &spoolpb.Position{}},
+				Producer:  &spoolpb.Producer{Name: request.Producer, RequestStart: start.encode(), Position: &spoolpb.Position{}},
+				MayRepeat: request.MayRepeat,
 			}
 			batches, batchWeight = append(batches, batch), measureWeight(added)
 		}
@@ -179,12 +200,14 @@ func (s *Service) checkSpace(batches []*spoolpb.Batch) (err error) {
 
 // appendBatches returns the producer of batches.
 func (s *spool) appendBatches(batches []*spoolpb.Batch) *spoolpb.Producer {
+	producer := s.advanceProducer(batches[len(batches)-1].Producer)
 	for _, batch := range batches {
 		s.writeBatch(s.nextBatch, batch)
 	}
+	s.uploader.recordStall()
 	s.control.DiskMarks().NoteWrite()
 	s.uploader.syncBatches()
-	return s.advanceProducer(batches[len(batches)-1].Producer)
+	return producer
 }
 
 // advanceProducer applies the position in a batch, unless the producer has a later one.

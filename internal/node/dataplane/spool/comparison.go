@@ -1,7 +1,6 @@
 package spool
 
 import (
-	"cmp"
 	"slices"
 
 	"furrow.example/furrow/internal/node/dataplane/gateway"
@@ -73,7 +72,7 @@ func (s *session) hasReachedStored(positions []position) bool {
 // compareNextBatch reports false if no further batch can change the outcome.
 func (c *comparison) compareNextBatch() bool {
 	batches := c.spool.batches
-	index, _ := slices.BinarySearchFunc(batches, c.nextBatch, func(batch batchInfo, number uint64) int { return cmp.Compare(batch.number, number) })
+	index, _ := c.spool.searchBatch(c.nextBatch)
 	if c.hasReachedStored(c.positions) || index == len(batches) || batches[index].number >= c.firstUnsentBatch {
 		return false
 	}
@@ -83,7 +82,7 @@ func (c *comparison) compareNextBatch() bool {
 		c.damagedBatches = append(c.damagedBatches, number)
 	}
 	for _, message := range batch.GetMessages() {
-		if partition, isCertain := c.routeMessage(number, message); isCertain && c.positions[partition].sequence < c.stored[partition].sequence {
+		if partition, isCertain := c.routeMessage(number, batch, message); isCertain && c.positions[partition].sequence < c.stored[partition].sequence {
 			c.positions[partition] = c.positions[partition].addMessage(string(message.Key), message.Payload)
 		}
 	}
@@ -103,8 +102,7 @@ func (c *comparison) resolveDifferences() {
 			c.adoptStoredPosition(partition)
 		}
 	}
-	c.spool.reportLoss("upload", c.spool.state.Target, "the stage has %d messages from the spool of node %s, and they are not those that "+
+	c.spool.reportLostPositions("upload", "the stage has %d messages from the spool of node %s, and they are not those that "+
 		"its disk knows: the disk was probably lost, damaged or rolled back, and messages that were spooled after them may be lost",
 		storedCount, c.spool.env.Self.Name)
-	c.spool.writeState()
 }

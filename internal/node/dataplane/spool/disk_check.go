@@ -1,10 +1,12 @@
 package spool
 
 import (
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/ident/identpb"
 	"furrow.example/furrow/internal/node/controlplane/diskmark"
 	"furrow.example/furrow/internal/platform"
 )
@@ -12,11 +14,21 @@ import (
 const (
 	minMarkQueryDelay = 250 * time.Millisecond
 	maxMarkQueryDelay = time.Minute
+	// An idle node in range advances its disk mark at these intervals, with and without a spool.
+	spoolMarkInterval = 5 * time.Second
+	idleMarkInterval  = time.Minute
 )
 
 // checkDisk reports a loss of spooled messages of which no task and no client may know. writers are the earlier runs that
 // have written spools to this disk.
 func (s *Service) checkDisk(writers []ident.Member) {
+	// A copy may precede the first spool.
+	switch verified := s.readVerifiedRun(); {
+	case !verified.HasSameDisk(s.env.Self):
+		s.writeVerifiedRun()
+	case !slices.Contains(writers, verified):
+		writers = append(writers, verified)
+	}
 	for _, writer := range writers {
 		if writer.HasSameDisk(s.env.Self) {
 			s.verifyDiskMarks(writer, 0)
@@ -27,8 +39,33 @@ func (s *Service) checkDisk(writers []ident.Member) {
 	}
 }
 
+func (s *Service) readVerifiedRun() ident.Member {
+	return ident.DecodeMember(readRecord[identpb.Member](s.env.Store, nameStream(0, verifiedRunStream), 0))
+}
+
+func (s *Service) writeVerifiedRun() {
+	s.env.Store.Put(nameStream(0, verifiedRunStream), 0, platform.Encode(s.env.Self.Encode()))
+}
+
+// markIdleDisk gives the observers a mark that an earlier copy of the disk lacks, before the node leaves their range.
+func (s *Service) markIdleDisk() {
+	if s.control.IsConnected() && len(s.control.State().Pipelines()) > 0 {
+		s.control.DiskMarks().NoteWrite()
+	}
+	s.scheduleMark()
+}
+
+func (s *Service) scheduleMark() {
+	if s.markAlarm.Reset(idleMarkInterval); len(s.spools) > 0 {
+		s.markAlarm.FireWithin(spoolMarkInterval)
+	}
+}
+
 // replaceWriter keeps the next run from checking the disk since earlier again.
 func (s *Service) replaceWriter(earlier ident.Member) {
+	if s.readVerifiedRun() == earlier {
+		s.writeVerifiedRun()
+	}
 	for _, written := range platform.ListSortedValues(s.spools) {
 		if ident.DecodeMember(written.state.Writer) == earlier {
 			written.writeState()
@@ -47,7 +84,7 @@ func (s *Service) verifyDiskMarks(earlier ident.Member, delay time.Duration) {
 		return
 	}
 	if verdict == diskmark.RolledBack {
-		s.reportLoss("disk", nil, "the disk of node %s was rolled back; messages that it had spooled after that copy "+
+		s.reportLoss("disk", nil, "the disk of node %s was rolled back; any messages that it had spooled after that copy "+
 			"are lost unless they were uploaded before", s.env.Self.Name)
 	}
 	s.replaceWriter(earlier)

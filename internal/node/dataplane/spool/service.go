@@ -40,17 +40,22 @@ type Service struct {
 
 	spools map[uint64]*spool
 	usage  Usage
+	// hasJoined means that this run has been a member. Without a quorum, it cannot become one again after an absence.
+	hasJoined bool
+	markAlarm *platform.Alarm
 }
 
 // New loads the stored spools, which may hold limitBytes together, and resumes their upload.
 func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes int64) *Service {
 	s := &Service{env: env, control: control, gateway: gateway, spools: map[uint64]*spool{}, usage: Usage{LimitBytes: limitBytes}}
 	s.checkDisk(s.loadSpools())
+	s.markAlarm = platform.NewAlarm(env.Clock, s.markIdleDisk)
+	s.scheduleMark()
 	env.Store.WatchDamage(platform.SpaceSpool, s.handleDamage)
 	wasMember := false
 	control.Watch(func(change controlstate.Change) {
 		hasJoined := control.IsMember() && !wasMember
-		wasMember = control.IsMember()
+		wasMember, s.hasJoined = control.IsMember(), s.hasJoined || hasJoined
 		if hasJoined || len(change.Pipelines) > 0 {
 			for _, current := range platform.ListSortedValues(s.spools) {
 				current.uploader.retryNow()
@@ -75,21 +80,23 @@ func (s *Service) Release(id string, done func(error)) {
 				s.env.Self.Name, held.state.Target.GetPipeline(), held.state.Target.GetStage())
 		}
 		held.state.Target = &spoolpb.Target{PipelineId: uint64(pipeline.ID), Pipeline: pipeline.Spec.Name, Stage: held.state.Target.Stage}
-		held.state.HoldCause, held.state.FirstTask, held.state.Partitions = "", 0, nil
+		held.state.HoldCause, held.state.FirstTask, held.state.Partitions, held.state.RepetitionRanges = "", 0, nil, nil
 		held.writeState()
 		held.uploader.retryNow()
 		return nil
 	})
 }
 
-// Discard deletes the messages of a spool, or a report. Those that were already sent may still be stored.
+// Discard deletes the messages of a spool, or a report. An open spool keeps those that a task may have received.
 func (s *Service) Discard(id string, done func(error)) {
 	s.changeSpool(id, done, func(discarded *spool) error {
 		s.env.Logger.Warn("spool discarded", "spool", id, "message_count", discarded.messageCount)
 		if discarded.state.IsClosed {
 			discarded.remove()
+			s.endRepetitionRanges(discarded.state.Target)
 		} else {
-			discarded.truncateBatches(discarded.uploader.countSentBatches())
+			sentCount, _ := discarded.searchBatch(discarded.uploader.firstDiscardableBatch)
+			discarded.truncateBatches(sentCount)
 			discarded.uploader.stop() // Its comparison may have covered the deleted batches.
 			discarded.uploader.retryNow()
 		}

@@ -43,6 +43,7 @@ type session struct {
 	sentBatchCount int
 	sentBytes      int64
 	window         flowcontrol.BackgroundWindow
+	isSyncingState bool
 }
 
 // group is consecutive batches, which are sent and trimmed together.
@@ -94,7 +95,16 @@ func (s *session) advance() {
 				s.advance()
 			}
 		})
-	case s.sent != nil && s.hasUnsentBatch() && s.sentBytes < s.window.ComputeLimitBytes():
+	case s.sent == nil || s.isSyncingState || !s.hasUnsentBatch() || s.sentBytes >= s.window.ComputeLimitBytes():
+	case s.spool.state.FirstDiscardableBatch != nil:
+		s.spool.state.FirstDiscardableBatch, s.isSyncingState = nil, true
+		s.spool.writeState()
+		s.spool.env.Store.Sync(func() {
+			if s.isSyncingState = false; s.session == s {
+				s.advance()
+			}
+		})
+	default:
 		if err := s.sendGroup(); err != nil {
 			s.retryAfter(err)
 		} else {
@@ -108,9 +118,9 @@ func (s *session) hasUnsentBatch() bool {
 }
 
 // routeMessage returns the partition of a message, and false if it is unknown whether that task has the message.
-func (s *session) routeMessage(batchNumber uint64, message *proxypb.Message) (partition int, isCertain bool) {
+func (s *session) routeMessage(batchNumber uint64, batch *spoolpb.Batch, message *proxypb.Message) (partition int, isCertain bool) {
 	partition = task.SelectPartition(string(message.Key), len(s.tasks))
-	return partition, batchNumber >= s.spool.state.Partitions[partition].FirstCertainBatch
+	return partition, batchNumber >= s.spool.state.Partitions[partition].FirstCertainBatch && !s.spool.mayBeRepetition(batchNumber, batch)
 }
 
 func (s *session) sendGroup() error {
@@ -125,7 +135,7 @@ func (s *session) sendGroup() error {
 		var uncertain []*proxypb.Message
 		for _, message := range batch.content.GetMessages() {
 			added.weightBytes += measureWeight(message)
-			partition, isCertain := s.routeMessage(batch.number, message)
+			partition, isCertain := s.routeMessage(batch.number, batch.content, message)
 			if !isCertain {
 				uncertain = append(uncertain, message)
 				continue
@@ -145,6 +155,7 @@ func (s *session) sendGroup() error {
 		}
 		added.batches = append(added.batches, batch)
 		s.sentBatchCount, s.firstUnsentBatch = s.sentBatchCount+1, max(s.firstUnsentBatch, batch.number+1)
+		s.firstDiscardableBatch = max(s.firstDiscardableBatch, batch.number+1)
 	}
 	added.ends = slices.Clone(s.sent)
 	s.groups, s.sentBytes = append(s.groups, added), s.sentBytes+added.weightBytes
@@ -192,11 +203,12 @@ func (s *session) completeGroups() {
 func (s *session) trimGroup(trimmed *group) {
 	spool := s.spool
 	var counted []*spoolpb.Producer
-	for _, batch := range trimmed.batches {
+	for index, batch := range trimmed.batches {
 		spool.usage.AcknowledgedCount += batch.sentCount
 		if batch.content == nil {
 			spool.reportLoss("damage", spool.state.Target, "spooled messages were damaged on the disk of node %s, and the upload has skipped them",
 				spool.env.Self.Name)
+			spool.markLost(spool.batches[index].producer, spool.batches[index].firstSequence)
 			continue
 		}
 		if producer := spool.producers[batch.content.Producer.Name]; producer != nil && batch.number >= producer.CountedBatchEnd {

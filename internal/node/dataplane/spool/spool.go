@@ -1,8 +1,10 @@
 package spool
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -39,6 +41,9 @@ type batchInfo struct {
 	number              uint64
 	unixMilliseconds    int64
 	messageCount, bytes int32
+	// firstSequence numbers the first message among those of producer. Both are zero if the batch was damaged at the start.
+	firstSequence uint64
+	producer      *spoolpb.Producer
 }
 
 func newBatchInfo(number uint64, batch *spoolpb.Batch) batchInfo {
@@ -97,7 +102,12 @@ func (s *spool) getProducerName() string {
 	return "spool:" + s.env.Self.Name
 }
 
-func (s *spool) addBatch(added batchInfo) {
+// addBatch accepts a nil batch, which is damaged.
+func (s *spool) addBatch(number uint64, batch *spoolpb.Batch) {
+	added := newBatchInfo(number, batch)
+	if batch != nil {
+		added.firstSequence, added.producer = batch.Producer.Position.Sequence+1-uint64(added.messageCount), s.producers[batch.Producer.Name]
+	}
 	s.batches, s.nextBatch = append(s.batches, added), added.number+1
 	s.countBatches(1, added)
 }
@@ -108,6 +118,11 @@ func (s *spool) countBatches(sign int64, counted ...batchInfo) {
 		s.bytes += sign * int64(batch.bytes)
 		s.usage.UsedBytes += sign * int64(batch.bytes)
 	}
+}
+
+// searchBatch returns the index of the first batch whose number is at least number, and whether it is equal.
+func (s *spool) searchBatch(number uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(s.batches, number, func(batch batchInfo, number uint64) int { return cmp.Compare(batch.number, number) })
 }
 
 // trimBatches deletes the first count batches. The caller has advanced the partitions past them.

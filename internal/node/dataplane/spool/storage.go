@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -12,8 +13,9 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-// formatVersion is the version of all records of a spool. A spool of another version is held, and left unchanged.
-const formatVersion = 1
+// formatVersion is the version of all records of a spool. A spool of an unknown version is held, and left unchanged.
+// Version 1 only lacks fields.
+const formatVersion = 2
 
 // The streams of a spool. Writes become durable in order, and each change is ordered so that every prefix of it is valid.
 const (
@@ -23,6 +25,13 @@ const (
 	producerStream
 	// batchStream has a Batch at number<<chunkBits. The chunks of an external payload follow it, and are written before it.
 	batchStream
+
+	// The other streams belong to the node, and have the id 0.
+
+	// retiredProducerStream has the Producers of deleted pipelines and stages, at hashProducerPath.
+	retiredProducerStream
+	// verifiedRunStream has one Member, at index 0: the last run that has found out whether the disk was rolled back.
+	verifiedRunStream
 )
 
 const (
@@ -73,7 +82,7 @@ func (s *spool) writeBatch(number uint64, batch *spoolpb.Batch) {
 		batch.Messages, batch.ExternalPayloadBytes = []*proxypb.Message{{Key: first.Key}}, uint32(len(first.Payload))
 	}
 	s.env.Store.Put(stream, index, platform.Encode(batch))
-	s.addBatch(newBatchInfo(number, batch))
+	s.addBatch(number, batch)
 }
 
 // readBatch returns nil if any record of the batch is damaged.
@@ -102,7 +111,7 @@ func (s *spool) deleteBatches(from, to uint64) {
 // loadSpools returns the runs of the node that last wrote to each of them.
 func (s *Service) loadSpools() (writers []ident.Member) {
 	for _, stream := range s.env.Store.ListStreams(platform.SpaceSpool) {
-		if id := stream.ID[0]; s.spools[id] == nil {
+		if id := stream.ID[0]; stream.ID[1] <= batchStream && s.spools[id] == nil {
 			if writer := s.loadSpool(id); !writer.IsZero() && !slices.Contains(writers, writer) {
 				writers = append(writers, writer)
 			}
@@ -118,13 +127,15 @@ func (s *Service) loadSpool(id uint64) (writer ident.Member) {
 		loaded := s.addSpool(id, &spoolpb.State{FormatVersion: formatVersion})
 		loaded.loadBatches()
 		loaded.hold("the record of this spool's progress is damaged, so the pipeline may already have the oldest of its messages")
-	case state.FormatVersion != formatVersion:
+	case state.FormatVersion == 0 || state.FormatVersion > formatVersion:
 		s.addSpool(id, &spoolpb.State{FormatVersion: state.FormatVersion}).hold(
 			fmt.Sprintf("the spool has format version %d, and this release reads version %d; upgrade Furrow", state.FormatVersion, formatVersion))
 	default:
+		state.FormatVersion = formatVersion
 		loaded := s.addSpool(id, state)
 		loaded.loadProducers()
 		loaded.loadBatches()
+		loaded.markSequenceGaps()
 	}
 	return ident.DecodeMember(state.GetWriter())
 }
@@ -149,22 +160,33 @@ func (s *spool) loadBatches() {
 			continue
 		}
 		batch := readRecord[spoolpb.Batch](s.env.Store, stream, index)
-		s.addBatch(newBatchInfo(number, batch))
 		if batch != nil && !s.state.IsClosed {
 			s.advanceProducer(batch.Producer)
 		}
+		s.addBatch(number, batch)
 		if s.state.Target == nil {
 			s.state.Target = batch.GetTarget()
 		}
 	}
 	s.deleteBatches(0, s.state.FirstBatch)
 	s.deleteBatches(s.nextBatch, s.nextBatch+1) // A crash may have left the chunks of a batch without its record.
-	s.uploader.firstUnsentBatch = s.nextBatch
+	// The numbers of discarded batches must not be used again where the state gives them a meaning.
+	for _, partition := range s.state.Partitions {
+		s.nextBatch = max(s.nextBatch, partition.FirstCertainBatch)
+	}
+	for _, held := range s.state.RepetitionRanges {
+		s.nextBatch = max(s.nextBatch, held.Start)
+	}
+	s.uploader.firstUnsentBatch, s.uploader.firstDiscardableBatch = s.nextBatch, *cmp.Or(s.state.FirstDiscardableBatch, &s.nextBatch)
 	s.uploader.syncBatches()
 }
 
 // handleDamage rewrites the records that are also in memory. The uploader reports a damaged batch when it reaches it.
 func (s *Service) handleDamage(stream platform.Stream, index uint64) {
+	if stream.ID[1] > batchStream {
+		s.env.Store.Delete(stream, index, index+1)
+		return
+	}
 	damaged := s.spools[stream.ID[0]]
 	if damaged == nil || damaged.state.FormatVersion != formatVersion {
 		return
@@ -179,7 +201,11 @@ func (s *Service) handleDamage(stream platform.Stream, index uint64) {
 				return
 			}
 		}
+		damaged.reportLostPositions("producer", "the position of a producer was damaged")
 		s.env.Store.Delete(stream, index, index+1)
-		s.reportLoss("producer", damaged.state.Target, "the position of a producer was damaged; repeating its input spools it again")
+	case batchStream:
+		if batchIndex, found := damaged.searchBatch(index >> chunkBits); found {
+			damaged.markLost(damaged.batches[batchIndex].producer, damaged.batches[batchIndex].firstSequence)
+		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 const (
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
+	stallTimeout  = 10 * time.Second
 )
 
 // uploader runs one session at a time, and starts another after each error.
@@ -26,6 +27,8 @@ type uploader struct {
 	durableBatchEnd uint64
 	// firstUnsentBatch follows every batch that this or an earlier run of the node may have sent.
 	firstUnsentBatch uint64
+	// firstDiscardableBatch is the same for a disk that was not rolled back.
+	firstDiscardableBatch uint64
 
 	retryDelay   time.Duration
 	lastError    error
@@ -62,8 +65,18 @@ func (u *uploader) stop() {
 
 func (u *uploader) retryAfter(err error) {
 	u.stop()
+	u.recordStall()
 	u.lastError, u.retryDelay = err, backoff.DoubleDelay(u.retryDelay, minRetryDelay, maxRetryDelay)
 	u.alarm.Reset(backoff.AddJitter(u.retryDelay, u.spool.env.Random.Int64N))
+}
+
+// recordStall lets a later run know which batches a stalled upload has not sent.
+func (u *uploader) recordStall() {
+	isStalled := u.session == nil || len(u.session.groups) > 0 && u.spool.env.Clock.Now()-u.session.groups[0].sendTime > stallTimeout
+	if state := u.spool.state; isStalled && state.FirstDiscardableBatch == nil {
+		state.FirstDiscardableBatch = new(u.firstDiscardableBatch)
+		u.spool.writeState()
+	}
 }
 
 func (u *uploader) isActive() bool {
@@ -80,7 +93,7 @@ func (u *uploader) advanceUpload() {
 		s.remove()
 		return
 	}
-	if !s.control.IsMember() { // The view may be arbitrarily old.
+	if !s.hasJoined && !s.control.IsMember() { // The view may be arbitrarily old.
 		return
 	}
 	pipeline, found := s.control.State().Pipeline(ident.PipelineID(s.state.Target.PipelineId))
@@ -116,17 +129,12 @@ func (u *uploader) confirmDeletion() {
 }
 
 func (u *uploader) abandonTarget(cause string) {
+	if !u.spool.state.IsClosed {
+		u.spool.retireProducers()
+	}
 	if len(u.spool.batches) == 0 {
 		u.spool.remove()
 	} else {
 		u.spool.hold(cause)
 	}
-}
-
-// countSentBatches returns the number of batches, from the first, whose acknowledgement the session awaits.
-func (u *uploader) countSentBatches() int {
-	if u.session == nil {
-		return 0
-	}
-	return u.session.sentBatchCount
 }

@@ -153,9 +153,13 @@ type State struct {
 	FirstTask  uint64       `protobuf:"fixed64,6,opt,name=first_task,json=firstTask,proto3" json:"first_task,omitempty"`
 	Partitions []*Partition `protobuf:"bytes,7,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// The run of the node that wrote this record.
-	Writer        *identpb.Member `protobuf:"bytes,8,opt,name=writer,proto3" json:"writer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Writer *identpb.Member `protobuf:"bytes,8,opt,name=writer,proto3" json:"writer,omitempty"`
+	// The batches in these ranges are held if they have may_repeat.
+	RepetitionRanges []*BatchRange `protobuf:"bytes,9,rep,name=repetition_ranges,json=repetitionRanges,proto3" json:"repetition_ranges,omitempty"`
+	// Unless the disk was rolled back, no batch from this number has been sent. It is absent during an upload.
+	FirstDiscardableBatch *uint64 `protobuf:"varint,10,opt,name=first_discardable_batch,json=firstDiscardableBatch,proto3,oneof" json:"first_discardable_batch,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -244,6 +248,73 @@ func (x *State) GetWriter() *identpb.Member {
 	return nil
 }
 
+func (x *State) GetRepetitionRanges() []*BatchRange {
+	if x != nil {
+		return x.RepetitionRanges
+	}
+	return nil
+}
+
+func (x *State) GetFirstDiscardableBatch() uint64 {
+	if x != nil && x.FirstDiscardableBatch != nil {
+		return *x.FirstDiscardableBatch
+	}
+	return 0
+}
+
+// BatchRange is the batch numbers from start, and below end.
+type BatchRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchRange) Reset() {
+	*x = BatchRange{}
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchRange) ProtoMessage() {}
+
+func (x *BatchRange) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchRange.ProtoReflect.Descriptor instead.
+func (*BatchRange) Descriptor() ([]byte, []int) {
+	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BatchRange) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *BatchRange) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // Partition is the progress of the upload to one task.
 type Partition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -257,7 +328,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[3]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +340,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[3]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +353,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{3}
+	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Partition) GetPosition() *Position {
@@ -310,13 +381,17 @@ type Producer struct {
 	// acknowledged_count covers the batches before this number.
 	CountedBatchEnd uint64 `protobuf:"varint,5,opt,name=counted_batch_end,json=countedBatchEnd,proto3" json:"counted_batch_end,omitempty"`
 	IsFinished      bool   `protobuf:"varint,6,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, the first message of the latest damaged batch.
+	LostSequence uint64 `protobuf:"varint,7,opt,name=lost_sequence,json=lostSequence,proto3" json:"lost_sequence,omitempty"`
+	// A run that does not count on that message has started since.
+	IsLossAccepted bool `protobuf:"varint,8,opt,name=is_loss_accepted,json=isLossAccepted,proto3" json:"is_loss_accepted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[4]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +403,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[4]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +416,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{4}
+	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Producer) GetName() string {
@@ -386,6 +461,20 @@ func (x *Producer) GetIsFinished() bool {
 	return false
 }
 
+func (x *Producer) GetLostSequence() uint64 {
+	if x != nil {
+		return x.LostSequence
+	}
+	return 0
+}
+
+func (x *Producer) GetIsLossAccepted() bool {
+	if x != nil {
+		return x.IsLossAccepted
+	}
+	return false
+}
+
 // Batch is consecutive messages of one producer. It is immutable, and names its target in case State is damaged.
 type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -398,13 +487,15 @@ type Batch struct {
 	Messages []*proxypb.Message `protobuf:"bytes,5,rep,name=messages,proto3" json:"messages,omitempty"`
 	// If not 0, there is one message, whose payload of this size is stored in further records.
 	ExternalPayloadBytes uint32 `protobuf:"varint,6,opt,name=external_payload_bytes,json=externalPayloadBytes,proto3" json:"external_payload_bytes,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// See furrow.v1.SpoolRequest.may_repeat.
+	MayRepeat     bool `protobuf:"varint,7,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[5]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +507,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_spool_v1_spool_proto_msgTypes[5]
+	mi := &file_furrow_spool_v1_spool_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +520,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{5}
+	return file_furrow_spool_v1_spool_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Batch) GetTarget() *Target {
@@ -474,6 +565,13 @@ func (x *Batch) GetExternalPayloadBytes() uint32 {
 	return 0
 }
 
+func (x *Batch) GetMayRepeat() bool {
+	if x != nil {
+		return x.MayRepeat
+	}
+	return false
+}
+
 var File_furrow_spool_v1_spool_proto protoreflect.FileDescriptor
 
 const file_furrow_spool_v1_spool_proto_rawDesc = "" +
@@ -486,7 +584,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\":\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xc8\x02\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xeb\x03\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\x06target\x18\x02 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12\x1b\n" +
@@ -500,10 +598,18 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\a \x03(\v2\x1a.furrow.spool.v1.PartitionR\n" +
 	"partitions\x12/\n" +
-	"\x06writer\x18\b \x01(\v2\x17.furrow.ident.v1.MemberR\x06writer\"r\n" +
+	"\x06writer\x18\b \x01(\v2\x17.furrow.ident.v1.MemberR\x06writer\x12H\n" +
+	"\x11repetition_ranges\x18\t \x03(\v2\x1b.furrow.spool.v1.BatchRangeR\x10repetitionRanges\x12;\n" +
+	"\x17first_discardable_batch\x18\n" +
+	" \x01(\x04H\x00R\x15firstDiscardableBatch\x88\x01\x01B\x1a\n" +
+	"\x18_first_discardable_batch\"4\n" +
+	"\n" +
+	"BatchRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\"r\n" +
 	"\tPartition\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.furrow.spool.v1.PositionR\bposition\x12.\n" +
-	"\x13first_certain_batch\x18\x02 \x01(\x04R\x11firstCertainBatch\"\x91\x02\n" +
+	"\x13first_certain_batch\x18\x02 \x01(\x04R\x11firstCertainBatch\"\xe0\x02\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.furrow.spool.v1.PositionR\bposition\x12>\n" +
@@ -511,14 +617,18 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x12acknowledged_count\x18\x04 \x01(\x04R\x11acknowledgedCount\x12*\n" +
 	"\x11counted_batch_end\x18\x05 \x01(\x04R\x0fcountedBatchEnd\x12\x1f\n" +
 	"\vis_finished\x18\x06 \x01(\bR\n" +
-	"isFinished\"\xaa\x02\n" +
+	"isFinished\x12#\n" +
+	"\rlost_sequence\x18\a \x01(\x04R\flostSequence\x12(\n" +
+	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\"\xc9\x02\n" +
 	"\x05Batch\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
 	"\x11unix_milliseconds\x18\x03 \x01(\x03R\x10unixMilliseconds\x125\n" +
 	"\bproducer\x18\x04 \x01(\v2\x19.furrow.spool.v1.ProducerR\bproducer\x124\n" +
 	"\bmessages\x18\x05 \x03(\v2\x18.furrow.proxy.v1.MessageR\bmessages\x124\n" +
-	"\x16external_payload_bytes\x18\x06 \x01(\rR\x14externalPayloadBytesB=Z;furrow.example/furrow/internal/node/dataplane/spool/spoolpbb\x06proto3"
+	"\x16external_payload_bytes\x18\x06 \x01(\rR\x14externalPayloadBytes\x12\x1d\n" +
+	"\n" +
+	"may_repeat\x18\a \x01(\bR\tmayRepeatB=Z;furrow.example/furrow/internal/node/dataplane/spool/spoolpbb\x06proto3"
 
 var (
 	file_furrow_spool_v1_spool_proto_rawDescOnce sync.Once
@@ -532,32 +642,34 @@ func file_furrow_spool_v1_spool_proto_rawDescGZIP() []byte {
 	return file_furrow_spool_v1_spool_proto_rawDescData
 }
 
-var file_furrow_spool_v1_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_furrow_spool_v1_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_furrow_spool_v1_spool_proto_goTypes = []any{
 	(*Target)(nil),          // 0: furrow.spool.v1.Target
 	(*Position)(nil),        // 1: furrow.spool.v1.Position
 	(*State)(nil),           // 2: furrow.spool.v1.State
-	(*Partition)(nil),       // 3: furrow.spool.v1.Partition
-	(*Producer)(nil),        // 4: furrow.spool.v1.Producer
-	(*Batch)(nil),           // 5: furrow.spool.v1.Batch
-	(*identpb.Member)(nil),  // 6: furrow.ident.v1.Member
-	(*proxypb.Message)(nil), // 7: furrow.proxy.v1.Message
+	(*BatchRange)(nil),      // 3: furrow.spool.v1.BatchRange
+	(*Partition)(nil),       // 4: furrow.spool.v1.Partition
+	(*Producer)(nil),        // 5: furrow.spool.v1.Producer
+	(*Batch)(nil),           // 6: furrow.spool.v1.Batch
+	(*identpb.Member)(nil),  // 7: furrow.ident.v1.Member
+	(*proxypb.Message)(nil), // 8: furrow.proxy.v1.Message
 }
 var file_furrow_spool_v1_spool_proto_depIdxs = []int32{
-	0, // 0: furrow.spool.v1.State.target:type_name -> furrow.spool.v1.Target
-	3, // 1: furrow.spool.v1.State.partitions:type_name -> furrow.spool.v1.Partition
-	6, // 2: furrow.spool.v1.State.writer:type_name -> furrow.ident.v1.Member
-	1, // 3: furrow.spool.v1.Partition.position:type_name -> furrow.spool.v1.Position
-	1, // 4: furrow.spool.v1.Producer.position:type_name -> furrow.spool.v1.Position
-	1, // 5: furrow.spool.v1.Producer.request_start:type_name -> furrow.spool.v1.Position
-	0, // 6: furrow.spool.v1.Batch.target:type_name -> furrow.spool.v1.Target
-	4, // 7: furrow.spool.v1.Batch.producer:type_name -> furrow.spool.v1.Producer
-	7, // 8: furrow.spool.v1.Batch.messages:type_name -> furrow.proxy.v1.Message
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: furrow.spool.v1.State.target:type_name -> furrow.spool.v1.Target
+	4,  // 1: furrow.spool.v1.State.partitions:type_name -> furrow.spool.v1.Partition
+	7,  // 2: furrow.spool.v1.State.writer:type_name -> furrow.ident.v1.Member
+	3,  // 3: furrow.spool.v1.State.repetition_ranges:type_name -> furrow.spool.v1.BatchRange
+	1,  // 4: furrow.spool.v1.Partition.position:type_name -> furrow.spool.v1.Position
+	1,  // 5: furrow.spool.v1.Producer.position:type_name -> furrow.spool.v1.Position
+	1,  // 6: furrow.spool.v1.Producer.request_start:type_name -> furrow.spool.v1.Position
+	0,  // 7: furrow.spool.v1.Batch.target:type_name -> furrow.spool.v1.Target
+	5,  // 8: furrow.spool.v1.Batch.producer:type_name -> furrow.spool.v1.Producer
+	8,  // 9: furrow.spool.v1.Batch.messages:type_name -> furrow.proxy.v1.Message
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_furrow_spool_v1_spool_proto_init() }
@@ -565,13 +677,14 @@ func file_furrow_spool_v1_spool_proto_init() {
 	if File_furrow_spool_v1_spool_proto != nil {
 		return
 	}
+	file_furrow_spool_v1_spool_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_spool_v1_spool_proto_rawDesc), len(file_furrow_spool_v1_spool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

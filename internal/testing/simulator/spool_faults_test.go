@@ -1,0 +1,182 @@
+package simulator_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/spool"
+)
+
+// spoolNamed sends the frames first to last as the producer "named", with the other fields of request.
+func (c *camera) spoolNamed(request spool.Request, first, last int) (frames []string, position spool.Position, err error) {
+	request.PipelineID, request.Pipeline, request.Stage = c.pipeline.ID, c.pipeline.Spec.Name, c.pipeline.Spec.Stages[0].Name
+	request.Producer, request.FirstSequence = "named", uint64(first)
+	for number := first; number <= last; number++ {
+		frames = append(frames, fmt.Sprint("named", number))
+		request.Messages = append(request.Messages, gateway.Message{Key: "key", Payload: []byte(frames[number-first])})
+	}
+	err = c.Await(func(done func(error)) {
+		c.Node(c.drone.Name).Spool.Append(request, func(stored spool.Position, err error) {
+			position = stored
+			done(err)
+		})
+	})
+	return frames, position, err
+}
+
+func (c *camera) repeatInput(frameCount int) []string {
+	frames, _, err := c.spoolNamed(spool.Request{MayRepeat: true}, 1, frameCount)
+	require.NoError(c.t, err)
+	return frames
+}
+
+func TestRepetitionAfterADiskFaultIsHeld(t *testing.T) {
+	for _, fault := range []string{"stale", "empty", "damaged"} {
+		t.Run(fault, func(t *testing.T) {
+			c := startCamera(t)
+			c.requireFrames(c.repeatInput(10))
+			image := c.drone.CopyDisk()
+			uploaded := c.repeatInput(20)
+			c.requireFrames(uploaded)
+			switch producers := c.findSpoolStream(1); fault {
+			case "stale":
+				c.drone.RestoreDisk(image)
+			case "empty":
+				c.drone.WipeDisk()
+			default:
+				c.drone.Crash()
+				c.drone.DamageRecord(producers, c.drone.SyncedDisk().ListIndexes(producers)[0], 0)
+			}
+			c.drone.Start()
+			c.World.RunFor(5 * time.Second)
+			c.repeatInput(15)
+			appended := c.capture(5, 0)
+			c.requireFrames(uploaded, appended)
+			c.reboot()
+			c.repeatInput(20)
+			c.requireFrames(uploaded, appended)
+			require.NotEmpty(t, c.listSpools(spool.StateHeld))
+
+			for _, report := range c.listSpools(spool.StateLoss) {
+				require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Discard, report))
+			}
+			c.requireFrames(uploaded, appended, c.repeatInput(25)[20:])
+		})
+	}
+}
+
+func TestRollbackToBeforeTheFirstSpooledMessageIsReported(t *testing.T) {
+	c := startCamera(t)
+	image := c.drone.CopyDisk()
+	c.requireFrames(c.capture(5, 0))
+	c.drone.RestoreDisk(image)
+	c.drone.Start()
+	c.World.RunFor(20 * time.Second)
+	c.requireReport("was rolled back")
+}
+
+func TestRollbackOfAVehicleThatWasIdleInRangeIsReported(t *testing.T) {
+	for frameCount, idleTime := range map[int]time.Duration{0: 70 * time.Second, 5: 8 * time.Second} {
+		c := startCamera(t)
+		c.requireFrames(c.capture(frameCount, 0))
+		c.World.RunFor(time.Minute)
+		image := c.drone.CopyDisk()
+		c.World.RunFor(idleTime)
+		c.World.Isolate(c.drone.Name)
+		c.capture(5, 0)
+		c.drone.RestoreDisk(image)
+		c.drone.Start()
+		c.World.Rejoin(c.drone.Name)
+		c.World.RunFor(20 * time.Second)
+		c.requireReport("was rolled back")
+	}
+}
+
+func TestProducerOfADamagedBatchIsToldOfItsLoss(t *testing.T) {
+	for _, isRebooted := range []bool{false, true} {
+		c := startCamera(t)
+		c.World.Isolate(c.drone.Name)
+		c.repeatInput(5)
+		c.repeatInput(10)
+		frames := c.repeatInput(15)
+		batches := c.findSpoolStream(2)
+		c.drone.DamageRecord(batches, c.drone.SyncedDisk().ListIndexes(batches)[1], time.Hour)
+		if isRebooted {
+			c.reboot()
+		}
+		c.World.Rejoin(c.drone.Name)
+		c.requireFrames(frames[:5], frames[10:])
+		c.reboot()
+
+		readPosition := func(request spool.Request) error {
+			_, _, err := c.spoolNamed(request, 1, 0)
+			return err
+		}
+		require.ErrorContains(t, readPosition(spool.Request{MinSpooledCount: 15}), "SPOOL_LOST: message 6 of producer")
+		require.NoError(t, readPosition(spool.Request{}), "a new run appends")
+		require.NoError(t, readPosition(spool.Request{MinSpooledCount: 15}))
+		require.Equal(t, errcode.SpoolLost, errcode.Of(readPosition(spool.Request{MayRepeat: true})))
+	}
+}
+
+func TestSpooledCountOfADeletedPipelineIsNoLoss(t *testing.T) {
+	c := startCamera(t)
+	c.requireFrames(c.repeatInput(5))
+	drone := c.Node(c.drone.Name)
+	require.NoError(t, c.Execute(drone, controlstate.DeletePipeline{ID: c.pipeline.ID}))
+	c.pipeline = &controlstate.Pipeline{ID: 7, Spec: c.pipeline.Spec}
+	require.NoError(t, c.Execute(drone, controlstate.CreatePipeline{ID: c.pipeline.ID, Spec: c.pipeline.Spec}))
+	for _, request := range []spool.Request{{MinSpooledCount: 5, MayRepeat: true}, {MinSpooledCount: 5, IsBound: true}} {
+		_, _, err := c.spoolNamed(request, 1, 0)
+		require.Equal(t, errcode.NotFound, errcode.Of(err))
+		c.World.RunFor(10 * time.Second)
+		c.reboot()
+	}
+	_, _, err := c.spoolNamed(spool.Request{MinSpooledCount: 5}, 1, 0)
+	require.NoError(t, err)
+	_, position, err := c.spoolNamed(spool.Request{MinSpooledCount: 5, IsBound: true}, 6, 7)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, position.SpooledCount)
+	require.Empty(t, c.listSpools(spool.StateLoss))
+}
+
+func TestDiscardSparesWhatAStalledTaskHasReceived(t *testing.T) {
+	c := startCamera(t)
+	first := c.capture(1, 0)
+	c.requireFrames(first)
+	connected := c.Node(c.getOwner(c.source))
+	require.NoError(t, c.Execute(connected, controlstate.SetPaused{ID: c.pipeline.ID, IsPaused: true}))
+	c.World.RunFor(2 * time.Second)
+	received := c.capture(1, 20_000)
+	c.World.RunFor(time.Second)
+	c.World.Isolate(c.drone.Name)
+	c.World.RunFor(30 * time.Second)
+	c.capture(5, 0)
+	c.reboot()
+	require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Discard, c.listSpools(spool.StateWaiting)[0]))
+	require.NoError(t, c.Execute(connected, controlstate.SetPaused{ID: c.pipeline.ID}))
+	later := c.capture(10, 0)
+	c.reboot()
+	c.World.Rejoin(c.drone.Name)
+	c.requireFrames(first, received, later)
+	require.Empty(t, c.listSpools(spool.StateHeld, spool.StateLoss))
+}
+
+func TestVehicleThatReturnsWithoutAQuorumUploads(t *testing.T) {
+	c := startCamera(t)
+	c.requireFrames(c.capture(1, 0))
+	c.World.Isolate(c.drone.Name)
+	c.World.RunFor(5 * time.Second)
+	c.crashNodes(excludeNames(c.listNodes(), slices.Concat(c.GetTaskStatus(c.source).Replicas, []string{c.drone.Name})...)...)
+	c.World.Rejoin(c.drone.Name)
+	c.waitUntil("the vehicle knows that it is down", func() bool { return !c.Node(c.drone.Name).Control.IsMember() })
+	c.capture(10, 0)
+	c.waitUntil("the frames are acknowledged", func() bool { return c.spooler.Position.AcknowledgedCount == 11 })
+}

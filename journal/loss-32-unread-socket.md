@@ -1,0 +1,16 @@
+# LOSS-32: `consume` acknowledged unread results in a socket pair
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** A parent such as Node.js connects its child with a socket pair. When it failed without reading, all results were
+gone.
+
+**Cause.** Only FIFOs were inspected.
+
+**Fix.** `SIOCOUTQ` bounds the unread bytes of a socket. It is zero after the reader has closed, so the socket's error counts as
+unread data.
+
+**Cost.** The kernel counts its overhead, so results are acknowledged later than in a pipe. For TCP only the receipt by the other
+host is known.
+
+**Test.** `TestStandardStreamsAndFiles/UnreadResultsInASocketAreNotAcknowledged`.

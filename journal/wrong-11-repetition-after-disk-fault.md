@@ -1,0 +1,19 @@
+# WRONG-11: a repeated `publish --spool` was delivered twice after a disk fault
+
+**Found by** an independent model tester of the spool.
+
+**Symptom.** After a restore, a wipe or damage to its record, repeating the command delivered 10 or 20 lines again.
+
+**Cause.** A client's position exists only on the vehicle's disk, and all messages of the running process counted as new.
+
+**Fix.** Clients declare that they repeat. From the discovery of the fault until the operator discards its report, their messages
+are held. The ranges of batches are stored, because each comparison must skip the same ones.
+
+**Rejected and failed attempts.** Refusing such producers would stop a camera that merely omits `--append`. Holding every producer
+without the new field would stop the appending clients of 005bf5f. Keeping client positions in the task would be exact, and was
+not built.
+
+**Cost.** Spool format 2. A repetition after the report was discarded, or by a client that does not set `mayRepeat`, can still add
+duplicates.
+
+**Test.** `TestRepetitionAfterADiskFaultIsHeld`.
