@@ -33,7 +33,8 @@ type pipeState struct {
 	isClosed    bool
 }
 
-// printedResult is a result whose line ends at endOffset of the output.
+// printedResult is a result whose line ends at endOffset of the output. That excludes the line feed of a line with
+// content, which a JSON decoder need not read.
 type printedResult struct {
 	client.Result
 	endOffset int64
@@ -141,11 +142,12 @@ func (p *resultPrinter) printResults(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		startOffset := p.printedBytes
 		if err := p.printResult(result); err != nil {
 			return err
 		}
 		result.Payload = nil
-		p.unacknowledged = append(p.unacknowledged, printedResult{result, p.printedBytes})
+		p.unacknowledged = append(p.unacknowledged, printedResult{result, max(startOffset+1, p.printedBytes-1)})
 		p.unflushedCount++
 		if p.consumer.BufferedCount() == 0 || p.unflushedCount >= maxUnflushedCount || time.Since(p.lastFlushTime) > maxFlushInterval {
 			if err := p.flushOutput(); err != nil {
