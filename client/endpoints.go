@@ -27,6 +27,8 @@ const (
 type endpoint struct {
 	address   string
 	lastHeard sharedTime
+	// isConfigured exempts the endpoint from eviction, because it may have the only fixed address.
+	isConfigured bool
 
 	// Streams ignore routes to the node until excludedUntil. The mutex of the endpointSet guards the fields below.
 	exclusion     time.Duration
@@ -36,7 +38,7 @@ type endpoint struct {
 	silenceTime, spuriousSilenceTime time.Time
 }
 
-// endpointSet is a bounded list of nodes in order of preference. Failed nodes move to its end, where they are evicted.
+// endpointSet is a bounded list of nodes in order of preference. Failed nodes move to its end, where learned ones are evicted.
 type endpointSet struct {
 	mutex         sync.Mutex
 	endpoints     []*endpoint
@@ -49,7 +51,7 @@ func newEndpointSet(addresses []string) *endpointSet {
 	set := &endpointSet{capacity: len(addresses) + maxLearnedAddresses}
 	for _, address := range addresses {
 		if set.findIndex(address) < 0 {
-			set.endpoints = append(set.endpoints, &endpoint{address: address})
+			set.endpoints = append(set.endpoints, &endpoint{address: address, isConfigured: true})
 		}
 	}
 	return set
@@ -67,7 +69,12 @@ func (s *endpointSet) getEndpoint(address string) *endpoint {
 		return s.endpoints[index]
 	}
 	added := &endpoint{address: address}
-	s.endpoints = slices.Insert(s.endpoints[:min(len(s.endpoints), s.capacity-1)], 1, added)
+	for index := len(s.endpoints) - 1; len(s.endpoints) >= s.capacity; index-- {
+		if !s.endpoints[index].isConfigured {
+			s.endpoints = slices.Delete(s.endpoints, index, index+1)
+		}
+	}
+	s.endpoints = slices.Insert(s.endpoints, 1, added)
 	return added
 }
 

@@ -3,14 +3,17 @@
 import copy
 import http.client
 import json
+import math
 import queue
+import random
+import selectors
 import socket
 import ssl
 import threading
 import time
-from collections import deque
-from collections.abc import Sequence
-from contextlib import ExitStack, closing
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Any, cast
 
@@ -27,8 +30,15 @@ _RETRYABLE_CODES = {
 }
 _MAX_ADDRESS_COUNT = 32
 _DISCOVERY_INTERVAL_SECONDS = 10.0
-# Each timeout of a call lengthens the next one, so that a large request completes on a slow link.
+# Within a call, each timeout lengthens the next one of that node, so that a slow node is not left forever.
 _INITIAL_SILENCE_TIMEOUT_SECONDS = 3.0
+_TIMEOUT_GROWTH_FACTOR = 1.5
+# A socket's timeout bounds one write, so a request is written in parts of this size.
+_WRITE_BYTES = 16 << 10
+# The time that a live node may take to replicate a request. It allows for 1 Mbit/s.
+_REPLICATION_SECONDS_PER_BYTE = 8e-6
+# How many learned addresses, and how many configured ones, one search for a live node tries in parallel.
+_SEARCH_ADDRESS_COUNT = 16
 
 
 class FurrowError(Exception):
@@ -37,6 +47,10 @@ class FurrowError(Exception):
     def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{code}: {message}")
         self.code, self.message = code, message
+
+
+class _SlowResponseError(Exception):
+    """A node that answers probes has not answered a request."""
 
 
 class Connection:
@@ -52,6 +66,10 @@ class Connection:
         if not addresses or isinstance(addresses, str):
             raise ValueError(f"addresses {addresses!r} must be a list with at least one HOST:PORT")
         self._addresses = deque(addresses)
+        self._configured_addresses = list(addresses)
+        token = "".join(token.split())  # A pasted token may be padded or wrapped.
+        if not (token.isascii() and token.isprintable()):
+            raise ValueError("token has a character that is not printable ASCII")
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._timeout_seconds = timeout_seconds
         self._use_discovery = use_discovery
@@ -74,30 +92,89 @@ class Connection:
             raise FurrowError("INVALID_ARGUMENT", f"address {address!r} is not HOST:PORT")
         pinned = copy.copy(self)
         pinned._addresses, pinned._use_discovery, pinned._http = deque([address]), False, None
+        pinned._configured_addresses = [address]
         return pinned
 
     def call_procedure(self, procedure: str, request: dict[str, Any], timeout_seconds: float | None = None) -> Any:
         """Repeat request, on other nodes if necessary, until it has a final answer or the timeout has passed."""
         deadline = time.monotonic() + (timeout_seconds or self._timeout_seconds)
-        silence_timeout, retry_delay = _INITIAL_SILENCE_TIMEOUT_SECONDS, 0.01
+        response_timeout, retry_delay = _INITIAL_SILENCE_TIMEOUT_SECONDS, 0.01
+        timeout_counts: Counter[str] = Counter()
+        unanswered_count = 0
+        body = json.dumps(request).encode()
         while True:
+            address, rotation_count, should_search = self._addresses[0], 1, False
+            silence_timeout = _INITIAL_SILENCE_TIMEOUT_SECONDS * _TIMEOUT_GROWTH_FACTOR ** timeout_counts[address]
             try:
-                connection = self._connect(min(silence_timeout, max(0.1, deadline - time.monotonic())))
-                return self._send_request(connection, procedure, request)
+                connection = self._connect(_limit_timeout(silence_timeout, deadline))
+                self._write_request(connection, procedure, body, deadline)
+                response_deadline = time.monotonic() + response_timeout + len(body) * _REPLICATION_SECONDS_PER_BYTE
+                # After several attempts, it is likely that no node has a quorum.
+                needs_quorum = unanswered_count < min(2, len(self._addresses) - 1)
+                self._wait_for_response(connection, silence_timeout, min(deadline, response_deadline), needs_quorum)
+                return _read_response(connection)
+            except _SlowResponseError:
+                last_error = FurrowError("UNAVAILABLE", f"node at {address} did not answer {procedure} in time")
+                response_timeout *= _TIMEOUT_GROWTH_FACTOR
+                if procedure == "Fetch":  # The node is receiving a large result, and continues that for the next call.
+                    rotation_count = 0
             except (OSError, http.client.HTTPException) as error:
-                last_error = FurrowError("UNAVAILABLE", f"node at {self._addresses[0]} did not answer: {error}")
-                if isinstance(error, TimeoutError):
-                    silence_timeout *= 1.5
+                last_error = FurrowError("UNAVAILABLE", f"node at {address} did not answer: {error}")
+                timeout_counts[address] += isinstance(error, TimeoutError)
+                unanswered_count += 1
+                should_search = unanswered_count > 1 and len(self._addresses) > 2
             except FurrowError as error:
                 if error.code not in _RETRYABLE_CODES:
                     raise
                 last_error = error
             self.close()
-            self._addresses.rotate(-1)
+            self._addresses.rotate(-rotation_count)
+            if should_search and time.monotonic() < deadline:
+                self._search_live_node(_limit_timeout(_INITIAL_SILENCE_TIMEOUT_SECONDS, deadline))
             if time.monotonic() + retry_delay > deadline:
                 raise last_error
             time.sleep(retry_delay)
             retry_delay = min(0.5, 2 * retry_delay)
+
+    def _wait_for_response(
+        self, connection: http.client.HTTPConnection, silence_timeout: float, deadline: float, needs_quorum: bool
+    ) -> None:
+        """Probe the node on a second connection meanwhile, which tells a slow request from a failed node."""
+        with selectors.DefaultSelector() as selector, ExitStack() as cleanup:
+            selector.register(connection.sock, selectors.EVENT_READ)
+            probe = None
+            while not selector.select(_limit_timeout(silence_timeout / 2, deadline)):
+                if time.monotonic() >= deadline:
+                    raise _SlowResponseError
+                silence_deadline = time.monotonic() + silence_timeout / 2
+                try:
+                    if probe is None:
+                        probe = self._open_connection(self._addresses[0], silence_timeout / 2)
+                        cleanup.callback(probe.close)
+                    if self._send_request(probe, "Discover", {}).get("isDetached") and needs_quorum:
+                        raise TimeoutError("it has no contact with a majority of the voters")
+                except (OSError, http.client.HTTPException, FurrowError):
+                    if not selector.select(silence_deadline - time.monotonic()):
+                        raise
+
+    def _search_live_node(self, timeout_seconds: float) -> None:
+        """Continue with the first to answer of the next addresses and the configured ones, or else after the former."""
+
+        def probe_node(address: str) -> Any:
+            with (
+                suppress(OSError, http.client.HTTPException, FurrowError),
+                closing(self._open_connection(address, timeout_seconds)) as connection,
+            ):
+                return self._send_request(connection, "Discover", {})
+
+        addresses = list(self._addresses)[:-1][:_SEARCH_ADDRESS_COUNT]
+        configured = [address for address in self._configured_addresses if address != self._addresses[-1]]
+        sampled = random.SystemRandom().sample(configured, min(len(configured), _SEARCH_ADDRESS_COUNT))
+        if (
+            self._ask_nodes(list({*addresses, *sampled}), probe_node) is None
+            and len(addresses) == _SEARCH_ADDRESS_COUNT
+        ):
+            self._addresses.rotate(-len(addresses))
 
     def confirm_pipeline(self, name: str, pipeline_id: str = "0", timeout_seconds: float | None = None) -> Any:
         """Return the pipeline that has name now. Raise NOT_FOUND if pipeline_id is given, and that one was deleted.
@@ -121,18 +198,22 @@ class Connection:
 
     def _ask_all_nodes(self, request: dict[str, Any]) -> Any:
         """Return the first confirmed answer to GetPipeline, if any, and continue with the node that gave it."""
+        return self._ask_nodes(list(self._addresses), lambda address: self._ask_connected_node(address, request))
+
+    def _ask_nodes(self, addresses: list[str], get_answer: Callable[[str], Any]) -> Any:
+        """Call get_answer in parallel. Return the first result that is not None, and continue with its address."""
         answers: queue.SimpleQueue[tuple[str, Any]] = queue.SimpleQueue()
 
         def ask_node(address: str) -> None:
             answer = None
             try:
-                answer = self._ask_connected_node(address, request)
+                answer = get_answer(address)
             finally:
                 answers.put((address, answer))
 
-        for address in self._addresses:
+        for address in addresses:
             threading.Thread(target=ask_node, args=(address,), daemon=True).start()
-        for _ in range(len(self._addresses)):
+        for _ in addresses:
             address, answer = answers.get()
             if answer is not None:
                 self.close()
@@ -158,6 +239,9 @@ class Connection:
         connection.auto_open = 0  # An automatic reconnection would not use TLS.
         tcp = socket.create_connection((connection.host, connection.port), timeout_seconds)
         tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if hasattr(socket, "TCP_NOTSENT_LOWAT"):  # A write then returns when the link has taken it, not a large buffer.
+            with suppress(OSError):
+                tcp.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * _WRITE_BYTES)
         with ExitStack() as cleanup:
             tls = cleanup.enter_context(self._tls.wrap_socket(tcp, server_hostname=_SERVER_NAME))
             self._revocations.verify_peer(tls.getpeercert())
@@ -179,19 +263,36 @@ class Connection:
         response = self._send_request(connection, "Discover", request)
         self._next_discovery_time = time.monotonic() + _DISCOVERY_INTERVAL_SECONDS
         addresses = dict.fromkeys([self._addresses[0], *response.get("addresses", []), *self._addresses])
-        self._addresses = deque(list(addresses)[: 2 * _MAX_ADDRESS_COUNT])
+        self._addresses = deque(dict.fromkeys(list(addresses)[: 2 * _MAX_ADDRESS_COUNT] + self._configured_addresses))
         self._revocations.add_names(response.get("revokedNodes", []), self._peer_certificate)
         self._revocations.verify_peer(self._peer_certificate)
 
     def _send_request(self, connection: http.client.HTTPConnection, procedure: str, request: dict[str, Any]) -> Any:
+        self._write_request(connection, procedure, json.dumps(request).encode(), math.inf)
+        return _read_response(connection)
+
+    def _write_request(
+        self, connection: http.client.HTTPConnection, procedure: str, body: bytes, deadline: float
+    ) -> None:
         path = f"/furrow.v1.{procedure}" if "/" in procedure else f"/furrow.v1.FurrowService/{procedure}"
-        connection.request("POST", path, json.dumps(request).encode(), self._headers)
-        response = connection.getresponse()
-        body = response.read()
-        if response.status == http.HTTPStatus.OK:
-            return json.loads(body)
-        if code := response.getheader("Furrow-Error-Code"):
-            raise FurrowError(code, json.loads(body)["message"].removeprefix(f"{code}: "))
-        # Connect refuses these requests before they reach a handler.
-        code = {400: "INVALID_ARGUMENT", 404: "INVALID_ARGUMENT", 429: "TOO_LARGE"}.get(response.status, "UNAVAILABLE")
-        raise FurrowError(code, f"HTTP status {response.status}: {body[:300].decode(errors='replace')}")
+        connection.request("POST", path, body[:_WRITE_BYTES], {**self._headers, "Content-Length": str(len(body))})
+        for offset in range(_WRITE_BYTES, len(body), _WRITE_BYTES):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"timeout_seconds passed after {offset} of the request's {len(body)} bytes")
+            connection.send(body[offset : offset + _WRITE_BYTES])
+
+
+def _limit_timeout(timeout_seconds: float, deadline: float) -> float:
+    return min(timeout_seconds, max(0.1, deadline - time.monotonic()))
+
+
+def _read_response(connection: http.client.HTTPConnection) -> Any:
+    response = connection.getresponse()
+    body = response.read()
+    if response.status == http.HTTPStatus.OK:
+        return json.loads(body)
+    if code := response.getheader("Furrow-Error-Code"):
+        raise FurrowError(code, json.loads(body)["message"].removeprefix(f"{code}: "))
+    # Connect refuses these requests before they reach a handler.
+    code = {400: "INVALID_ARGUMENT", 404: "INVALID_ARGUMENT", 429: "TOO_LARGE"}.get(response.status, "UNAVAILABLE")
+    raise FurrowError(code, f"HTTP status {response.status}: {body[:300].decode(errors='replace')}")

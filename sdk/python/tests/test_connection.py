@@ -1,0 +1,139 @@
+"""Tests of the timeouts and the failover of Connection, with fake sockets on a virtual clock."""
+
+import io
+import json
+import threading
+import unittest
+from typing import Any
+from unittest import mock
+
+from furrow._connection import Connection
+
+
+class FakeNetwork:
+    """Only waits of the main thread advance the clock."""
+
+    def __init__(self) -> None:
+        self.now = 0.0
+        self.live_addresses = {"mast:1"}
+        self.announced_addresses: list[str] = []
+        self.seconds_per_byte = self.publish_seconds = 0.0
+        self.publish_requests: list[bytes] = []
+
+    def advance_clock(self, seconds: float) -> None:
+        if threading.current_thread() is threading.main_thread():
+            self.now += max(0, seconds)
+
+    def create_connection(self, address: tuple[str, int], timeout: float) -> "FakeSocket":
+        if f"{address[0]}:{address[1]}" not in self.live_addresses:
+            self.advance_clock(timeout)
+            raise TimeoutError
+        return FakeSocket(self, timeout)
+
+
+class FakeSocket(mock.MagicMock):
+    def __init__(self, network: FakeNetwork, timeout: float) -> None:
+        super().__init__()
+        self.network, self.timeout, self.delay, self.response_time = network, timeout, 0.0, 0.0
+        self.__enter__.return_value = self
+
+    def _get_child_mock(self, **arguments: Any) -> mock.MagicMock:
+        return mock.MagicMock(**arguments)
+
+    def settimeout(self, timeout: float) -> None:
+        self.timeout = timeout
+
+    def block_for(self, seconds: float) -> None:
+        self.network.advance_clock(min(seconds, self.timeout))
+        if seconds > self.timeout:
+            raise TimeoutError
+
+    def sendall(self, data: bytes) -> None:
+        if data.startswith(b"POST /furrow.v1.FurrowService/Publish"):
+            self.network.publish_requests.append(data)
+            self.delay = self.network.publish_seconds
+        self.block_for(len(data) * self.network.seconds_per_byte)
+        self.response_time = self.network.now + self.delay
+
+    def makefile(self, _mode: str) -> io.BytesIO:
+        self.block_for(self.response_time - self.network.now)
+        body = json.dumps({"addresses": self.network.announced_addresses})
+        return io.BytesIO(f"HTTP/1.1 200 OK\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+
+
+class FakeSelector:
+    def __enter__(self) -> "FakeSelector":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        pass
+
+    def register(self, sock: FakeSocket, _events: int) -> None:
+        self.sock = sock
+
+    def select(self, timeout: float) -> bool:
+        remaining_seconds = self.sock.response_time - self.sock.network.now
+        self.sock.network.advance_clock(min(timeout, remaining_seconds))
+        return remaining_seconds <= timeout
+
+
+def create_connection(addresses: list[str], token: str = "secret") -> Connection:
+    return Connection(addresses, token, "", 60, True, None)
+
+
+class ConnectionTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.network = network = FakeNetwork()
+        for name, replacement in {
+            "time.monotonic": lambda: network.now,
+            "time.sleep": network.advance_clock,
+            "socket.create_connection": network.create_connection,
+            "selectors.DefaultSelector": FakeSelector,
+            "ssl.SSLContext": lambda _: mock.Mock(wrap_socket=lambda sock, **_: sock),
+            "furrow._connection.RevocationList": mock.Mock(),
+        }.items():
+            patch = mock.patch(name, replacement)
+            patch.start()
+            self.addCleanup(patch.stop)
+        # No probe may outlive the patches, and reach the real network.
+        earlier_threads = set(threading.enumerate())
+        self.addCleanup(lambda: [thread.join() for thread in set(threading.enumerate()) - earlier_threads])
+
+    def test_slow_upload_is_sent_once(self) -> None:
+        self.network.seconds_per_byte = 4e-6
+        create_connection(["mast:1"]).call_procedure("Publish", {"payload": "x" * 7_000_000})
+        self.assertEqual(1, len(self.network.publish_requests))
+
+    def test_slow_replication_does_not_repeat_request(self) -> None:
+        self.network.publish_seconds = 25
+        create_connection(["mast:1"]).call_procedure("Publish", {"payload": "x" * 7_000_000})
+        self.assertEqual(1, len(self.network.publish_requests))
+
+    def test_node_that_fails_after_large_request_is_left_after_three_seconds(self) -> None:
+        connection = create_connection(["mast:1", "rover:1"])
+        connection.call_procedure("Discover", {})
+        self.network.publish_seconds, self.network.live_addresses = 25, {"rover:1"}
+        connection.call_procedure("Publish", {"payload": "x" * 7_000_000})
+        self.assertAlmostEqual(3 + 25, self.network.now, delta=0.1)
+
+    def test_silent_nodes_do_not_lengthen_timeouts_of_others(self) -> None:
+        create_connection([f"silent:{port}" for port in range(6)] + ["mast:1"]).call_procedure("Publish", {})
+        self.assertLess(self.network.now, 6 * 3 + 1)
+
+    def test_configured_address_outlasts_learned_ones(self) -> None:
+        connection = create_connection(["mast:1"])
+        for round_index in range(5):
+            self.network.announced_addresses = [f"rover{round_index}:{port}" for port in range(32)]
+            connection.call_procedure("Publish", {})
+            connection.close()
+            self.network.live_addresses = set(self.network.announced_addresses)
+        self.network.live_addresses, start_time = {"mast:1"}, self.network.now
+        connection.call_procedure("Publish", {})
+        self.assertLess(self.network.now - start_time, 10)
+
+    def test_token_is_trimmed_and_never_quoted(self) -> None:
+        create_connection(["mast:1"], " secret\n").call_procedure("Publish", {})
+        self.assertIn(b"Authorization: Bearer secret\r\n", self.network.publish_requests[0])
+        with self.assertRaises(ValueError) as raised:
+            create_connection(["mast:1"], "secret\u200b").call_procedure("Publish", {})
+        self.assertNotIn("secret", repr(raised.exception))
