@@ -72,6 +72,7 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 	c.mutex.Lock()
 	first := stream.buildRequest()
 	first.Task, first.Consumer, first.DeadLetters = q.task, c.config.Name, c.config.DeadLetters
+	first.Scope = wire.SelectScope(c.config.Stage)
 	if q.receivedSequence > 0 {
 		first.AfterSequence, stream.streamSequence = new(q.receivedSequence), q.receivedSequence
 	}

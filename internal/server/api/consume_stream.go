@@ -62,7 +62,7 @@ func (s *server) ConsumeStream(
 		session: s.newSession(ctx, task, s.node.Gateway.SelectConsumerNodes), consumer: first.GetConsumer(),
 		output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(), followsLayout: first.GetTask().GroupIndex != nil,
 	}
-	c.results = s.subscribe(task, c.output, c.consumer, first.AfterSequence, c.changed, c.fail)
+	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), first.AfterSequence, c.changed, c.fail)
 	defer c.results.unsubscribe()
 	go c.commitCursor()
 	return serveStream(c.session, stream, c, first)

@@ -13,6 +13,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -79,7 +80,7 @@ func (s *server) Fetch(
 		remainingBytes: maxFetchBytes,
 	}
 	for _, task := range tasks {
-		queue := s.subscribe(task, selectOutput(request.Msg.GetDeadLetters()), consumer, nil, changed, fail)
+		queue := s.subscribe(task, selectOutput(request.Msg.GetDeadLetters()), consumer, wire.SelectScope(request.Msg.GetStage()), nil, changed, fail)
 		context.AfterFunc(ctx, queue.unsubscribe)
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
 		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, task.StageIndex(), hasLiveOwner[task]})

@@ -22,7 +22,7 @@ func describeLayout(pipeline *controlstate.Pipeline) *furrowv1.PipelineLayout {
 		history := pipeline.Layout.GetStages()[index]
 		described.Groups = append(described.Groups, &furrowv1.TaskGroup{
 			Stage: spec.GetDefinedName(stage), Parallelism: stage.GetParallelism(), IsDeleted: history.GetIsDeleted(),
-			IsSource: slices.Contains(sources, index), HasResults: history.GetHasResults(), HasDeadLetters: stage.GetDeadLetter(),
+			IsSource: slices.Contains(sources, index), HasResults: history.GetHasResults(), HasDeadLetters: pipeline.GetGraph().HasDeadLetters(index),
 		})
 	}
 	return described

@@ -31,11 +31,11 @@ type resultQueue struct {
 
 // subscribe returns a queue that notifies changed at each delivery. The caller must call unsubscribe.
 func (s *server) subscribe(
-	task ident.TaskID, output gateway.Output, consumer string, afterSequence *uint64, changed signal, fail func(error),
+	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, afterSequence *uint64, changed signal, fail func(error),
 ) *resultQueue {
 	q := &resultQueue{loop: s.loop}
 	s.loop.Post(func() {
-		q.subscription = s.node.Gateway.Consume(task, output, consumer, afterSequence,
+		q.subscription = s.node.Gateway.ConsumeWithScope(task, output, consumer, scope, afterSequence,
 			func(results []gateway.Result, endSequence uint64, err error) {
 				if err != nil {
 					fail(err)

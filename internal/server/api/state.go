@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"connectrpc.com/connect"
 
@@ -39,9 +40,54 @@ func (s *server) WriteState(
 	if err := checkStatePage(page, id.Partition(), int(pipeline.Spec.GetStages()[id.StageIndex()].GetParallelism())); err != nil {
 		return nil, err
 	}
-	return buildResponse(&furrowv1.WriteStateResponse{}, s.awaitCompletion(ctx, func(done func(error)) func() {
+	return buildResponse(&furrowv1.WriteStateResponse{}, s.importPage(ctx, pipeline, id, transfer, page))
+}
+
+// importPage records the start and the end of a task's import in the pipeline's record, where the stage's other tasks see them.
+func (s *server) importPage(
+	ctx context.Context, pipeline *controlstate.Pipeline, id ident.TaskID, transfer *furrowv1.StateTransfer, page *furrowv1.StatePage,
+) error {
+	recordImport := func(isComplete bool) error {
+		if version, err := s.readProtocolVersion(ctx); err != nil || version < controlstate.ImportProtocolVersion {
+			return err
+		}
+		return s.submitOperation(ctx, 0, controlstate.SetImport{Task: id, TransferID: transfer.GetId(), Revision: pipeline.Revision, IsComplete: isComplete})
+	}
+	if last := pipeline.GetImport(id); last.GetIsComplete() && last.GetTransferId() == transfer.GetId() {
+		return nil // A new owner would take a delayed first page for another import.
+	}
+	if transfer.GetPageIndex() == 0 {
+		checkedTasks := []ident.TaskID{id}
+		if !pipeline.HasIncompleteImport(id.StageIndex()) { // Otherwise no task has started since this check.
+			checkedTasks = pipeline.GetGraph().ListTasks(id.StageIndex())
+		}
+		if err := s.checkImportable(ctx, checkedTasks); err != nil {
+			return err
+		}
+		if err := recordImport(false); err != nil {
+			return err
+		}
+	}
+	err := s.awaitCompletion(ctx, func(done func(error)) func() {
 		return s.node.Gateway.WriteState(id, transfer.GetId(), transfer.GetPageIndex(), page, done)
-	}))
+	})
+	if err != nil || !page.GetIsLast() {
+		return err
+	}
+	return recordImport(true)
+}
+
+// checkImportable sends each task a first request without a page, which changes nothing. An owner of any protocol version
+// answers INVALID_ARGUMENT only if it would accept an import.
+func (s *server) checkImportable(ctx context.Context, tasks []ident.TaskID) error {
+	return s.awaitTasks(ctx, tasks, func(id ident.TaskID, done func(error)) func() {
+		return s.node.Gateway.WriteState(id, rand.Uint64(), 0, nil, func(err error) {
+			if errcode.Of(err) == errcode.InvalidArgument {
+				err = nil
+			}
+			done(err)
+		})
+	})
 }
 
 func (s *server) findTransferTask(ctx context.Context, transfer *furrowv1.StateTransfer) (*controlstate.Pipeline, ident.TaskID, error) {

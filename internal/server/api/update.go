@@ -43,6 +43,9 @@ func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePip
 	if update.Consumers, err = s.checkUpdate(ctx, current, definition, request.GetDiscardedStages()); err != nil {
 		return nil, err
 	}
+	if update.KeptStages, err = s.listKeptStages(ctx, current, definition); err != nil {
+		return nil, err
+	}
 	if err := s.replicateArtifacts(ctx, definition); err != nil {
 		return nil, err
 	}
@@ -86,11 +89,23 @@ func (s *server) checkUpdate(
 	if err := s.checkRetiredStages(ctx, current, definition); err != nil {
 		return nil, err
 	}
-	return s.listInheritedConsumers(ctx, current, definition)
+	// It also refuses the update if an owner could not report its consumers now.
+	inherited, err := s.listInheritedConsumers(ctx, current, definition)
+	if err != nil {
+		return nil, err
+	}
+	if version, err := s.readProtocolVersion(ctx); err != nil || version >= layout.InheritanceProtocolVersion {
+		return nil, err
+	}
+	return inherited, nil
+}
+
+func (s *server) readProtocolVersion(ctx context.Context) (uint32, error) {
+	return readState(ctx, s, func(state *controlstate.State) (uint32, error) { return state.ProtocolVersion(), nil })
 }
 
 func (s *server) requireProtocolVersion(ctx context.Context, required uint32, subject string) error {
-	version, err := readState(ctx, s, func(state *controlstate.State) (uint32, error) { return state.ProtocolVersion(), nil })
+	version, err := s.readProtocolVersion(ctx)
 	if err == nil && version < required {
 		return errcode.New(errcode.Conflict, "%s needs protocol version %d, but the cluster has %d; upgrade the remaining nodes", subject, required, version)
 	}

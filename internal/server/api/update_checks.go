@@ -9,6 +9,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -31,6 +32,9 @@ func checkGraphChange(current *controlstate.Pipeline, definition *furrowv1.Pipel
 func (s *server) checkRetiredStages(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
 	for stageIndex, before := range current.Spec.GetStages() {
 		after := spec.GetStage(definition, before.GetName())
+		if !spec.IsRetired(before) && after.GetParallelism() != before.GetParallelism() && current.HasIncompleteImport(stageIndex) {
+			return errcode.New(errcode.InvalidSpec, "stage %q: %s", before.GetName(), runner.IncompleteImportReason)
+		}
 		if spec.IsRetired(before) || after != nil {
 			continue
 		}
@@ -60,7 +64,7 @@ func (s *server) checkCodeKind(ctx context.Context, current *controlstate.Pipeli
 	statuses, err := s.collectStatuses(ctx, current, stageIndex)
 	// A stopped partition may have state of the new kind, because the update reverts an earlier one.
 	if err != nil || slices.ContainsFunc(statuses, func(status *querypb.TaskStatus) bool {
-		return isFailed(status) && max(status.GetKeyedRevision(), status.GetStatefulRevision()) < current.GetCodeRevision(stageIndex)
+		return isFailed(status.GetState()) && max(status.GetKeyedRevision(), status.GetStatefulRevision()) < current.GetCodeRevision(stageIndex)
 	}) {
 		return err
 	}
@@ -77,8 +81,31 @@ func (s *server) checkCodeKind(ctx context.Context, current *controlstate.Pipeli
 	return nil
 }
 
-func isFailed(status *querypb.TaskStatus) bool {
-	return status.GetState() == runner.StateFailed || status.GetState() == runner.StateReplayDiverged
+// listKeptStages returns the removed stages that keep their code, although definition has their name: all that are not known
+// to need a correction.
+func (s *server) listKeptStages(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec) (kept []uint32, _ error) {
+	if version, err := s.readProtocolVersion(ctx); err != nil || version < layout.KeptStagesProtocolVersion {
+		return nil, err
+	}
+	for stageIndex, stage := range current.Spec.GetStages() {
+		if !spec.IsRetired(stage) || stage.GetHandler() == "" && len(stage.GetCommand()) == 0 || spec.GetStage(definition, spec.GetDefinedName(stage)) == nil {
+			continue
+		}
+		table, err := s.describeTasks(ctx, []*controlstate.Pipeline{current}, &querypb.Request{Pipeline: uint64(current.ID)})
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(table.rows[current.ID], func(row *overview.TaskRow) bool {
+			return row.GetStage() == stage.GetName() && (isFailed(row.GetState()) || row.GetState() == runner.StateUnplaced)
+		}) {
+			kept = append(kept, uint32(stageIndex))
+		}
+	}
+	return kept, nil
+}
+
+func isFailed(state string) bool {
+	return state == runner.StateFailed || state == runner.StateReplayDiverged
 }
 
 // collectStatuses returns what the owner of each partition of a stage reports, or nil without a report.

@@ -42,6 +42,7 @@ const (
 	epochChanged
 	witnessesChanged
 	nodeOutdated
+	importSuperseded
 )
 
 var failures = [...]errcode.Error{
@@ -59,6 +60,7 @@ var failures = [...]errcode.Error{
 	epochChanged:     {Code: errcode.Conflict, Message: "the task has another epoch"},
 	witnessesChanged: {Code: errcode.Conflict, Message: "the task has reached that witness generation with another set"},
 	nodeOutdated:     {Code: errcode.Conflict, Message: "the cluster uses a later protocol version; upgrade the node"},
+	importSuperseded: {Code: errcode.Conflict, Message: "the pipeline is not paused, or another import has started"},
 }
 
 func explainVerdict(operation Operation, result verdict) error {

@@ -62,13 +62,13 @@ func TestFailedPreconditionChangesNothing(t *testing.T) {
 	for code, operations := range map[errcode.Code][]Operation{
 		errcode.InvalidArgument: {
 			Join{}, Revoke{}, RevokeToken{}, CreatePipeline{ID: 2}, CreatePipeline{1 << 60, newSpec("q", 1)},
-			CreatePipeline{2, newSpec("q", ident.MaxParallelism+1)}, setWitness(sourceTask, 1, 0, upMember), ReleaseTask{sourceTask},
+			CreatePipeline{2, newSpec("q", ident.MaxParallelism+1)}, setWitness(sourceTask, 1, 0, upMember), ReleaseTask{Task: sourceTask},
 		},
 		errcode.PermissionDenied: {Join{Node{Member: ident.Member{Name: "stolen"}}}},
 		errcode.AlreadyExists:    {CreatePipeline{1, newSpec("q", 1)}, CreatePipeline{2, newSpec("p", 1)}},
 		errcode.InvalidSpec: {
-			UpdatePipeline{1, 1, newSpec("p", ident.MaxParallelism+1), nil}, UpdatePipeline{1, 1, newSpec("q", 2), nil},
-			UpdatePipeline{1, 1, &furrowv1.PipelineSpec{Name: "p", Stages: []*furrowv1.StageSpec{{Name: "sink"}}}, nil},
+			UpdatePipeline{1, 1, newSpec("p", ident.MaxParallelism+1), nil, nil}, UpdatePipeline{1, 1, newSpec("q", 2), nil, nil},
+			UpdatePipeline{1, 1, &furrowv1.PipelineSpec{Name: "p", Stages: []*furrowv1.StageSpec{{Name: "sink"}}}, nil, nil},
 		},
 		errcode.NotFound: {
 			Drain{}, MarkDown{}, Remove{}, UpdatePipeline{ID: 2}, SetPaused{ID: 2}, DeletePipeline{2}, ReadPipeline{2},
@@ -77,7 +77,7 @@ func TestFailedPreconditionChangesNothing(t *testing.T) {
 		errcode.Conflict: {
 			Join{Node{Member: restarted, JoinCount: 1}}, MarkDown{upMember, 2}, MarkDown{restarted, 1}, Drain{restarted},
 			Drain{downMember}, CancelDrain{downMember}, CancelDrain{restarted},
-			Remove{upMember, 1}, Remove{downMember, 2}, UpdatePipeline{1, 2, newSpec("p", 2), nil},
+			Remove{upMember, 1}, Remove{downMember, 2}, UpdatePipeline{1, 2, newSpec("p", 2), nil, nil},
 			Assign{Task: sourceTask, Epoch: 0}, SetStandby{Task: sourceTask, Epoch: 2},
 			setWitness(sourceTask, 1, 1, upMember), setWitness(sourceTask, 1, 2, downMember),
 			SetWitnesses{[]TaskWitnessChange{{sourceTask, 1, 3}, {sinkTasks[0], 1, 1}}, []ident.Member{downMember}},

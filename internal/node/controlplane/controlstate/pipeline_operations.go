@@ -2,6 +2,7 @@ package controlstate
 
 import (
 	"fmt"
+	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
@@ -55,6 +56,8 @@ type UpdatePipeline struct {
 	Spec     *furrowv1.PipelineSpec
 	// Consumers is layout.Update.Consumers.
 	Consumers []*controlstatepb.Consumers
+	// KeptStages is layout.Update.KeptStages.
+	KeptStages []uint32
 }
 
 func (o UpdatePipeline) String() string {
@@ -72,12 +75,16 @@ func (o UpdatePipeline) apply(state *State) verdict {
 	}
 	updated := *pipeline
 	updated.Spec, updated.Layout, updated.Revision = o.Spec, nil, o.Revision+1
-	if pipeline.Layout != nil || !hasSameTopology(pipeline.Spec, o.Spec) {
+	changesOutputs := state.ProtocolVersion() >= layout.InheritanceProtocolVersion &&
+		!slices.EqualFunc(pipeline.Spec.GetStages(), o.Spec.GetStages(), func(a, b *furrowv1.StageSpec) bool { return a.GetDeadLetter() == b.GetDeadLetter() })
+	if pipeline.Layout != nil || !hasSameTopology(pipeline.Spec, o.Spec) || changesOutputs {
 		if state.ProtocolVersion() < layout.ProtocolVersion || o.Spec.GetName() != pipeline.Spec.GetName() || !updated.isAddressable() {
 			return topologyChanged
 		}
 		var err error
-		updated.Spec, updated.Layout, err = pipeline.GetGraph().ApplyUpdate(layout.Update{Definition: o.Spec, Revision: updated.Revision, Consumers: o.Consumers})
+		updated.Spec, updated.Layout, err = pipeline.GetGraph().ApplyUpdate(layout.Update{
+			Definition: o.Spec, Revision: updated.Revision, Consumers: o.Consumers, KeptStages: o.KeptStages, ProtocolVersion: state.ProtocolVersion(),
+		})
 		if err != nil {
 			return topologyChanged
 		}
@@ -97,7 +104,11 @@ func (o UpdatePipeline) apply(state *State) verdict {
 
 // ReleaseTask reports that a task of a retired stage has ended, and that nothing needs its log any more. The last
 // release deletes the tasks of the stage.
-type ReleaseTask struct{ Task ident.TaskID }
+type ReleaseTask struct {
+	Task ident.TaskID
+	// ResultCount and DeadLetterCount must be 0 before layout.InheritanceProtocolVersion.
+	ResultCount, DeadLetterCount uint64
+}
 
 func (o ReleaseTask) String() string             { return fmt.Sprintf("release task %s", o.Task) }
 func (o ReleaseTask) addKeys(keys *ConflictKeys) { keys.addWrite(hashPipeline(o.Task.Pipeline())) }
@@ -113,7 +124,7 @@ func (o ReleaseTask) apply(state *State) verdict {
 	}
 	updated := *pipeline
 	updated.Spec = &furrowv1.PipelineSpec{Name: pipeline.Spec.GetName()}
-	updated.Spec.Stages, updated.Layout = graph.ReleaseTask(o.Task)
+	updated.Spec.Stages, updated.Layout = graph.ReleaseTask(o.Task, o.ResultCount, o.DeadLetterCount, state.ProtocolVersion())
 	if updated.IsStageDeleted(o.Task.StageIndex()) {
 		for _, id := range graph.ListTasks(o.Task.StageIndex()) {
 			state.deleteTask(id)

@@ -39,7 +39,7 @@ func decodeNode(encoded *controlstatepb.Node) *Node {
 func (p *Pipeline) encode() *controlstatepb.Pipeline {
 	return &controlstatepb.Pipeline{
 		Id: uint64(p.ID), Spec: p.Spec, Revision: p.Revision, IsPaused: p.IsPaused, Version: p.Version,
-		CodeRevisions: p.CodeRevisions, RetiredCode: p.RetiredCode, Layout: p.Layout,
+		CodeRevisions: p.CodeRevisions, RetiredCode: p.RetiredCode, Layout: p.Layout, Imports: p.Imports,
 	}
 }
 
@@ -48,6 +48,7 @@ func decodePipeline(encoded *controlstatepb.Pipeline) *Pipeline {
 		ID:            ident.PipelineID(encoded.GetId()),
 		Spec:          encoded.GetSpec(),
 		Layout:        encoded.GetLayout(),
+		Imports:       encoded.GetImports(),
 		Revision:      encoded.GetRevision(),
 		CodeRevisions: encoded.GetCodeRevisions(),
 		RetiredCode:   encoded.GetRetiredCode(),

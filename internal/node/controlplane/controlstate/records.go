@@ -66,6 +66,8 @@ type Pipeline struct {
 	Spec *furrowv1.PipelineSpec
 	// Layout is nil until an update changes the graph. See GetGraph.
 	Layout *controlstatepb.Layout
+	// Imports holds the last import of state into each task that has had one.
+	Imports []*controlstatepb.StateImport
 	// Revision starts at 1 and is raised by UpdatePipeline.
 	Revision uint64
 	// CodeRevisions holds, for each stage, the revision since which it has had its code. If empty, that is Revision.

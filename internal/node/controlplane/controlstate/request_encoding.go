@@ -55,9 +55,18 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return CreatePipeline{ID: pipeline.ID, Spec: pipeline.Spec}
 	case *controlstatepb.Operation_UpdatePipeline:
 		pipeline := decodePipeline(kind.UpdatePipeline)
-		return UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: pipeline.Spec, Consumers: kind.UpdatePipeline.GetConsumers()}
+		return UpdatePipeline{
+			ID: pipeline.ID, Revision: pipeline.Revision, Spec: pipeline.Spec, Consumers: kind.UpdatePipeline.GetConsumers(),
+			KeptStages: kind.UpdatePipeline.GetKeptStages(),
+		}
 	case *controlstatepb.Operation_ReleaseTask:
-		return ReleaseTask{Task: ident.TaskID(kind.ReleaseTask)}
+		return ReleaseTask{Task: ident.TaskID(kind.ReleaseTask), ResultCount: encoded.GetResultCount(), DeadLetterCount: encoded.GetDeadLetterCount()}
+	case *controlstatepb.Operation_ReportConsumers:
+		report := kind.ReportConsumers
+		return ReportConsumers{Task: ident.TaskID(report.GetTask()), Version: report.GetVersion(), Consumers: report.GetConsumers()}
+	case *controlstatepb.Operation_SetImport:
+		change := kind.SetImport
+		return SetImport{Task: ident.TaskID(change.GetTask()), TransferID: change.GetTransferId(), Revision: change.GetRevision(), IsComplete: change.GetIsComplete()}
 	case *controlstatepb.Operation_SetPaused:
 		return SetPaused{ID: ident.PipelineID(kind.SetPaused.GetId()), IsPaused: kind.SetPaused.GetIsPaused()}
 	case *controlstatepb.Operation_DeletePipeline:
@@ -148,12 +157,14 @@ func (o CreatePipeline) encode() *controlstatepb.Operation {
 }
 
 func (o UpdatePipeline) encode() *controlstatepb.Operation {
-	pipeline := &controlstatepb.Pipeline{Id: uint64(o.ID), Revision: o.Revision, Spec: o.Spec, Consumers: o.Consumers}
+	pipeline := &controlstatepb.Pipeline{Id: uint64(o.ID), Revision: o.Revision, Spec: o.Spec, Consumers: o.Consumers, KeptStages: o.KeptStages}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_UpdatePipeline{UpdatePipeline: pipeline}}
 }
 
 func (o ReleaseTask) encode() *controlstatepb.Operation {
-	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_ReleaseTask{ReleaseTask: uint64(o.Task)}}
+	return &controlstatepb.Operation{
+		Kind: &controlstatepb.Operation_ReleaseTask{ReleaseTask: uint64(o.Task)}, ResultCount: o.ResultCount, DeadLetterCount: o.DeadLetterCount,
+	}
 }
 
 func (o SetPaused) encode() *controlstatepb.Operation {

@@ -17,7 +17,7 @@ func TestRescalesNeverReuseAStageIndex(t *testing.T) {
 		pipeline, _ := state.Pipeline(1)
 		for _, id := range pipeline.GetGraph().ListTasks(int(revision)) {
 			require.False(t, state.IsTaskDeleted(id))
-			mustApply(t, state, ReleaseTask{id})
+			mustApply(t, state, ReleaseTask{Task: id})
 		}
 		require.Len(t, state.TasksOfPipeline(1), int(1+2+revision%2))
 	}

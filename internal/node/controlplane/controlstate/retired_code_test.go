@@ -19,7 +19,7 @@ func newSpecWithCode(artifact string) *furrowv1.PipelineSpec {
 func TestCodeIsRetainedOnlyWhileATaskMayNeedIt(t *testing.T) {
 	state := newExampleState(t)
 	updateCode := func(revision uint64, artifact string) *Pipeline {
-		mustApply(t, state, UpdatePipeline{1, revision, newSpecWithCode(artifact), nil})
+		mustApply(t, state, UpdatePipeline{1, revision, newSpecWithCode(artifact), nil, nil})
 		state = copyState(t, state)
 		pipeline, _ := state.Pipeline(1)
 		return pipeline

@@ -7,6 +7,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // subscriptionBytes is the credit of a Subscription.
@@ -62,13 +63,20 @@ type Subscription struct {
 // endSequence is the last result that is known to be committed. results is empty only with an error, which ends the
 // subscription, in the first call if no result is waiting, and when HasEnded becomes true.
 func (g *Gateway) Consume(task ident.TaskID, output Output, consumer string, afterSequence *uint64, deliver func(results []Result, endSequence uint64, err error)) *Subscription {
+	return g.ConsumeWithScope(task, output, consumer, furrowv1.ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED, afterSequence, deliver)
+}
+
+// ConsumeWithScope is Consume for a consumer whose scope is known.
+func (g *Gateway) ConsumeWithScope(
+	task ident.TaskID, output Output, consumer string, scope furrowv1.ConsumerScope, afterSequence *uint64, deliver func([]Result, uint64, error),
+) *Subscription {
 	edge := steplog.Edge(output)
 	s := &Subscription{control: g.control, task: task, idPrefix: steplog.NewMessageIDPrefix(task, edge), deliver: deliver}
 	if err := checkName("consumer", consumer); err != nil {
 		s.cancelOpen = g.failLater(err, s.fail)
 		return s
 	}
-	open := &proxypb.OpenCursor{Edge: uint32(edge), Consumer: consumer}
+	open := &proxypb.OpenCursor{Edge: uint32(edge), Consumer: consumer, Scope: scope}
 	if afterSequence != nil {
 		open.AfterSequence = new(*afterSequence)
 	}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -48,7 +50,11 @@ func (r *codeReleaser) releaseCode(task *ownedTask) {
 
 func (r *codeReleaser) releaseTask(task *ownedTask) {
 	task.logEvent("task released")
-	r.queueOperation(controlstate.ReleaseTask{Task: task.id})
+	release := controlstate.ReleaseTask{Task: task.id}
+	if state := task.writer.State(); r.control.State().ProtocolVersion() >= layout.InheritanceProtocolVersion {
+		release.ResultCount, release.DeadLetterCount = state.Output(steplog.ResultEdge).Sequence, state.Output(steplog.DeadLetterEdge).Sequence
+	}
+	r.queueOperation(release)
 }
 
 func (r *codeReleaser) queueOperation(operation controlstate.Operation) {

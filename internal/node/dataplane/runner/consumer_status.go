@@ -42,7 +42,7 @@ func FindSlowestConsumer(consumers []ConsumerStatus, isDeadLetters bool) (slowes
 
 func (t *ownedTask) listConsumers() (consumers []ConsumerStatus) {
 	state := t.writer.State()
-	cursors := state.ListCursors()
+	cursors := listConsumerCursors(state)
 	for _, edge := range []steplog.Edge{steplog.ResultEdge, steplog.DeadLetterEdge} {
 		hasConsumer := slices.ContainsFunc(cursors, func(cursor steplog.Cursor) bool { return cursor.Edge == edge })
 		if acknowledged := state.Acknowledged(edge); !hasConsumer && acknowledged.Sequence < state.Output(edge).Sequence {
@@ -53,8 +53,8 @@ func (t *ownedTask) listConsumers() (consumers []ConsumerStatus) {
 		consumers = append(consumers, ConsumerStatus{
 			Name:                cursor.Consumer,
 			IsDeadLetters:       cursor.Edge == steplog.DeadLetterEdge,
-			AcknowledgedCount:   cursor.Sequence,
-			MissedCount:         cursor.MissedCount,
+			AcknowledgedCount:   cursor.Sequence + cursor.DeletedCount,
+			MissedCount:         cursor.MissedCount + cursor.DeletedCount,
 			UnacknowledgedCount: state.Output(cursor.Edge).Sequence - cursor.Sequence,
 		})
 	}

@@ -19,6 +19,7 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	cursor, isRegistered := state.Cursor(edge, request.Consumer)
 	if !isRegistered {
 		cursor = steplog.Cursor{Position: acknowledged, MissedCount: acknowledged.Sequence}
+		cursor.DeletedCount = task.router.countDeletedMessages(edge, request.Consumer, request.Scope)
 	}
 	start := cursor.Position
 	if after := request.AfterSequence; after != nil {
@@ -35,12 +36,10 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 		start = task.outbox.FindPosition(edge, *after, acknowledged, cursor.Position)
 	}
 
-	if !isRegistered {
-		appendCursor(task, &steplogpb.Cursor{Edge: request.Edge, Consumer: request.Consumer, Position: cursor.Encode()})
-	}
+	registerConsumer(task, &steplogpb.Cursor{Edge: request.Edge, Consumer: request.Consumer, Scope: request.Scope, DeletedCount: cursor.DeletedCount})
 	reply := &proxypb.Reply{Position: start.Encode(), EndSequence: end.Sequence}
 	if cursor.Sequence == cursor.MissedCount { // Until it acknowledges, the consumer may not have received an earlier reply.
-		reply.MissedCount = cursor.MissedCount
+		reply.MissedCount = cursor.MissedCount + cursor.DeletedCount
 	}
 	task.writer.ConfirmOwnership(func() { c.complete(reply) })
 }
@@ -54,6 +53,9 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 	end := task.writer.State().Output(edge)
 	cursor, isRegistered := task.writer.State().Cursor(edge, request.Consumer)
 	switch {
+	case request.IsDeleted && len(task.router.listPendingInheritances()) > 0: // They could register the consumer again.
+		task.router.deferredDeletions = append(task.router.deferredDeletions, c)
+		return
 	case request.IsDeleted:
 		if cursor.StartIndex <= getMaxStartIndex(task, c) {
 			appendCursor(task, request)
@@ -79,6 +81,19 @@ func checkConsumer(c *call, edge steplog.Edge, consumer string) bool {
 		c.fail(errcode.New(errcode.InvalidArgument, "consumer %q of edge %s: expected a consumer name, and results or dead letters", consumer, edge))
 	}
 	return isValid
+}
+
+// registerConsumer creates cursor at the first retained message, or raises the scope of the existing one.
+func registerConsumer(task *ownedTask, cursor *steplogpb.Cursor) {
+	state, edge := task.writer.State(), steplog.Edge(cursor.Edge)
+	existing, isRegistered := state.Cursor(edge, cursor.Consumer)
+	if !isRegistered {
+		existing.Position = state.Acknowledged(edge)
+	}
+	if !isRegistered || cursor.Scope > existing.Scope {
+		cursor.Position = existing.Encode()
+		appendCursor(task, cursor)
+	}
 }
 
 func appendCursor(task *ownedTask, cursor *steplogpb.Cursor) {

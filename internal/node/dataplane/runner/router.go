@@ -29,6 +29,12 @@ type router struct {
 	// isCheckingRelease means that a check for the release of the task waits for a commit, or has succeeded.
 	isCheckingRelease bool
 	releaseAlarm      *platform.Alarm
+	// isInheritanceComplete means that graph leaves the task no consumers to register or to report.
+	isInheritanceComplete bool
+	// reportedVersion is the last layout version for which this owner has reported the task's consumers.
+	reportedVersion uint64
+	// deferredDeletions holds the deletions of consumers that wait for an inheritance.
+	deferredDeletions []*call
 }
 
 type readingStage struct {
@@ -49,7 +55,7 @@ func newRouter(task *ownedTask) *router {
 
 // followPipeline follows a change of the pipeline's record.
 func (r *router) followPipeline() {
-	r.graph = r.task.pipeline.GetGraph()
+	r.graph, r.isInheritanceComplete = r.task.pipeline.GetGraph(), false
 	r.task.outbox.ReleaseDeletedConsumers()
 	r.selectInputs()
 	r.selectOutputs()
@@ -118,6 +124,9 @@ func (r *router) newEndError() error {
 func (r *router) advanceRouting() {
 	task := r.task
 	processor := task.supervisor.processor
+	if !r.isInheritanceComplete {
+		r.advanceInheritance()
+	}
 	if task.supervisor.state == StateDataUnavailable || processor != nil && (processor.isBusy || processor.unlogged != nil) {
 		return
 	}
@@ -129,7 +138,7 @@ func (r *router) advanceRouting() {
 		r.hasMarkedStateEnd = true
 		task.writer.Append(&steplogpb.Record{Step: &steplogpb.Step{Outputs: []*steplogpb.Output{r.newMarker(r.readers[0].index, state.LayoutVersion())}}})
 	}
-	if r.hasEnded() && !r.isCheckingRelease {
+	if r.hasEnded() && r.isInheritanceComplete && !r.isCheckingRelease {
 		r.checkRelease()
 	}
 }
@@ -140,6 +149,7 @@ func (r *router) switchVersion(version uint64) {
 		registerConsumers(task, steplog.ResultEdge, history.Consumers.GetResults())
 		registerConsumers(task, steplog.DeadLetterEdge, history.Consumers.GetDeadLetters())
 	}
+	r.addPlaceholders()
 	step := &steplogpb.Step{LayoutVersion: version}
 	for _, connection := range r.graph.ListClosedOutputs(task.id.StageIndex(), previous, version) {
 		step.Outputs = append(step.Outputs, r.newMarker(int(connection.ReceiverIndex), connection.CloseVersion))
@@ -163,11 +173,8 @@ func (r *router) newMarker(receiverIndex int, version uint64) *steplogpb.Output 
 }
 
 func registerConsumers(task *ownedTask, edge steplog.Edge, consumers []string) {
-	state := task.writer.State()
 	for _, consumer := range consumers {
-		if _, isRegistered := state.Cursor(edge, consumer); !isRegistered {
-			appendCursor(task, &steplogpb.Cursor{Edge: uint32(edge), Consumer: consumer, Position: state.Acknowledged(edge).Encode()})
-		}
+		registerConsumer(task, &steplogpb.Cursor{Edge: uint32(edge), Consumer: consumer})
 	}
 }
 

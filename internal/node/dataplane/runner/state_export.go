@@ -71,8 +71,8 @@ func checkStateIsLocal(task *ownedTask) error {
 	switch {
 	case task.router.isForwarding() || task.router.awaitsMovedState():
 		return errcode.New(errcode.Conflict, "%s is being rescaled; retry when its state has moved", task.describeTask(task.id))
-	case task.writer.State().ImportPhase() == steplogpb.ImportPhase_IMPORT_PHASE_STARTED:
-		return errcode.New(errcode.Conflict, "%s: %s", task.describeTask(task.id), incompleteImportReason)
+	case task.awaitsImport():
+		return errcode.New(errcode.Conflict, "%s: %s", task.describeTask(task.id), IncompleteImportReason)
 	}
 	return nil
 }

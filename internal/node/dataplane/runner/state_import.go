@@ -11,7 +11,8 @@ import (
 	"furrow.example/furrow/task"
 )
 
-const incompleteImportReason = "an import of its state is incomplete; if it has ended, pause the pipeline and repeat `furrow state import`"
+// IncompleteImportReason is the reason of a task that is StateFailed until an import succeeds.
+const IncompleteImportReason = "an import of its state is incomplete; if it has ended, pause the pipeline and repeat `furrow state import`"
 
 // stateImport writes the state of a task that has never run. Only its start and its end are durable: the task does not
 // run between them, and the next owner accepts only a new import.
@@ -67,6 +68,12 @@ func checkImportable(owner *ownedTask) error {
 		return errcode.New(errcode.Conflict, "pipeline %q is not paused, so its tasks could run before the import is complete", owner.pipeline.Spec.Name)
 	}
 	return nil
+}
+
+// awaitsImport reports whether the import into this task, or into another one of its stage, is incomplete.
+func (t *ownedTask) awaitsImport() bool {
+	state := t.writer.State()
+	return state.ImportPhase() == steplogpb.ImportPhase_IMPORT_PHASE_STARTED || !state.HasStarted() && t.pipeline.HasIncompleteImport(t.id.StageIndex())
 }
 
 // checkPage verifies the size of the snapshot. The API has checked the rest.
@@ -137,3 +144,5 @@ func (i *stateImport) appendPage(owner *ownedTask, page *furrowv1.StatePage) {
 	}
 	owner.keyed.appendRecord(owner.timerClock.addElapsedTime(record), writes)
 }
+
+const incompleteImportReason = IncompleteImportReason

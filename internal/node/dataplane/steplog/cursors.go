@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // Cursor is the durable state of one consumer of a client edge.
@@ -16,6 +17,9 @@ type Cursor struct {
 	Position
 	// MissedCount is the number of messages that other consumers had released when this one first subscribed.
 	MissedCount uint64
+	// DeletedCount is the number of further messages that it had missed in deleted tasks.
+	DeletedCount uint64
+	Scope        furrowv1.ConsumerScope
 	// StartIndex is the index of the record that created the cursor, or 0 if that is unknown.
 	StartIndex uint64
 }
@@ -46,6 +50,8 @@ func (s *State) storeCursor(encoded *steplogpb.Cursor, missedCount, startIndex u
 	cursor := Cursor{
 		Edge: Edge(encoded.Edge), Consumer: encoded.Consumer, Position: DecodePosition(encoded.Position), MissedCount: missedCount, StartIndex: startIndex,
 	}
+	previous, _ := s.Cursor(cursor.Edge, cursor.Consumer)
+	cursor.Scope, cursor.DeletedCount = max(previous.Scope, encoded.Scope), max(previous.DeletedCount, encoded.DeletedCount)
 	s.cursors[cursorKey{cursor.Edge, cursor.Consumer}] = cursor
 }
 
@@ -57,7 +63,7 @@ func (s *State) applyCursor(change *steplogpb.Cursor, index uint64) {
 	case found:
 		s.storeCursor(change, previous.MissedCount, previous.StartIndex)
 	default:
-		s.storeCursor(change, change.Position.GetSequence(), index)
+		s.storeCursor(change, change.Position.GetSequence(), cmp.Or(change.StartIndex, index))
 	}
 
 	var lowest Position

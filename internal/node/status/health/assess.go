@@ -43,6 +43,8 @@ func assessTask(subject Subject, status TaskStatus) *furrowv1.Health {
 
 	var health *furrowv1.Health
 	switch state := status.State; {
+	case status.Reason == runner.IncompleteImportReason:
+		health = subject.newHealth(Failed, status.Reason, "run "+subject.formatCommand("pipeline pause")+", and repeat `furrow state import`")
 	case state == runner.StateFailed || state == runner.StateReplayDiverged:
 		health = subject.newHealth(Failed, status.Reason,
 			"correct the code and run `furrow pipeline update FILE`, or retry with "+subject.formatCommand("pipeline resume"))

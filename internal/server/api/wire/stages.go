@@ -51,6 +51,14 @@ func SelectOutputs(pipelineName string, groups []*furrowv1.TaskGroup, stageName 
 	return selectGroups(pipelineName, groups, (*furrowv1.TaskGroup).GetHasResults, stageName, "final stage")
 }
 
+// SelectScope returns the scope of a consumer that passes stageName to SelectOutputs.
+func SelectScope(stageName string) furrowv1.ConsumerScope {
+	if stageName == "" {
+		return furrowv1.ConsumerScope_CONSUMER_SCOPE_PIPELINE
+	}
+	return furrowv1.ConsumerScope_CONSUMER_SCOPE_STAGE
+}
+
 func selectGroups(pipelineName string, groups []*furrowv1.TaskGroup, isCandidate func(*furrowv1.TaskGroup) bool, stageName, kind string) ([]int, error) {
 	var candidates, selected []int
 	for index, group := range groups {

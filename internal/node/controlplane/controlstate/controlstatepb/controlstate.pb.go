@@ -150,13 +150,18 @@ type Operation struct {
 	//	*Operation_SetWitnesses
 	//	*Operation_RevokeToken
 	//	*Operation_ReleaseTask
+	//	*Operation_ReportConsumers
+	//	*Operation_SetImport
 	//	*Operation_SetMinRevision
 	//	*Operation_SetDegraded
 	//	*Operation_SetRecovery
 	//	*Operation_CancelDrain
-	Kind          isOperation_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isOperation_Kind `protobuf_oneof:"kind"`
+	// Further arguments of release_task.
+	ResultCount     uint64 `protobuf:"varint,63,opt,name=result_count,json=resultCount,proto3" json:"result_count,omitempty"`
+	DeadLetterCount uint64 `protobuf:"varint,64,opt,name=dead_letter_count,json=deadLetterCount,proto3" json:"dead_letter_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -340,6 +345,24 @@ func (x *Operation) GetReleaseTask() uint64 {
 	return 0
 }
 
+func (x *Operation) GetReportConsumers() *ReportConsumers {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ReportConsumers); ok {
+			return x.ReportConsumers
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetSetImport() *StateImport {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetImport); ok {
+			return x.SetImport
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetSetMinRevision() *SetMinRevision {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetMinRevision); ok {
@@ -374,6 +397,20 @@ func (x *Operation) GetCancelDrain() *identpb.Member {
 		}
 	}
 	return nil
+}
+
+func (x *Operation) GetResultCount() uint64 {
+	if x != nil {
+		return x.ResultCount
+	}
+	return 0
+}
+
+func (x *Operation) GetDeadLetterCount() uint64 {
+	if x != nil {
+		return x.DeadLetterCount
+	}
+	return 0
 }
 
 type isOperation_Kind interface {
@@ -444,6 +481,14 @@ type Operation_ReleaseTask struct {
 	ReleaseTask uint64 `protobuf:"fixed64,60,opt,name=release_task,json=releaseTask,proto3,oneof"`
 }
 
+type Operation_ReportConsumers struct {
+	ReportConsumers *ReportConsumers `protobuf:"bytes,61,opt,name=report_consumers,json=reportConsumers,proto3,oneof"`
+}
+
+type Operation_SetImport struct {
+	SetImport *StateImport `protobuf:"bytes,62,opt,name=set_import,json=setImport,proto3,oneof"`
+}
+
 type Operation_SetMinRevision struct {
 	SetMinRevision *SetMinRevision `protobuf:"bytes,20,opt,name=set_min_revision,json=setMinRevision,proto3,oneof"`
 }
@@ -492,6 +537,10 @@ func (*Operation_RevokeToken) isOperation_Kind() {}
 
 func (*Operation_ReleaseTask) isOperation_Kind() {}
 
+func (*Operation_ReportConsumers) isOperation_Kind() {}
+
+func (*Operation_SetImport) isOperation_Kind() {}
+
 func (*Operation_SetMinRevision) isOperation_Kind() {}
 
 func (*Operation_SetDegraded) isOperation_Kind() {}
@@ -499,6 +548,137 @@ func (*Operation_SetDegraded) isOperation_Kind() {}
 func (*Operation_SetRecovery) isOperation_Kind() {}
 
 func (*Operation_CancelDrain) isOperation_Kind() {}
+
+// ReportConsumers holds the arguments of controlstate.ReportConsumers.
+type ReportConsumers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Consumers     []*InheritedConsumer   `protobuf:"bytes,3,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportConsumers) Reset() {
+	*x = ReportConsumers{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportConsumers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportConsumers) ProtoMessage() {}
+
+func (x *ReportConsumers) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportConsumers.ProtoReflect.Descriptor instead.
+func (*ReportConsumers) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReportConsumers) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *ReportConsumers) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReportConsumers) GetConsumers() []*InheritedConsumer {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
+// StateImport is the last import of state into a task.
+type StateImport struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Task       uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
+	TransferId uint64                 `protobuf:"fixed64,2,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	IsComplete bool                   `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The revision of the pipeline during the import.
+	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateImport) Reset() {
+	*x = StateImport{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateImport) ProtoMessage() {}
+
+func (x *StateImport) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateImport.ProtoReflect.Descriptor instead.
+func (*StateImport) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StateImport) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *StateImport) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *StateImport) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *StateImport) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
 
 // Admission names one join of one member.
 type Admission struct {
@@ -511,7 +691,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +703,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +716,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{3}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Admission) GetMember() *identpb.Member {
@@ -571,7 +751,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +763,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +776,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{4}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Assignment) GetTask() uint64 {
@@ -668,7 +848,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +860,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +873,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Recovery) GetNeedsHotStandby() bool {
@@ -736,7 +916,7 @@ type SetRecovery struct {
 
 func (x *SetRecovery) Reset() {
 	*x = SetRecovery{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +928,7 @@ func (x *SetRecovery) String() string {
 func (*SetRecovery) ProtoMessage() {}
 
 func (x *SetRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +941,7 @@ func (x *SetRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecovery.ProtoReflect.Descriptor instead.
 func (*SetRecovery) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SetRecovery) GetTask() uint64 {
@@ -798,7 +978,7 @@ type SetDegraded struct {
 
 func (x *SetDegraded) Reset() {
 	*x = SetDegraded{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +990,7 @@ func (x *SetDegraded) String() string {
 func (*SetDegraded) ProtoMessage() {}
 
 func (x *SetDegraded) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +1003,7 @@ func (x *SetDegraded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDegraded.ProtoReflect.Descriptor instead.
 func (*SetDegraded) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetDegraded) GetMember() *identpb.Member {
@@ -866,7 +1046,7 @@ type SetLoad struct {
 
 func (x *SetLoad) Reset() {
 	*x = SetLoad{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1058,7 @@ func (x *SetLoad) String() string {
 func (*SetLoad) ProtoMessage() {}
 
 func (x *SetLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1071,7 @@ func (x *SetLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLoad.ProtoReflect.Descriptor instead.
 func (*SetLoad) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetLoad) GetTask() uint64 {
@@ -927,7 +1107,7 @@ type SetMinRevision struct {
 
 func (x *SetMinRevision) Reset() {
 	*x = SetMinRevision{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1119,7 @@ func (x *SetMinRevision) String() string {
 func (*SetMinRevision) ProtoMessage() {}
 
 func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1132,7 @@ func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinRevision.ProtoReflect.Descriptor instead.
 func (*SetMinRevision) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetMinRevision) GetTask() uint64 {
@@ -987,7 +1167,7 @@ type SetWitnesses struct {
 
 func (x *SetWitnesses) Reset() {
 	*x = SetWitnesses{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1179,7 @@ func (x *SetWitnesses) String() string {
 func (*SetWitnesses) ProtoMessage() {}
 
 func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1192,7 @@ func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses.ProtoReflect.Descriptor instead.
 func (*SetWitnesses) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetWitnesses) GetTasks() []*SetWitnesses_Change {
@@ -1052,7 +1232,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1244,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1257,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Node) GetMember() *identpb.Member {
@@ -1183,14 +1363,17 @@ type Pipeline struct {
 	RetiredCode   []*StageCode           `protobuf:"bytes,11,rep,name=retired_code,json=retiredCode,proto3" json:"retired_code,omitempty"`
 	Layout        *Layout                `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Only in UpdatePipeline.
-	Consumers     []*Consumers `protobuf:"bytes,61,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	Consumers []*Consumers `protobuf:"bytes,61,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	// Only in UpdatePipeline.
+	KeptStages    []uint32       `protobuf:"varint,63,rep,packed,name=kept_stages,json=keptStages,proto3" json:"kept_stages,omitempty"`
+	Imports       []*StateImport `protobuf:"bytes,62,rep,name=imports,proto3" json:"imports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pipeline) Reset() {
 	*x = Pipeline{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1385,7 @@ func (x *Pipeline) String() string {
 func (*Pipeline) ProtoMessage() {}
 
 func (x *Pipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1398,7 @@ func (x *Pipeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
 func (*Pipeline) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pipeline) GetId() uint64 {
@@ -1281,6 +1464,20 @@ func (x *Pipeline) GetConsumers() []*Consumers {
 	return nil
 }
 
+func (x *Pipeline) GetKeptStages() []uint32 {
+	if x != nil {
+		return x.KeptStages
+	}
+	return nil
+}
+
+func (x *Pipeline) GetImports() []*StateImport {
+	if x != nil {
+		return x.Imports
+	}
+	return nil
+}
+
 // StageCode is the spec that a stage had during a range of revisions, in which its code did not change.
 type StageCode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1294,7 +1491,7 @@ type StageCode struct {
 
 func (x *StageCode) Reset() {
 	*x = StageCode{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1503,7 @@ func (x *StageCode) String() string {
 func (*StageCode) ProtoMessage() {}
 
 func (x *StageCode) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1516,7 @@ func (x *StageCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageCode.ProtoReflect.Descriptor instead.
 func (*StageCode) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StageCode) GetStageIndex() uint32 {
@@ -1362,7 +1559,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1571,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1584,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TaskList) GetMembers() []*identpb.Member {
@@ -1423,7 +1620,7 @@ type ExecutedRequests struct {
 
 func (x *ExecutedRequests) Reset() {
 	*x = ExecutedRequests{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1632,7 @@ func (x *ExecutedRequests) String() string {
 func (*ExecutedRequests) ProtoMessage() {}
 
 func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1645,7 @@ func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedRequests.ProtoReflect.Descriptor instead.
 func (*ExecutedRequests) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{15}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExecutedRequests) GetIds() []uint64 {
@@ -1491,7 +1688,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1700,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1713,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetClusterId() uint64 {
@@ -1628,7 +1825,7 @@ type SetWitnesses_Change struct {
 
 func (x *SetWitnesses_Change) Reset() {
 	*x = SetWitnesses_Change{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1837,7 @@ func (x *SetWitnesses_Change) String() string {
 func (*SetWitnesses_Change) ProtoMessage() {}
 
 func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1850,7 @@ func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses_Change.ProtoReflect.Descriptor instead.
 func (*SetWitnesses_Change) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *SetWitnesses_Change) GetTask() uint64 {
@@ -1686,7 +1883,7 @@ type TaskList_WitnessSet struct {
 
 func (x *TaskList_WitnessSet) Reset() {
 	*x = TaskList_WitnessSet{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1895,7 @@ func (x *TaskList_WitnessSet) String() string {
 func (*TaskList_WitnessSet) ProtoMessage() {}
 
 func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1908,7 @@ func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_WitnessSet.ProtoReflect.Descriptor instead.
 func (*TaskList_WitnessSet) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *TaskList_WitnessSet) GetMemberIndexes() []uint32 {
@@ -1744,7 +1941,7 @@ type TaskList_Task struct {
 
 func (x *TaskList_Task) Reset() {
 	*x = TaskList_Task{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1953,7 @@ func (x *TaskList_Task) String() string {
 func (*TaskList_Task) ProtoMessage() {}
 
 func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1966,7 @@ func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_Task.ProtoReflect.Descriptor instead.
 func (*TaskList_Task) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14, 1}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16, 1}
 }
 
 func (x *TaskList_Task) GetId() uint64 {
@@ -1889,7 +2086,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\xc0\t\n" +
+	"operations\"\xab\v\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -1909,12 +2106,28 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"setStandby\x12K\n" +
 	"\rset_witnesses\x18\r \x01(\v2$.furrow.controlstate.v1.SetWitnessesH\x00R\fsetWitnesses\x12#\n" +
 	"\frevoke_token\x18\x0e \x01(\tH\x00R\vrevokeToken\x12#\n" +
-	"\frelease_task\x18< \x01(\x06H\x00R\vreleaseTask\x12R\n" +
+	"\frelease_task\x18< \x01(\x06H\x00R\vreleaseTask\x12T\n" +
+	"\x10report_consumers\x18= \x01(\v2'.furrow.controlstate.v1.ReportConsumersH\x00R\x0freportConsumers\x12D\n" +
+	"\n" +
+	"set_import\x18> \x01(\v2#.furrow.controlstate.v1.StateImportH\x00R\tsetImport\x12R\n" +
 	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevision\x12H\n" +
 	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegraded\x12H\n" +
 	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecovery\x12<\n" +
-	"\fcancel_drain\x18\x1f \x01(\v2\x17.furrow.ident.v1.MemberH\x00R\vcancelDrainB\x06\n" +
-	"\x04kind\"[\n" +
+	"\fcancel_drain\x18\x1f \x01(\v2\x17.furrow.ident.v1.MemberH\x00R\vcancelDrain\x12!\n" +
+	"\fresult_count\x18? \x01(\x04R\vresultCount\x12*\n" +
+	"\x11dead_letter_count\x18@ \x01(\x04R\x0fdeadLetterCountB\x06\n" +
+	"\x04kind\"\x88\x01\n" +
+	"\x0fReportConsumers\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12G\n" +
+	"\tconsumers\x18\x03 \x03(\v2).furrow.controlstate.v1.InheritedConsumerR\tconsumers\"\x7f\n" +
+	"\vStateImport\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x1f\n" +
+	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
+	"transferId\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\"[\n" +
 	"\tAdmission\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1983,7 +2196,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"isStopping\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe0\x03\n" +
 	"\bPipeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x1a\n" +
@@ -1994,7 +2207,10 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	" \x03(\x04R\rcodeRevisions\x12D\n" +
 	"\fretired_code\x18\v \x03(\v2!.furrow.controlstate.v1.StageCodeR\vretiredCode\x126\n" +
 	"\x06layout\x18< \x01(\v2\x1e.furrow.controlstate.v1.LayoutR\x06layout\x12?\n" +
-	"\tconsumers\x18= \x03(\v2!.furrow.controlstate.v1.ConsumersR\tconsumers\"\xa4\x01\n" +
+	"\tconsumers\x18= \x03(\v2!.furrow.controlstate.v1.ConsumersR\tconsumers\x12\x1f\n" +
+	"\vkept_stages\x18? \x03(\rR\n" +
+	"keptStages\x12=\n" +
+	"\aimports\x18> \x03(\v2#.furrow.controlstate.v1.StateImportR\aimports\"\xa4\x01\n" +
 	"\tStageCode\x12\x1f\n" +
 	"\vstage_index\x18\x01 \x01(\rR\n" +
 	"stageIndex\x12%\n" +
@@ -2060,83 +2276,90 @@ func file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_controlstate_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: furrow.controlstate.v1.Batch
 	(*Request)(nil),             // 1: furrow.controlstate.v1.Request
 	(*Operation)(nil),           // 2: furrow.controlstate.v1.Operation
-	(*Admission)(nil),           // 3: furrow.controlstate.v1.Admission
-	(*Assignment)(nil),          // 4: furrow.controlstate.v1.Assignment
-	(*Recovery)(nil),            // 5: furrow.controlstate.v1.Recovery
-	(*SetRecovery)(nil),         // 6: furrow.controlstate.v1.SetRecovery
-	(*SetDegraded)(nil),         // 7: furrow.controlstate.v1.SetDegraded
-	(*SetLoad)(nil),             // 8: furrow.controlstate.v1.SetLoad
-	(*SetMinRevision)(nil),      // 9: furrow.controlstate.v1.SetMinRevision
-	(*SetWitnesses)(nil),        // 10: furrow.controlstate.v1.SetWitnesses
-	(*Node)(nil),                // 11: furrow.controlstate.v1.Node
-	(*Pipeline)(nil),            // 12: furrow.controlstate.v1.Pipeline
-	(*StageCode)(nil),           // 13: furrow.controlstate.v1.StageCode
-	(*TaskList)(nil),            // 14: furrow.controlstate.v1.TaskList
-	(*ExecutedRequests)(nil),    // 15: furrow.controlstate.v1.ExecutedRequests
-	(*Snapshot)(nil),            // 16: furrow.controlstate.v1.Snapshot
-	(*SetWitnesses_Change)(nil), // 17: furrow.controlstate.v1.SetWitnesses.Change
-	nil,                         // 18: furrow.controlstate.v1.Node.LabelsEntry
-	(*TaskList_WitnessSet)(nil), // 19: furrow.controlstate.v1.TaskList.WitnessSet
-	(*TaskList_Task)(nil),       // 20: furrow.controlstate.v1.TaskList.Task
-	(*identpb.Member)(nil),      // 21: furrow.ident.v1.Member
-	(*v1.PipelineSpec)(nil),     // 22: furrow.v1.PipelineSpec
-	(*Layout)(nil),              // 23: furrow.controlstate.v1.Layout
-	(*Consumers)(nil),           // 24: furrow.controlstate.v1.Consumers
-	(*v1.StageSpec)(nil),        // 25: furrow.v1.StageSpec
+	(*ReportConsumers)(nil),     // 3: furrow.controlstate.v1.ReportConsumers
+	(*StateImport)(nil),         // 4: furrow.controlstate.v1.StateImport
+	(*Admission)(nil),           // 5: furrow.controlstate.v1.Admission
+	(*Assignment)(nil),          // 6: furrow.controlstate.v1.Assignment
+	(*Recovery)(nil),            // 7: furrow.controlstate.v1.Recovery
+	(*SetRecovery)(nil),         // 8: furrow.controlstate.v1.SetRecovery
+	(*SetDegraded)(nil),         // 9: furrow.controlstate.v1.SetDegraded
+	(*SetLoad)(nil),             // 10: furrow.controlstate.v1.SetLoad
+	(*SetMinRevision)(nil),      // 11: furrow.controlstate.v1.SetMinRevision
+	(*SetWitnesses)(nil),        // 12: furrow.controlstate.v1.SetWitnesses
+	(*Node)(nil),                // 13: furrow.controlstate.v1.Node
+	(*Pipeline)(nil),            // 14: furrow.controlstate.v1.Pipeline
+	(*StageCode)(nil),           // 15: furrow.controlstate.v1.StageCode
+	(*TaskList)(nil),            // 16: furrow.controlstate.v1.TaskList
+	(*ExecutedRequests)(nil),    // 17: furrow.controlstate.v1.ExecutedRequests
+	(*Snapshot)(nil),            // 18: furrow.controlstate.v1.Snapshot
+	(*SetWitnesses_Change)(nil), // 19: furrow.controlstate.v1.SetWitnesses.Change
+	nil,                         // 20: furrow.controlstate.v1.Node.LabelsEntry
+	(*TaskList_WitnessSet)(nil), // 21: furrow.controlstate.v1.TaskList.WitnessSet
+	(*TaskList_Task)(nil),       // 22: furrow.controlstate.v1.TaskList.Task
+	(*identpb.Member)(nil),      // 23: furrow.ident.v1.Member
+	(*InheritedConsumer)(nil),   // 24: furrow.controlstate.v1.InheritedConsumer
+	(*v1.PipelineSpec)(nil),     // 25: furrow.v1.PipelineSpec
+	(*Layout)(nil),              // 26: furrow.controlstate.v1.Layout
+	(*Consumers)(nil),           // 27: furrow.controlstate.v1.Consumers
+	(*v1.StageSpec)(nil),        // 28: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
 	2,  // 1: furrow.controlstate.v1.Request.operations:type_name -> furrow.controlstate.v1.Operation
-	11, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
-	3,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
-	21, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
-	3,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
-	12, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	12, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	12, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
-	4,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
-	8,  // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
-	4,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
-	10, // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
-	9,  // 13: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
-	7,  // 14: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
-	6,  // 15: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
-	21, // 16: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
-	21, // 17: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	21, // 18: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	21, // 19: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
-	21, // 20: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
-	5,  // 21: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
-	21, // 22: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
-	17, // 23: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	21, // 24: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	21, // 25: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	18, // 26: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	22, // 27: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	13, // 28: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	23, // 29: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
-	24, // 30: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
-	25, // 31: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	21, // 32: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	19, // 33: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	20, // 34: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	21, // 35: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	11, // 36: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	12, // 37: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	14, // 38: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	15, // 39: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	15, // 40: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	5,  // 41: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	13, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
+	5,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
+	23, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
+	5,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
+	14, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	14, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	14, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
+	6,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
+	10, // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
+	6,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
+	12, // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
+	3,  // 13: furrow.controlstate.v1.Operation.report_consumers:type_name -> furrow.controlstate.v1.ReportConsumers
+	4,  // 14: furrow.controlstate.v1.Operation.set_import:type_name -> furrow.controlstate.v1.StateImport
+	11, // 15: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
+	9,  // 16: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
+	8,  // 17: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
+	23, // 18: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
+	24, // 19: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	23, // 20: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	23, // 21: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	23, // 22: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
+	23, // 23: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
+	7,  // 24: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
+	23, // 25: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	19, // 26: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	23, // 27: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	23, // 28: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	20, // 29: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	25, // 30: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	15, // 31: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	26, // 32: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
+	27, // 33: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
+	4,  // 34: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
+	28, // 35: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	23, // 36: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	21, // 37: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	22, // 38: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	23, // 39: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	13, // 40: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	14, // 41: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	16, // 42: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	17, // 43: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	17, // 44: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	7,  // 45: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -2162,6 +2385,8 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetWitnesses)(nil),
 		(*Operation_RevokeToken)(nil),
 		(*Operation_ReleaseTask)(nil),
+		(*Operation_ReportConsumers)(nil),
+		(*Operation_SetImport)(nil),
 		(*Operation_SetMinRevision)(nil),
 		(*Operation_SetDegraded)(nil),
 		(*Operation_SetRecovery)(nil),
@@ -2173,7 +2398,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_controlstate_proto_rawDesc), len(file_furrow_controlstate_v1_controlstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,9 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
+// KeptStagesProtocolVersion is the first protocol version with Update.KeptStages.
+const KeptStagesProtocolVersion = 3
+
 // Update is the replacement of a pipeline's definition.
 type Update struct {
 	Definition *furrowv1.PipelineSpec
@@ -19,6 +22,11 @@ type Update struct {
 	Revision uint64
 	// Consumers holds, for each stage of Definition, the consumers for which it retains its outputs from now on. It may be empty.
 	Consumers []*controlstatepb.Consumers
+	// KeptStages holds the indexes of the removed stages whose code a stage of the same name does not replace. It must be
+	// empty before KeptStagesProtocolVersion.
+	KeptStages []uint32
+	// ProtocolVersion is that of the cluster.
+	ProtocolVersion uint32
 }
 
 // change builds the record that follows an Update.
@@ -55,6 +63,9 @@ func (g Graph) ApplyUpdate(update Update) (*furrowv1.PipelineSpec, *controlstate
 		c.connectStages()
 		c.assignConsumers()
 	}
+	if update.ProtocolVersion >= InheritanceProtocolVersion {
+		c.recordOutputs(g)
+	}
 	if c.history.Version == 0 {
 		return c.spec, nil, nil
 	}
@@ -73,7 +84,7 @@ func (c *change) defineStage(stage *furrowv1.StageSpec) {
 	for index, earlier := range c.spec.Stages {
 		// The tasks of a removed stage may fail before their end. Adding the stage again is the way to correct their code.
 		if history := c.history.Stages[index]; spec.IsRetired(earlier) && spec.GetDefinedName(earlier) == stage.Name &&
-			history.HandoverVersion == 0 && !history.IsDeleted {
+			history.HandoverVersion == 0 && !history.IsDeleted && !slices.Contains(c.KeptStages, uint32(index)) {
 			corrected := proto.CloneOf(stage)
 			corrected.Name, corrected.Inputs, corrected.Parallelism = earlier.Name, nil, earlier.Parallelism
 			c.spec.Stages[index] = corrected
@@ -150,15 +161,19 @@ func (c *change) assignConsumers() {
 
 // ReleaseTask returns the spec's stages and the history after the release of a task of an ended stage. With its last
 // task, the stage is deleted.
-func (g Graph) ReleaseTask(id ident.TaskID) ([]*furrowv1.StageSpec, *controlstatepb.Layout) {
+func (g Graph) ReleaseTask(id ident.TaskID, resultCount, deadLetterCount uint64, protocolVersion uint32) ([]*furrowv1.StageSpec, *controlstatepb.Layout) {
 	stages, history, index := slices.Clone(g.stages), proto.CloneOf(g.Layout), id.StageIndex()
 	released := history.Stages[index]
 	if partition := uint32(id.Partition()); !slices.Contains(released.ReleasedPartitions, partition) {
 		released.ReleasedPartitions = append(released.ReleasedPartitions, partition)
+		released.ResultCount, released.DeadLetterCount = released.ResultCount+resultCount, released.DeadLetterCount+deadLetterCount
 	}
 	if len(released.ReleasedPartitions) == len(g.ListTasks(index)) {
+		history.Stages[index] = &controlstatepb.StageLayout{
+			EndVersion: released.EndVersion, IsDeleted: true, ResultCount: released.ResultCount, DeadLetterCount: released.DeadLetterCount,
+			HadDeadLetters: released.HadDeadLetters || stages[index].DeadLetter && protocolVersion >= InheritanceProtocolVersion,
+		}
 		stages[index] = &furrowv1.StageSpec{Name: stages[index].Name}
-		history.Stages[index] = &controlstatepb.StageLayout{EndVersion: released.EndVersion, IsDeleted: true}
 	}
 	return stages, history
 }

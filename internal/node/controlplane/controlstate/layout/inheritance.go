@@ -1,0 +1,156 @@
+package layout
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// Consumers are registered only in the logs of tasks. So an update that gives a stage results or dead letters records the
+// stages that had them before as its origins. Their tasks report their consumers after the update, and after their own
+// earlier inheritances. The inheriting tasks release none of that output before all have reported.
+
+// InheritanceProtocolVersion is the first protocol version with inheritances, and with a history of outputs.
+const InheritanceProtocolVersion = 3
+
+// HasDeadLetters reports whether any stage with the name of this one has or had dead letters.
+func (g Graph) HasDeadLetters(stageIndex int) bool {
+	for index, stage := range g.stages {
+		if (stage.DeadLetter || g.Stages[index].HadDeadLetters) && g.haveSameName(index, stageIndex) {
+			return true
+		}
+	}
+	return false
+}
+
+func (g Graph) haveSameName(firstIndex, secondIndex int) bool {
+	return spec.GetDefinedName(g.stages[firstIndex]) == spec.GetDefinedName(g.stages[secondIndex])
+}
+
+// listOutputStages returns the stages of the definition that have results, or dead letters.
+func (g Graph) listOutputStages(isDeadLetters bool) (indexes []int) {
+	if !isDeadLetters {
+		return spec.ListFinals(&furrowv1.PipelineSpec{Stages: g.stages})
+	}
+	for index, stage := range g.stages {
+		if !spec.IsRetired(stage) && g.HasDeadLetters(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// selectByName returns the candidate with the name of the stage at stageIndex, or all if there is none.
+func (g Graph) selectByName(candidates []int, stageIndex int) (selected []int, found bool) {
+	if index := slices.IndexFunc(candidates, func(candidate int) bool { return g.haveSameName(candidate, stageIndex) }); index >= 0 {
+		return candidates[index : index+1], true
+	}
+	return candidates, false
+}
+
+// recordOutputs follows all other parts of the change from previous.
+func (c *change) recordOutputs(previous Graph) {
+	for index, stage := range previous.stages {
+		if stage.DeadLetter && !c.spec.Stages[index].DeadLetter {
+			c.history.Stages[index].HadDeadLetters, c.history.Version = true, c.version
+		}
+	}
+	updated := NewGraph(previous.id, c.spec, c.history)
+	for _, isDeadLetters := range []bool{false, true} {
+		before, after := previous.listOutputStages(isDeadLetters), updated.listOutputStages(isDeadLetters)
+		for _, index := range after {
+			if len(before) == 0 || slices.Contains(before, index) {
+				continue
+			}
+			inheritance := &controlstatepb.Inheritance{Version: c.version, IsDeadLetters: isDeadLetters}
+			origins, isRescaled := updated.selectByName(before, index)
+			for _, origin := range origins {
+				_, isKept := updated.selectByName(after, origin)
+				inheritance.Origins = append(inheritance.Origins, &controlstatepb.Inheritance_Origin{StageIndex: uint32(origin), IsReplaced: isRescaled || !isKept})
+			}
+			c.history.Stages[index].Inheritances, c.history.Version = append(c.history.Stages[index].Inheritances, inheritance), c.version
+		}
+	}
+}
+
+// FindMissingReport returns the lowest version for which a task has yet to report its consumers, or 0, and the stages
+// that inherit them.
+func (g Graph) FindMissingReport(id ident.TaskID) (version uint64, stageIndexes []int) {
+	for index, stage := range g.Stages {
+		for _, inheritance := range stage.Inheritances {
+			switch {
+			case findUnreportedOrigin(inheritance, id) < 0:
+			case version == 0 || inheritance.Version < version:
+				version, stageIndexes = inheritance.Version, []int{index}
+			case inheritance.Version == version:
+				stageIndexes = append(stageIndexes, index)
+			}
+		}
+	}
+	return version, stageIndexes
+}
+
+func findUnreportedOrigin(inheritance *controlstatepb.Inheritance, id ident.TaskID) int {
+	return slices.IndexFunc(inheritance.Origins, func(origin *controlstatepb.Inheritance_Origin) bool {
+		return int(origin.StageIndex) == id.StageIndex() && !slices.Contains(origin.ReportedPartitions, uint32(id.Partition()))
+	})
+}
+
+// AddReport returns the history after a task has reported its consumers for the inheritances of version.
+func (g Graph) AddReport(id ident.TaskID, version uint64, consumers []*controlstatepb.InheritedConsumer) *controlstatepb.Layout {
+	history := proto.CloneOf(g.Layout)
+	for _, stage := range history.Stages {
+		for _, inheritance := range stage.Inheritances {
+			index := findUnreportedOrigin(inheritance, id)
+			if index < 0 || inheritance.Version != version {
+				continue
+			}
+			origin := inheritance.Origins[index]
+			for _, consumer := range consumers {
+				if consumer.IsDeadLetters == inheritance.IsDeadLetters && (origin.IsReplaced || consumer.Scope != furrowv1.ConsumerScope_CONSUMER_SCOPE_STAGE) {
+					addConsumer(inheritance, consumer)
+				}
+			}
+			origin.ReportedPartitions = append(origin.ReportedPartitions, uint32(id.Partition()))
+			if len(origin.ReportedPartitions) == len(g.ListTasks(id.StageIndex())) {
+				inheritance.Origins = slices.Delete(inheritance.Origins, index, index+1)
+			}
+		}
+	}
+	return history
+}
+
+func addConsumer(inheritance *controlstatepb.Inheritance, added *controlstatepb.InheritedConsumer) {
+	for _, consumer := range inheritance.Consumers {
+		if consumer.Name == added.Name {
+			consumer.Scope = max(consumer.Scope, added.Scope)
+			return
+		}
+	}
+	inheritance.Consumers = append(inheritance.Consumers, proto.CloneOf(added))
+}
+
+// CountDeletedOutputs returns the results, or dead letters, of the deleted stages that a task reports as missed to a new
+// consumer. One task reports each: the first of the stage with the same name, or else of the first with that output.
+func (g Graph) CountDeletedOutputs(id ident.TaskID, isDeadLetters bool, scope furrowv1.ConsumerScope) (count uint64) {
+	outputStages := g.listOutputStages(isDeadLetters)
+	if id.Partition() != 0 || len(outputStages) == 0 {
+		return 0
+	}
+	for index, stage := range g.Stages {
+		reporters, hasSameName := g.selectByName(outputStages, index)
+		switch {
+		case !stage.IsDeleted || reporters[0] != id.StageIndex() || !hasSameName && scope == furrowv1.ConsumerScope_CONSUMER_SCOPE_STAGE:
+		case isDeadLetters:
+			count += stage.DeadLetterCount
+		default:
+			count += stage.ResultCount
+		}
+	}
+	return count
+}

@@ -1,0 +1,105 @@
+package runner
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// placeholderPrefix starts the name of the cursor that retains an output for the consumers of an incomplete
+// inheritance. It is longer than any name that the API accepts.
+var placeholderPrefix = "inheritance" + strings.Repeat("/", 128)
+
+func getPlaceholder(inheritance *controlstatepb.Inheritance) (edge steplog.Edge, consumer string) {
+	if edge = steplog.ResultEdge; inheritance.IsDeadLetters {
+		edge = steplog.DeadLetterEdge
+	}
+	return edge, placeholderPrefix + strconv.FormatUint(inheritance.Version, 10)
+}
+
+func listConsumerCursors(state *steplog.State) []steplog.Cursor {
+	return slices.DeleteFunc(state.ListCursors(), func(cursor steplog.Cursor) bool { return strings.HasPrefix(cursor.Consumer, placeholderPrefix) })
+}
+
+// listPendingInheritances returns those whose consumers the task has yet to register.
+func (r *router) listPendingInheritances() []*controlstatepb.Inheritance {
+	state := r.task.writer.State()
+	return slices.DeleteFunc(slices.Clone(r.getHistory().Inheritances), func(inheritance *controlstatepb.Inheritance) bool {
+		_, hasPlaceholder := state.Cursor(getPlaceholder(inheritance))
+		return inheritance.Version <= state.LayoutVersion() && !hasPlaceholder
+	})
+}
+
+// addPlaceholders precedes the record of a new layout version.
+func (r *router) addPlaceholders() {
+	for _, inheritance := range r.listPendingInheritances() {
+		edge, placeholder := getPlaceholder(inheritance)
+		registerConsumers(r.task, edge, []string{placeholder})
+	}
+}
+
+// advanceInheritance registers the consumers that the task inherits, and reports those that other tasks inherit.
+func (r *router) advanceInheritance() {
+	task := r.task
+	for _, inheritance := range r.listPendingInheritances() {
+		if len(inheritance.Origins) == 0 && inheritance.Version <= task.writer.State().LayoutVersion() {
+			edge, placeholder := getPlaceholder(inheritance)
+			for _, consumer := range inheritance.Consumers {
+				// The consumer is older than this record, so no prepared deletion may exempt it.
+				registerConsumer(task, &steplogpb.Cursor{Edge: uint32(edge), Consumer: consumer.Name, Scope: consumer.Scope, StartIndex: 1})
+			}
+			appendCursor(task, &steplogpb.Cursor{Edge: uint32(edge), Consumer: placeholder, IsDeleted: true})
+		}
+	}
+	pending := r.listPendingInheritances()
+	if deferred := r.deferredDeletions; len(pending) == 0 {
+		r.deferredDeletions = nil
+		for _, c := range deferred {
+			task.requests.executeCall(c)
+		}
+	}
+	switch version, stageIndexes := r.graph.FindMissingReport(task.id); {
+	case version == 0:
+		r.isInheritanceComplete = len(pending) == 0
+	case version <= r.reportedVersion || len(pending) > 0 && pending[0].Version < version:
+	case slices.ContainsFunc(stageIndexes, r.lacksLog): // A new consumer cannot subscribe there by itself yet.
+		r.releaseAlarm.FireWithin(blockedInterval)
+	default:
+		r.reportConsumers(version)
+	}
+}
+
+// lacksLog reports whether a task of the stage has yet to create its log.
+func (r *router) lacksLog(stageIndex int) bool {
+	return slices.ContainsFunc(r.graph.ListTasks(stageIndex), func(id ident.TaskID) bool {
+		record, found := r.task.control.State().Task(id)
+		return found && record.Witnesses.Generation == 0
+	})
+}
+
+func (r *router) reportConsumers(version uint64) {
+	report := controlstate.ReportConsumers{Task: r.task.id, Version: version}
+	for _, cursor := range listConsumerCursors(r.task.writer.State()) {
+		report.Consumers = append(report.Consumers,
+			&controlstatepb.InheritedConsumer{Name: cursor.Consumer, IsDeadLetters: cursor.Edge == steplog.DeadLetterEdge, Scope: cursor.Scope})
+	}
+	r.reportedVersion = version
+	r.task.writer.ConfirmOwnership(func() { r.task.releaser.queueOperation(report) })
+}
+
+// countDeletedMessages returns the messages of deleted tasks that a consumer without a cursor has missed.
+func (r *router) countDeletedMessages(edge steplog.Edge, consumer string, scope furrowv1.ConsumerScope) uint64 {
+	for _, inheritance := range r.listPendingInheritances() {
+		if slices.ContainsFunc(inheritance.Consumers, func(inherited *controlstatepb.InheritedConsumer) bool { return inherited.Name == consumer }) {
+			return 0
+		}
+	}
+	return r.graph.CountDeletedOutputs(r.task.id, edge == steplog.DeadLetterEdge, scope)
+}
