@@ -44,6 +44,9 @@ type nodeLoad struct {
 	owned, standby, secondStandby int
 	// reserved is that of the owned tasks, and standbyReserved that of the instances which the node runs as a standby.
 	reserved, standbyReserved reservation
+	// runningReserved is the part of reserved for the tasks of member, the node's current incarnation.
+	runningReserved reservation
+	member          ident.Member
 	// newStandbyCount is the number of planned roles as standby, each of which needs a copy of a log.
 	newStandbyCount int
 }
@@ -117,11 +120,15 @@ func (p *Planner) hasCapacity(node *controlstate.Node, task *controlstate.Task, 
 	if !ReservesCapacity(stage) {
 		return true
 	}
-	reserved := p.getLoad(node.Member.Name).reserved
-	if task.Owner.Name != node.Member.Name || task.IsLogOnly {
-		reserved = reserved.addTasks(stage, 1)
+	// The tasks of an ended incarnation keep their capacity from other tasks, but not from each other: they may not all fit.
+	switch load := p.getLoad(node.Member.Name); {
+	case task.Owner.Name != node.Member.Name || task.IsLogOnly:
+		return load.reserved.addTasks(stage, 1).fitsNode(node, stage)
+	case task.Owner != node.Member:
+		return load.runningReserved.addTasks(stage, 1).fitsNode(node, stage)
+	default:
+		return load.runningReserved.fitsNode(node, stage)
 	}
-	return reserved.fitsNode(node, stage)
 }
 
 // hasMemoryBesideStandbys is hasCapacity for a node that also keeps the instances of its standbys. Unlike hasCapacity,
@@ -162,6 +169,9 @@ func (l *nodeLoad) countOwnedTask(task *controlstate.Task, stage *furrowv1.Stage
 	l.owned += delta * task.Load()
 	if !task.IsLogOnly {
 		l.reserved = l.reserved.addTasks(stage, delta)
+		if task.Owner == l.member {
+			l.runningReserved = l.runningReserved.addTasks(stage, delta)
+		}
 	}
 }
 
@@ -184,6 +194,9 @@ func (p *Planner) getLoad(name string) *nodeLoad {
 	load := p.loads[name]
 	if load == nil {
 		load = &nodeLoad{owned: getVoterLoad(p.state, name), secondStandby: sumLoads(p.state.TasksWithSecondStandby(name))}
+		if node, found := p.state.Node(name); found {
+			load.member = node.Member
+		}
 		for _, task := range p.state.TasksWithStandby(name) {
 			load.countStandbyTask(task, FindStage(p.state, task.ID), 1)
 		}

@@ -16,7 +16,7 @@ const (
 	readinessPollInterval = 500 * time.Millisecond
 )
 
-var errLaunchFailed = errcode.New(errcode.Unavailable, "the task's code does not start on the target")
+var errLaunchFailed = errcode.New(errcode.Conflict, "the task's code does not start on the target")
 
 // StandbyCheck asks the named node whether it is ready to take over task.
 type StandbyCheck func(node string, task ident.TaskID, done func(isReady, hasLaunchFailed bool))
@@ -27,6 +27,7 @@ type move struct {
 	target string
 	// If the target is not ready by deadline, an optional move ends, and so does one that needs a large copy. Any other
 	// proceeds, and the new owner reads what it lacks from the other replicas, which only prolongs the interruption.
+	// Every move ends if the task's code fails to start on the target.
 	deadline   time.Duration
 	isOptional bool
 }
@@ -75,9 +76,9 @@ func (m *mover) pollTarget(planned move, expectedEpoch uint64, done func(error))
 			done(errcode.New(errcode.Conflict, "move task %s: node %q became its standby during the move", task.ID, task.Standby))
 		case isReady:
 			m.finishMove(task, target, done)
-		case hasLaunchFailed && planned.isOptional:
+		case hasLaunchFailed:
 			done(errLaunchFailed)
-		case m.env.Clock.Now() < planned.deadline && !hasLaunchFailed:
+		case m.env.Clock.Now() < planned.deadline:
 			m.env.Clock.AfterFunc(readinessPollInterval, func() { m.pollTarget(planned, expectedEpoch, done) })
 		case planned.isOptional:
 			done(errcode.New(errcode.Unavailable, "move task %s: node %q did not become ready", task.ID, planned.target))

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -52,12 +53,17 @@ type rebalancer struct {
 	nextSourceIndex  int
 	// shedRoles is that of the last round's sheddingPlan.
 	shedRoles map[nodeRole]bool
+	// shedTargets holds, for each task that is still where shedding has moved it, that node's record at the time.
+	shedTargets map[ident.TaskID]*controlstate.Node
+	// sheddingRetryTimes holds the end of the penalty of each task whose code has not started on the target of its shedding.
+	sheddingRetryTimes map[ident.TaskID]time.Duration
 }
 
 func newRebalancer(shared *view, mover *mover) *rebalancer {
 	return &rebalancer{
 		view: shared, mover: mover, balancingTargets: map[ident.TaskID]string{},
 		targetRetryTimes: map[string]time.Duration{}, taskRetryTimes: map[ident.TaskID]time.Duration{},
+		shedTargets: map[ident.TaskID]*controlstate.Node{}, sheddingRetryTimes: map[ident.TaskID]time.Duration{},
 	}
 }
 
@@ -68,6 +74,8 @@ func (r *rebalancer) startRound() {
 	}
 	deleteExpired(r.targetRetryTimes, r.env.Clock.Now())
 	deleteExpired(r.taskRetryTimes, r.env.Clock.Now())
+	deleteExpired(r.sheddingRetryTimes, r.env.Clock.Now())
+	r.reviewShedTasks()
 	nodes, planner := placement.ListUpNodes(r.state), placement.NewPlanner(r.state, r.getTargetCondition)
 	for _, id := range slices.Sorted(maps.Keys(r.balancingTargets)) {
 		_, hasTask := r.state.Task(id)
@@ -101,6 +109,7 @@ func (r *rebalancer) startBalancing(planner *placement.Planner, nodes []*control
 		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
 			planned.deadline, planned.isOptional = r.env.Clock.Now()+maxReadinessTimeout, true
 			r.balancingTargets[planned.task] = planned.target
+			delete(r.shedTargets, planned.task)
 			r.mover.startMove(planned, func(err error) {
 				delete(r.balancingTargets, planned.task)
 				if now := r.env.Clock.Now(); r.mover.isTargetAtFault(planned, err) {
@@ -116,7 +125,8 @@ func (r *rebalancer) startShedding(planner *placement.Planner, nodes []*controls
 	shedding := newSheddingPlan(planner, r.shedRoles)
 	for _, source := range selectMostLoaded(nodes, planner.GetOwnedLoad) {
 		name := source.Member.Name
-		shedding.shedIfOverloaded(nodeRole{node: name}, r.selectMovable(r.state.TasksOwnedBy(name)))
+		hasPenalty := func(task *controlstate.Task) bool { return r.sheddingRetryTimes[task.ID] != 0 }
+		shedding.shedIfOverloaded(nodeRole{node: name}, slices.DeleteFunc(r.selectMovable(r.state.TasksOwnedBy(name)), hasPenalty))
 	}
 	for _, source := range selectMostLoaded(nodes, planner.GetStandbyLoad) {
 		name := source.Member.Name
@@ -132,7 +142,29 @@ func (r *rebalancer) startShedding(planner *placement.Planner, nodes []*controls
 		if placement.FindStage(r.state, planned.task).GetStandby() {
 			planned.deadline = r.env.Clock.Now() + maxReadinessTimeout
 		}
-		r.mover.startMove(planned, finishChange)
+		delete(r.shedTargets, planned.task)
+		r.mover.startMove(planned, func(err error) {
+			finishChange(err)
+			if target, found := r.state.Node(planned.target); found && err == nil {
+				r.shedTargets[planned.task] = target
+			} else if errors.Is(err, errLaunchFailed) {
+				r.sheddingRetryTimes[planned.task] = r.env.Clock.Now() + unreadyTargetPenalty
+			}
+		})
+	}
+}
+
+// reviewShedTasks penalizes the tasks that have left an intact target. A shedding move does not wait for a slow launch,
+// and the target passes the task on if that fails.
+func (r *rebalancer) reviewShedTasks() {
+	for id, target := range r.shedTargets {
+		task, found := r.state.Task(id)
+		if node, _ := r.state.Node(target.Member.Name); !found || node != target {
+			delete(r.shedTargets, id)
+		} else if task.Owner != target.Member {
+			delete(r.shedTargets, id)
+			r.sheddingRetryTimes[id] = r.env.Clock.Now() + unreadyTaskPenalty
+		}
 	}
 }
 
