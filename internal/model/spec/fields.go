@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -27,7 +28,10 @@ func (r *nodeReader) fail(line int, format string, arguments ...any) {
 	}
 }
 
-func isNull(node *yaml.Node) bool { return node == nil || node.ShortTag() == "!!null" }
+// isNull is false for a collection with elements, whatever its tag.
+func isNull(node *yaml.Node) bool {
+	return node == nil || node.ShortTag() == "!!null" && len(cmp.Or(node.Alias, node).Content) == 0
+}
 
 var kindDescriptions = map[yaml.Kind]string{
 	yaml.ScalarNode:   "a single value",
@@ -62,17 +66,50 @@ func (r *nodeReader) readText(node *yaml.Node, subject string) string {
 	return node.Value
 }
 
-// maxMappingKeys bounds the duplicate check of the YAML library, which is quadratic.
-const maxMappingKeys = 1024
+const (
+	// maxMappingKeys bounds the duplicate check of the YAML library, which is quadratic.
+	maxMappingKeys = 1024
+	// maxMergeDepth bounds the nesting of merge keys, which an alias can make endless.
+	maxMergeDepth = 256
+)
 
-// readMapping resolves merge keys and refuses duplicate keys.
-func (r *nodeReader) readMapping(node *yaml.Node, subject string) (mapping map[string]yaml.Node) {
+// checkMapping applies the limits to a mapping and to those that it merges, and returns it with its alias resolved. It
+// refuses duplicate keys, because the YAML library would format an error for each pair of them.
+func (r *nodeReader) checkMapping(node *yaml.Node, subject string, mergeDepth int) *yaml.Node {
 	if node = r.resolveNode(node, subject, yaml.MappingNode); node == nil {
 		return nil
 	}
 	if keyCount := len(node.Content) / 2; keyCount > maxMappingKeys {
 		r.fail(node.Line, "%s has %d keys; the limit is %d", subject, keyCount, maxMappingKeys)
-	} else if err := node.Decode(&mapping); err != nil {
+	} else if mergeDepth > maxMergeDepth {
+		r.fail(node.Line, "%s has more than %d nested merge keys", subject, maxMergeDepth)
+	}
+	lineByKey := map[string]int{}
+	for index := 0; index < len(node.Content) && r.err == nil; index += 2 {
+		key, merged := node.Content[index], node.Content[index+1:index+2]
+		r.readText(key, "each key of "+subject)
+		if line, isRepeated := lineByKey[key.Value]; isRepeated {
+			r.fail(key.Line, "mapping key %.80q already defined at line %d", key.Value, line)
+		}
+		if lineByKey[key.Value] = key.Line; key.ShortTag() != "!!merge" {
+			continue
+		}
+		if merged[0].Kind == yaml.SequenceNode {
+			merged = merged[0].Content
+		}
+		for _, mapping := range merged {
+			r.checkMapping(mapping, subject, mergeDepth+1)
+		}
+	}
+	return node
+}
+
+// readMapping resolves merge keys and refuses duplicate keys.
+func (r *nodeReader) readMapping(node *yaml.Node, subject string) (mapping map[string]yaml.Node) {
+	if node = r.checkMapping(node, subject, 0); node == nil || r.err != nil {
+		return nil
+	}
+	if err := node.Decode(&mapping); err != nil {
 		lines := strings.Split(err.Error(), "\n")
 		r.err = errcode.New(errcode.InvalidSpec, "%s", strings.TrimSpace(lines[len(lines)-1]))
 	}

@@ -36,7 +36,11 @@ func Parse(source []byte) (*File, error) {
 	top := reader.readFields(root, "the pipeline", "name", "stages")
 	file := &File{Pipeline: &furrowv1.PipelineSpec{Name: top.getText("name")}, ArtifactPaths: map[string]string{}}
 	var stages []fields
-	for _, node := range top.getList("stages") {
+	stageNodes := top.getList("stages")
+	if found := checkStageCount(len(stageNodes)); found != nil {
+		return nil, errcode.New(found.code, "line %d: %s", top.getLine(found.key), found.cause)
+	}
+	for _, node := range stageNodes {
 		stage := reader.readFields(node, "a stage", stageKeys...)
 		stages = append(stages, stage)
 		file.addStage(stage)

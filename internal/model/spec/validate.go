@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -66,21 +68,19 @@ func Normalize(pipeline *furrowv1.PipelineSpec) error {
 }
 
 func normalizePipeline(pipeline *furrowv1.PipelineSpec) *violation {
-	if found := checkName(pipeline.GetName()); found != nil {
+	if found := cmp.Or(checkName(pipeline.GetName()), checkStageCount(len(pipeline.GetStages()))); found != nil {
 		return found
 	}
 	switch stageCount, size := len(pipeline.Stages), pipeline.SizeVT(); {
 	case stageCount == 0:
 		return newViolation("stages", "stages must list at least one stage")
-	case stageCount > ident.MaxStages:
-		return newLimitViolation("stages", "stage count", uint64(stageCount), ident.MaxStages)
 	case size > MaxFileBytes:
 		return newLimitViolation("stages", "pipeline size in bytes", uint64(size), MaxFileBytes)
 	}
 	for index, stage := range pipeline.Stages {
 		found := checkName(stage.GetName())
 		if found == nil {
-			found = cmp.Or(checkEdges(pipeline, index), checkCode(stage), checkQuantities(stage))
+			found = cmp.Or(checkEdges(pipeline, index), checkCode(stage), checkQuantities(stage), checkEncoding(stage))
 		}
 		if found != nil {
 			return found.attachStage(index, stage)
@@ -99,6 +99,24 @@ func normalizePipeline(pipeline *furrowv1.PipelineSpec) *violation {
 	}
 	return nil
 }
+
+func checkStageCount(count int) *violation {
+	if count > ident.MaxStages {
+		return newLimitViolation("stages", "stage count", uint64(count), ident.MaxStages)
+	}
+	return nil
+}
+
+// checkEncoding refuses a stage that the API could not return.
+func checkEncoding(stage *furrowv1.StageSpec) *violation {
+	if _, err := proto.Marshal(stage); err != nil {
+		return newViolation("name", "all keys and values must be valid UTF-8")
+	}
+	return nil
+}
+
+// IsValidName reports whether a pipeline or stage may have that name.
+func IsValidName(name string) bool { return checkName(name) == nil }
 
 func checkName(name string) *violation {
 	switch {

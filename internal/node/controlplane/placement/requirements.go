@@ -18,6 +18,8 @@ const (
 	cpuTolerance = 1e-6
 	// maxNeighborCount bounds the upstream or downstream tasks that one choice considers.
 	maxNeighborCount = 4
+	// maxQuotedLength bounds the characters of a requirement that the reason of each task repeats.
+	maxQuotedLength = 500
 )
 
 // reservation is the cpu and memory that tasks reserve.
@@ -119,7 +121,7 @@ func SelectMatchingNodes(nodes []*controlstate.Node, stage *furrowv1.StageSpec) 
 	}
 	nodes = slices.DeleteFunc(nodes, func(node *controlstate.Node) bool { return !hasHandler(node, stage) })
 	if len(nodes) == 0 {
-		return nil, fmt.Sprintf("the handler %q%s", stage.GetHandler(), formatQualifier(stage))
+		return nil, fmt.Sprintf("the handler %.*q%s", maxQuotedLength, stage.GetHandler(), formatQualifier(stage))
 	}
 	return nodes, ""
 }
@@ -134,7 +136,7 @@ func formatQualifier(stage *furrowv1.StageSpec) string {
 func formatLabels(labels map[string]string) string {
 	var pairs []string
 	for _, key := range slices.Sorted(maps.Keys(labels)) {
-		pairs = append(pairs, key+"="+labels[key])
+		pairs = append(pairs, fmt.Sprintf("%.*s=%.*s", maxQuotedLength, key, maxQuotedLength, labels[key]))
 	}
-	return strings.Join(pairs, ",")
+	return strings.ToValidUTF8(fmt.Sprintf("%.*s", maxQuotedLength, strings.Join(pairs, ",")), "\uFFFD")
 }
