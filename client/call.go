@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"connectrpc.com/connect"
 
@@ -99,6 +100,9 @@ func callMutation[Request, Response any](
 			continue
 		case unknownOutcome != nil && (code == errcode.NoQuorum || code == errcode.InsufficientReplicas || code == errcode.Backpressure):
 			return nil, unknownOutcome
+		case unknownOutcome != nil && err != nil && code != errcode.Unavailable && code != errcode.AlreadyExists:
+			// Only ALREADY_EXISTS is always a result that consensus has recorded for the request id.
+			return nil, fmt.Errorf("%w; a retry failed: %w", unknownOutcome, err)
 		case code != errcode.Unavailable:
 			return response, err
 		case unknownOutcome != nil:

@@ -61,6 +61,12 @@ func TestSubmissionOutcome(t *testing.T) {
 		"too few replicas after a lost attempt": {
 			isFirstNodeLost: true, answer: errcode.New(errcode.InsufficientReplicas, "two nodes"), expectedCode: errcode.OutcomeUnknown, expectedCount: 2,
 		},
+		"failed check after a lost attempt": {
+			isFirstNodeLost: true, answer: errcode.New(errcode.InvalidSpec, "the code cannot start"), expectedCode: errcode.OutcomeUnknown, expectedCount: 2,
+		},
+		"recorded result after a lost attempt": {
+			isFirstNodeLost: true, answer: errcode.New(errcode.AlreadyExists, "name in use"), expectedCode: errcode.AlreadyExists, expectedCount: 2,
+		},
 		"full queue after a lost attempt": {
 			isFirstNodeLost: true, answer: errcode.New(errcode.Backpressure, "queue is full"), expectedCode: errcode.OutcomeUnknown, expectedCount: 2,
 		},

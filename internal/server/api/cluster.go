@@ -100,6 +100,9 @@ func (s *server) CancelDrain(
 
 // changeMember submits an operation on the current incarnation of the named node.
 func (s *server) changeMember(ctx context.Context, name string, requestID uint64, newOperation func(ident.Member) controlstate.Operation) error {
+	if err := s.syncMissingNode(ctx, name); err != nil {
+		return err
+	}
 	node, err := readState(ctx, s, func(state *controlstate.State) (*controlstate.Node, error) {
 		node, found := state.Node(name)
 		// A retry can arrive after the drained node has left.

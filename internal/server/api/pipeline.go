@@ -112,30 +112,56 @@ func (s *server) GetPipeline(
 func (s *server) SetPipelinePaused(
 	ctx context.Context, request *connect.Request[furrowv1.SetPipelinePausedRequest],
 ) (*connect.Response[furrowv1.SetPipelinePausedResponse], error) {
-	pipeline, err := s.findBoundPipeline(ctx, request.Msg.GetName(), request.Msg.GetId())
-	if err == nil {
-		operation := controlstate.SetPaused{ID: pipeline.ID, IsPaused: request.Msg.GetIsPaused()}
-		scope := fmt.Sprintf("set paused %s %t", request.Msg.GetName(), operation.IsPaused)
-		err = s.submitOperation(ctx, hashRequestID(scope, request.Msg.GetRequestId()), operation)
-	}
-	if err == nil && !request.Msg.GetIsPaused() {
-		err = s.restartFailedTasks(ctx, pipeline, hashRequestID("restart "+request.Msg.GetName(), request.Msg.GetRequestId()))
-	}
-	return respondToMutation(&furrowv1.SetPipelinePausedResponse{}, err)
+	return respondToMutation(&furrowv1.SetPipelinePausedResponse{}, s.setPipelinePaused(ctx, request.Msg))
 }
 
-// restartFailedTasks repeats the definition as a new revision, which resets the attempts and restarts no running task.
-func (s *server) restartFailedTasks(ctx context.Context, pipeline *controlstate.Pipeline, requestID uint64) error {
+// setPipelinePaused submits one request, so that a refusal covers the whole call.
+func (s *server) setPipelinePaused(ctx context.Context, request *furrowv1.SetPipelinePausedRequest) error {
+	isPaused := request.GetIsPaused()
+	pipeline, _, err := s.resolvePipeline(ctx, request.GetName(), request.GetId(), !isPaused)
+	var restart []controlstate.Operation
+	if err == nil && !isPaused {
+		restart, err = s.planRestart(ctx, pipeline)
+	}
+	if err != nil {
+		return err
+	}
+	requestID, err := s.hashBoundRequestID(ctx, fmt.Sprintf("set paused %s %t", request.GetName(), isPaused), request.GetRequestId(), pipeline.ID)
+	if err != nil {
+		return err
+	}
+	err = s.submitOperation(ctx, requestID, controlstate.SetPaused{ID: pipeline.ID, IsPaused: isPaused}, restart...)
+	if errcode.Of(err) == errcode.Conflict {
+		return nil // A concurrent update has restarted the tasks.
+	}
+	return err
+}
+
+// planRestart repeats the definition as a new revision if a task has failed, which resets the attempts and restarts no running task.
+func (s *server) planRestart(ctx context.Context, pipeline *controlstate.Pipeline) ([]controlstate.Operation, error) {
 	table, err := s.describeTasks(ctx, []*controlstate.Pipeline{pipeline}, &querypb.Request{Pipeline: uint64(pipeline.ID)})
 	if err != nil || table.summarizeHealth(pipeline).GetState() != health.Failed {
-		return err
+		return nil, err
 	}
-	// At an earlier version, every update replaces the code of all stages.
+	// At an earlier version, every update replaces the code of all stages. A paused pipeline is then only resumed.
 	subject := fmt.Sprintf("restart of the failed tasks of pipeline %q", pipeline.Spec.GetName())
-	if err := s.requireProtocolVersion(ctx, controlstate.RetiredCodeProtocolVersion, subject); err != nil {
-		return err
+	if err = s.requireProtocolVersion(ctx, controlstate.RetiredCodeProtocolVersion, subject); pipeline.IsPaused && errcode.Of(err) == errcode.Conflict {
+		return nil, nil
 	}
-	return s.submitOperation(ctx, requestID, controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: spec.GetDefinition(pipeline.Spec)})
+	return []controlstate.Operation{controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: spec.GetDefinition(pipeline.Spec)}}, err
+}
+
+// boundRequestProtocolVersion introduced hashBoundRequestID. All nodes must compute the same id for a retry.
+const boundRequestProtocolVersion = 3
+
+// hashBoundRequestID is hashRequestID for a request that is a retry only if it also has the same arguments.
+func (s *server) hashBoundRequestID(ctx context.Context, scope, requestID string, arguments ...any) (uint64, error) {
+	return readState(ctx, s, func(state *controlstate.State) (uint64, error) {
+		if state.ProtocolVersion() >= boundRequestProtocolVersion {
+			scope = fmt.Sprintf("%s %x", scope, arguments)
+		}
+		return hashRequestID(scope, requestID), nil
+	})
 }
 
 func (s *server) DeletePipeline(
@@ -173,6 +199,9 @@ func (s *server) moveTask(ctx context.Context, request *furrowv1.MoveTaskRequest
 	}
 	task, err := findTask(pipeline, request.GetStage(), request.GetPartition())
 	if err != nil {
+		return err
+	}
+	if err := s.syncMissingNode(ctx, request.GetNode()); err != nil {
 		return err
 	}
 	readinessTimeout := time.Duration(math.MaxInt64)

@@ -2,18 +2,11 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-)
-
-// A pipeline that was just submitted through another node takes a few hops to reach this node's view.
-const (
-	disseminationTimeout      = 400 * time.Millisecond
-	disseminationPollInterval = 20 * time.Millisecond
 )
 
 // findBoundPipeline returns the pipeline with the id that a request is bound to or, if that is zero, the named one.
@@ -28,9 +21,9 @@ func (s *server) findBoundPipeline(ctx context.Context, name string, id uint64) 
 	return pipeline, err
 }
 
-// findPipeline returns the named pipeline. It allows this node's view disseminationTimeout to learn of it.
+// findPipeline returns the named pipeline. It returns NOT_FOUND, which is final, only if consensus confirms that.
 func (s *server) findPipeline(ctx context.Context, name string) (*controlstate.Pipeline, error) {
-	for deadline := time.Now().Add(disseminationTimeout); ; time.Sleep(disseminationPollInterval) {
+	for isDefinite := !spec.IsValidName(name); ; isDefinite = true {
 		pipeline, err := readState(ctx, s, func(state *controlstate.State) (*controlstate.Pipeline, error) {
 			pipeline, found := state.PipelineByName(name)
 			if !found {
@@ -38,21 +31,26 @@ func (s *server) findPipeline(ctx context.Context, name string) (*controlstate.P
 			}
 			return pipeline, nil
 		})
-		if errcode.Of(err) != errcode.NotFound || time.Now().After(deadline) {
+		if setUsedPipeline(ctx, pipeline); errcode.Of(err) != errcode.NotFound || isDefinite {
 			return pipeline, err
+		}
+		if err := s.syncRecord(ctx, recordKey{pipelineName: name}); err != nil {
+			return nil, err
 		}
 	}
 }
 
-// awaitRevision allows this node's view disseminationTimeout to reach a revision of pipeline that a client has seen.
+// awaitRevision lets this node's view reach a revision of pipeline that a client has seen.
 func (s *server) awaitRevision(ctx context.Context, pipeline *controlstate.Pipeline, revision uint64) (_ *controlstate.Pipeline, err error) {
-	for deadline := time.Now().Add(disseminationTimeout); err == nil && pipeline.Revision < revision; {
-		if time.Now().After(deadline) {
-			return nil, errcode.New(errcode.Conflict, "pipeline %q has revision %d on node %q, expected %d",
-				pipeline.Spec.GetName(), pipeline.Revision, s.node.Env.Self.Name, revision)
-		}
-		time.Sleep(disseminationPollInterval)
-		pipeline, err = s.findPipelineByID(ctx, pipeline.ID)
+	if pipeline.Revision >= revision {
+		return pipeline, nil
+	}
+	if err := s.syncRecord(ctx, recordKey{pipelineID: pipeline.ID}); err != nil {
+		return nil, err
+	}
+	if pipeline, err = s.findPipelineByID(ctx, pipeline.ID); err == nil && pipeline.Revision < revision {
+		return nil, errcode.New(errcode.Conflict, "pipeline %q has revision %d on node %q, expected %d",
+			pipeline.Spec.GetName(), pipeline.Revision, s.node.Env.Self.Name, revision)
 	}
 	return pipeline, err
 }
@@ -79,6 +77,7 @@ func (s *server) findPipelineByID(ctx context.Context, id ident.PipelineID) (*co
 func (s *server) readPipeline(ctx context.Context, id ident.PipelineID) (*controlstate.Pipeline, error) {
 	return readState(ctx, s, func(state *controlstate.State) (*controlstate.Pipeline, error) {
 		pipeline, _ := state.Pipeline(id)
+		setUsedPipeline(ctx, pipeline)
 		return pipeline, nil
 	})
 }

@@ -19,6 +19,9 @@ func (s *server) GetTaskLogs(
 	if err != nil {
 		return nil, err
 	}
+	if err := s.syncMissingNode(ctx, request.Msg.GetNode()); err != nil {
+		return nil, err
+	}
 	task, err := findTask(pipeline, request.Msg.GetStage(), request.Msg.GetPartition())
 	if err != nil {
 		return nil, err
