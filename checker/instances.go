@@ -44,6 +44,7 @@ type taskInstances struct {
 	newestSince time.Duration
 	// newestEpoch is the latest epoch of that instance, which can grow while it runs.
 	newestEpoch uint64
+	newestNode  string
 	// checkpointStep is the step of the newest checkpoint that is known to have committed. A commit cannot be seen
 	// from outside, but an instance has one checkpoint in progress at a time, so its next snapshot implies it.
 	checkpointStep uint64
@@ -103,7 +104,9 @@ func (t *instanceTable) activate(node string, current *instance, event *Stepped)
 	if current.rank.isBefore(task.newest) {
 		return // A fenced instance. Its outputs must not be accepted.
 	}
-	if task.activeCount > 1 && (event.Epoch == task.newest.epoch || event.Epoch == task.newestEpoch) && t.lastFaultTime[node] <= task.newestSince {
+	// The next instance of one owner has the next epoch.
+	isRestart := event.Epoch == task.newest.epoch || event.Epoch == task.newestEpoch || node == task.newestNode && event.Epoch == task.newestEpoch+1
+	if task.activeCount > 1 && isRestart && t.lastFaultTime[node] <= task.newestSince {
 		t.report(LocalRecovery, "%v was restarted on node %s within epoch %d, without a fault on that node",
 			event.Task, node, event.Epoch)
 	}
@@ -112,7 +115,7 @@ func (t *instanceTable) activate(node string, current *instance, event *Stepped)
 			"%v on node %s recovered from step %d: its last checkpoint is at step %d or later",
 			event.Task, node, current.resumedAt, current.checkpointAtResume)
 	}
-	task.newest, task.newestSince = current.rank, t.now
+	task.newest, task.newestSince, task.newestNode = current.rank, t.now, node
 }
 
 func (t *instanceTable) observeSnapshot(node string, event *Snapshotted) {

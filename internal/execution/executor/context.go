@@ -81,6 +81,12 @@ func (c *stepContext) Now() time.Time { return c.step.Time }
 func (c *stepContext) Epoch() uint64  { return c.step.Epoch }
 func (c *stepContext) IsReplay() bool { return c.step.IsReplay }
 
+// GetBallot returns the Step.Ballot of an in-process handler's context. With it, a checker tells a restart from a failover.
+func GetBallot(ctx task.Context) uint64 {
+	context, _ := ctx.(*stepContext)
+	return context.step.Ballot
+}
+
 func (c *stepContext) Rand() *rand.Rand {
 	if c.random == nil {
 		c.source.Seed(c.step.Seed, 0)

@@ -25,6 +25,14 @@ type Launcher interface {
 	Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(Traits, error)) Instance
 }
 
+// IsolatingLauncher is a Launcher that can also run some in-process handlers where their crash cannot end the node.
+type IsolatingLauncher struct {
+	Launcher
+	// Isolated does so for the stages that have one of Handlers.
+	Isolated Launcher
+	Handlers []string
+}
+
 // Traits is what a started instance declares about itself.
 type Traits struct {
 	// IsStateless means that the task needs neither snapshots nor replay.
@@ -62,6 +70,8 @@ type Step struct {
 	Seed     uint64
 	Epoch    uint64
 	IsReplay bool
+	// Ballot is the part of Epoch that the instances of one owner share. It is 0 in replay.
+	Ballot uint64
 	// HasSnapshot means that the step commits with a snapshot, and is never replayed.
 	HasSnapshot bool
 	// Readers names the stages to which the step may emit. They can change while the instance runs.

@@ -86,3 +86,6 @@ func closeFiles(files ...*os.File) {
 		_ = file.Close() // Nothing is buffered.
 	}
 }
+
+// GetExecutablePath returns a path with which a command starts this program.
+func GetExecutablePath() (string, error) { return getExecutablePath() }

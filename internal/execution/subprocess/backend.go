@@ -80,18 +80,28 @@ func (b *backend) Start() (executor.Traits, error) {
 	return b.traits, err
 }
 
-func (b *backend) launchProcess() error {
+func (b *backend) buildOptions() (processOptions, error) {
+	if len(b.stage.Command) == 0 {
+		return b.buildHandlerOptions()
+	}
 	directory, err := b.prepareDirectory()
 	if err != nil {
-		return err
+		return processOptions{}, err
 	}
 	pythonPath, err := b.installer.installPackage()
 	if err != nil {
-		return fmt.Errorf("install the Python package: %w", err)
+		return processOptions{}, fmt.Errorf("install the Python package: %w", err)
 	}
-	options := processOptions{
+	return processOptions{
 		arguments: b.stage.Command, directory: directory, memoryLimit: b.stage.MemoryBytes,
 		environment: buildEnvironment(os.Environ(), pythonPath), startCommand: b.config.StartCommand,
+	}, nil
+}
+
+func (b *backend) launchProcess() error {
+	options, err := b.buildOptions()
+	if err != nil {
+		return err
 	}
 	if b.config.OpenOutput != nil {
 		options.stdout, options.stderr = b.config.OpenOutput(b.id, "stdout"), b.config.OpenOutput(b.id, "stderr")

@@ -27,8 +27,11 @@ func buildEnvironment(inherited []string, pythonPath string) []string {
 		}
 	}
 	// The same hash seed on every node makes the iteration order of sets of strings repeat in replay.
-	return append(environment, "PYTHONHASHSEED=0", "PYTHONPATH="+pythonPath, socketVariable+"=3",
-		versionVariable+"="+strconv.Itoa(protocolVersion))
+	return appendProtocolVariables(append(environment, "PYTHONHASHSEED=0", "PYTHONPATH="+pythonPath))
+}
+
+func appendProtocolVariables(environment []string) []string {
+	return append(environment, socketVariable+"=3", versionVariable+"="+strconv.Itoa(protocolVersion))
 }
 
 // markInheritedDescriptors sets close-on-exec on what the node's parent passed to it. Go sets that flag only on the

@@ -203,7 +203,14 @@ func (d *Daemon) startNode() (err error) {
 	}
 	subprocesses.PrepareArtifact, subprocesses.StartCommand = artifacts.PrepareDirectory, d.startTaskCommand
 	subprocesses.HiddenFile = config.CredentialsPath
-	backends := subprocess.NewFactory(subprocesses, executor.NewInProcessFactory(config.Handlers))
+	newLauncher := func(backends executor.BackendFactory) executor.Launcher {
+		return d.trackInstances(executor.NewLauncher(d.Loop.Post, backends, subprocesses.Directory))
+	}
+	inProcess := executor.NewInProcessFactory(config.Handlers)
+	launcher := executor.IsolatingLauncher{
+		Launcher: newLauncher(subprocess.NewFactory(subprocesses, inProcess)),
+		Isolated: newLauncher(subprocess.NewHandlerFactory(subprocesses, inProcess)), Handlers: subprocess.ListServedHandlers(),
+	}
 	d.Node = node.New(env, node.Config{
 		Control: control.Config{JoinAddresses: config.Join, Node: controlstate.Node{
 			Member:      self,
@@ -218,7 +225,7 @@ func (d *Daemon) startNode() (err error) {
 			Handlers:    slices.Sorted(maps.Keys(config.Handlers)),
 		}},
 		SpoolLimitBytes: config.SpoolLimit,
-		Launcher:        d.trackInstances(executor.NewLauncher(d.Loop.Post, backends, subprocesses.Directory)),
+		Launcher:        launcher,
 	})
 	d.Node.Query.ReadLogs = taskLogs.ReadLogs
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/task"
 )
@@ -117,9 +118,9 @@ func (t *tracedTask) Process(ctx task.Context, message task.Message) error {
 		ctx.Emit(message.Key, nil)
 		return nil
 	}
-	key := instanceKey{task: id, epoch: ctx.Epoch(), revision: revision}
+	key := instanceKey{task: id, epoch: executor.GetBallot(ctx), revision: revision}
 	if other := t.liveInstances[key]; other != nil && other != t {
-		t.reportViolation("P3: task %v was restarted within epoch %d", id, ctx.Epoch())
+		t.reportViolation("P3: task %v was restarted within epoch %d", id, key.epoch)
 	}
 	t.liveInstances[key], t.isLive = t, true
 	ctx.Emit(message.Key, t.addStep(current).encodePayload(len(message.Payload)))

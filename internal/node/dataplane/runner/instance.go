@@ -18,6 +18,8 @@ type instance struct {
 	traits   executor.Traits
 	err      error
 	onLaunch func()
+	// isIsolated means that an in-process handler runs in a child process.
+	isIsolated bool
 }
 
 func launchInstance(launcher executor.Launcher, id ident.TaskID, pipeline *controlstate.Pipeline, code stageCode) *instance {

@@ -46,6 +46,7 @@ type processor struct {
 }
 
 func newProcessor(task *ownedTask, instance *instance, replayed backlog) *processor {
+	task.token.startInstance()
 	return &processor{
 		task:       task,
 		instance:   instance,
@@ -81,7 +82,7 @@ func (p *processor) advanceProcessing() {
 		task.checkpointer.admitBytes(task.checkpointer.checkpointBytes):
 		p.takeSnapshot(nil, chunkBytes, func(taken snapshot) { p.appendCheckpoint(nil, taken) })
 	case requiresCheckpoint || p.isInitialCheckpoint && task.checkpointer.hasUnsentChunks():
-	case isOutdated:
+	case isOutdated || task.isolation.needsOtherInstance(p.instance):
 		task.supervisor.stop()
 	case !task.pipeline.IsPaused && limit.byteCount > 0 && !task.writer.HasQueuedEntries():
 		p.startBatch(limit)
@@ -92,6 +93,9 @@ func (p *processor) startBatch(limit batchLimit) {
 	task := p.task
 	if task.router.isForwarding() && hasMovableState(task.writer.State()) {
 		p.moveState()
+		return
+	}
+	if !task.router.isForwarding() && !task.token.prepareToken() {
 		return
 	}
 	stage := task.getStage()
@@ -120,8 +124,9 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 	task := p.task
 	steps := make([]executor.Step, len(batch))
 	wallTime := time.Unix(0, task.env.Clock.WallTime().UnixNano()).UTC() // As a replay will see it.
+	token := task.token.useToken()
 	for index, pending := range batch {
-		steps[index] = executor.Step{Message: pending.message, Time: wallTime, Seed: task.env.Random.Uint64(), Epoch: task.log.Ballot()}
+		steps[index] = executor.Step{Message: pending.message, Time: wallTime, Seed: task.env.Random.Uint64(), Epoch: token, Ballot: task.log.Ballot()}
 		steps[index].Readers, steps[index].HasSnapshot = task.router.readerNames, needsSnapshot
 		if p.instance.traits.IsKeyed {
 			steps[index].Store = task.keyed
@@ -137,6 +142,7 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 		task.scheduleAdvance()
 		for index, result := range results {
 			p.encoder.encodeResult(batch[index].step, steps[index], result)
+			task.assignTimerIDs(batch[index].step, steps[index].Message.ID)
 			batch[index].step.TokenOffset = steps[index].Epoch - task.log.Epoch()
 			batch[index].writes = encodeKeyedWrites(steps[index].Message.Key, result.Writes)
 		}

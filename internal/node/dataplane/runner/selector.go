@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"time"
+
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/task"
@@ -28,6 +30,9 @@ type inputSelector struct {
 	needsStart bool
 	// deferred was taken from its source, and starts the next batch.
 	deferred *pendingStep
+	// A round of all timers that had expired at roundStartTime alternates with one batch of messages.
+	roundStartTime                time.Duration
+	isInTimerRound, isMessageTurn bool
 }
 
 func newInputSelector(owner *ownedTask, instance *instance) *inputSelector {
@@ -68,7 +73,9 @@ func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep
 			break
 		}
 		batch = append(batch, next)
-		limit.byteCount -= inputBytes
+		if limit.byteCount -= inputBytes; s.isInTimerRound {
+			break
+		}
 	}
 	return batch
 }
@@ -93,6 +100,12 @@ func (s *inputSelector) takeNext(isFirst bool) *pendingStep {
 	if deferred := s.deferred; deferred != nil {
 		s.deferred = nil
 		return deferred
+	}
+	if s.isMessageTurn {
+		s.isMessageTurn = false
+		if next := s.takeMessage(); next != nil {
+			return next
+		}
 	}
 	if isFirst && !s.task.router.awaitsMovedState() {
 		if timer := s.takeTimer(); timer != nil {
@@ -130,5 +143,11 @@ func (s *inputSelector) takeTimer() *steplogpb.Timer {
 		s.needsStart = false
 		return &steplogpb.Timer{Name: task.StartTimer}
 	}
-	return s.timers.takeExpired()
+	if !s.isInTimerRound {
+		s.roundStartTime = s.task.env.Clock.Now()
+	}
+	timer := s.timers.takeExpired()
+	s.isInTimerRound = timer != nil && s.timers.hasExpiredBy(s.roundStartTime)
+	s.isMessageTurn = timer != nil && !s.isInTimerRound
+	return timer
 }

@@ -83,7 +83,7 @@ func (s *supervisor) setLogOnly(isLogOnly bool) {
 }
 
 func (s *supervisor) launchCode(code stageCode) {
-	s.useInstance(launchInstance(s.task.launcher, s.task.id, s.task.pipeline, code))
+	s.useInstance(s.task.isolation.launchCode(code))
 }
 
 func (s *supervisor) useInstance(launched *instance) {
@@ -216,6 +216,7 @@ func (s *supervisor) retryTask() {
 // handleMessageFailure follows the record of a failed attempt.
 func (s *supervisor) handleMessageFailure(failure *steplogpb.Failure) {
 	s.errorCount = 0
+	s.task.isolation.noteFailure()
 	stage, delay := s.task.getStage(), time.Duration(0)
 	reason := fmt.Sprintf("attempt %d of %d at a message failed", failure.AttemptCount, stage.MaxAttempts)
 	if failure.AttemptCount < stage.MaxAttempts {

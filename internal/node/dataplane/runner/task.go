@@ -23,6 +23,8 @@ type ownedTask struct {
 	pipeline *controlstate.Pipeline
 	// minRevision is the MinRevision of the task's record, or the higher one that this owner is about to propose.
 	minRevision uint64
+	// previousBallot is the GetPreviousBaseBallot of the task's record.
+	previousBallot uint64
 
 	log *replog.Log
 	// writer, router, keyed, compactor, checkpointer and timerClock are nil until the adopted log has been read.
@@ -37,6 +39,8 @@ type ownedTask struct {
 	requests     *requestServer
 	supervisor   *supervisor
 	throttle     *throttle
+	token        *fencingToken
+	isolation    *handlerIsolation
 	// export and stateImport are the latest transfers of state, if any.
 	export      *stateExport
 	stateImport *stateImport
@@ -73,9 +77,10 @@ func startTask(shared *dependencies, record *controlstate.Task, pipeline *contro
 	t.inbox.Watch(t.scheduleAdvance)
 	t.requests = newRequestServer(t)
 	t.throttle = newThrottle(t)
+	t.previousBallot, t.token, t.isolation = record.GetPreviousBaseBallot(), newFencingToken(t), &handlerIsolation{task: t}
 	t.supervisor = newSupervisor(t, prepared, record.IsLogOnly)
 	t.announceDownstream()
-	t.loadLocalHistory(prepared.wasStandby, record.GetPreviousBaseBallot())
+	t.loadLocalHistory(prepared.wasStandby, t.previousBallot)
 	if isTakeover := record.Witnesses.Generation > 0; isTakeover {
 		t.downlink.addTakeover(t.needsDownlink)
 	}

@@ -3,9 +3,12 @@ package runner
 import (
 	"cmp"
 	"container/heap"
+	"crypto/sha256"
+	"fmt"
 	"math"
 	"time"
 
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
@@ -13,6 +16,25 @@ import (
 
 // maxTimerDelay keeps deadlines from overflowing. It is more than a century.
 const maxTimerDelay = math.MaxInt64 / 2
+
+// timerIDProtocolVersion is the first version whose nodes read the message id of a timer.
+const timerIDProtocolVersion = 2
+
+// assignTimerIDs derives the ids of the timers that step sets from that of its message. A timer can expire before
+// step has committed, and a failover then repeats both at other log indexes.
+func (t *ownedTask) assignTimerIDs(step *steplogpb.Step, messageID string) {
+	if len(step.TimerChanges) == 0 || t.control.State().ProtocolVersion() < timerIDProtocolVersion {
+		return
+	}
+	stageName := spec.GetDefinedName(t.getStage())
+	for _, change := range step.TimerChanges {
+		if !change.IsCanceled {
+			_, name := decodeTimerName(change.Name)
+			digest := sha256.Sum256(fmt.Appendf(nil, "%q%q%q", stageName, messageID, change.Name))
+			change.MessageId = fmt.Sprintf("%x/timer/%.32s/%x", t.id.Pipeline(), name, digest[:12])
+		}
+	}
+}
 
 // timerQueue orders a task's durable timers by their deadlines on this node's monotonic clock.
 type timerQueue struct {
@@ -63,6 +85,10 @@ func (q *timerQueue) takeExpired() *steplogpb.Timer {
 	}
 	q.remove(earliest)
 	return &steplogpb.Timer{Name: earliest.name, MessageId: earliest.messageID, Index: earliest.stepIndex}
+}
+
+func (q *timerQueue) hasExpiredBy(deadline time.Duration) bool {
+	return len(q.heap) > 0 && q.heap[0].deadline <= deadline
 }
 
 func (q *timerQueue) push(name, messageID string, stepIndex uint64, delay time.Duration) {

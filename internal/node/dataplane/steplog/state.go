@@ -28,6 +28,9 @@ type State struct {
 	inputCount, outputCount uint64
 	keyedStartIndex         uint64
 
+	tokenIncrement, tokenIndex uint64
+	stableBallot               uint64
+
 	layoutVersion uint64
 	minRevision   uint64
 	importPhase   steplogpb.ImportPhase
@@ -90,7 +93,17 @@ func (s *State) ImportPhase() steplogpb.ImportPhase { return s.importPhase }
 // GetEndVersion returns the layout version of the last end marker that the task has consumed from upstream, or 0.
 func (s *State) GetEndVersion(upstream ident.TaskID) uint64 { return s.endVersions[upstream] }
 
+// GetTokenIncrement returns what owners add to their ballot in Context.Epoch, and the index of the record that set it.
+func (s *State) GetTokenIncrement() (increment, index uint64) { return s.tokenIncrement, s.tokenIndex }
+
+// StableBallot returns the ballot of the last owner whose node has outlived the first steps of an in-process handler.
+func (s *State) StableBallot() uint64 { return s.stableBallot }
+
 func (s *State) apply(record Record) {
+	if record.TokenIncrement != 0 {
+		s.tokenIncrement, s.tokenIndex = record.TokenIncrement, record.Index
+	}
+	s.stableBallot = max(s.stableBallot, record.StableBallot)
 	if s.keyedStartIndex = max(s.keyedStartIndex, record.KeyedStartIndex); s.keyedStartIndex == 0 && len(record.KeyedWrites) > 0 {
 		s.keyedStartIndex = record.Index
 	}

@@ -28,6 +28,9 @@ func (s *State) encode() *steplogpb.State {
 		LayoutVersion:         s.layoutVersion,
 		MinRevision:           s.minRevision,
 		ImportPhase:           s.importPhase,
+		TokenIncrement:        s.tokenIncrement,
+		TokenIndex:            s.tokenIndex,
+		StableBallot:          s.stableBallot,
 	}
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
 		encoded.Inputs = append(encoded.Inputs,
@@ -62,6 +65,9 @@ func decodeState(encoded *steplogpb.State) *State {
 		layoutVersion:   encoded.GetLayoutVersion(),
 		minRevision:     encoded.GetMinRevision(),
 		importPhase:     encoded.GetImportPhase(),
+		tokenIncrement:  encoded.GetTokenIncrement(),
+		tokenIndex:      encoded.GetTokenIndex(),
+		stableBallot:    encoded.GetStableBallot(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}
 	for _, input := range encoded.GetInputs() {

@@ -1,0 +1,83 @@
+package runner
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
+
+const (
+	// isolationProtocolVersion is the first version whose owners log that they are stable.
+	isolationProtocolVersion = 3
+	// An owner is stable once its node has outlived an in-process handler for stableDuration.
+	stableDuration = 10 * time.Second
+	// isolationDuration is how long a handler stays isolated if no message fails.
+	isolationDuration = time.Minute
+)
+
+// handlerIsolation keeps one message from ending the node of each owner in turn, which uses no attempt. After an owner
+// that never became stable, the handler runs in a child process, whose end is a failed attempt like any other.
+type handlerIsolation struct {
+	task                  *ownedTask
+	isDecided, isIsolated bool
+	// hasFailed keeps the handler isolated for the rest of the epoch.
+	hasFailed bool
+	// deadline ends the isolation, or else makes the owner stable.
+	deadline time.Duration
+}
+
+// findIsolatedLauncher returns nil if the node cannot isolate handler.
+func (h *handlerIsolation) findIsolatedLauncher(handler string) executor.Launcher {
+	if launcher, ok := h.task.launcher.(executor.IsolatingLauncher); ok && slices.Contains(launcher.Handlers, handler) {
+		return launcher.Isolated
+	}
+	return nil
+}
+
+func (h *handlerIsolation) launchCode(code stageCode) *instance {
+	launcher := h.findIsolatedLauncher(code.stage.Handler)
+	isIsolated := h.isIsolated && launcher != nil
+	if !isIsolated {
+		launcher = h.task.launcher
+	}
+	launched := launchInstance(launcher, h.task.id, h.task.pipeline, code)
+	launched.isIsolated = isIsolated
+	return launched
+}
+
+// needsOtherInstance is called between two batches of current.
+func (h *handlerIsolation) needsOtherInstance(current *instance) bool {
+	if h.findIsolatedLauncher(current.stage.Handler) == nil {
+		return false
+	}
+	task := h.task
+	stableBallot := task.writer.State().StableBallot()
+	switch {
+	case !h.isDecided:
+		isRepeatedTakeover := uint32(task.previousBallot) > controlstate.BallotRange
+		h.setIsolated(isRepeatedTakeover && stableBallot < task.previousBallot && task.control.State().ProtocolVersion() >= isolationProtocolVersion)
+	case task.env.Clock.Now() < h.deadline || h.hasFailed:
+	case h.isIsolated:
+		h.setIsolated(false)
+	case stableBallot < task.log.Ballot() && task.log.HasCheckpointCapacity():
+		task.writer.Append(&steplogpb.Record{StableBallot: task.log.Ballot()})
+	}
+	if remaining := h.deadline - task.env.Clock.Now(); remaining > 0 {
+		task.advanceAlarm.FireWithin(remaining)
+	}
+	return current.isIsolated != h.isIsolated
+}
+
+func (h *handlerIsolation) setIsolated(isIsolated bool) {
+	duration := stableDuration
+	if isIsolated {
+		duration = isolationDuration
+		h.task.logEvent("handler isolated")
+	}
+	h.isDecided, h.isIsolated, h.deadline = true, isIsolated, h.task.env.Clock.Now()+duration
+}
+
+func (h *handlerIsolation) noteFailure() { h.hasFailed = h.isIsolated }

@@ -1,0 +1,83 @@
+package runner_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/testing/simulator"
+	"furrow.example/furrow/task"
+)
+
+// fatalHandlerFixture has a handler that ends its process at the message "m2".
+type fatalHandlerFixture struct {
+	fixture
+	nodeCrashCount int
+	wasIsolated    bool
+}
+
+func startFatalHandler(t *testing.T, seed uint64) *fatalHandlerFixture {
+	f := &fatalHandlerFixture{fixture: fixture{t: t}}
+	newRegistry := func(isIsolated bool) task.Registry {
+		return task.Registry{"decode": task.Stateless(func(ctx task.Context, message task.Message) error {
+			f.wasIsolated = isIsolated
+			if ctx.Emit("", message.Payload); string(message.Payload) != "m2" {
+				return nil
+			}
+			return errors.New("the process has ended")
+		})}
+	}
+	options := simulator.Options{Seed: seed, NodeCount: 9, Handlers: newRegistry(false)}
+	hostCount := 0
+	options.WrapLauncher = func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
+		hostIndex := hostCount
+		hostCount++
+		crashing := observedLauncher{launcher, func(steps []executor.Step) {
+			if slices.ContainsFunc(steps, func(step executor.Step) bool {
+				return step.Message.Stage == "source" && string(step.Message.Payload) == "m2"
+			}) {
+				f.nodeCrashCount++
+				clock.AfterFunc(0, f.World.Hosts()[hostIndex].Crash)
+			}
+		}}
+		return executor.IsolatingLauncher{Launcher: crashing, Isolated: executor.NewSimulatedLauncher(clock, newRegistry(true)), Handlers: []string{"decode"}}
+	}
+	var err error
+	f.Cluster, err = simulator.StartCluster(options)
+	require.NoError(t, err)
+	f.submitChain("handler: decode, on_failure: dead_letter")
+	f.startConsumer()
+	return f
+}
+
+func TestMessageThatEndsItsNodeBecomesADeadLetter(t *testing.T) {
+	f := startFatalHandler(t, 1)
+	for _, payload := range []string{"m1", "m2", "m3"} {
+		f.producer.Publish("key", []byte(payload))
+	}
+	f.waitForResultCount(2)
+	require.Equal(t, 2, f.nodeCrashCount)
+	require.Equal(t, []string{"m1", "m3"}, f.consumer.ListPayloads())
+}
+
+func TestHandlerIsIsolatedOnlyForAWhileAfterAShortLivedOwner(t *testing.T) {
+	f := startFatalHandler(t, 2)
+	isIsolated := func() bool {
+		f.producer.Publish("key", nil)
+		f.waitForResultCount(len(f.consumer.Results) + 1)
+		return f.wasIsolated
+	}
+	f.failOver(f.middle)
+	require.False(t, isIsolated())
+	f.failOver(f.middle)
+	require.True(t, isIsolated())
+	f.World.RunFor(80 * time.Second)
+	require.False(t, isIsolated())
+	f.failOver(f.middle)
+	require.False(t, isIsolated())
+}
