@@ -33,11 +33,14 @@ func (p *Policy) ChooseWitnesses() []ident.Member {
 	return p.witnesses
 }
 
-// addDegradedCandidates extends upNodes to minWitnessCount, because no log can be created with fewer witnesses.
+// addDegradedCandidates extends upNodes to minWitnessCount, because no log can be created with fewer witnesses. It
+// takes degraded nodes first, and then draining ones.
 func addDegradedCandidates(state *controlstate.State, upNodes []*controlstate.Node) []*controlstate.Node {
-	for _, node := range state.Nodes() {
-		if len(upNodes) < minWitnessCount && node.Status == controlstate.NodeDegraded {
-			upNodes = append(upNodes, node)
+	for _, status := range [...]controlstate.NodeStatus{controlstate.NodeDegraded, controlstate.NodeDraining} {
+		for _, node := range state.Nodes() {
+			if len(upNodes) < minWitnessCount && node.Status == status {
+				upNodes = append(upNodes, node)
+			}
 		}
 	}
 	return upNodes

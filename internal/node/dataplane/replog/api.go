@@ -80,6 +80,7 @@ type Detector interface {
 // DiskMarks detects that a restarted node's disk was rolled back.
 type DiskMarks interface {
 	NoteWrite()
+	VerifyDisk(earlier, current ident.Member) diskmark.Verdict
 	VerifyDiskWithout(earlier, current ident.Member, isAbsent func(observer ident.Member) bool) diskmark.Verdict
 	IsAuditComplete(current ident.Member, isAbsent func(observer ident.Member) bool) bool
 }

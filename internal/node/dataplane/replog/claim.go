@@ -5,6 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
+	"furrow.example/furrow/internal/platform"
 )
 
 // A prepared takeover leaves one round for after the verdict, and runs that beside consensus.
@@ -21,6 +22,8 @@ type claim struct {
 	previous, expected *controlstate.Task
 	// hasVerdict means that the owner counts as failed.
 	hasVerdict bool
+	// expiry withdraws the claim.
+	expiry *platform.Alarm
 }
 
 // WatchTakeovers adds a listener that must Open the log of a task whose assignment to this node has not committed yet.
@@ -64,7 +67,7 @@ func (s *Service) startClaim(record, expected *controlstate.Task, suspect string
 		return nil
 	}
 	log := newLog(s, expected, ballot, nil)
-	log.claim, log.selector.suspect = &claim{previous: record}, suspect
+	log.claim, log.selector.suspect = &claim{previous: record, expiry: platform.NewAlarm(s.env.Clock, log.withdrawClaim)}, suspect
 	log.startFailover()
 	for _, name := range [...]string{expected.Standby, expected.SecondStandby} {
 		if standby, found := s.control.State().Node(name); found {
@@ -73,7 +76,7 @@ func (s *Service) startClaim(record, expected *controlstate.Task, suspect string
 			log.followers = append(log.followers, candidate)
 		}
 	}
-	s.env.Clock.AfterFunc(renewalDelay, log.withdrawClaim) // Only some nodes hear that a suspicion has ended.
+	log.claim.expiry.Reset(renewalDelay) // Only some nodes hear that a suspicion has ended.
 	return log
 }
 

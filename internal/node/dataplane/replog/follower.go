@@ -54,6 +54,8 @@ type follower struct {
 	lastForwardedIndex uint64
 	// lossTime is when a poll last showed that writes were lost.
 	lossTime time.Duration
+	// firstLossTime, if not zero, is the first lossTime since the follower last acknowledged something new.
+	firstLossTime time.Duration
 }
 
 // notice is the state that a follower must learn even if no entry follows.
@@ -93,6 +95,9 @@ func (f *follower) isAwaited() bool {
 // keeps a pause of the owner from counting against the follower.
 func (f *follower) hasTimedOut() bool { return f.stall.attemptCount > 1 }
 
+// getStallStartTime returns since when the follower has been awaited without progress. Lost writes do not restart that.
+func (f *follower) getStallStartTime() time.Duration { return cmp.Or(f.firstLossTime, f.progressTime) }
+
 // recordReply records a reply.
 func (f *follower) recordReply(holdings manifest.Holdings, reply *replogpb.WriteReply, now time.Duration) {
 	previous := f.acknowledgedNotice
@@ -113,13 +118,19 @@ func (f *follower) recordReply(holdings manifest.Holdings, reply *replogpb.Write
 		isLost, f.pollCounter = f.lacksWritesBefore(f.pollCounter), 0
 	}
 	if isLost {
-		f.lossTime = now
+		f.lossTime, f.firstLossTime = now, cmp.Or(f.firstLossTime, now)
+	}
+	if hasProgressed {
+		f.firstLossTime, f.stall = 0, retry{}
 	}
 	if isLost || reply.IsRefused {
 		f.rewindWrites()
 	}
+	if isLost && now < f.getStallStartTime()+maxTransferTime {
+		f.stall = retry{}
+	}
 	if isLost || hasProgressed {
-		f.progressTime, f.poll, f.stall = now, retry{}, retry{}
+		f.progressTime, f.poll = now, retry{}
 	}
 	f.hasAnswered, f.awaitsReply, f.needsWrite = true, false, false
 }

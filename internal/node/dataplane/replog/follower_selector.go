@@ -32,6 +32,7 @@ type followerSelector struct {
 	*session
 	content   *content
 	disks     *diskAdmission
+	witnesses *witnessClient
 	control   Control
 	placement Placement
 	// reviewAlarm makes a review due for all logs of the node.
@@ -174,8 +175,8 @@ func (s *followerSelector) rankFollowers(chosen []*follower, isExcluded func(ide
 }
 
 // choosePlannedFollowers returns the followers after a planned change: to the followers that placement prefers, or away from a full disk. The
-// newcomer must first answer a probe, so that the change cannot stall a working log. repairStartTime is that
-// of the current repair, if isUnderReplicated.
+// newcomer and a write quorum of witnesses must first answer a probe, so that the change does not stall a working log.
+// repairStartTime is that of the current repair, if isUnderReplicated.
 func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderReplicated bool, repairStartTime time.Duration) []*follower {
 	mayProbe := s.review == reviewDue || slices.ContainsFunc(current, s.disks.mustLeaveDisk)
 	s.review = reviewDone
@@ -192,6 +193,7 @@ func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderRe
 		isExcluded := !s.allowsPlannedCopy(current, candidate.Name)
 		if isExcluded && s.detector.Health(candidate.Name) != detector.Failed {
 			s.reviewAlarm.FireWithin(reviewRetryDelay)
+			s.peers.sendPaddedProbe(candidate.Name)
 		}
 		return isExcluded
 	})
@@ -207,13 +209,14 @@ func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderRe
 		})
 		switch {
 		case position < 0 || findByName(chosen, candidate.Name) != nil:
-		case s.hasAnsweredRecently(candidate.Name):
+		case s.hasAnsweredRecently(candidate.Name) && s.witnesses.hearsWriteQuorum():
 			chosen[position] = s.addFollower(candidate)
 		default:
 			s.review = reviewProbing
 			s.reviewAlarm.FireWithin(reviewRetryDelay)
 			if mayProbe {
 				s.peers.sendProbe(candidate.Name)
+				s.witnesses.probeMembers()
 			}
 		}
 	}
@@ -223,7 +226,7 @@ func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderRe
 // isDeprioritized reports whether the named node should become a follower only if no other can.
 func (s *followerSelector) isDeprioritized(name string) bool {
 	observed, oldest := s.peers.get(name), s.env.Clock.Now()-observationLifetime
-	return s.detector.Health(name) != detector.Alive || name == s.suspect ||
+	return s.detector.Health(name) != detector.Alive || name == s.suspect || observed.needsPaddedProbe ||
 		observed.timeoutTime > max(oldest, observed.answerTime) ||
 		observed.usageTime > oldest && !s.disks.fitsCopy(observed.usage, flowcontrol.PurposeRepair)
 }
@@ -233,7 +236,7 @@ func (s *followerSelector) allowsPlannedCopy(current []*follower, name string) b
 	observed := s.peers.get(name)
 	hasSpace := s.disks.fitsCopy(observed.usage, s.getCopyPurpose(current))
 	if hasSpace && slices.ContainsFunc(current, s.disks.mustLeaveDisk) {
-		return s.detector.Health(name) == detector.Alive
+		return s.detector.Health(name) == detector.Alive && !observed.needsPaddedProbe
 	}
 	isUsageStale := observed.usageTime <= s.env.Clock.Now()-observationLifetime
 	return (hasSpace || isUsageStale) && !s.isDeprioritized(name) && !s.hasTimedOutRecently(name)

@@ -43,6 +43,12 @@ func (l *Log) replaceFollowers(count int) {
 	if !slices.ContainsFunc(chosen, func(f *follower) bool { return !slices.Contains(l.followers, f) }) {
 		return
 	}
+	// A degraded follower still commits, and a segment without a durable manifest does not.
+	if l.phase == phaseOpen && !slices.ContainsFunc(l.followers, l.selector.isUnavailable) && !l.witnesses.hearsWriteQuorum() {
+		l.witnesses.probeMembers()
+		l.alarm.FireWithin(maxRetryDelay)
+		return
+	}
 	if l.phase == phaseOpen || !l.failover.isCreation {
 		for _, f := range chosen {
 			f.urgentBytes = recoveryUrgentBytes

@@ -2,6 +2,7 @@ package replog
 
 import (
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -20,6 +21,8 @@ const ticksPerRank = 3
 type ownerWatcher struct {
 	service *Service
 	watches map[ident.TaskID]*ownerWatch
+	// previousTickTime is when the probes were sent whose answers the running tick counts.
+	previousTickTime, tickTime time.Duration
 }
 
 // ownerWatch is what a replica has heard of the owner that creates entries in writerEpoch.
@@ -38,6 +41,7 @@ func startOwnerWatcher(service *Service) *ownerWatcher {
 func (w *ownerWatcher) handleTick() {
 	s := w.service
 	s.env.Clock.AfterFunc(s.detector.FollowerTimeout(), w.handleTick)
+	w.previousTickTime, w.tickTime = w.tickTime, s.env.Clock.Now()
 	if !s.control.IsConnected() {
 		for _, log := range s.listLogs() {
 			log.pollIdleFollowers()
@@ -82,7 +86,7 @@ func (w *ownerWatcher) checkOwner(watch *ownerWatch, record *controlstate.Task, 
 	for _, member := range record.Witnesses.Members {
 		s.peers.sendProbe(member.Name)
 	}
-	if !s.peers.hearsMajority(record.Witnesses.Members, s.detector.FollowerTimeout()) {
+	if !s.peers.hearsMajority(record.Witnesses.Members, w.tickTime-w.previousTickTime) {
 		watch.silentTickCount = 0 // This node may be the one that is cut off.
 		return
 	}
@@ -98,6 +102,9 @@ func (w *ownerWatcher) checkOwner(watch *ownerWatch, record *controlstate.Task, 
 	// A complete claim has shown that the witnesses know no later owner.
 	claimed := s.logs[record.ID]
 	s.claimLog(record, s.control.State().PredictAssignment(record, assign), owner, claimed != nil && claimed.witnesses.isFenceComplete())
+	if claimed = s.logs[record.ID]; claimed != nil {
+		claimed.claim.expiry.Reset(s.detector.FollowerTimeout() + renewalDelay) // The next tick gives the verdict.
+	}
 }
 
 // handlePoll answers if this node runs the task.
@@ -110,6 +117,9 @@ func (w *ownerWatcher) handlePoll(from string, task ident.TaskID) {
 func (w *ownerWatcher) handlePollReply(task ident.TaskID) {
 	if watch := w.watches[task]; watch != nil {
 		watch.isPolled, watch.silentTickCount = false, 0
+		if claimed := w.service.logs[task]; claimed != nil && claimed.isPreparing() && !claimed.claim.hasVerdict {
+			claimed.withdrawClaim()
+		}
 	}
 }
 

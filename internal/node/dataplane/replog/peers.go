@@ -2,6 +2,7 @@ package replog
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -14,6 +15,15 @@ import (
 // never precedes every time of a clock by more than any interval.
 const never = time.Duration(math.MinInt64 / 2)
 
+const (
+	// probePaddingBytes fills several packets.
+	probePaddingBytes = 16 << 10
+	// paddedProbeEpoch marks a padded probe and its reply. Like any probe without a reservation, they name no task.
+	paddedProbeEpoch = 1
+	// maxConsecutiveRunCount bounds peer.consecutiveRuns.
+	maxConsecutiveRunCount = 16
+)
+
 // peer is what this node has observed of another. It guides choices and never affects safety.
 type peer struct {
 	// member is the node's latest known run: from its last message or the last change of its record. Without a quorum
@@ -21,6 +31,8 @@ type peer struct {
 	member ident.Member
 	// recorded is the run in the node's record.
 	recorded ident.Member
+	// consecutiveRuns lists the latest senders of batches, each of which followed the one before within absenceTimeout.
+	consecutiveRuns []ident.Member
 
 	usage     flowcontrol.Disk
 	usageTime time.Duration
@@ -37,6 +49,9 @@ type peer struct {
 	// timeoutTime is when the node last timed out as a follower.
 	timeoutTime time.Duration
 	probeTime   time.Duration
+	// needsPaddedProbe is set from when the node has timed out although it answered probes, until it answers a padded one.
+	needsPaddedProbe bool
+	paddedProbeTime  time.Duration
 }
 
 // peerTable holds the peers with which this node has exchanged messages.
@@ -51,12 +66,13 @@ type peerTable struct {
 
 // unknownPeer stands for a node that has sent nothing. Its disk counts as empty.
 var unknownPeer = peer{
-	usage:          flowcontrol.Disk{CapacityBytes: flowcontrol.MaxDiskBytes},
-	usageTime:      never,
-	saturationTime: never,
-	answerTime:     never,
-	timeoutTime:    never,
-	probeTime:      never,
+	usage:           flowcontrol.Disk{CapacityBytes: flowcontrol.MaxDiskBytes},
+	usageTime:       never,
+	saturationTime:  never,
+	answerTime:      never,
+	timeoutTime:     never,
+	probeTime:       never,
+	paddedProbeTime: never,
 }
 
 func newPeerTable(env platform.Env, control Control, outbox *outbox) *peerTable {
@@ -92,6 +108,7 @@ func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch) (hasC
 		CapacityBytes: min(max(batch.CapacityBytes, 0), flowcontrol.MaxDiskBytes),
 	}
 	sender := t.getOrCreate(from.Name)
+	sender.recordRun(from, t.env.Clock.Now())
 	hasChanged = sender.member != from || computeFillLevel(sender.usage) != computeFillLevel(usage)
 	sender.member, sender.usage, sender.usageTime = from, usage, t.env.Clock.Now()
 	sender.uncommittedBytes, sender.followedBacklogWeight = max(batch.UncommittedBytes, 0), batch.FollowedBacklogWeight
@@ -100,6 +117,21 @@ func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch) (hasC
 	}
 	sender.lag = time.Duration(batch.LagMilliseconds) * time.Millisecond
 	return hasChanged
+}
+
+func (p *peer) recordRun(sender ident.Member, now time.Duration) {
+	if slices.Contains(p.consecutiveRuns, sender) {
+		return
+	}
+	if now-p.usageTime >= absenceTimeout || len(p.consecutiveRuns) == maxConsecutiveRunCount {
+		p.consecutiveRuns = nil
+	}
+	p.consecutiveRuns = append(p.consecutiveRuns, sender)
+}
+
+// hasRestartedPromptly reports whether each restart since earlier has silenced its node for less than absenceTimeout.
+func (t *peerTable) hasRestartedPromptly(earlier ident.Member) bool {
+	return slices.Contains(t.get(earlier.Name).consecutiveRuns, earlier)
 }
 
 // applyRecord follows a change of the named node's record.
@@ -173,6 +205,16 @@ func (t *peerTable) sendProbe(name string) {
 	if name != t.env.Self.Name && now-t.get(name).probeTime >= computeReplyTimeout(t.env, name) {
 		t.getOrCreate(name).probeTime = now
 		t.outbox.queueMessage(name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Probe{Probe: &replogpb.Probe{}}})
+	}
+}
+
+// sendPaddedProbe checks whether large messages reach the named node again, if they have failed to.
+func (t *peerTable) sendPaddedProbe(name string) {
+	now := t.env.Clock.Now()
+	if known := t.get(name); known.needsPaddedProbe && now-known.paddedProbeTime >= reviewRetryDelay {
+		known.paddedProbeTime = now
+		probe := &replogpb.Message_Probe{Probe: &replogpb.Probe{Padding: make([]byte, probePaddingBytes)}}
+		t.outbox.queueMessage(name, platform.ClassData, &replogpb.Message{Epoch: paddedProbeEpoch, Body: probe})
 	}
 }
 

@@ -9,13 +9,13 @@ const maxTransferAllowance = 4 * time.Second
 // replacement, which would add a repair to the load that makes a follower late.
 func (l *Log) watchProgress(f *follower) {
 	if !f.isAwaited() {
-		f.poll, f.stall = retry{}, retry{}
+		f.poll, f.stall, f.firstLossTime = retry{}, retry{}, 0
 		return
 	}
 	timeout := l.computeFollowerTimeout(f)
 	l.pollFollower(f, timeout)
 
-	silenceStartTime := max(f.progressTime, min(l.peers.get(f.member.Name).answerTime, f.progressTime+maxTransferTime))
+	silenceStartTime := min(max(f.progressTime, l.peers.get(f.member.Name).answerTime), f.getStallStartTime()+maxTransferTime)
 	if l.hasPassed(silenceStartTime + timeout/2) {
 		l.peers.sendProbe(f.member.Name)
 	}
@@ -64,6 +64,9 @@ func (l *Log) prepareReplacement(f *follower) {
 	}
 	if f.hasTimedOut() {
 		l.peers.noteTimeout(f.member.Name)
+		if observed := l.peers.getOrCreate(f.member.Name); observed.answerTime > f.getStallStartTime()+maxTransferAllowance {
+			observed.needsPaddedProbe = true
+		}
 		l.scheduleAdvance()
 	}
 }

@@ -160,6 +160,9 @@ func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
 		task := ident.TaskID(message.GetTask())
 		switch {
 		case message.GetProbeReply() != nil:
+			if task == 0 && message.Epoch == paddedProbeEpoch {
+				s.peers.getOrCreate(from.Name).needsPaddedProbe = false
+			}
 			s.handleProbeReply(from.Name)
 			if log, found := s.logs[task]; found && log.epoch == message.Epoch {
 				log.disks.handleReply(from.Name, message.GetProbeReply())

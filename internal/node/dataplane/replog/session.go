@@ -74,6 +74,9 @@ func (s *session) startAttempt(request *retry) bool {
 }
 
 func (s *session) recordAttempt(request *retry, timeout time.Duration) {
+	if request.attemptCount == 0 {
+		request.startTime = s.env.Clock.Now()
+	}
 	request.attemptCount++
 	request.deadline = s.env.Clock.Now() + timeout
 	s.alarm.FireWithin(timeout)
@@ -106,8 +109,8 @@ func (s *session) logEvent(event string, attributes ...any) {
 
 // retry is the schedule of a request that is repeated until it is answered. The zero value is due at once.
 type retry struct {
-	attemptCount int
-	deadline     time.Duration
+	attemptCount        int
+	startTime, deadline time.Duration
 }
 
 func (r *retry) isOverdue() bool { return r.attemptCount > overdueAttemptCount }

@@ -184,15 +184,57 @@ func (c *witnessClient) isPublished() bool {
 
 func (c *witnessClient) hasFenceQuorum(round *witnessRound, ballot uint64) bool {
 	if c.isClaimed(ballot) {
-		return round.replies.HasUnconditionalQuorum()
+		return round.replies.HasUnconditionalQuorum() || c.hasConfirmedQuorum(round, false)
 	}
-	return round.replies.HasFenceQuorum(c.newEvidence(round))
+	return round.replies.HasFenceQuorum(c.newEvidence(round)) || c.hasConfirmedQuorum(round, false)
 }
 
 func (c *witnessClient) hasWriteQuorum(round *witnessRound) bool {
 	round.hasQuorum = round.hasQuorum || round.replies.HasUnconditionalQuorum() ||
-		!c.isClaimed(c.ballot) && round.replies.HasWriteQuorum(c.newEvidence(round))
+		!c.isClaimed(c.ballot) && round.replies.HasWriteQuorum(c.newEvidence(round)) || c.hasConfirmedQuorum(round, true)
 	return round.hasQuorum
+}
+
+// hearsWriteQuorum reports whether the witnesses that have answered recently would make another manifest durable.
+func (c *witnessClient) hearsWriteQuorum() bool {
+	return !slices.ContainsFunc(c.listSets(), func(set controlstate.WitnessSet) bool {
+		expected := newWitnessRound(set)
+		expected.request = retry{attemptCount: overdueAttemptCount + 1, startTime: c.env.Clock.Now()}
+		expected.replies.Record(c.env.Self)
+		for _, member := range set.Members {
+			if c.hasAnsweredRecently(member.Name) {
+				expected.replies.Record(c.peers.findLatestRun(member))
+			}
+		}
+		return !c.hasWriteQuorum(expected)
+	})
+}
+
+func (c *witnessClient) probeMembers() {
+	for _, set := range c.listSets() {
+		for _, member := range set.Members {
+			c.peers.sendProbe(member.Name)
+		}
+	}
+}
+
+// listSets returns the witness sets that must store a manifest.
+func (c *witnessClient) listSets() []controlstate.WitnessSet {
+	if c.next == nil {
+		return []controlstate.WitnessSet{c.current.WitnessSet}
+	}
+	return []controlstate.WitnessSet{c.current.WitnessSet, c.next.WitnessSet}
+}
+
+// hasConfirmedQuorum counts the restarted witnesses whose disks a majority of their observers confirms, once the others
+// have been silent for absenceTimeout. It needs no verdict about those, so they may be running in another partition, and
+// marks can miss what a witness has stored there. The unrestarted witnesses must therefore intersect every majority, or,
+// if isWrite, each restarted one must have stayed within reach of this node.
+func (c *witnessClient) hasConfirmedQuorum(round *witnessRound, isWrite bool) bool {
+	return round.request.isOverdue() && round.replies.HasIntactQuorum(func(earlier, current ident.Member) bool {
+		return (round.replies.IsHalfUnrestarted() || isWrite && c.peers.hasRestartedPromptly(earlier)) &&
+			c.marks.VerifyDisk(earlier, current) == diskmark.Intact
+	}) && c.hasPassed(round.request.startTime+absenceTimeout)
 }
 
 func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {

@@ -191,7 +191,7 @@ func (r *replayer) replayBatch() {
 	}
 	if len(steps) == 0 {
 		isInputGone := r.inbox.Err() != nil || r.host.getPipeline().IsStageDeleted(r.awaitedUpstream.StageIndex())
-		if r.isFinal && r.isBehindCheckpoint() || !r.isFinal && r.history.IsContinuous() && isInputGone {
+		if r.isFinal && r.isBehindCheckpoint() || r.history.IsContinuous() && isInputGone {
 			r.inbox.Seek(r.history.FindReplayStart())
 			r.host.restartReplay()
 		}

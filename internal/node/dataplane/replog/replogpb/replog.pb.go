@@ -1365,8 +1365,10 @@ func (x *Release) GetCounter() uint64 {
 
 // Probe asks a node to show that it is reachable and that its disk works. Only a reservation concerns a task.
 type Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reservation   *Reservation           `protobuf:"bytes,1,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Reservation *Reservation           `protobuf:"bytes,1,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// Makes the probe as large as a write. The receiver ignores it.
+	Padding       []byte `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1404,6 +1406,13 @@ func (*Probe) Descriptor() ([]byte, []int) {
 func (x *Probe) GetReservation() *Reservation {
 	if x != nil {
 		return x.Reservation
+	}
+	return nil
+}
+
+func (x *Probe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
 	}
 	return nil
 }
@@ -2194,9 +2203,10 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\x0eOwnerPollReply\";\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
-	"\acounter\x18\x01 \x01(\x04R\acounter\"H\n" +
+	"\acounter\x18\x01 \x01(\x04R\acounter\"b\n" +
 	"\x05Probe\x12?\n" +
-	"\vreservation\x18\x01 \x01(\v2\x1d.furrow.replog.v1.ReservationR\vreservation\"]\n" +
+	"\vreservation\x18\x01 \x01(\v2\x1d.furrow.replog.v1.ReservationR\vreservation\x12\x18\n" +
+	"\apadding\x18\x02 \x01(\fR\apadding\"]\n" +
 	"\vReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +

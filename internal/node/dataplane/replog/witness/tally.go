@@ -111,6 +111,14 @@ func (t *Tally) HasFenceQuorum(evidence Evidence) bool {
 // assignment needs that, because Evidence.IsAdmitted relies on the order of assignments.
 func (t *Tally) HasUnconditionalQuorum() bool { return t.reachesSize(t.writeQuorumSize()) }
 
+// HasIntactQuorum reports whether the unrestarted members and those for which isIntact holds are both quorums.
+func (t *Tally) HasIntactQuorum(isIntact func(earlier, current ident.Member) bool) bool {
+	return len(t.unrestarted)+len(t.restarts) >= t.writeQuorumSize() && t.countReplies(isIntact) >= t.writeQuorumSize()
+}
+
+// IsHalfUnrestarted reports whether every majority includes an unrestarted member that has replied.
+func (t *Tally) IsHalfUnrestarted() bool { return 2*len(t.unrestarted) >= len(t.members) }
+
 func (t *Tally) reachesSize(size int) bool {
 	return len(t.unrestarted) >= size || len(t.unrestarted)+len(t.restarts) >= size+toleratedLossCount
 }

@@ -1,0 +1,25 @@
+package replog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/platform/sim"
+)
+
+func TestFollowerThatAnsweredOnlyProbesReturnsWhenLargeMessagesArrive(t *testing.T) {
+	c, owner := startLog(t, 6, 1)
+	c.Intercept = func(packet sim.Packet) bool { return packet.To != "n1" || len(packet.Payload) <= 1000 }
+	owner.appendEntries(1, 4000)
+	owner.waitUntilCommitted(maxTransferTime + 5*time.Second)
+	for range 120 {
+		c.RunFor(time.Second)
+		require.NotContains(t, owner.listReplicas(), "n1")
+	}
+
+	c.Intercept = nil
+	c.waitUntil(2*reviewRetryDelay, "the standby follows again", func() bool { return slices.Contains(owner.listReplicas(), "n1") })
+}
