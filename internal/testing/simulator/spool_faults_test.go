@@ -180,3 +180,25 @@ func TestVehicleThatReturnsWithoutAQuorumUploads(t *testing.T) {
 	c.capture(10, 0)
 	c.waitUntil("the frames are acknowledged", func() bool { return c.spooler.Position.AcknowledgedCount == 11 })
 }
+
+func TestEqualMessagesOfARunAfterARollbackAreHeld(t *testing.T) {
+	c := startCamera(t)
+	first := c.capture(5, 0)
+	c.requireFrames(first)
+	image := c.drone.CopyDisk()
+	second := c.capture(5, 0)
+	c.requireFrames(first, second)
+
+	c.World.Isolate(c.drone.Name)
+	c.drone.RestoreDisk(image)
+	c.drone.Start()
+	c.frameCount = len(first)
+	c.capture(5, 0)
+	c.reboot()
+	c.World.Rejoin(c.drone.Name)
+	c.requireFrames(first, second)
+	held := c.listSpools(spool.StateHeld)
+	require.Len(t, held, 1)
+	require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Release, held[0]))
+	c.requireFrames(first, second, second)
+}

@@ -61,14 +61,24 @@ type Batch struct {
 	// StoresStart is for a client that does not know its hash. The task stores the position before the batch as
 	// RequestStart, so that a retry can be verified through any gateway, and after a failover. It needs PreviousHash.
 	StoresStart bool
+	// origin, if not 0, is stored in place of RequestStart. See ProducerPosition.GetOrigin.
+	origin uint64
 }
 
 // PublishInBackground is Publish at the priority of bulk transfers, which then applies to all requests of the producer.
 func (g *Gateway) PublishInBackground(
-	id ident.TaskID, producer string, start ProducerPosition, messages []Message, done func(ProducerPosition, error),
+	id ident.TaskID, producer string, start ProducerPosition, origin uint64, messages []Message, done func(ProducerPosition, error),
 ) (cancel func()) {
 	g.getProducerQueue(id, producer).class = platform.ClassBulk
-	return g.Publish(id, producer, start.Sequence+1, &start.Hash, messages, done)
+	return g.PublishBatch(id, Batch{Producer: producer, FirstSequence: start.Sequence + 1, PreviousHash: &start.Hash, Messages: messages, origin: origin}, done)
+}
+
+// GetOrigin returns the origin with which PublishInBackground sent the last message, or 0 if that is unknown.
+func (p ProducerPosition) GetOrigin() uint64 {
+	if p.RequestStart == nil || p.RequestStart.Sequence > 0 {
+		return 0
+	}
+	return p.RequestStart.Hash
 }
 
 func (g *Gateway) getProducerQueue(id ident.TaskID, producer string) *requestQueue {
@@ -97,6 +107,8 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 		publish.RunId = batch.RunID
 		if batch.StoresStart {
 			publish.RequestStart = &steplogpb.Producer{Sequence: batch.FirstSequence - 1, Hash: *batch.PreviousHash}
+		} else if batch.origin != 0 {
+			publish.RequestStart = &steplogpb.Producer{Hash: batch.origin}
 		}
 		content := &proxypb.Request{Operation: &proxypb.Request_Publish{Publish: publish}}
 		requests = append(requests, queue.add(content, func(reply *proxypb.Reply, err error) {

@@ -27,7 +27,7 @@ func (s *session) readStoredPositions() {
 				s.retryAfter(err)
 				return
 			}
-			s.stored[partition] = position{stored.Sequence, stored.Hash}
+			s.stored[partition], s.origins[partition] = position{stored.Sequence, stored.Hash}, stored.GetOrigin()
 			if remainingCount--; remainingCount == 0 {
 				s.bindTasks()
 				s.comparison = &comparison{session: s, positions: s.listTrimmedPositions()}
@@ -84,6 +84,9 @@ func (c *comparison) compareNextBatch() bool {
 	for _, message := range batch.GetMessages() {
 		if partition, isCertain := c.routeMessage(number, batch, message); isCertain && c.positions[partition].sequence < c.stored[partition].sequence {
 			c.positions[partition] = c.positions[partition].addMessage(string(message.Key), message.Payload)
+			if origin := c.origins[partition]; c.positions[partition] == c.stored[partition] && origin != 0 && origin != batch.Incarnation {
+				c.positions[partition].hash++ // The task has an equal message of another run, so the positions must differ.
+			}
 		}
 	}
 	c.nextBatch = number + 1

@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -30,7 +31,9 @@ type session struct {
 
 	positionReads []func()
 	// stored holds the positions that the tasks had at the start.
-	stored     []position
+	stored []position
+	// origins holds the runs of this node that accepted the last of those messages, or 0 where that is unknown.
+	origins    []uint64
 	comparison *comparison
 	// damagedBatches holds those that the comparison has left out.
 	damagedBatches []uint64
@@ -46,7 +49,7 @@ type session struct {
 	isSyncingState bool
 }
 
-// group is consecutive batches, which are sent and trimmed together.
+// group is consecutive batches of one run of the node, which are sent and trimmed together.
 type group struct {
 	batches []sentBatch
 	// ends holds the positions after the group.
@@ -65,7 +68,7 @@ type sentBatch struct {
 }
 
 func startSession(u *uploader, tasks []ident.TaskID) *session {
-	s := &session{uploader: u, tasks: tasks, producer: u.spool.getProducerName(), stored: make([]position, len(tasks))}
+	s := &session{uploader: u, tasks: tasks, producer: u.spool.getProducerName(), stored: make([]position, len(tasks)), origins: make([]uint64, len(tasks))}
 	s.readStoredPositions()
 	return s
 }
@@ -126,11 +129,15 @@ func (s *session) routeMessage(batchNumber uint64, batch *spoolpb.Batch, message
 func (s *session) sendGroup() error {
 	added := &group{sendTime: s.spool.env.Clock.Now()}
 	messages, starts := make([][]gateway.Message, len(s.tasks)), slices.Clone(s.sent)
+	var origin uint64
 	for limitBytes := min(s.window.ComputeLimitBytes()/groupsPerWindow, maxGroupBytes); added.weightBytes < limitBytes && s.hasUnsentBatch(); {
 		batch := sentBatch{number: s.spool.batches[s.sentBatchCount].number}
 		batch.content = s.spool.readBatch(batch.number)
 		if batch.content == nil && !s.hasReachedStored(s.sent) && !slices.Contains(s.damagedBatches, batch.number) {
 			return errcode.New(errcode.DataUnavailable, "batch %d was damaged after its comparison", batch.number)
+		}
+		if origin = cmp.Or(origin, batch.content.GetIncarnation()); batch.content != nil && batch.content.Incarnation != origin {
+			break
 		}
 		var uncertain []*proxypb.Message
 		for _, message := range batch.content.GetMessages() {
@@ -163,7 +170,7 @@ func (s *session) sendGroup() error {
 	for partition, id := range s.tasks {
 		if start := starts[partition]; len(messages[partition]) > 0 {
 			added.cancels = append(added.cancels, s.spool.gateway.PublishInBackground(
-				id, s.producer, gateway.ProducerPosition{Sequence: start.sequence, Hash: start.hash}, messages[partition],
+				id, s.producer, gateway.ProducerPosition{Sequence: start.sequence, Hash: start.hash}, origin, messages[partition],
 				func(stored gateway.ProducerPosition, err error) { s.handleReply(added, partition, stored, err) }))
 		}
 	}

@@ -150,7 +150,7 @@ func (s *State) applyStep(record Record) {
 	}
 
 	for _, output := range step.Outputs {
-		if !output.IsControl {
+		if !output.IsControl || step.GetPublished() != nil { // A rescaled source forwards with control outputs.
 			s.outputCount++
 		}
 		for _, route := range output.Routes {
