@@ -17,4 +17,4 @@ the consumer has acknowledged a result before.
 **Cost.** While a partition is unavailable, `Close` and `consume` end with an error after their timeout, although the
 acknowledgements are durable, and a new consumer gets nothing from `Fetch`.
 
-**Test.** `TestConsumerCloseWaitsForAllCursors`.
+**Test.** `TestConsumerCloseWaitsForAllCursors`, and "fetch fails until a new consumer has all cursors" in `TestClients`.

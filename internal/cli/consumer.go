@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/jedib0t/go-pretty/v6/table"
 	"github.com/spf13/cobra"
@@ -18,7 +19,7 @@ func newConsumerCommand(connector *connector) *cobra.Command {
 		Use: "delete PIPELINE NAME", Short: "Delete a consumer's cursor, so that it retains no results", Args: requireArguments(2),
 		RunE: connector.withClient(func(ctx context.Context, in *invocation) error {
 			config := client.ConsumerConfig{Pipeline: in.arguments[0], Name: in.arguments[1], DeadLetters: deadLetters}
-			return in.printOnSuccess(in.client.DeleteConsumer(ctx, config), "Deleted consumer %s.", config.Name)
+			return deleteConsumer(ctx, in, config)
 		}),
 	}
 	deleteCommand.Flags().BoolVar(&deadLetters, "dead-letters", false, "delete the cursor of the dead letters instead of the results")
@@ -29,6 +30,25 @@ func newConsumerCommand(connector *connector) *cobra.Command {
 		}),
 		deleteCommand,
 	)
+}
+
+// deleteConsumer succeeds for an unknown name too, so that the command is safe to repeat.
+func deleteConsumer(ctx context.Context, in *invocation, config client.ConsumerConfig) error {
+	listed, err := in.client.ListConsumers(ctx, config.Pipeline)
+	if err != nil {
+		return err
+	}
+	isListed := slices.ContainsFunc(listed.GetConsumers(), func(consumer *furrowv1.Consumer) bool {
+		return consumer.GetName() == config.Name && consumer.GetDeadLetters() == config.DeadLetters
+	})
+	err = in.client.DeleteConsumer(ctx, config)
+	switch {
+	case isListed:
+		return in.printOnSuccess(err, "Deleted consumer %s.", config.Name)
+	case len(listed.GetUnknownTasks()) > 0:
+		return in.printOnSuccess(err, "Consumer %q has no such cursor now. Not all tasks reported whether it had one.", config.Name)
+	}
+	return in.printOnSuccess(err, "Consumer %q had no such cursor; see `furrow consumer list %s`.", config.Name, config.Pipeline)
 }
 
 func listConsumers(ctx context.Context, in *invocation) error {

@@ -128,14 +128,18 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 // takeLayout returns the pipeline's layout, if the client does not have it yet.
 func (c *consumeSession) takeLayout() *furrowv1.PipelineLayout {
 	pipeline := c.routes.pipeline.Load()
-	if pipeline == c.seenPipeline || pipeline.Layout == nil {
+	if pipeline == c.seenPipeline || pipeline.Layout == nil && pipeline.Revision <= 1 {
 		return nil
 	}
 	c.seenPipeline = pipeline
 	if err := checkOriginalOutput(pipeline, c.task.StageIndex(), c.output == gateway.OutputDeadLetters); err != nil && !c.followsLayout {
 		c.fail(err)
 	}
-	if layout := describeLayout(pipeline); !proto.Equal(layout, c.sentLayout) {
+	layout := describeLayout(pipeline)
+	if layout == nil { // An update may add a dead-letter output without changing the graph.
+		layout = &furrowv1.PipelineLayout{Revision: pipeline.Revision, Groups: listTaskGroups(pipeline)}
+	}
+	if !proto.Equal(layout, c.sentLayout) {
 		c.sentLayout = layout
 		return layout
 	}

@@ -81,7 +81,7 @@ func (s *server) Fetch(
 	}
 	for _, task := range tasks {
 		queue := s.subscribe(task, selectOutput(request.Msg.GetDeadLetters()), consumer, wire.SelectScope(request.Msg.GetStage()), nil, changed, fail)
-		context.AfterFunc(ctx, queue.unsubscribe)
+		context.AfterFunc(ctx, queue.suspendSubscription)
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
 		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, task.StageIndex(), hasLiveOwner[task]})
 	}
@@ -115,19 +115,23 @@ func (s *server) findLiveOwners(ctx context.Context, tasks []ident.TaskID) (hasL
 	})
 }
 
-// waitForResults returns when the response is full, or holds all committed results. It waits for wait if there are none.
+// waitForResults returns when the response is full, or holds all committed results. It waits for wait if there are none,
+// and without limit while its only result is arriving.
 func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Duration) error {
-	startTime := time.Now()
+	startTime, extension := time.Now(), time.Duration(0)
 	f.waitForPartitions(ctx, changed)
 	for {
 		f.takeResults()
-		hasCaughtUp := !slices.ContainsFunc(f.partitions, func(p fetchedPartition) bool { return !p.queue.hasCaughtUp() })
+		hasCaughtUp := !slices.ContainsFunc(f.listServedPartitions(), func(p fetchedPartition) bool { return !p.queue.hasCaughtUp() })
 		timeout := time.Duration(0)
 		if len(f.response.GetResults()) == 0 {
 			timeout = wait
 		}
 		if !hasCaughtUp && !f.isFull() {
 			timeout = max(timeout, partitionTimeout)
+			if len(f.response.GetResults()) == 0 {
+				timeout += extension
+			}
 		}
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
@@ -136,10 +140,13 @@ func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Du
 		case <-changed:
 		case <-ctx.Done():
 		case <-time.After(timeout - time.Since(startTime)):
-			if !hasCaughtUp && len(f.response.GetResults()) == 0 {
+			if hasCaughtUp || len(f.response.GetResults()) > 0 {
+				return nil
+			}
+			if !slices.ContainsFunc(f.partitions, func(p fetchedPartition) bool { return p.queue.isReceivingFirstResult(partitionTimeout) }) {
 				return errcode.New(errcode.Unavailable, "some partitions did not answer within %v, and the others have no results", timeout)
 			}
-			return nil
+			extension += partitionTimeout
 		}
 	}
 }
@@ -174,17 +181,23 @@ func (f *fetch) takeResults() {
 	}
 }
 
-// listReadyPartitions keeps each key's results in order across a rescale: of each stage, it returns only partitions of
-// the oldest task group that has not ended.
 func (f *fetch) listReadyPartitions() []fetchedPartition {
+	return slices.DeleteFunc(f.listServedPartitions(), func(p fetchedPartition) bool { return p.queue.isEmpty() })
+}
+
+// listServedPartitions keeps each key's results in order across a rescale: of each stage, it returns only partitions of
+// the oldest task group that has unacknowledged results, or may yet have some. Within a response, a stage and a partition
+// therefore name one cursor.
+func (f *fetch) listServedPartitions() []fetchedPartition {
 	oldestIndexes := map[string]int{}
 	for _, p := range f.partitions {
-		if oldest, found := oldestIndexes[p.cursor.GetStage()]; !p.queue.hasEnded() && (!found || p.stageIndex < oldest) {
+		isUnfinished := !p.queue.hasEnded() || p.cursor.GetSequence() > 0
+		if oldest, found := oldestIndexes[p.cursor.GetStage()]; isUnfinished && (!found || p.stageIndex < oldest) {
 			oldestIndexes[p.cursor.GetStage()] = p.stageIndex
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(f.partitions), func(p fetchedPartition) bool {
-		return p.queue.isEmpty() || p.stageIndex > oldestIndexes[p.cursor.GetStage()]
+		return p.stageIndex > oldestIndexes[p.cursor.GetStage()]
 	})
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"sync"
+	"time"
 	"unicode/utf8"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -25,6 +26,7 @@ type resultQueue struct {
 	initialEnd    uint64
 	takenSequence uint64
 	missedCount   uint64
+	progressTime  time.Time
 	// isOpen means that the consumer's cursor has committed, and hasAcknowledged that the consumer has moved it before.
 	isOpen, hasAcknowledged bool
 }
@@ -44,6 +46,7 @@ func (s *server) subscribe(
 				q.addResults(results, endSequence)
 				changed.notify()
 			})
+		q.subscription.OnProgress = q.recordProgress
 		q.subscription.OnOpen = func(startSequence uint64) {
 			q.recordOpening(startSequence)
 			changed.notify()
@@ -58,6 +61,22 @@ func (q *resultQueue) recordOpening(startSequence uint64) {
 	q.missedCount = q.subscription.MissedCount()
 	q.isOpen, q.hasAcknowledged = true, startSequence > q.missedCount
 }
+
+func (q *resultQueue) recordProgress() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.progressTime = time.Now()
+}
+
+// isReceivingFirstResult reports whether a part of the first result has arrived within timeout.
+func (q *resultQueue) isReceivingFirstResult(timeout time.Duration) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return !q.hasStarted && time.Since(q.progressTime) < timeout
+}
+
+// suspendSubscription is unsubscribe with gateway.Subscription.Suspend.
+func (q *resultQueue) suspendSubscription() { q.loop.Post(func() { q.subscription.Suspend() }) }
 
 // isRegistered reports whether the task retains its results for the consumer, or will never have another.
 func (q *resultQueue) isRegistered() bool {

@@ -44,6 +44,8 @@ func FormatResultID(task ident.TaskID, output Output, sequence uint64) string {
 type Subscription struct {
 	// OnOpen, if set, runs before the first delivery, when the consumer's cursor has committed. The results follow startSequence.
 	OnOpen func(startSequence uint64)
+	// OnProgress, if set, runs when the owner has sent something, but not the end of a result.
+	OnProgress func()
 
 	control     proxy.Control
 	task        ident.TaskID
@@ -53,8 +55,8 @@ type Subscription struct {
 	missedCount uint64
 	cancelOpen  func()
 	hasEnded    bool
-	// stream is nil until the consumer's cursor is open.
-	stream *proxy.Subscription
+	// transfer is nil until the consumer's cursor is open, and after the subscription has ended.
+	transfer *resultTransfer
 }
 
 // Consume registers a consumer durably, and delivers a task's results after afterSequence, or after the consumer's
@@ -88,11 +90,14 @@ func (g *Gateway) ConsumeWithScope(
 		}
 		start := steplog.DecodePosition(reply.Position)
 		s.endSequence, s.missedCount = reply.EndSequence, reply.MissedCount
-		s.stream = g.proxy.Subscribe(proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: subscriptionBytes, Receive: s.receiveBatch})
+		s.transfer = g.openTransfer(task, edge, start, s)
+		received := s.transfer.messages
 		if s.OnOpen != nil {
 			s.OnOpen(start.Sequence)
 		}
-		if start.Sequence == s.endSequence {
+		if len(received) > 0 {
+			s.receiveBatch(proxy.Batch{Messages: received})
+		} else if start.Sequence == s.endSequence {
 			deliver(nil, s.endSequence, nil)
 		}
 	})
@@ -108,17 +113,27 @@ func (s *Subscription) HasEnded() bool { return s.hasEnded }
 
 // Release grants credit for results of the given total Size, which the caller has passed on.
 func (s *Subscription) Release(bytes int) {
-	if s.stream != nil {
-		s.stream.GrantCredit(bytes)
+	if s.transfer != nil {
+		s.transfer.preventReuse()
+		s.transfer.stream.GrantCredit(bytes)
 	}
 }
 
 // Close ends the subscription. The consumer stays registered.
 func (s *Subscription) Close() {
 	s.cancelOpen()
-	if s.stream != nil {
-		s.stream.Close()
+	if s.transfer != nil {
+		s.transfer.close()
+		s.transfer = nil
 	}
+}
+
+// Suspend is Close for a caller that will subscribe again. If it has released no result, a slow transfer continues meanwhile.
+func (s *Subscription) Suspend() {
+	if s.transfer != nil && s.transfer.retainIfSlow(s.endSequence) {
+		s.transfer = nil
+	}
+	s.Close()
 }
 
 func (s *Subscription) receiveBatch(batch proxy.Batch) {
@@ -128,15 +143,17 @@ func (s *Subscription) receiveBatch(batch proxy.Batch) {
 	case batch.TrimmedSequence != 0:
 		s.fail(errcode.New(errcode.Conflict, "task %s has trimmed the results up to sequence %d, which all its consumers acknowledged",
 			s.task, batch.TrimmedSequence))
-	case len(batch.Messages) > 0 || s.stream.HasEnded() && !s.hasEnded:
-		s.hasEnded = s.stream.HasEnded()
+	case len(batch.Messages) > 0 || s.transfer.stream.HasEnded() && !s.hasEnded:
+		s.hasEnded = s.transfer.stream.HasEnded()
 		results := make([]Result, len(batch.Messages))
 		for index, message := range batch.Messages {
 			id := s.idPrefix.FormatID(message.Sequence)
 			results[index] = Result{Sequence: message.Sequence, ID: id, Key: message.Key, Payload: message.Payload, Epoch: message.Epoch}
 		}
-		s.endSequence = max(s.endSequence, s.stream.EndSequence())
+		s.endSequence = max(s.endSequence, s.transfer.stream.EndSequence())
 		s.deliver(results, s.endSequence, nil)
+	case s.OnProgress != nil:
+		s.OnProgress()
 	}
 }
 

@@ -47,6 +47,8 @@ type Gateway struct {
 	producers   map[producerKey]*requestQueue
 	sent        map[uint64]*request
 	queuedBytes int
+
+	retainedTransfers map[transferKey]*resultTransfer
 }
 
 // New returns the Gateway of this node.
@@ -59,6 +61,8 @@ func New(env platform.Env, control proxy.Control, detector Detector, logs Replic
 		queues:    map[ident.TaskID][]*requestQueue{},
 		producers: map[producerKey]*requestQueue{},
 		sent:      map[uint64]*request{},
+
+		retainedTransfers: map[transferKey]*resultTransfer{},
 	}
 	g.proxy = proxy.New(env, proxy.Config{
 		Control:   control,

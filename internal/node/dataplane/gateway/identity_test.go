@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/errcode"
-	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -98,12 +97,7 @@ func TestMessageIDsDifferAfterDeletion(t *testing.T) {
 		ctx.Emit("", []byte(message.ID))
 		return nil
 	})
-	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 3, Handlers: task.Registry{"emit_id": emitID}})
-	require.NoError(t, err)
-	pipeline, err := cluster.Submit("{name: ids, stages: [{name: ids, handler: emit_id}]}")
-	require.NoError(t, err)
-	cluster.World.RunFor(2 * time.Second)
-	f := &fixture{Cluster: cluster, gateway: cluster.Node("n1").Gateway, task: ident.NewTaskID(pipeline.ID, 0, 0)}
+	f := startFixtureWithOptions(t, simulator.Options{Seed: 1, NodeCount: 3, Handlers: task.Registry{"emit_id": emitID}}, "emit_id")
 	for _, otherCount := range []int{0, 5000, 0} { // The deletions of other names evict the producer's fence.
 		require.NoError(t, f.publish(1, nil, "a", "b"))
 		require.Equal(t, 1, f.deleteProducers(t, "producer"))

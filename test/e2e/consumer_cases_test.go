@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/client"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
+)
+
+func (f *clientFixture) updateStages(stages string) {
+	f.runOnFirstNode(fmt.Sprintf("{name: %s, stages: [%s]}", f.config.Pipeline, stages), "pipeline", "update", "-")
+}
+
+// fetchOnce does not repeat a failed request.
+func (f *clientFixture) fetchOnce() ([]*furrowv1.Result, error) {
+	request := connect.NewRequest(&furrowv1.FetchRequest{Pipeline: f.config.Pipeline, Consumer: "reader"})
+	request.Header().Set("Authorization", "Bearer "+f.config.Token)
+	response, err := furrowv1connect.NewFurrowServiceClient(f.newHTTPClient(), "https://"+f.config.Addresses[0]).Fetch(f.newBoundedContext(), request)
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg.GetResults(), nil
+}
+
+func testFetchAfterRescale(t *testing.T, f *clientFixture) {
+	require.NoError(t, f.publishMessages(anonymousMode, newFrames(1, 2, 0)))
+	f.updateStages("{name: stage, handler: identity, parallelism: 1}")
+	f.waitUntil("the new task has a result", func() bool {
+		require.NoError(t, f.publishMessages(anonymousMode, newFrames(3, 3, 0)))
+		return slices.ContainsFunc(f.receiveAllResults(), func(result client.Result) bool { return result.Generation > 0 })
+	})
+	var results []*furrowv1.Result
+	f.waitUntil("Fetch has results", func() bool {
+		results, _ = f.fetchOnce()
+		return len(results) > 0
+	})
+	for index, result := range results {
+		require.EqualValues(t, index+1, result.GetSequence())
+	}
+}
+
+// receiveAllResults acknowledges nothing.
+func (f *clientFixture) receiveAllResults() (results []client.Result) {
+	ctx := f.newBoundedContext()
+	consumer, err := newGoClient(f.cluster, f.config).NewConsumer(ctx, client.ConsumerConfig{Pipeline: f.config.Pipeline, Name: "reader", StopAtEnd: true})
+	require.NoError(f.t, err)
+	for result, err := consumer.Receive(ctx); err == nil; result, err = consumer.Receive(ctx) {
+		results = append(results, result)
+	}
+	require.NoError(f.t, consumer.Close(ctx))
+	return results
+}
+
+func testFetchWithoutAllCursors(t *testing.T, f *clientFixture) {
+	f.config.Pipeline += "-unplaced"
+	f.stageKeys += "}, {name: unplaced, handler: identity, constraints: {class: absent}"
+	f.submitPipeline()
+	f.runOnFirstNode("tile\n", "publish", f.config.Pipeline, "--stage", "stage")
+	_, err := f.fetchOnce()
+	require.ErrorContains(t, err, "UNAVAILABLE")
+}
+
+func testNewDeadLetterOutput(t *testing.T, f *clientFixture) {
+	decodeHex := f.stageKeys
+	const otherStage = "}, {name: other, "
+	f.config.Pipeline += "-two"
+	f.stageKeys = decodeHex + otherStage + strings.TrimSuffix(decodeHex, ", on_failure: dead_letter")
+	f.submitPipeline()
+	f.runOnFirstNode("invalid\n", "publish", f.config.Pipeline, "--stage", "stage")
+	consumer, _ := f.receiveResults(1, true)
+
+	f.updateStages("{name: stage, " + decodeHex + otherStage + decodeHex + "}")
+	f.runOnFirstNode("invalid\n", "publish", f.config.Pipeline, "--stage", "other")
+	deadLetters, err := consumer.receiveResults(1)
+	require.NoError(t, err)
+	require.Equal(t, "other", deadLetters[0].Stage)
+}
+
+func testDeletionOfUnknownConsumer(t *testing.T, f *clientFixture) {
+	f.runOnFirstNode("", "consume", f.config.Pipeline, "--consumer", "reader")
+	require.Contains(t, f.runOnFirstNode("", "consumer", "delete", f.config.Pipeline, "raeder"), "no such cursor")
+}
