@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/base/backoff"
 	"furrow.example/furrow/internal/server/api/wire"
 )
 
@@ -19,11 +21,24 @@ type procedure[Request, Response any] func(context.Context, *connect.Request[Req
 func callNode[Request, Response any](
 	ctx context.Context, c *Client, address string, send procedure[Request, Response], request *Request,
 ) (*Response, error) {
+	return callMonitoredNode(ctx, c, address, send, request, func(*exchange) {})
+}
+
+// callMonitoredNode is callNode. While the node reports that it is detached, it starts onDetached at growing intervals.
+func callMonitoredNode[Request, Response any](
+	ctx context.Context, c *Client, address string, send procedure[Request, Response], request *Request, onDetached func(*exchange),
+) (*Response, error) {
 	e := c.startExchange(ctx, address, c.endpoints.getSilenceTimeout())
 	go func() {
+		var searchDelay time.Duration
+		var nextSearch time.Time
 		for sleepUnlessCanceled(e.ctx, wire.KeepaliveInterval) {
 			// The exchange sees the response, or its absence.
-			_, _ = e.callDiscover(0)
+			if node, _ := e.callDiscover(0); node.GetIsDetached() && time.Now().After(nextSearch) {
+				searchDelay = backoff.DoubleDelay(searchDelay, minExclusion, maxExclusion)
+				nextSearch = time.Now().Add(searchDelay)
+				go onDetached(e)
+			}
 		}
 	}()
 	response, err := send(e.ctx, connect.NewRequest(request))
@@ -46,17 +61,23 @@ func callWithRetries[Request, Response any](
 	return callSelectedNode(ctx, c, c.FindLiveNode, send, request, isRetryable)
 }
 
-// callSelectedNode calls selectNode before each attempt.
+// callSelectedNode calls selectNode before each attempt. It ends an attempt on a detached node if selectNode then returns
+// one with a quorum.
 func callSelectedNode[Request, Response any](
 	ctx context.Context, c *Client, selectNode func(context.Context) (string, error), send procedure[Request, Response], request *Request,
 	isRetryable func(error) bool,
 ) (*Response, error) {
+	leaveIfOtherIsConnected := func(e *exchange) {
+		if other, err := selectNode(e.ctx); err == nil && other != e.endpoint.address && c.probeNode(e.ctx, other).isConnected {
+			e.cancel(errors.New("no contact with a majority of the voters"))
+		}
+	}
 	var lastError error
 	for retries := (retrySchedule{client: c}); ; {
 		var response *Response
 		address, err := selectNode(ctx)
 		if err == nil {
-			response, err = callNode(ctx, c, address, send, request)
+			response, err = callMonitoredNode(ctx, c, address, send, request, leaveIfOtherIsConnected)
 		}
 		if !isRetryable(err) {
 			return response, err

@@ -24,9 +24,13 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T, nodeCount int) *fixture {
-	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: nodeCount})
+	return startFixtureWithOptions(t, simulator.Options{Seed: 1, NodeCount: nodeCount}, "identity")
+}
+
+func startFixtureWithOptions(t *testing.T, options simulator.Options, handler string) *fixture {
+	cluster, err := simulator.StartCluster(options)
 	require.NoError(t, err)
-	pipeline, err := cluster.Submit("{name: echo, stages: [{name: echo, handler: identity}]}")
+	pipeline, err := cluster.Submit("{name: echo, stages: [{name: echo, handler: " + handler + "}]}")
 	require.NoError(t, err)
 	cluster.World.RunFor(2 * time.Second)
 	f := &fixture{Cluster: cluster, gateway: cluster.Node("n1").Gateway, task: ident.NewTaskID(pipeline.ID, 0, 0)}
