@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/spec"
@@ -12,6 +13,12 @@ import (
 	"furrow.example/furrow/internal/node/status/overview"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+// A sender that an earlier command has just created gets senderTimeout to be placed.
+const (
+	senderTimeout      = 3 * time.Second
+	senderPollInterval = 250 * time.Millisecond
 )
 
 // checkGraphChange returns why the graph of current cannot become that of definition now.
@@ -48,6 +55,40 @@ func (s *server) checkRetiredStages(ctx context.Context, current *controlstate.P
 			if !isProcessing && (!hasStarted || status.GetState() == runner.StateUnplaced) {
 				return errcode.New(errcode.InvalidSpec, "stage %q: its tasks must run to reach their end, but no owner has started the code of partition %d; "+
 					"retry when it is running, if necessary after an update with code and requirements that a node can run", before.GetName(), partition)
+			}
+		}
+	}
+	return nil
+}
+
+// checkClosingSenders refuses to close an edge whose sender cannot log the end marker, for which the receiver's new
+// inputs would wait.
+func (s *server) checkClosingSenders(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
+	deadline := time.Now().Add(senderTimeout)
+	for stageIndex, sender := range current.Spec.GetStages() {
+		closesEdge := slices.ContainsFunc(spec.ListReaders(current.Spec, stageIndex), func(readerIndex int) bool {
+			before := current.Spec.GetStages()[readerIndex]
+			after := spec.GetStage(definition, before.GetName())
+			return after.GetParallelism() != before.GetParallelism() || !slices.Contains(after.GetInputs(), sender.GetName())
+		})
+		// Any node can run the old tasks of a rescaled stage.
+		if !closesEdge || spec.GetStage(definition, sender.GetName()).GetParallelism() != sender.GetParallelism() {
+			continue
+		}
+		for ; ; time.Sleep(senderPollInterval) {
+			statuses, err := s.collectStatuses(ctx, current, stageIndex)
+			if err != nil {
+				return err
+			}
+			partition := slices.IndexFunc(statuses, func(status *querypb.TaskStatus) bool {
+				return status == nil || status.GetState() == runner.StateDataUnavailable
+			})
+			if partition < 0 {
+				break
+			}
+			if time.Now().After(deadline) {
+				return errcode.New(errcode.InvalidSpec, "stage %q: the changed stages after it would wait until each of its tasks has switched, but "+
+					"no owner has the log of partition %d; retry when it is running", sender.GetName(), partition)
 			}
 		}
 	}

@@ -35,6 +35,7 @@ func TestOfflineConsumerIsInheritedAcrossUpdates(t *testing.T) {
 	const sink, other = "\n- {name: sink, inputs: [middle], handler: identity", "\n- {name: other, inputs: [middle], handler: identity}"
 	const second, third = sink + "}\n- {name: second, inputs: [sink], handler: identity", "}\n- {name: other, inputs: [second], handler: identity}"
 	for name, updates := range map[string][]string{
+		"subscribed before a commit": {sink + ", parallelism: 2}" + other},
 		"added beside, then removed": {sink + "}" + other, other},
 		"after an unplaced stage":    {second + ", constraints: {class: absent}}", second + third},
 		"rescaled, then replaced":    {sink + ", parallelism: 3}", "", other},

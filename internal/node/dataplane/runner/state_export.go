@@ -87,7 +87,6 @@ func startExport(task *ownedTask, c *call, id uint64) {
 	e.expiry = platform.NewAlarm(task.env.Clock, func() { e.close(newTransferError(task)) })
 	e.directory.OnDamage = func() { e.expiry.Reset(0) }
 	task.export = e
-	task.outbox.SuspendTrim(true)
 	e.loadHistory()
 }
 
@@ -110,6 +109,7 @@ func (e *stateExport) close(err error) {
 
 func (e *stateExport) loadHistory() {
 	task := e.task
+	task.outbox.SuspendTrim(true)
 	lastIndex := task.writer.Append(&steplogpb.Record{}).Index // Its commit proves that no later owner has a newer state.
 	task.writer.AfterCommit(func() {
 		if task.export == e {
@@ -125,6 +125,7 @@ func (e *stateExport) selectState(history *steplog.History, err error) {
 		e.close(err)
 	case len(history.Steps) > 0 && !e.hasRequestedCheckpoint:
 		e.awaitedIndex, e.hasRequestedCheckpoint = history.LastIndex, true
+		e.task.outbox.SuspendTrim(false) // The wait has no limit, and the checkpoint may need the space.
 		e.task.scheduleAdvance()
 	case history.HasSnapshot:
 		if e.timers = history.State.ListTimers(); len(history.Steps) > 0 {

@@ -241,13 +241,14 @@ func (t *ownedTask) OnFenced() { t.close() }
 
 func (t *ownedTask) updatePipeline(pipeline *controlstate.Pipeline) {
 	isNewRevision := pipeline.Revision != t.pipeline.Revision
+	hasImportEnded := t.pipeline.HasIncompleteImport(t.id.StageIndex()) && !pipeline.HasIncompleteImport(t.id.StageIndex())
 	t.pipeline = pipeline
 	t.inbox.FollowLayout()
 	t.throttle.analyzeStage()
 	if t.router != nil {
 		t.router.followPipeline()
 	}
-	if isNewRevision {
+	if isNewRevision || hasImportEnded {
 		t.supervisor.retryTask()
 	}
 	t.scheduleAdvance()

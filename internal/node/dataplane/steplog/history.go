@@ -103,6 +103,7 @@ func (h *History) addEntry(entry replog.Entry) error {
 	default:
 		h.bytesSinceCheckpoint += int64(record.EncodedBytes)
 		if err := h.trackLaterCheckpoint(record); err != nil {
+			h.LastIndex = record.Index - 1 // Another loader may extend h, and must not skip the record.
 			return err
 		}
 		if record.Step.GetNeedsReplay() {

@@ -1,0 +1,15 @@
+# An offline consumer lost results across two updates
+
+- **Found by:** two independent model testers, of live changes and of histories.
+- **Symptom:** it got 0 of 20 results, if the stage of the first update was unplaced or in a long step, or if a final stage was
+  replaced in two updates.
+- **Cause:** the API asked the tasks for their consumers before the update, and missed those that a task had yet to inherit. A
+  final stage added beside another inherited none, and neither did a new dead-letter output.
+- **Fix:** the update records only which stages a new output inherits from. Their tasks report their consumers afterwards through
+  consensus, each after its own inheritances. A placeholder cursor retains the new output until then. Cursors record whether their
+  consumer names a stage.
+- **Rejected:** registering consumers in the control state would make every first subscription depend on the quorum.
+- **Cost:** protocol version 3; until then the earlier mechanism applies. New outputs are not trimmed, and `consumer delete`
+  waits, until the reports have committed. An older streaming client with `--stage` is inherited by added final stages too.
+- **Test:** `TestOfflineConsumerIsInheritedAcrossUpdates`, `TestStageThatGainsDeadLettersInheritsTheirConsumers`,
+  `TestStageAddedBesideAnotherInheritsOnlyConsumersOfAllStages`.

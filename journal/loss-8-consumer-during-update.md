@@ -1,0 +1,10 @@
+# A consumer that first subscribed during an update lost the later results
+
+- **Found by:** an independent model tester of the documented limits.
+- **Symptom:** it subscribed during the start check of the new code, and got 0 of the next 20 results.
+- **Cause:** the API listed the consumers seconds before the commit.
+- **Fix:** that of [the offline consumer](loss-7-offline-consumer.md). The old tasks report only after the commit, and after the
+  new tasks have their logs. A later consumer subscribes there by itself.
+- **Remains:** a first subscription after that report, through a node that still does not know of the update, is not inherited.
+- **Cost:** none beyond that fix.
+- **Test:** `TestOfflineConsumerIsInheritedAcrossUpdates`.
