@@ -97,13 +97,23 @@ func (c *Client) setPipelinePaused(ctx context.Context, name string, isPaused bo
 	return err
 }
 
-// DeletePipeline deletes the named pipeline with all of its messages and state.
+// DeletePipeline deletes the named pipeline with all of its messages and state. It fails with DATA_UNAVAILABLE while the
+// replicas of a source are unreachable, because they may still acknowledge messages.
 func (c *Client) DeletePipeline(ctx context.Context, name string) error {
+	return c.deletePipeline(ctx, name, false)
+}
+
+// ForceDeletePipeline is DeletePipeline for a pipeline whose replicas are gone for good.
+func (c *Client) ForceDeletePipeline(ctx context.Context, name string) error {
+	return c.deletePipeline(ctx, name, true)
+}
+
+func (c *Client) deletePipeline(ctx context.Context, name string, isForced bool) error {
 	current, err := c.findMutationTarget(ctx, name)
 	if err != nil {
 		return err
 	}
-	_, err = callMutation(ctx, c, c.rpc.DeletePipeline, &furrowv1.DeletePipelineRequest{Id: current.GetId(), RequestId: rand.Text()})
+	_, err = callMutation(ctx, c, c.rpc.DeletePipeline, &furrowv1.DeletePipelineRequest{Id: current.GetId(), RequestId: rand.Text(), Force: isForced})
 	return err
 }
 

@@ -65,6 +65,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Gateway = gateway.New(relayedEnv, n.Control, n.Detector, n.Logs)
 	n.Health = health.NewMonitor(env, n.Control, n.Detector, n.Runner)
 	n.Query = query.New(relayedEnv, n.Runner, n.Health)
+	n.Query.FindManifest, n.Query.SuspendPublishing = n.Logs.FindWitnessedManifest, n.Runner.SuspendPublishing
 	n.Query.CheckStart = n.Runner.CheckStart
 	n.Spool = spool.New(env, n.Control, n.Gateway, config.SpoolLimitBytes)
 	n.Query.ListSpools = n.Spool.ListStatuses

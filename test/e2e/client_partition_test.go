@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -71,8 +72,13 @@ func TestClientsOfPipelineRecreatedDuringPartition(t *testing.T) {
 	newFixture(clientInterfaces[0], c.nodes[0].APIAddress).submitPipeline()
 	minority, majority := c.isolateNodes(c.waitUntilHealthy("survey")[0].Replicas)
 	majorityFixture := newFixture(clientInterfaces[0], majority...)
+	c.waitUntil("the majority refuses an ordinary deletion", func() bool {
+		_, err := c.tryCommand("", "pipeline", "delete", "survey", "--address", majority[0])
+		require.Error(t, err)
+		return strings.Contains(c.lastOutput, "may still acknowledge messages")
+	})
 	c.waitUntil("the majority has deleted the pipeline", func() bool {
-		_, _ = c.tryCommand("", "pipeline", "delete", "survey", "--address", majority[0])
+		_, _ = c.tryCommand("", "pipeline", "delete", "survey", "--force", "--address", majority[0])
 		return len(queryJSON[struct{ Pipelines []any }](c.cluster, "pipeline", "list", "--address", majority[0]).Pipelines) == 0
 	})
 	majorityFixture.submitPipeline()

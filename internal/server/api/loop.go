@@ -68,6 +68,7 @@ func hashRequestID(scope, requestID string) uint64 {
 
 // submitOperation executes a user's operation through consensus, at most once per requestID.
 func (s *server) submitOperation(ctx context.Context, requestID uint64, operation controlstate.Operation, further ...controlstate.Operation) error {
+	setUsedPipeline(ctx, nil)
 	err := s.awaitCompletion(ctx, func(done func(error)) func() {
 		s.node.Control.Submit(requestID, append([]controlstate.Operation{operation}, further...), submitTimeout, func(results []error, err error) {
 			done(cmp.Or(err, cmp.Or(results...)))

@@ -16,6 +16,7 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/controlplane/placement"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -29,6 +30,9 @@ func (s *server) SubmitPipeline(
 		return nil, err
 	}
 	if err := spec.CheckReplayedRevisions(definition, 0); err != nil {
+		return nil, err
+	}
+	if err := s.checkFootprint(ctx, definition); err != nil {
 		return nil, err
 	}
 	if err := s.replicateArtifacts(ctx, definition); err != nil {
@@ -61,6 +65,17 @@ func (s *server) SubmitPipeline(
 	return connect.NewResponse(describePipeline(pipeline)), nil
 }
 
+// checkFootprint refuses a definition whose tasks would exhaust the memory of the nodes.
+func (s *server) checkFootprint(ctx context.Context, definition *furrowv1.PipelineSpec) error {
+	var nodes []*controlstate.Node
+	var pipelines []*controlstate.Pipeline
+	err := s.loop.Call(ctx, func() { nodes, pipelines = s.node.Control.State().Nodes(), s.node.Control.State().Pipelines() })
+	if err != nil || len(nodes) == 0 { // Without a cluster, the submission is refused for that reason.
+		return err
+	}
+	return placement.CheckFootprint(nodes, pipelines, definition)
+}
+
 // decodeDefinition returns the validated definition of a request.
 func decodeDefinition(definition *furrowv1.PipelineSpec, yaml string) (*furrowv1.PipelineSpec, error) {
 	if (definition == nil) == (yaml == "") {
@@ -83,7 +98,7 @@ func decodeDefinition(definition *furrowv1.PipelineSpec, yaml string) (*furrowv1
 func describePipeline(pipeline *controlstate.Pipeline) *furrowv1.Pipeline {
 	return &furrowv1.Pipeline{
 		Name: pipeline.Spec.GetName(), Id: uint64(pipeline.ID), Revision: pipeline.Revision, IsPaused: pipeline.IsPaused,
-		Spec: spec.GetDefinition(pipeline.Spec), Layout: describeLayout(pipeline),
+		Spec: spec.SanitizeDefinition(spec.GetDefinition(pipeline.Spec)), Layout: describeLayout(pipeline),
 	}
 }
 
@@ -180,10 +195,30 @@ func (s *server) deletePipeline(ctx context.Context, request *furrowv1.DeletePip
 		}
 		id = pipeline.ID
 	}
+	if !request.GetForce() {
+		if err := s.fenceSources(ctx, id); err != nil {
+			return err
+		}
+	}
 	if err := s.submitOperation(ctx, requestID, controlstate.DeletePipeline{ID: id}); errcode.Of(err) != errcode.NotFound {
 		return err
 	}
 	return nil
+}
+
+func (s *server) fenceSources(ctx context.Context, id ident.PipelineID) error {
+	if err := s.syncRecord(ctx, recordKey{pipelineID: id}); err != nil {
+		return err
+	}
+	return s.awaitCompletion(ctx, func(done func(error)) func() {
+		state := s.node.Control.State()
+		if pipeline, found := state.Pipeline(id); found {
+			s.node.Query.FenceSources(state, pipeline, done)
+		} else {
+			done(nil)
+		}
+		return nil
+	})
 }
 
 func (s *server) MoveTask(

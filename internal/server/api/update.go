@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/spec"
@@ -27,7 +28,7 @@ func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePip
 	if err != nil {
 		return nil, err
 	}
-	current, err := s.findPipeline(ctx, definition.GetName())
+	current, _, err := s.resolvePipeline(ctx, definition.GetName(), 0, request.GetRevision() == 0)
 	switch {
 	case err != nil:
 		return nil, err
@@ -35,31 +36,69 @@ func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePip
 		return nil, errcode.New(errcode.Conflict, "pipeline %q has id %d, expected %d", definition.GetName(), current.ID, request.GetId())
 	}
 	update := controlstate.UpdatePipeline{ID: current.ID, Revision: cmp.Or(request.GetRevision(), current.Revision), Spec: definition}
-	if update.Revision > current.Revision { // The checks would concern another definition than the one that the update replaces.
-		if current, err = s.awaitRevision(ctx, current, update.Revision); err != nil {
-			return nil, err
-		}
-	}
-	if update.Consumers, err = s.checkUpdate(ctx, current, definition, request.GetDiscardedStages()); err != nil {
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(definition) // A normalized definition has an encoding.
+	requestID, err := s.hashBoundRequestID(ctx, "update "+definition.GetName(), request.GetRequestId(), current.ID, request.GetRevision(), encoded)
+	if err != nil {
 		return nil, err
 	}
-	if update.KeptStages, err = s.listKeptStages(ctx, current, definition); err != nil {
+	// The checks of a retry would concern the definition that its first attempt has created.
+	isRetry, err := readState(ctx, s, func(state *controlstate.State) (bool, error) { return state.HasExecuted(requestID), nil })
+	if err == nil && !isRetry {
+		err = s.prepareUpdate(ctx, request, current, &update)
+	}
+	if err == nil {
+		err = s.submitOperation(ctx, requestID, update)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := s.replicateArtifacts(ctx, definition); err != nil {
-		return nil, err
-	}
-	if !request.GetSkipStartCheck() {
-		if err := s.checkNewCode(ctx, current, definition); err != nil {
-			return nil, err
-		}
-	}
-	if err := s.submitOperation(ctx, hashRequestID("update "+definition.GetName(), request.GetRequestId()), update); err != nil {
-		return nil, err
+	if request.GetRevision() == 0 { // The attempt that took effect may have replaced another revision than this one would.
+		return s.describeUpdatedPipeline(ctx, current)
 	}
 	updated := describePipeline(current)
 	updated.Revision, updated.Spec, updated.Layout = update.Revision+1, definition, nil
 	return updated, nil
+}
+
+func (s *server) describeUpdatedPipeline(ctx context.Context, previous *controlstate.Pipeline) (*furrowv1.Pipeline, error) {
+	var updated *controlstate.Pipeline
+	if err := s.loop.Call(ctx, func() { updated, _ = s.node.Control.State().Pipeline(previous.ID) }); err != nil {
+		return nil, err
+	}
+	if updated == nil {
+		return nil, errcode.New(errcode.NotFound, "pipeline %q was deleted after the update", previous.Spec.GetName())
+	}
+	return describePipeline(updated), nil
+}
+
+// prepareUpdate checks update against current, and completes its arguments.
+func (s *server) prepareUpdate(
+	ctx context.Context, request *furrowv1.UpdatePipelineRequest, current *controlstate.Pipeline, update *controlstate.UpdatePipeline,
+) (err error) {
+	definition := update.Spec
+	if err := s.checkFootprint(ctx, definition); err != nil {
+		return err
+	}
+	if update.Revision > current.Revision { // The checks would concern another definition than the one that the update replaces.
+		if current, err = s.awaitRevision(ctx, current, update.Revision); err != nil {
+			return err
+		}
+	}
+	if update.Consumers, err = s.checkUpdate(ctx, current, definition, request.GetDiscardedStages()); err != nil {
+		return err
+	}
+	if update.KeptStages, err = s.listKeptStages(ctx, current, definition); err != nil {
+		return err
+	}
+	if err := s.replicateArtifacts(ctx, definition); err != nil {
+		return err
+	}
+	if !request.GetSkipStartCheck() {
+		if err := s.checkNewCode(ctx, current, definition); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkUpdate returns why definition cannot replace that of current, or the consumers that its stages inherit.

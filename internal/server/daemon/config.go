@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"time"
+	"unicode/utf8"
 
 	"furrow.example/furrow/internal/platform/vfs"
 	"furrow.example/furrow/task"
@@ -60,6 +61,9 @@ type System struct {
 func (c *Config) applyDefaults() error {
 	if c.DataDirectory == "" || c.CredentialsPath == "" {
 		return errors.New("a node needs a data directory and a credentials file")
+	}
+	if !utf8.ValidString(fmt.Sprintln(c.Zone, c.Labels, c.Advertise, c.AdvertiseAPI)) {
+		return fmt.Errorf("zone %q, labels %q and advertised addresses %q must be valid UTF-8", c.Zone, c.Labels, []string{c.Advertise, c.AdvertiseAPI})
 	}
 	c.Listen = cmp.Or(c.Listen, DefaultListen)
 	c.API = cmp.Or(c.API, DefaultAPI)

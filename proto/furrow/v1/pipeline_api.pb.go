@@ -858,7 +858,9 @@ type DeletePipelineRequest struct {
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	RequestId string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// If not zero, it replaces name, and the request succeeds also if that pipeline is already deleted.
-	Id            uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Delete also if the replicas of a source are unreachable. Messages that they still acknowledge are then discarded.
+	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (x *DeletePipelineRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *DeletePipelineRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type DeletePipelineResponse struct {
@@ -1141,12 +1150,13 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\"\x1b\n" +
-	"\x19SetPipelinePausedResponse\"Z\n" +
+	"\x19SetPipelinePausedResponse\"p\n" +
 	"\x15DeletePipelineRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\x04R\x02id\"\x18\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"\x18\n" +
 	"\x16DeletePipelineResponse\"\x96\x01\n" +
 	"\x0fMoveTaskRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +

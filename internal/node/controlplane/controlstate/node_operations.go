@@ -6,8 +6,12 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 )
 
+// DrainRetentionProtocolVersion introduced Node.WasDraining.
+const DrainRetentionProtocolVersion = 3
+
 // Join creates or replaces the record of a node. The node becomes Up, unless Node.Status is NodeDraining or NodeDegraded.
 // A live member that joins again, to change its address, keeps its status: it may not have seen the latest one.
+// For the same reason, the record decides whether a member that was Down is still draining.
 // A non-zero Node.JoinCount must be the next join count, so that a delayed Join cannot displace a later incarnation.
 type Join struct{ Node Node }
 
@@ -32,6 +36,10 @@ func (o Join) apply(state *State) verdict {
 	}
 	if state.ProtocolVersion() > FirstProtocolVersion && state.IsLive(node.Member) {
 		node.Status = previous.Status
+	} else if state.ProtocolVersion() >= DrainRetentionProtocolVersion && previous.Member == node.Member && previous.WasDraining != (node.Status == NodeDraining) {
+		if node.Status = NodeUp; previous.WasDraining {
+			node.Status = NodeDraining
+		}
 	} else if node.Status != NodeDraining && node.Status != NodeDegraded {
 		node.Status = NodeUp
 	}
@@ -194,6 +202,7 @@ func (s *State) matchLiveNode(member ident.Member) (*Node, verdict) {
 
 func (s *State) setNodeStatus(node Node, status NodeStatus) {
 	if node.Status != status {
+		node.WasDraining = status == NodeDown && node.Status == NodeDraining && s.ProtocolVersion() >= DrainRetentionProtocolVersion
 		node.Status = status
 		s.storeNode(node)
 	}

@@ -13,7 +13,7 @@ func (n *Node) encode() *controlstatepb.Node {
 	return &controlstatepb.Node{
 		Member: n.Member.Encode(), Address: n.Address, ApiAddress: n.APIAddress, Zone: n.Zone, Labels: n.Labels,
 		Cpu: n.CPU, MemoryBytes: n.MemoryBytes, DiskLimit: n.DiskLimit, Handlers: n.encodeHandlers(),
-		Status: uint32(n.Status), JoinCount: n.JoinCount, Version: n.Version, IsStopping: n.IsStopping,
+		Status: uint32(n.Status), WasDraining: n.WasDraining, JoinCount: n.JoinCount, Version: n.Version, IsStopping: n.IsStopping,
 	}
 }
 
@@ -29,6 +29,7 @@ func decodeNode(encoded *controlstatepb.Node) *Node {
 		DiskLimit:   encoded.GetDiskLimit(),
 		Status:      NodeStatus(min(encoded.GetStatus(), uint32(NodeDegraded))),
 		IsStopping:  encoded.GetIsStopping(),
+		WasDraining: encoded.GetWasDraining(),
 		JoinCount:   encoded.GetJoinCount(),
 		Version:     encoded.GetVersion(),
 	}

@@ -52,6 +52,8 @@ type Node struct {
 	Status               NodeStatus
 	// IsStopping means that the node became NodeDegraded at its own request, before a clean stop. Only reports use it.
 	IsStopping bool
+	// WasDraining means that the node is Down, and was NodeDraining before. It is false below DrainRetentionProtocolVersion.
+	WasDraining bool
 	// JoinCount counts the joins under this name since the record was created. It keeps a delayed MarkDown from
 	// affecting a later join of the same incarnation.
 	JoinCount uint64

@@ -73,12 +73,7 @@ func isEligible(node *controlstate.Node, stage *furrowv1.StageSpec) bool {
 }
 
 func matchesConstraints(node *controlstate.Node, stage *furrowv1.StageSpec) bool {
-	for key, expected := range stage.GetConstraints() {
-		if value, found := node.Labels[key]; !found || value != expected {
-			return false
-		}
-	}
-	return true
+	return node.HasLabels(stage.GetConstraints())
 }
 
 func hasHandler(node *controlstate.Node, stage *furrowv1.StageSpec) bool {

@@ -84,8 +84,14 @@ func New(env platform.Env, control Control, detector Detector, checkStandby Stan
 func (s *Scheduler) ExplainUnplaced(id ident.TaskID) string {
 	state := s.view.state
 	task, found := state.Task(id)
-	if !found || state.IsLive(task.Owner) && !task.IsLogOnly {
+	if !found {
 		return ""
+	}
+	if owner, _ := state.Node(task.Owner.Name); state.IsLive(task.Owner) && !task.IsLogOnly {
+		if owner.HasLabels(placement.FindStage(state, id).GetConstraints()) {
+			return ""
+		}
+		return s.ExplainMissingTarget(task)
 	}
 	explanation := s.ExplainMissingTarget(task)
 	formerOwner, hasRecord := state.Node(task.FormerOwner)

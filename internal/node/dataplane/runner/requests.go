@@ -96,6 +96,10 @@ func (s *requestServer) executeCall(c *call) {
 	writer := s.task.writer
 	switch operation := c.request.Operation.(type) {
 	case *proxypb.Request_Publish:
+		if err := s.task.checkSuspension(s.task.id); err != nil {
+			c.fail(err)
+			return
+		}
 		s.publishes.acceptPublish(c, operation.Publish)
 	case *proxypb.Request_GetProducer:
 		getProducer(s.task, c, operation.GetProducer)

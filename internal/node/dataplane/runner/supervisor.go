@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/base/backoff"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
@@ -76,10 +77,23 @@ func (s *supervisor) setLogOnly(isLogOnly bool) {
 		return
 	}
 	if s.isLogOnly = isLogOnly; isLogOnly {
-		s.haltTask(StateUnplaced, fmt.Sprintf("node %q keeps the task's log, but does not meet its requirements", s.task.env.Self.Name))
+		s.haltAsUnplaced()
 	} else {
 		s.retryTask()
 	}
+}
+
+func (s *supervisor) haltAsUnplaced() {
+	s.haltTask(StateUnplaced, fmt.Sprintf("node %q keeps the task's log, but does not meet its requirements", s.task.env.Self.Name))
+}
+
+// meetsConstraints is false after an update that requires labels which this node lacks, until the task has moved.
+func (t *ownedTask) meetsConstraints() bool {
+	if len(t.getStage().GetConstraints()) == 0 {
+		return true
+	}
+	node, found := t.control.State().Node(t.env.Self.Name)
+	return !found || node.HasLabels(t.getStage().GetConstraints())
 }
 
 func (s *supervisor) launchCode(code stageCode) {
@@ -149,6 +163,9 @@ func (s *supervisor) advanceInstance() {
 	case s.isHalted || s.restartAlarm.IsPending():
 	case task.writer != nil && task.writer.State().ImportPhase() == steplogpb.ImportPhase_IMPORT_PHASE_STARTED:
 		s.haltTask(StateFailed, incompleteImportReason)
+	case !task.meetsConstraints() && (s.instance == nil || spec.HasSameCode(s.instance.stage, task.getStage())):
+		// Replaced code first takes its checkpoint, so that the next owner need not run it.
+		s.haltAsUnplaced()
 	case s.instance == nil:
 		// A checkpoint in progress is completed first, so that the next instance starts from it.
 		if task.writer != nil && !task.checkpointer.hasUnsentChunks() && !task.writer.HasQueuedEntries() {

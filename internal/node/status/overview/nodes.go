@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/status/query/querypb"
@@ -36,7 +37,7 @@ type absentNode struct {
 }
 
 func (a absentNodes) addNode(node *controlstate.Node, now time.Duration) {
-	a[node.Member.Name] = absentNode{zone: node.Zone, removalTime: now}
+	a[node.Member.Name] = absentNode{zone: spec.SanitizeText(node.Zone), removalTime: now}
 	if len(a) > maxAbsentCount {
 		delete(a, slices.MinFunc(slices.Collect(maps.Keys(a)), func(first, second string) int {
 			return cmp.Or(cmp.Compare(a[first].removalTime, a[second].removalTime), cmp.Compare(first, second))
@@ -52,8 +53,8 @@ func DescribeMembers(state *controlstate.State) []*furrowv1.Node {
 			Name:         node.Member.Name,
 			Status:       node.Status.String(),
 			Version:      node.Release,
-			Zone:         node.Zone,
-			Labels:       node.Labels,
+			Zone:         spec.SanitizeText(node.Zone),
+			Labels:       spec.SanitizeTextMap(node.Labels),
 			IsVoter:      slices.Contains(state.Voters(), node.Member),
 			Address:      node.Address,
 			ApiAddress:   node.APIAddress,

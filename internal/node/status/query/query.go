@@ -9,6 +9,7 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	"furrow.example/furrow/internal/platform"
@@ -41,6 +42,9 @@ type Service struct {
 	ReadLogs func(ident.TaskID, *furrowv1.TaskLogCursor) *furrowv1.TaskLogs
 	// CheckStart, if not nil, is runner.Service.CheckStart.
 	CheckStart func(checkID uint64, pipeline *furrowv1.PipelineSpec) (isFinished bool, traits executor.Traits, err error)
+	// FindManifest is replog.Service.FindWitnessedManifest. Only FenceSources needs it and SuspendPublishing.
+	FindManifest      func(ident.TaskID) (*manifest.Manifest, bool)
+	SuspendPublishing func(ident.PipelineID)
 	// ListSpools, if not nil, returns the spools of this node.
 	ListSpools func() []*furrowv1.Spool
 

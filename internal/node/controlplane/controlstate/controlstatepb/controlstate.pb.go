@@ -1223,6 +1223,7 @@ type Node struct {
 	// From protocol version 2, the last element names the versions of the node instead of a handler.
 	Handlers      []string `protobuf:"bytes,9,rep,name=handlers,proto3" json:"handlers,omitempty"`
 	Status        uint32   `protobuf:"varint,10,opt,name=status,proto3" json:"status,omitempty"`
+	WasDraining   bool     `protobuf:"varint,30,opt,name=was_draining,json=wasDraining,proto3" json:"was_draining,omitempty"`
 	JoinCount     uint64   `protobuf:"varint,11,opt,name=join_count,json=joinCount,proto3" json:"join_count,omitempty"`
 	Version       uint64   `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
 	IsStopping    bool     `protobuf:"varint,13,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
@@ -1328,6 +1329,13 @@ func (x *Node) GetStatus() uint32 {
 		return x.Status
 	}
 	return 0
+}
+
+func (x *Node) GetWasDraining() bool {
+	if x != nil {
+		return x.WasDraining
+	}
+	return false
 }
 
 func (x *Node) GetJoinCount() uint64 {
@@ -2174,7 +2182,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
-	"generation\"\xe5\x03\n" +
+	"generation\"\x88\x04\n" +
 	"\x04Node\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1f\n" +
@@ -2188,7 +2196,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"disk_limit\x18\b \x01(\x03R\tdiskLimit\x12\x1a\n" +
 	"\bhandlers\x18\t \x03(\tR\bhandlers\x12\x16\n" +
 	"\x06status\x18\n" +
-	" \x01(\rR\x06status\x12\x1d\n" +
+	" \x01(\rR\x06status\x12!\n" +
+	"\fwas_draining\x18\x1e \x01(\bR\vwasDraining\x12\x1d\n" +
 	"\n" +
 	"join_count\x18\v \x01(\x04R\tjoinCount\x12\x18\n" +
 	"\aversion\x18\f \x01(\x04R\aversion\x12\x1f\n" +

@@ -1373,6 +1373,18 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasDraining {
+		i--
+		if m.WasDraining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.IsStopping {
 		i--
 		if m.IsStopping {
@@ -2883,6 +2895,9 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.IsStopping {
 		n += 2
+	}
+	if m.WasDraining {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6239,6 +6254,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStopping = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasDraining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasDraining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

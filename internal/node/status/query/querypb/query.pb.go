@@ -134,9 +134,13 @@ type Request struct {
 	WithConsumers bool        `protobuf:"varint,50,opt,name=with_consumers,json=withConsumers,proto3" json:"with_consumers,omitempty"`
 	StartCheck    *StartCheck `protobuf:"bytes,70,opt,name=start_check,json=startCheck,proto3" json:"start_check,omitempty"`
 	// Asks for the node's spools.
-	WithSpools    bool `protobuf:"varint,60,opt,name=with_spools,json=withSpools,proto3" json:"with_spools,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WithSpools bool `protobuf:"varint,60,opt,name=with_spools,json=withSpools,proto3" json:"with_spools,omitempty"`
+	// Asks for the replica sets that this node stores as a witness of these tasks.
+	ManifestTasks []uint64 `protobuf:"fixed64,90,rep,packed,name=manifest_tasks,json=manifestTasks,proto3" json:"manifest_tasks,omitempty"`
+	// The node refuses publishes to this pipeline until it knows the outcome of its deletion.
+	SuspendedPipeline uint64 `protobuf:"varint,91,opt,name=suspended_pipeline,json=suspendedPipeline,proto3" json:"suspended_pipeline,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -237,6 +241,20 @@ func (x *Request) GetWithSpools() bool {
 		return x.WithSpools
 	}
 	return false
+}
+
+func (x *Request) GetManifestTasks() []uint64 {
+	if x != nil {
+		return x.ManifestTasks
+	}
+	return nil
+}
+
+func (x *Request) GetSuspendedPipeline() uint64 {
+	if x != nil {
+		return x.SuspendedPipeline
+	}
+	return 0
 }
 
 // StartCheck asks a node to start the only stage of pipeline, once for each id.
@@ -368,8 +386,9 @@ type Report struct {
 	StartOutcome           *StartOutcome `protobuf:"bytes,70,opt,name=start_outcome,json=startOutcome,proto3" json:"start_outcome,omitempty"`
 	HasStandbyLaunchFailed bool          `protobuf:"varint,7,opt,name=has_standby_launch_failed,json=hasStandbyLaunchFailed,proto3" json:"has_standby_launch_failed,omitempty"`
 	// The lag of each of healthy_tasks. It is empty at protocol version 1.
-	HealthyLagsMs []uint64    `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
-	Spools        []*v1.Spool `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
+	HealthyLagsMs []uint64      `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
+	Spools        []*v1.Spool   `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
+	ReplicaSets   []*ReplicaSet `protobuf:"bytes,90,rep,name=replica_sets,json=replicaSets,proto3" json:"replica_sets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +493,82 @@ func (x *Report) GetSpools() []*v1.Spool {
 	return nil
 }
 
+func (x *Report) GetReplicaSets() []*ReplicaSet {
+	if x != nil {
+		return x.ReplicaSets
+	}
+	return nil
+}
+
+// ReplicaSet names the last replicas in the manifest with the version (ballot, counter).
+type ReplicaSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
+	Ballot        uint64                 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Counter       uint64                 `protobuf:"varint,3,opt,name=counter,proto3" json:"counter,omitempty"`
+	Replicas      []string               `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaSet) Reset() {
+	*x = ReplicaSet{}
+	mi := &file_furrow_query_v1_query_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaSet) ProtoMessage() {}
+
+func (x *ReplicaSet) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_query_v1_query_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaSet.ProtoReflect.Descriptor instead.
+func (*ReplicaSet) Descriptor() ([]byte, []int) {
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReplicaSet) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *ReplicaSet) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
+func (x *ReplicaSet) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+func (x *ReplicaSet) GetReplicas() []string {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
 // TaskStatus is the encoding of health.TaskStatus.
 type TaskStatus struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -502,7 +597,7 @@ type TaskStatus struct {
 
 func (x *TaskStatus) Reset() {
 	*x = TaskStatus{}
-	mi := &file_furrow_query_v1_query_proto_msgTypes[5]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +609,7 @@ func (x *TaskStatus) String() string {
 func (*TaskStatus) ProtoMessage() {}
 
 func (x *TaskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_query_v1_query_proto_msgTypes[5]
+	mi := &file_furrow_query_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +622,7 @@ func (x *TaskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatus.ProtoReflect.Descriptor instead.
 func (*TaskStatus) Descriptor() ([]byte, []int) {
-	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_furrow_query_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TaskStatus) GetTask() uint64 {
@@ -666,7 +761,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\xb5\x03\n" +
+	"\x04body\"\x8b\x04\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
@@ -680,7 +775,9 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\vstart_check\x18F \x01(\v2\x1b.furrow.query.v1.StartCheckR\n" +
 	"startCheck\x12\x1f\n" +
 	"\vwith_spools\x18< \x01(\bR\n" +
-	"withSpoolsB\v\n" +
+	"withSpools\x12%\n" +
+	"\x0emanifest_tasks\x18Z \x03(\x06R\rmanifestTasks\x12-\n" +
+	"\x12suspended_pipeline\x18[ \x01(\x04R\x11suspendedPipelineB\v\n" +
 	"\t_log_taskB\x0f\n" +
 	"\r_standby_task\"Q\n" +
 	"\n" +
@@ -691,7 +788,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bis_keyed\x18\x02 \x01(\bR\aisKeyed\x12\x1f\n" +
 	"\vis_stateful\x18\x03 \x01(\bR\n" +
-	"isStateful\"\xdc\x03\n" +
+	"isStateful\"\x9c\x04\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -702,7 +799,14 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\rstart_outcome\x18F \x01(\v2\x1d.furrow.query.v1.StartOutcomeR\fstartOutcome\x129\n" +
 	"\x19has_standby_launch_failed\x18\a \x01(\bR\x16hasStandbyLaunchFailed\x12&\n" +
 	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
-	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\"\x84\x05\n" +
+	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\x12>\n" +
+	"\freplica_sets\x18Z \x03(\v2\x1b.furrow.query.v1.ReplicaSetR\vreplicaSets\"n\n" +
+	"\n" +
+	"ReplicaSet\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x16\n" +
+	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x1a\n" +
+	"\breplicas\x18\x04 \x03(\tR\breplicas\"\x84\x05\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
@@ -740,38 +844,40 @@ func file_furrow_query_v1_query_proto_rawDescGZIP() []byte {
 	return file_furrow_query_v1_query_proto_rawDescData
 }
 
-var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_furrow_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_furrow_query_v1_query_proto_goTypes = []any{
 	(*Envelope)(nil),         // 0: furrow.query.v1.Envelope
 	(*Request)(nil),          // 1: furrow.query.v1.Request
 	(*StartCheck)(nil),       // 2: furrow.query.v1.StartCheck
 	(*StartOutcome)(nil),     // 3: furrow.query.v1.StartOutcome
 	(*Report)(nil),           // 4: furrow.query.v1.Report
-	(*TaskStatus)(nil),       // 5: furrow.query.v1.TaskStatus
-	(*v1.TaskLogCursor)(nil), // 6: furrow.v1.TaskLogCursor
-	(*v1.PipelineSpec)(nil),  // 7: furrow.v1.PipelineSpec
-	(*v1.TaskLogs)(nil),      // 8: furrow.v1.TaskLogs
-	(*v1.Spool)(nil),         // 9: furrow.v1.Spool
-	(*v1.Health)(nil),        // 10: furrow.v1.Health
-	(*v1.Consumer)(nil),      // 11: furrow.v1.Consumer
+	(*ReplicaSet)(nil),       // 5: furrow.query.v1.ReplicaSet
+	(*TaskStatus)(nil),       // 6: furrow.query.v1.TaskStatus
+	(*v1.TaskLogCursor)(nil), // 7: furrow.v1.TaskLogCursor
+	(*v1.PipelineSpec)(nil),  // 8: furrow.v1.PipelineSpec
+	(*v1.TaskLogs)(nil),      // 9: furrow.v1.TaskLogs
+	(*v1.Spool)(nil),         // 10: furrow.v1.Spool
+	(*v1.Health)(nil),        // 11: furrow.v1.Health
+	(*v1.Consumer)(nil),      // 12: furrow.v1.Consumer
 }
 var file_furrow_query_v1_query_proto_depIdxs = []int32{
 	1,  // 0: furrow.query.v1.Envelope.request:type_name -> furrow.query.v1.Request
 	4,  // 1: furrow.query.v1.Envelope.report:type_name -> furrow.query.v1.Report
-	6,  // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
+	7,  // 2: furrow.query.v1.Request.log_cursor:type_name -> furrow.v1.TaskLogCursor
 	2,  // 3: furrow.query.v1.Request.start_check:type_name -> furrow.query.v1.StartCheck
-	7,  // 4: furrow.query.v1.StartCheck.pipeline:type_name -> furrow.v1.PipelineSpec
-	5,  // 5: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
-	8,  // 6: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
+	8,  // 4: furrow.query.v1.StartCheck.pipeline:type_name -> furrow.v1.PipelineSpec
+	6,  // 5: furrow.query.v1.Report.tasks:type_name -> furrow.query.v1.TaskStatus
+	9,  // 6: furrow.query.v1.Report.logs:type_name -> furrow.v1.TaskLogs
 	3,  // 7: furrow.query.v1.Report.start_outcome:type_name -> furrow.query.v1.StartOutcome
-	9,  // 8: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
-	10, // 9: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
-	11, // 10: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 8: furrow.query.v1.Report.spools:type_name -> furrow.v1.Spool
+	5,  // 9: furrow.query.v1.Report.replica_sets:type_name -> furrow.query.v1.ReplicaSet
+	11, // 10: furrow.query.v1.TaskStatus.health:type_name -> furrow.v1.Health
+	12, // 11: furrow.query.v1.TaskStatus.consumers:type_name -> furrow.v1.Consumer
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_furrow_query_v1_query_proto_init() }
@@ -790,7 +896,7 @@ func file_furrow_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_query_v1_query_proto_rawDesc), len(file_furrow_query_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

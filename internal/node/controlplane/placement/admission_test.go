@@ -1,0 +1,52 @@
+package placement
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+func newChainDefinition(name string, constraints map[string]string, parallelisms ...uint32) *furrowv1.PipelineSpec {
+	definition := &furrowv1.PipelineSpec{Name: name}
+	var inputs []string
+	for index, parallelism := range parallelisms {
+		stage := &furrowv1.StageSpec{Name: fmt.Sprint("s", index), Inputs: inputs, Parallelism: parallelism, Constraints: constraints}
+		definition.Stages, inputs = append(definition.Stages, stage), []string{stage.Name}
+	}
+	return definition
+}
+
+func TestFootprintIsBoundedPerNode(t *testing.T) {
+	label := map[string]string{"class": "mast"}
+	nodes := []*controlstate.Node{{Labels: label}}
+	for range 599 {
+		nodes = append(nodes, &controlstate.Node{})
+	}
+	wide := newChainDefinition("wide", nil, 1024, 1024)
+	require.NoError(t, CheckFootprint(nodes, nil, wide))
+	require.NoError(t, CheckFootprint(nodes[:3], nil, newChainDefinition("p", nil, 1, 1024, 1)))
+	require.NoError(t, CheckFootprint(nodes[:5], []*controlstate.Pipeline{{Spec: wide}}, wide), "an update that adds nothing")
+	for name, err := range map[string]error{
+		"connections":     CheckFootprint(nodes[:5], nil, wide),
+		"tasks":           CheckFootprint(nodes[:3], nil, newChainDefinition("p", nil, 1024, 1, 1024, 1, 1024, 1, 1024)),
+		"constraints":     CheckFootprint(nodes, nil, newChainDefinition("p", label, 256, 256)),
+		"future node":     CheckFootprint(nodes[1:], nil, newChainDefinition("p", label, 256, 256)),
+		"other pipelines": CheckFootprint(nodes[:40], []*controlstate.Pipeline{{Spec: wide}}, newChainDefinition("p", nil, 1024, 1024)),
+	} {
+		require.Equal(t, errcode.TooLarge, errcode.Of(err), name)
+	}
+}
+
+func TestUnmetRequirementIsShort(t *testing.T) {
+	text := strings.Repeat("x", 500_000)
+	for _, stage := range []*furrowv1.StageSpec{{Handler: text}, {Constraints: map[string]string{text: text}}} {
+		_, requirement := SelectMatchingNodes([]*controlstate.Node{{}}, stage)
+		require.Less(t, len(requirement), 2000)
+	}
+}

@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func formatYAMLRequest(name, stages, otherFields string) string {
+	return fmt.Sprintf(`{"yaml": "{name: %s, stages: [{name: a, handler: identity%s}]}"%s}`, name, stages, otherFields)
+}
+
+func TestStaleNodeGivesNoFinalOrConfirmedAnswer(t *testing.T) {
+	c := startPartitionableCluster(t, 4)
+	token, majorityAddress := c.createToken("admin"), c.nodes[1].APIAddress
+	c.runCommand("{name: updated, stages: [{name: a, handler: identity}]}", "pipeline", "submit", "-", "--address", c.nodes[0].APIAddress)
+	c.waitUntilHealthy("updated")
+	c.isolateNodes([]string{c.nodes[0].Name})
+	c.waitUntil("the majority has updated the pipeline", func() bool {
+		_, err := c.tryCommand("{name: updated, stages: [{name: a, handler: identity}, {name: b, inputs: [a], handler: identity}]}",
+			"pipeline", "update", "-", "--address", majorityAddress)
+		return err == nil
+	})
+	c.runCommand("{name: added, stages: [{name: a, handler: identity}]}", "pipeline", "submit", "-", "--address", majorityAddress)
+
+	c.postJSON(token, "GetPipeline", `{"name": "added"}`, http.StatusServiceUnavailable)
+	c.postJSON(token, "DeletePipeline", `{"name": "added"}`, http.StatusServiceUnavailable)
+	c.postJSON(token, "DrainNode", `{"name": "unknown"}`, http.StatusServiceUnavailable)
+}
+
+func TestUpdateRetryReportsAnExistingRevision(t *testing.T) {
+	c := startCluster(t, 3)
+	token := c.createToken("admin")
+	for range 2 { // The second pipeline of that name takes the request id as a new one.
+		c.runCommand("{name: survey, stages: [{name: a, handler: identity}]}", "pipeline", "submit", "-")
+		for range 2 {
+			var reported, stored struct{ Revision string }
+			request := formatYAMLRequest("survey", ", max_attempts: 9", `, "requestId": "release-2"`)
+			require.NoError(t, json.Unmarshal([]byte(c.postJSON(token, "UpdatePipeline", request, http.StatusOK)), &reported))
+			require.NoError(t, json.Unmarshal([]byte(c.postJSON(token, "GetPipeline", `{"name": "survey"}`, http.StatusOK)), &stored))
+			require.Equal(t, []string{"2", "2"}, []string{reported.Revision, stored.Revision})
+		}
+		c.runCommand("", "pipeline", "delete", "survey")
+	}
+}
