@@ -67,3 +67,26 @@ func TestExitWhileReadingAStepIsAttributedToIt(t *testing.T) {
 	require.ErrorContains(t, err, "task process ended")
 	require.NotErrorIs(t, err, executor.ErrEndedWhileIdle)
 }
+
+func TestTaskOfVersion2MayAnswerAStepBeforeItReadsTheNext(t *testing.T) {
+	b := createBackend(t, "python3", "-c", `
+import socket, struct
+connection = socket.socket(fileno=3)
+connection.settimeout(30)
+reader = connection.makefile("rb")
+read_number = lambda: struct.unpack("<I", reader.read(4))[0]
+encode_bytes = lambda data: struct.pack("<I", len(data)) + data
+reader.read(1), reader.read(read_number())
+connection.sendall(b"s" + encode_bytes(struct.pack("<I??I?", 2, True, False, 0, False)))
+while reader.read(5):
+    for _ in range(read_number()):
+        payload = [reader.read(read_number()) for _ in range(5)][2]
+        reader.read(29)
+        connection.sendall(b"p" + encode_bytes(struct.pack("<III", 1, 0, 0) + encode_bytes(payload) + bytes(8)))`)
+	_, err := b.Start()
+	require.NoError(t, err)
+	step := executor.Step{Message: task.Message{Payload: make([]byte, 4<<20)}}
+	results, err := processSteps(b, step, step)
+	require.NoError(t, err)
+	require.Len(t, results, 2)
+}

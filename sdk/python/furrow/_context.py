@@ -3,14 +3,17 @@
 import pickle
 import random
 import threading
+from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from typing import NamedTuple, TypeVar, cast
 
+from furrow._record_tags import compute_signature, decode_tag, encode_tag, rank_tag
+
 START_TIMER = "furrow.start"
 _UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
-_recording_lock = threading.Lock()
+_record_lock = threading.Lock()
 
 Value = TypeVar("Value")
 
@@ -71,7 +74,6 @@ class Effects:
         self.records: list[Record] = []
         self.writes: dict[str, bytes | None] = {}
         self.is_final = False
-        self.has_concurrent_records = False
 
 
 class RecordError(Exception):
@@ -80,6 +82,26 @@ class RecordError(Exception):
 
 class ReplayError(BaseException):
     """A replay diverged from the log. It is no Exception, so that a handler does not catch it by accident."""
+
+
+class _LoggedRecords:
+    """The records of a step that its replay has yet to use."""
+
+    def __init__(self, records: Sequence[Record]) -> None:
+        self._record_count = len(records)
+        self._tags = {index: tag for index, record in enumerate(records) if (tag := decode_tag(record.value))}
+        self._untagged_indexes = deque(index for index in range(len(records)) if index not in self._tags)
+        self._has_tags = bool(self._tags)  # Earlier releases logged none.
+
+    def take_index(self, signature: list[int]) -> int:
+        """Return the index of the record for a call. signature is empty on the handler's thread."""
+        if signature and self._tags:
+            index = min(self._tags, key=lambda index: rank_tag(self._tags[index], signature))
+            del self._tags[index]
+            return index
+        if (signature and self._has_tags) or not self._untagged_indexes:
+            raise ReplayError(f"replay calls record more than the {self._record_count} times that are logged")
+        return self._untagged_indexes.popleft()
 
 
 class Context:
@@ -96,17 +118,18 @@ class Context:
         self._step = step
         self._effects = effects
         self._is_stateless = is_stateless
-        self._seed: int | None = step.seed
         self._random: random.Random | None = None
         self._handler_thread_id = threading.get_ident()
-        # One element for each running call of record. The first is the thread of the outermost call.
-        self._recording_thread_ids: list[int] = []
+        self._recording_thread_ids: set[int] = set()
+        self._logged_records = _LoggedRecords(step.records) if step.is_replay else None
+        # One more than the highest index of the records that have been returned.
+        self._record_end_index = 0
         self._seed_random_module()
 
     def _seed_random_module(self) -> None:
         """Make the functions of module random repeat in replay, with other numbers than those of rand."""
         if not self._is_stateless:
-            random.seed((len(self._effects.records) + 1) << 64 | self._step.seed)
+            random.seed((self._record_end_index + 1) << 64 | self._step.seed)
 
     def _get_effects(self) -> Effects:
         if self._effects.is_final:
@@ -133,45 +156,50 @@ class Context:
 
     def rand(self) -> random.Random:
         """Return a generator whose seed is logged."""
+        thread_id, recording_ids = threading.get_ident(), self._recording_thread_ids
+        if thread_id in recording_ids or (recording_ids and thread_id != self._handler_thread_id):
+            return random.Random()  # A replay skips the recorded function, so it must not affect later numbers.
         if self._random is None:
-            self._random = random.Random(self._seed)
+            self._random = random.Random(self._step.seed)
         return self._random
 
     def record(self, compute: Callable[[], Value]) -> Value:
         """Return a copy of the picklable result of compute, and log it. A replay returns the logged result."""
-        index = len(self._get_effects().records)
-        if not self.is_replay:
-            record = self._run_and_log(compute)
-        elif index < len(self._step.records):
-            self._append_record(record := self._step.records[index])
+        self._get_effects()
+        thread_id = threading.get_ident()
+        is_ordered = self._is_stateless or thread_id == self._handler_thread_id
+        signature = [] if is_ordered else compute_signature(compute)
+        if thread_id in self._recording_thread_ids:  # The outer call logs the result.
+            record = _compute_record(compute)
+        elif self._logged_records is None:
+            record = self._run_and_log(compute, signature)
         else:
-            raise ReplayError(f"replay calls record more than the {index} times that are logged")
+            with _record_lock:
+                index = self._logged_records.take_index(signature)
+                self._append_record(record := self._step.records[index], index)
         if record.error:
             raise RecordError(record.error)
         return cast(Value, pickle.loads(record.value))
 
-    def _run_and_log(self, compute: Callable[[], object]) -> Record:
-        """A replay skips compute, so its calls of rand and record must not affect later ones."""
-        thread_id, thread_ids = threading.get_ident(), self._recording_thread_ids
-        with _recording_lock:
-            is_outermost = not thread_ids
-            thread_ids.append(thread_id)
-            self._effects.has_concurrent_records |= thread_ids[0] not in (thread_id, self._handler_thread_id)
-        outer_random, outer_seed = self._random, self._seed
-        self._random, self._seed = None, None
+    def _run_and_log(self, compute: Callable[[], object], signature: list[int]) -> Record:
+        with _record_lock:
+            start_index = len(self._effects.records) + len(self._recording_thread_ids)
+            self._recording_thread_ids.add(threading.get_ident())
+        record = None
         try:
             record = _compute_record(compute)
-            if is_outermost:
-                self._append_record(record)
+            if signature:
+                record = Record(record.value + encode_tag(start_index, signature), record.error)
             return record
         finally:
-            with _recording_lock:
-                self._random, self._seed = outer_random, outer_seed
-                thread_ids.pop()
-                self._effects.has_concurrent_records |= is_outermost and bool(thread_ids)
+            with _record_lock:
+                self._recording_thread_ids.remove(threading.get_ident())
+                if record is not None:
+                    self._append_record(record, len(self._effects.records))
 
-    def _append_record(self, record: Record) -> None:
-        self._effects.records.append(record)
+    def _append_record(self, record: Record, index: int) -> None:
+        self._get_effects().records.append(record)
+        self._record_end_index = max(self._record_end_index, index + 1)
         self._seed_random_module()
 
 

@@ -75,8 +75,6 @@ class Instance:
         if self.is_keyed:
             effects.writes = state._finish_step()
         effects.is_final = True
-        if effects.has_concurrent_records and not self.is_stateless:
-            raise RuntimeError("a replay cannot order concurrent calls of record: start the threads inside one call")
         return effects
 
     def write_snapshot(self, stream: SnapshotSink) -> None:

@@ -92,7 +92,7 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
         with self._lock:
             if name not in self._get_objects():
                 stored = self._stored[name] = self._reader.read_value(self._key, name)
-                self._objects[name] = _MISSING if stored is None else pickle.loads(stored)
+                self._objects[name] = _MISSING if stored is None else _decode_entry(name, stored)
             return self._objects[name]
 
     def _store_object(self, name: str, value: object) -> None:
@@ -108,6 +108,13 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
             if encoded != self._stored.get(name, _MISSING):
                 writes[name] = encoded
         return writes
+
+
+def _decode_entry(name: str, stored: bytes) -> Any:
+    try:
+        return pickle.loads(stored)
+    except (KeyError, AttributeError, StopIteration) as error:  # get, getattr and next would take these for absence.
+        raise pickle.UnpicklingError(f"cannot unpickle entry {name!r}: {error!r}") from error
 
 
 def _check_name(name: str) -> str:

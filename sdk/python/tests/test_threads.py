@@ -1,5 +1,7 @@
 import contextlib
+import os
 import pickle
+import random
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
@@ -37,20 +39,24 @@ class ThreadTest(unittest.TestCase):
                 future.result()
             self.assertFalse(reader.has_overlap)
 
-    def test_concurrent_records_fail_only_a_step_that_needs_replay(self):
-        def record_concurrently(context, *_):
-            has_started, may_finish = threading.Event(), threading.Event()
-            with ThreadPoolExecutor() as pool:
-                pool.submit(context.record, lambda: has_started.set() or may_finish.wait())
-                has_started.wait()
-                try:
-                    context.record(int)
-                finally:
-                    may_finish.set()
+    def test_concurrent_records_reach_their_callers_in_any_order(self):
+        @furrow.stateful(list)
+        def read_sensors(context, values, message):
+            barrier = threading.Barrier(4)
 
-        Driver(furrow.stateless(record_concurrently)).process("")
-        driver = Driver(furrow.stateful(dict)(record_concurrently))
-        self.assertRaisesRegex(RuntimeError, "concurrent", driver.process, "")
+            def read_sensor(index):
+                return context.record(lambda: (barrier.wait(), index, os.urandom(4)))
+
+            with ThreadPoolExecutor(3) as pool:
+                indexes = [2, 1, 0] if context.is_replay else [0, 1, 2]
+                futures = {index: pool.submit(read_sensor, index) for index in indexes}
+                values += read_sensor(3), *(futures[index].result() for index in range(3)), random.random()
+
+        driver = Driver(read_sensors)
+        driver.process("")
+        expected = list(driver.state)
+        driver.fail_over()
+        self.assertEqual(expected, driver.state)
 
     def test_recorded_function_may_record_in_threads(self):
         @furrow.stateful(list)

@@ -1,0 +1,14 @@
+# Concurrent calls of record made a Python task unrecoverable
+
+- **Found by:** an independent model tester of the clients and SDKs.
+- **Symptom:** a handler gathered `asyncio.to_thread(context.record, read_sensor)`, and stopped as `replay_diverged` after a
+  failover.
+- **Cause:** each call deleted the records that were added while it ran, taking them for nested calls.
+- **Fix:** a call from another thread than the handler's is logged with its start index and checksums of its function and bound
+  values. A replay gives each such call the earliest record among the most similar ones.
+- **Failed attempt:** failing the step on overlapping calls. That would also have stopped tasks with `checkpoint: every_step`,
+  which worked.
+- **Limit:** concurrent calls of one function with equal values are matched by start order. If the state depends on that order and
+  it changes, the task stops.
+- **Cost:** up to 70 bytes per such record.
+- **Test:** `test_concurrent_records_reach_their_callers_in_any_order` in `sdk/python/tests/test_threads.py`.
