@@ -72,7 +72,8 @@ func (p *processor) advanceProcessing() {
 	// New code starts from a snapshot, because it must not replay the steps of other code. It takes one itself
 	// even without a step, so that its successor gets the migrated state.
 	requiresCheckpoint := p.backlog.followsOtherCode || p.backlog.lacksInitialState && !task.pipeline.IsPaused ||
-		p.backlog.stepCount > 0 && (isOutdated || !p.backlog.isReplayable(task.pipeline.GetCodeRevision(task.id.StageIndex())))
+		p.backlog.stepCount > 0 && (isOutdated || task.getStage().CheckpointEveryStep ||
+			!p.backlog.isReplayable(task.pipeline.GetCodeRevision(task.id.StageIndex())))
 	if !isOutdated && !requiresCheckpoint && !task.checkpointer.hasUnsentChunks() {
 		task.releaser.releaseCode(task)
 	}
@@ -142,6 +143,7 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 		task.scheduleAdvance()
 		for index, result := range results {
 			p.encoder.encodeResult(batch[index].step, steps[index], result)
+			task.cancelTimersOfOtherKind(batch[index].step)
 			task.assignTimerIDs(batch[index].step, steps[index].Message.ID)
 			batch[index].step.TokenOffset = steps[index].Epoch - task.log.Epoch()
 			batch[index].writes = encodeKeyedWrites(steps[index].Message.Key, result.Writes)

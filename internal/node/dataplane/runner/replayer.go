@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"slices"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/execution/executor"
@@ -255,10 +256,12 @@ func (r *replayer) checkResults(records []steplog.Record, results []executor.Res
 	}
 }
 
-// mayDiverge reports whether an update since the step has accepted whatever state its replay produces.
+// mayDiverge reports whether an update since the step has accepted whatever state its replay produces. One to
+// checkpoint: every_step does so only if it follows the report of a divergence.
 func (r *replayer) mayDiverge(step *steplogpb.Step) bool {
+	current, divergedRevision := r.getCurrentCode(), r.history.State.GetDivergedRevision()
 	return step.Revision <= r.instance.stage.ReplaysRevision ||
-		step.Revision < r.getCurrentCode().revision && r.getCurrentCode().stage.CheckpointEveryStep
+		current.stage.CheckpointEveryStep && step.Revision <= divergedRevision && divergedRevision < current.revision
 }
 
 func (r *replayer) getCurrentCode() stageCode { return getCurrentCode(r.host.getPipeline(), r.id) }
@@ -275,9 +278,12 @@ func (r *replayer) reportStatelessCode() {
 }
 
 func (r *replayer) reportDivergence(record steplog.Record, difference string) {
+	remedy := ", or update the stage with checkpoint: every_step" + describeRetiredCode(r.instance, r.getCurrentCode())
+	if r.getCurrentCode().stage.CheckpointEveryStep {
+		remedy = "; the step precedes checkpoint: every_step; " + describeReplayOverride(slices.Max(r.history.StepRevisions))
+	}
 	r.host.haltTask(StateReplayDiverged, appendTaskError(fmt.Sprintf(
-		"the replay of the step at log index %d diverged; state must depend only on inputs, Now, Rand and Record, "+
-			"or update the stage with checkpoint: every_step%s", record.Index, describeRetiredCode(r.instance, r.getCurrentCode())), difference))
+		"the replay of the step at log index %d diverged; state must depend only on inputs, Now, Rand and Record%s", record.Index, remedy), difference))
 }
 
 // compareOutputs describes the first difference in count or keys, or returns "". Payloads may differ.

@@ -155,6 +155,9 @@ func (s *supervisor) provideHistory(history *steplog.History, isFinal bool) {
 
 func (s *supervisor) advanceInstance() {
 	task := s.task
+	if s.state == StateReplayDiverged && task.writer != nil && task.writer.State().GetDivergedRevision() < task.pipeline.Revision {
+		task.writer.Append(steplog.NewDivergenceRecord(task.pipeline.Revision))
+	}
 	switch {
 	case task.router.hasEnded() && s.state != StateDataUnavailable:
 		if s.state, s.reason, s.isHalted = "", "", false; s.instance != nil {

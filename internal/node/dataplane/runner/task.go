@@ -195,6 +195,7 @@ func (t *ownedTask) finishRecovery(history *steplog.History, err error) {
 	t.outbox.Open(history.State)
 	t.router = newRouter(t)
 	t.releaseAfterCommit(history.CheckpointIndex, history.FindReplayStart())
+	t.timerClock.convertCalendarTimers()
 	t.requests.start()
 	t.supervisor.provideHistory(history, true)
 	if t.isLogOpen {

@@ -3,6 +3,7 @@ package runner
 import (
 	"time"
 
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
 )
@@ -30,6 +31,27 @@ func newTimerClock(task *ownedTask) *timerClock {
 	c.alarm = platform.NewAlarm(task.env.Clock, c.logIdleTime)
 	c.alarm.Reset(minClockInterval)
 	return c
+}
+
+// convertCalendarTimers follows a takeover from an owner of protocol version 1, which logs no elapsed time. It sets that
+// owner's timers again, with the delay that remains by the calendar, as a successor of that version would compute it.
+func (c *timerClock) convertCalendarTimers() {
+	task := c.task
+	if task.control.State().ProtocolVersion() > controlstate.FirstProtocolVersion && task.previousBallot >= controlstate.BallotRange {
+		return
+	}
+	step := &steplogpb.Step{UnixNanoseconds: task.env.Clock.WallTime().UnixNano()}
+	for _, timer := range task.writer.State().ListTimers() {
+		elapsed := step.UnixNanoseconds - timer.SetUnixNanoseconds
+		if timer.MessageId == "" && timer.ElapsedNanoseconds == 0 && timer.SetUnixNanoseconds != 0 && elapsed > 0 {
+			step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{
+				Name: timer.Name, MessageId: newTimerMessage(task.id, timer).ID, DelayNanoseconds: max(0, timer.DelayNanoseconds-elapsed),
+			})
+		}
+	}
+	if len(step.TimerChanges) > 0 {
+		task.writer.Append(c.addElapsedTime(&steplogpb.Record{Step: step}))
+	}
 }
 
 func (c *timerClock) getUnloggedTime() time.Duration { return c.task.env.Clock.Now() - c.loggedTime }

@@ -36,6 +36,20 @@ func (t *ownedTask) assignTimerIDs(step *steplogpb.Step, messageID string) {
 	}
 }
 
+// cancelTimersOfOtherKind lets step replace or cancel the timers without a key that were set before an update between
+// keyed and stateless code, which log different names for them.
+func (t *ownedTask) cancelTimersOfOtherKind(step *steplogpb.Step) {
+	for _, change := range step.TimerChanges {
+		key, otherName := decodeTimerName(change.Name)
+		if otherName == change.Name {
+			otherName = encodeTimerName("", otherName)
+		}
+		if key == "" && t.writer.State().HasTimer(otherName) && isKeyedTimer(otherName) != isKeyedTimer(change.Name) {
+			step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: otherName, IsCanceled: true})
+		}
+	}
+}
+
 // timerQueue orders a task's durable timers by their deadlines on this node's monotonic clock.
 type timerQueue struct {
 	clock  platform.Clock

@@ -85,3 +85,9 @@ func (t *timerTable) removeTimer(name string) {
 		t.maxRemaining = 0
 	}
 }
+
+// HasTimer reports whether the timer with the logged name is pending.
+func (s *State) HasTimer(name string) bool {
+	_, found := s.timers.byName[name]
+	return found
+}
