@@ -64,7 +64,11 @@ func (s *server) RecoverCluster(
 		return nil, err
 	}
 	report, err := awaitResult(ctx, s, func(done func(control.RecoveryReport, error)) func() {
-		s.node.Control.ForceRecovery(request.Msg.GetIsDryRun(), done)
+		if err := s.checkOwnRevocation(); err != nil {
+			done(control.RecoveryReport{}, err)
+		} else {
+			s.node.Control.ForceRecovery(request.Msg.GetIsDryRun(), done)
+		}
 		return nil
 	})
 	return buildResponse(&furrowv1.RecoverClusterResponse{

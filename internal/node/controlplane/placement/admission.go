@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -51,16 +53,46 @@ func estimatePeakFootprint(nodes []*controlstate.Node, definition *furrowv1.Pipe
 	return peak
 }
 
+// The bounds of the limit for all definitions together. Every node holds them in memory, and several times on its disk.
+const (
+	minDefinitionBytes    = 2 << 20
+	maxDefinitionBytes    = 32 << 20
+	definitionDiskDivisor = 16
+)
+
+func checkDefinitionBytes(nodes []*controlstate.Node, pipelines []*controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
+	totalBytes, diskLimits := definition.SizeVT(), []int64{}
+	for _, pipeline := range pipelines {
+		if pipeline.Spec.GetName() != definition.GetName() {
+			totalBytes += pipeline.Spec.SizeVT()
+		} else if pipeline.Spec.SizeVT() >= definition.SizeVT() {
+			return nil
+		}
+	}
+	for _, node := range nodes {
+		diskLimits = append(diskLimits, node.DiskLimit)
+	}
+	slices.Sort(diskLimits)
+	if limit := min(max(diskLimits[len(nodes)/2]/definitionDiskDivisor, minDefinitionBytes), maxDefinitionBytes); int64(totalBytes) > limit {
+		return errcode.New(errcode.TooLarge, "with pipeline %q, all definitions would have %d bytes; the limit is %d; put large settings in an artifact",
+			definition.GetName(), totalBytes, limit)
+	}
+	return nil
+}
+
 // CheckFootprint returns TOO_LARGE if nodes cannot hold definition beside pipelines. It replaces the pipeline of its name,
-// and is always admitted if it needs no more than that.
+// and is always admitted if it needs no more than that. nodes must not be empty.
 func CheckFootprint(nodes []*controlstate.Node, pipelines []*controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
+	if err := checkDefinitionBytes(nodes, pipelines, definition); err != nil {
+		return err
+	}
 	added := estimatePeakFootprint(nodes, definition)
 	total := added
 	for _, pipeline := range pipelines {
 		existing := spec.GetDefinition(pipeline.Spec)
 		if existing.GetName() != definition.GetName() {
 			for _, stage := range measureStages(existing) {
-				total = total.addShare(stage, max(1, len(nodes)))
+				total = total.addShare(stage, len(nodes))
 			}
 		} else if replaced := estimatePeakFootprint(nodes, existing); added.taskCount <= replaced.taskCount && added.connectionCount <= replaced.connectionCount {
 			return nil
