@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -108,4 +109,38 @@ func TestUnplacedTaskKeepsItsOwnerBelowProtocolVersion3(t *testing.T) {
 	c.crashNodes("n5")
 	c.World.RunFor(20 * time.Second)
 	require.Equal(t, "n5", c.getOwner(c.source), "a node of protocol version 2 would run the task without its label")
+}
+
+// findStatus returns the status of the source on any node that runs it or keeps its log, whatever the control state says.
+func (c *chain) findStatus() runner.TaskStatus {
+	for _, active := range c.ListActiveNodes() {
+		if statuses := active.Runner.ListStatuses(); len(statuses) > 0 {
+			return statuses[0]
+		}
+	}
+	return runner.TaskStatus{}
+}
+
+func TestUnplacedTaskIsRepairedAndReturnsToItsOwnerWithoutAQuorum(t *testing.T) {
+	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 30}, "constraints: {name: n30}")
+	c.crashVoters(false)
+	c.World.Isolate("n30")
+	c.World.Host("n30").Pause()
+	c.waitUntil("three other nodes have the log", func() bool {
+		status := c.findStatus()
+		return status.State == "unplaced" && !status.IsUnderReplicated && !slices.Contains(status.Replicas, "n30")
+	})
+	owner := c.findRunningNode(c.source)
+	c.World.RunFor(30 * time.Second)
+	require.Equal(t, owner, c.findRunningNode(c.source))
+
+	c.World.Rejoin("n30")
+	c.World.Host("n30").Resume()
+	c.consumer = c.NewConsumer(c.sink, gateway.OutputResults, "consumer")
+	c.requireDelivery()
+	require.False(t, c.Node("n30").Control.IsConnected())
+
+	c.startNodes(c.listNodes()...)
+	require.NoError(t, c.WaitUntilHealthy())
+	c.requireDelivery()
 }

@@ -46,6 +46,9 @@ func (p *Policy) RankFollowers(task ident.TaskID, current []ident.Member, isExcl
 	}
 	record, found := p.state.Task(task)
 	if found {
+		if record.Owner != p.env.Self && !p.CanOwn(record) {
+			choice.addPreferred(record.Owner.Name) // Without a quorum, only a replica can take the task back.
+		}
 		choice.addPreferred(record.Standby)
 		choice.addPreferred(record.SecondStandby)
 		choice.addConsumer(task)
@@ -64,6 +67,16 @@ func (p *Policy) RankFollowers(task ident.TaskID, current []ident.Member, isExcl
 		choice.addNode(node)
 	}
 	return choice.chosen
+}
+
+// IsConfinedToOneZone reports whether this node and all of followers are in one zone, although nodes of others are up.
+func (p *Policy) IsConfinedToOneZone(followers ...ident.Member) bool {
+	p.refreshMembership()
+	own, found := p.state.Node(p.env.Self.Name)
+	return found && p.hasSeveralZones && !slices.ContainsFunc(followers, func(follower ident.Member) bool {
+		node, found := p.state.Node(follower.Name)
+		return found && node.Zone != own.Zone
+	})
 }
 
 // followerChoice is the working state of one call of RankFollowers.

@@ -88,6 +88,7 @@ type DiskMarks interface {
 // Placement chooses followers and witnesses.
 type Placement interface {
 	RankFollowers(task ident.TaskID, current []ident.Member, isExcluded func(ident.Member) bool) []ident.Member
+	IsConfinedToOneZone(followers ...ident.Member) bool
 	ChooseWitnesses() []ident.Member
 	CanOwn(task *controlstate.Task) bool
 }

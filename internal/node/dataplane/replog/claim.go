@@ -70,7 +70,8 @@ func (s *Service) startClaim(record, expected *controlstate.Task, suspect string
 	log.claim, log.selector.suspect = &claim{previous: record, expiry: platform.NewAlarm(s.env.Clock, log.withdrawClaim)}, suspect
 	log.startFailover()
 	for _, name := range [...]string{expected.Standby, expected.SecondStandby} {
-		if standby, found := s.control.State().Node(name); found {
+		standby, found := s.control.State().Node(name)
+		if found && (len(log.followers) == 0 || !s.placement.IsConfinedToOneZone(log.followers[0].member, standby.Member)) {
 			candidate := log.addFollower(standby.Member)
 			candidate.urgentBytes = recoveryUrgentBytes
 			log.followers = append(log.followers, candidate)

@@ -254,7 +254,8 @@ func (s *followerSelector) isDraining(f *follower) bool {
 
 // getCopyPurpose returns the priority of a planned change of followers, which depends on its reason.
 func (s *followerSelector) getCopyPurpose(current []*follower) flowcontrol.Purpose {
-	if slices.ContainsFunc(current, s.disks.mustLeaveDisk) || slices.ContainsFunc(current, s.isDraining) {
+	if slices.ContainsFunc(current, s.disks.mustLeaveDisk) || slices.ContainsFunc(current, s.isDraining) ||
+		s.placement.IsConfinedToOneZone(current[0].member, current[1].member) {
 		return flowcontrol.PurposeRepair
 	}
 	return flowcontrol.PurposeOptional

@@ -30,6 +30,8 @@ type ownerWatch struct {
 	writerEpoch, commitIndex uint64
 	isPolled                 bool
 	silentTickCount          int
+	// replacesLogOnlyOwner means that this node can run the task and that owner cannot, so its activity does not count.
+	replacesLogOnlyOwner bool
 }
 
 func startOwnerWatcher(service *Service) *ownerWatcher {
@@ -59,7 +61,7 @@ func (w *ownerWatcher) handleTick() {
 			continue
 		}
 		watch := w.watches[id]
-		if watch == nil || watch.writerEpoch != known.WriterEpoch() || watch.commitIndex != commitIndex {
+		if watch == nil || watch.writerEpoch != known.WriterEpoch() || watch.commitIndex != commitIndex && !watch.replacesLogOnlyOwner {
 			w.watches[id] = &ownerWatch{writerEpoch: known.WriterEpoch(), commitIndex: commitIndex}
 		} else if rank := rankCandidate(record, known.LastSegment().Replicas, s.env.Self); rank >= 0 {
 			w.checkOwner(watch, record, known.LastSegment().Replicas[0].Name, rank)
@@ -90,10 +92,14 @@ func (w *ownerWatcher) checkOwner(watch *ownerWatch, record *controlstate.Task, 
 		watch.silentTickCount = 0 // This node may be the one that is cut off.
 		return
 	}
-	if watch.silentTickCount++; watch.silentTickCount <= 1+rank*ticksPerRank || !s.placement.CanOwn(record) {
+	assign, requiredTickCount := controlstate.Assign{Owner: s.env.Self, IsLogOnly: !s.placement.CanOwn(record)}, 1+rank*ticksPerRank
+	if assign.IsLogOnly { // The owner must count as a loss, and every replica that can run the task must have tried.
+		requiredTickCount += max(int(absenceTimeout/s.detector.FollowerTimeout()), manifest.ReplicaCount*ticksPerRank)
+	}
+	watch.silentTickCount++
+	if watch.silentTickCount <= requiredTickCount || assign.IsLogOnly && s.control.State().ProtocolVersion() < controlstate.LogOnlyProtocolVersion {
 		return
 	}
-	assign := controlstate.Assign{Owner: s.env.Self}
 	for _, name := range [...]string{record.SecondStandby, record.Standby} {
 		if name != "" && name != owner && name != s.env.Self.Name {
 			assign.Standby = name
@@ -110,12 +116,18 @@ func (w *ownerWatcher) checkOwner(watch *ownerWatch, record *controlstate.Task, 
 // handlePoll answers if this node runs the task.
 func (w *ownerWatcher) handlePoll(from string, task ident.TaskID) {
 	if log := w.service.logs[task]; log != nil && !log.isPreparing() && !log.isFenced {
-		log.sendMessage(from, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_OwnerPollReply{OwnerPollReply: &replogpb.OwnerPollReply{}}})
+		reply := &replogpb.OwnerPollReply{IsLogOnly: !log.witnesses.isAssigned && log.claim.expected.IsLogOnly}
+		log.sendMessage(from, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_OwnerPollReply{OwnerPollReply: reply}})
 	}
 }
 
-func (w *ownerWatcher) handlePollReply(task ident.TaskID) {
-	if watch := w.watches[task]; watch != nil {
+func (w *ownerWatcher) handlePollReply(task ident.TaskID, reply *replogpb.OwnerPollReply) {
+	watch := w.watches[task]
+	record, found := w.service.control.State().Task(task)
+	if watch == nil || !found {
+		return
+	}
+	if watch.replacesLogOnlyOwner = reply.GetIsLogOnly() && w.service.placement.CanOwn(record); !watch.replacesLogOnlyOwner {
 		watch.isPolled, watch.silentTickCount = false, 0
 		if claimed := w.service.logs[task]; claimed != nil && claimed.isPreparing() && !claimed.claim.hasVerdict {
 			claimed.withdrawClaim()

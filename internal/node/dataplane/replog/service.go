@@ -176,7 +176,7 @@ func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
 		case message.GetOwnerPoll() != nil:
 			s.watcher.handlePoll(from.Name, task)
 		case message.GetOwnerPollReply() != nil:
-			s.watcher.handlePollReply(task)
+			s.watcher.handlePollReply(task, message.GetOwnerPollReply())
 		case message.GetEviction() != nil:
 			if log, found := s.logs[task]; found && log.assignedEpoch == message.Epoch {
 				log.handleEviction(from.Name)

@@ -1275,7 +1275,9 @@ func (*OwnerPoll) Descriptor() ([]byte, []int) {
 
 // OwnerPollReply answers an OwnerPoll.
 type OwnerPollReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sender has claimed the log although it cannot run the task. A replica that can should take over.
+	IsLogOnly     bool `protobuf:"varint,1,opt,name=is_log_only,json=isLogOnly,proto3" json:"is_log_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1310,13 @@ func (x *OwnerPollReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use OwnerPollReply.ProtoReflect.Descriptor instead.
 func (*OwnerPollReply) Descriptor() ([]byte, []int) {
 	return file_furrow_replog_v1_replog_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *OwnerPollReply) GetIsLogOnly() bool {
+	if x != nil {
+		return x.IsLogOnly
+	}
+	return false
 }
 
 // Release is evidence that the durable manifest (ballot, counter) names the receiver for no segment.
@@ -2199,8 +2208,9 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\rwitness_fence\x18\x02 \x01(\x04R\fwitnessFence\"0\n" +
 	"\aInquiry\x12%\n" +
 	"\x0ehighest_ballot\x18\x01 \x01(\x04R\rhighestBallot\"\v\n" +
-	"\tOwnerPoll\"\x10\n" +
-	"\x0eOwnerPollReply\";\n" +
+	"\tOwnerPoll\"0\n" +
+	"\x0eOwnerPollReply\x12\x1e\n" +
+	"\vis_log_only\x18\x01 \x01(\bR\tisLogOnly\";\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
 	"\acounter\x18\x01 \x01(\x04R\acounter\"b\n" +

@@ -1224,6 +1224,16 @@ func (m *OwnerPollReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLogOnly {
+		i--
+		if m.IsLogOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -2464,6 +2474,9 @@ func (m *OwnerPollReply) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.IsLogOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5319,6 +5332,26 @@ func (m *OwnerPollReply) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: OwnerPollReply: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLogOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLogOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
