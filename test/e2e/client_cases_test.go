@@ -44,6 +44,7 @@ func TestClients(t *testing.T) {
 		{"dead letter moves no result cursor", decodeHex, testDeadLetterAsResult, []string{"CLI"}},
 		{"binary keys and payloads survive", decodeHex, testBinaryResults, nil},
 		{"binary key cannot be published", identity, testBinaryKeyIsRefused, []string{"JSON"}},
+		{"unknown field of a message is refused", identity, testUnknownMessageField, []string{"Go", "Python", "CLI"}},
 		{"unusual text survives", identity, testUnusualText, nil},
 		{"errors have the same codes", identity, testClientErrorCodes, nil},
 		{"fetch serves one generation of a stage", identity, testFetchAfterRescale, []string{"Go", "Python", "CLI"}},

@@ -64,11 +64,11 @@ func NewHandler(config Config) http.Handler {
 	handleProtected := func(pattern string, handler http.Handler) { mux.Handle(pattern, authorizer.wrapHandler(handler)) }
 
 	// Payloads are mostly compressed already, and gzip would limit a node's throughput.
-	handleProtected(furrowv1connect.NewFurrowServiceHandler(s, connect.WithCompression("gzip", nil, nil),
+	handleProtected(furrowv1connect.NewFurrowServiceHandler(s, withJSONCodecs(), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
 	handleProtected(furrowv1connect.NewArtifactServiceHandler(s, connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(maxArtifactRequestBytes), connect.WithInterceptors(errorEncoder{})))
-	handleProtected(furrowv1connect.NewSpoolServiceHandler(s, connect.WithCompression("gzip", nil, nil),
+	handleProtected(furrowv1connect.NewSpoolServiceHandler(s, withJSONCodecs(), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
 	handleProtected(furrowv1connect.NewStateServiceHandler(s, connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
