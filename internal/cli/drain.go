@@ -85,6 +85,9 @@ func listDependencies(status *furrowv1.ClusterStatus, name string) (descriptions
 	if slices.Contains(status.GetDrainingWitnesses(), name) {
 		descriptions = append(descriptions, "the node is a witness")
 	}
+	if slices.Contains(status.GetDrainingArtifactHolders(), name) {
+		descriptions = append(descriptions, "the node has an artifact that is not on three other nodes yet")
+	}
 	for _, spool := range status.GetSpools() {
 		if spool.GetNode() == name && spool.GetMessageCount() > 0 {
 			descriptions = append(descriptions, fmt.Sprintf("messages in its %s spool %s: %d", spool.GetState(), spool.GetId(), spool.GetMessageCount()))

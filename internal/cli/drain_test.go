@@ -22,3 +22,7 @@ func TestDrainWaitsForANodeThatDidNotReportItsSpools(t *testing.T) {
 	require.Equal(t, []string{"the node does not answer, so its spools are unknown"}, listDependencies(status, "drone"))
 	require.Empty(t, listDependencies(status, "tractor"))
 }
+
+func TestDrainWaitsForTheArtifactsOfItsNode(t *testing.T) {
+	require.Regexp(t, "artifact", listDependencies(&furrowv1.ClusterStatus{DrainingArtifactHolders: []string{"drone"}}, "drone"))
+}

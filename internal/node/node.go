@@ -68,7 +68,7 @@ func New(env platform.Env, config Config) *Node {
 	n.Query.FindManifest, n.Query.SuspendPublishing = n.Logs.FindWitnessedManifest, n.Runner.SuspendPublishing
 	n.Query.CheckStart = n.Runner.CheckStart
 	n.Spool = spool.New(env, n.Control, n.Gateway, config.SpoolLimitBytes)
-	n.Query.ListSpools = n.Spool.ListStatuses
+	n.Query.ListSpools, n.Query.HasNeededArtifact = n.Spool.ListStatuses, n.Artifacts.HasNeededCopy
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
 	n.Scheduler.WatchIntents(n.Logs.ClaimLog)

@@ -132,6 +132,9 @@ func (s *server) addUnhealthyTasks(
 	}
 	for _, node := range nodes {
 		overview.ApplyReport(node, table.reports[node.GetName()])
+		if table.reports[node.GetName()].GetHasNeededArtifact() {
+			status.DrainingArtifactHolders = append(status.DrainingArtifactHolders, node.GetName())
+		}
 	}
 	status.Spools = slices.DeleteFunc(listReportedSpools(nodes, table.reports, status.GetNode()), func(listed *furrowv1.Spool) bool {
 		return listed.GetState() == spool.StateEmpty

@@ -313,9 +313,11 @@ type ClusterStatus struct {
 	DownNodes   []string `protobuf:"bytes,52,rep,name=down_nodes,json=downNodes,proto3" json:"down_nodes,omitempty"`
 	AbsentNodes []string `protobuf:"bytes,53,rep,name=absent_nodes,json=absentNodes,proto3" json:"absent_nodes,omitempty"`
 	// The spools of the live nodes, except for empty ones.
-	Spools        []*Spool `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Spools []*Spool `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
+	// Those of draining_nodes that have an artifact in use which three other nodes have not confirmed.
+	DrainingArtifactHolders []string `protobuf:"bytes,61,rep,name=draining_artifact_holders,json=drainingArtifactHolders,proto3" json:"draining_artifact_holders,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -505,6 +507,13 @@ func (x *ClusterStatus) GetAbsentNodes() []string {
 func (x *ClusterStatus) GetSpools() []*Spool {
 	if x != nil {
 		return x.Spools
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetDrainingArtifactHolders() []string {
+	if x != nil {
+		return x.DrainingArtifactHolders
 	}
 	return nil
 }
@@ -1259,7 +1268,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
 	"\n" +
-	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\xcd\a\n" +
+	"skip_tasks\x18\x01 \x01(\bR\tskipTasks\"\x89\b\n" +
 	"\rClusterStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1b\n" +
 	"\tis_member\x18\x02 \x01(\bR\bisMember\x12\x1d\n" +
@@ -1288,7 +1297,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\n" +
 	"down_nodes\x184 \x03(\tR\tdownNodes\x12!\n" +
 	"\fabsent_nodes\x185 \x03(\tR\vabsentNodes\x12(\n" +
-	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\"5\n" +
+	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\x12:\n" +
+	"\x19draining_artifact_holders\x18= \x03(\tR\x17drainingArtifactHolders\"5\n" +
 	"\x15RecoverClusterRequest\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x01 \x01(\bR\bisDryRun\"\xfd\x01\n" +

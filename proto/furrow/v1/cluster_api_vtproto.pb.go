@@ -287,6 +287,17 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if len(m.DrainingArtifactHolders) > 0 {
+		for iNdEx := len(m.DrainingArtifactHolders) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DrainingArtifactHolders[iNdEx])
+			copy(dAtA[i:], m.DrainingArtifactHolders[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DrainingArtifactHolders[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if len(m.Spools) > 0 {
 		for iNdEx := len(m.Spools) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Spools[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1352,6 +1363,12 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	if len(m.Spools) > 0 {
 		for _, e := range m.Spools {
 			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.DrainingArtifactHolders) > 0 {
+		for _, s := range m.DrainingArtifactHolders {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -2692,6 +2709,38 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.Spools[len(m.Spools)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrainingArtifactHolders", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DrainingArtifactHolders = append(m.DrainingArtifactHolders, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {

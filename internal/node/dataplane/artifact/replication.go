@@ -47,6 +47,24 @@ func (s *Service) getReplication(hash string) *replication {
 	return s.replications[hash]
 }
 
+// HasNeededCopy reports whether this node has a referenced archive that three other holders have not confirmed.
+func (s *Service) HasNeededCopy() bool {
+	for hash := range s.references {
+		if s.copies[hash] == nil {
+			continue
+		}
+		r := s.getReplication(hash)
+		if holders := r.chooseHolders(); len(holders) < holderCount || slices.Contains(holders, s.env.Self) || slices.ContainsFunc(holders, r.isUnconfirmed) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *replication) chooseHolders() []ident.Member {
+	return chooseHolders(r.service.control.State(), r.hash, func(member ident.Member) bool { return r.peers[member].isExcluded() })
+}
+
 // restart discards all answers, and calls done when three holders have confirmed again.
 func (r *replication) restart(done func(error)) {
 	clear(r.peers)
@@ -66,7 +84,7 @@ func (r *replication) sendOffers() {
 		delete(s.replications, r.hash)
 		return
 	}
-	r.holders = chooseHolders(s.control.State(), r.hash, func(member ident.Member) bool { return r.peers[member].isExcluded() })
+	r.holders = r.chooseHolders()
 	// A former holder may delete its copy.
 	maps.DeleteFunc(r.peers, func(member ident.Member, peer peerState) bool {
 		return !peer.isExcluded() && !slices.Contains(r.holders, member)

@@ -47,6 +47,8 @@ type Service struct {
 	SuspendPublishing func(ident.PipelineID)
 	// ListSpools, if not nil, returns the spools of this node.
 	ListSpools func() []*furrowv1.Spool
+	// HasNeededArtifact, if not nil, is artifact.Service.HasNeededCopy.
+	HasNeededArtifact func() bool
 
 	env      platform.Env
 	runner   Runner

@@ -40,6 +40,9 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 		report.Logs = s.ReadLogs(ident.TaskID(request.GetLogTask()), request.GetLogCursor())
 		report.Logs.Node = s.env.Self.Name
 	}
+	if slices.Contains(request.GetReplicaNodes(), s.env.Self.Name) && s.HasNeededArtifact != nil {
+		report.HasNeededArtifact = s.HasNeededArtifact()
+	}
 	if request.GetWithSpools() && s.ListSpools != nil {
 		report.Spools = s.ListSpools()
 	}

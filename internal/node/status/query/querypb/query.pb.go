@@ -385,6 +385,8 @@ type Report struct {
 	// Absent while the code is starting.
 	StartOutcome           *StartOutcome `protobuf:"bytes,70,opt,name=start_outcome,json=startOutcome,proto3" json:"start_outcome,omitempty"`
 	HasStandbyLaunchFailed bool          `protobuf:"varint,7,opt,name=has_standby_launch_failed,json=hasStandbyLaunchFailed,proto3" json:"has_standby_launch_failed,omitempty"`
+	// With Request.replica_nodes: the node has an artifact in use that three other nodes have not confirmed.
+	HasNeededArtifact bool `protobuf:"varint,61,opt,name=has_needed_artifact,json=hasNeededArtifact,proto3" json:"has_needed_artifact,omitempty"`
 	// The lag of each of healthy_tasks. It is empty at protocol version 1.
 	HealthyLagsMs []uint64      `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
 	Spools        []*v1.Spool   `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
@@ -475,6 +477,13 @@ func (x *Report) GetStartOutcome() *StartOutcome {
 func (x *Report) GetHasStandbyLaunchFailed() bool {
 	if x != nil {
 		return x.HasStandbyLaunchFailed
+	}
+	return false
+}
+
+func (x *Report) GetHasNeededArtifact() bool {
+	if x != nil {
+		return x.HasNeededArtifact
 	}
 	return false
 }
@@ -788,7 +797,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bis_keyed\x18\x02 \x01(\bR\aisKeyed\x12\x1f\n" +
 	"\vis_stateful\x18\x03 \x01(\bR\n" +
-	"isStateful\"\x9c\x04\n" +
+	"isStateful\"\xcc\x04\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -797,7 +806,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x04logs\x18\x05 \x01(\v2\x13.furrow.v1.TaskLogsR\x04logs\x12(\n" +
 	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12B\n" +
 	"\rstart_outcome\x18F \x01(\v2\x1d.furrow.query.v1.StartOutcomeR\fstartOutcome\x129\n" +
-	"\x19has_standby_launch_failed\x18\a \x01(\bR\x16hasStandbyLaunchFailed\x12&\n" +
+	"\x19has_standby_launch_failed\x18\a \x01(\bR\x16hasStandbyLaunchFailed\x12.\n" +
+	"\x13has_needed_artifact\x18= \x01(\bR\x11hasNeededArtifact\x12&\n" +
 	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
 	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\x12>\n" +
 	"\freplica_sets\x18Z \x03(\v2\x1b.furrow.query.v1.ReplicaSetR\vreplicaSets\"n\n" +

@@ -439,6 +439,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.HasNeededArtifact {
+		i--
+		if m.HasNeededArtifact {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.Spools) > 0 {
 		for iNdEx := len(m.Spools) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Spools[iNdEx]).(interface {
@@ -1004,6 +1016,9 @@ func (m *Report) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasNeededArtifact {
+		n += 3
 	}
 	if m.StartOutcome != nil {
 		l = m.StartOutcome.SizeVT()
@@ -2210,6 +2225,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNeededArtifact", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNeededArtifact = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartOutcome", wireType)
