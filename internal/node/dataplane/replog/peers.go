@@ -18,8 +18,8 @@ const never = time.Duration(math.MinInt64 / 2)
 const (
 	// probePaddingBytes fills several packets.
 	probePaddingBytes = 16 << 10
-	// paddedProbeEpoch marks a padded probe and its reply. Like any probe without a reservation, they name no task.
-	paddedProbeEpoch = 1
+	// requiredPaddedProbeCount padded probes in a row must be answered in time, because a bad link passes one now and then.
+	requiredPaddedProbeCount = 3
 	// maxConsecutiveRunCount bounds peer.consecutiveRuns.
 	maxConsecutiveRunCount = 16
 )
@@ -49,9 +49,12 @@ type peer struct {
 	// timeoutTime is when the node last timed out as a follower.
 	timeoutTime time.Duration
 	probeTime   time.Duration
-	// needsPaddedProbe is set from when the node has timed out although it answered probes, until it answers a padded one.
+	// needsPaddedProbe is set from when the node has timed out although it answered probes, until it answers padded ones.
 	needsPaddedProbe bool
-	paddedProbeTime  time.Duration
+	// paddedProbeCount numbers the padded probes, of which the last was sent at paddedProbeTime. Those from
+	// firstPassedProbe to lastPassedProbe were answered in time.
+	paddedProbeCount, firstPassedProbe, lastPassedProbe uint64
+	paddedProbeTime                                     time.Duration
 }
 
 // peerTable holds the peers with which this node has exchanged messages.
@@ -208,13 +211,27 @@ func (t *peerTable) sendProbe(name string) {
 	}
 }
 
-// sendPaddedProbe checks whether large messages reach the named node again, if they have failed to.
+// sendPaddedProbe checks whether large messages reach the named node again, if they have failed to. The probe names no
+// task, and has its number in place of an epoch, which the reply repeats.
 func (t *peerTable) sendPaddedProbe(name string) {
 	now := t.env.Clock.Now()
 	if known := t.get(name); known.needsPaddedProbe && now-known.paddedProbeTime >= reviewRetryDelay {
-		known.paddedProbeTime = now
+		known.paddedProbeTime, known.paddedProbeCount = now, known.paddedProbeCount+1
 		probe := &replogpb.Message_Probe{Probe: &replogpb.Probe{Padding: make([]byte, probePaddingBytes)}}
-		t.outbox.queueMessage(name, platform.ClassData, &replogpb.Message{Epoch: paddedProbeEpoch, Body: probe})
+		t.outbox.queueMessage(name, platform.ClassData, &replogpb.Message{Epoch: known.paddedProbeCount, Body: probe})
+	}
+}
+
+func (t *peerTable) handlePaddedProbeReply(from string, number uint64, timeout time.Duration) {
+	sender := t.getOrCreate(from)
+	if number != sender.paddedProbeCount || t.env.Clock.Now()-sender.paddedProbeTime > timeout {
+		return
+	}
+	if sender.firstPassedProbe == 0 || number > sender.lastPassedProbe+1 {
+		sender.firstPassedProbe = number
+	}
+	if sender.lastPassedProbe = number; number+1-sender.firstPassedProbe >= requiredPaddedProbeCount {
+		sender.needsPaddedProbe, sender.firstPassedProbe = false, 0
 	}
 }
 

@@ -160,8 +160,8 @@ func (s *Service) handleBatch(from ident.Member, batch *replogpb.Batch) {
 		task := ident.TaskID(message.GetTask())
 		switch {
 		case message.GetProbeReply() != nil:
-			if task == 0 && message.Epoch == paddedProbeEpoch {
-				s.peers.getOrCreate(from.Name).needsPaddedProbe = false
+			if task == 0 && message.Epoch > 0 {
+				s.peers.handlePaddedProbeReply(from.Name, message.Epoch, 2*s.detector.FollowerTimeout())
 			}
 			s.handleProbeReply(from.Name)
 			if log, found := s.logs[task]; found && log.epoch == message.Epoch {
