@@ -22,3 +22,13 @@ func TestUpdatesThatWouldStallThePipelineAreRefused(t *testing.T) {
 	r.runCommand("tile\n", "publish", "live")
 	require.Equal(t, "1 tile\n", r.runCommand("", "consume", "live", "--consumer", "test", "--count", "1"))
 }
+
+func TestRescaleAfterASourceThatWasNeverPlacedIsRefused(t *testing.T) {
+	const pipelineFile = "{name: live, stages: [{name: mast, handler: identity}, {name: drone, handler: identity, constraints: {class: absent}}, " +
+		"{name: detect, inputs: [mast, drone], handler: identity, parallelism: %d}]}"
+	c := startCluster(t, 3)
+	c.runCommand(fmt.Sprintf(pipelineFile, 1), "pipeline", "submit", "-")
+	c.runCommand("tile\n", "publish", "live", "--stage", "mast")
+	c.runCommand("", "consume", "live", "--consumer", "test", "--count", "1")
+	c.requireFailure(`"drone".*no owner has the log of partition 0`, fmt.Sprintf(pipelineFile, 2), "pipeline", "update", "-")
+}

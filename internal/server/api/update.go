@@ -128,6 +128,9 @@ func (s *server) checkUpdate(
 	if err := s.checkRetiredStages(ctx, current, definition); err != nil {
 		return nil, err
 	}
+	if err := s.checkClosingSenders(ctx, current, definition); err != nil {
+		return nil, err
+	}
 	// It also refuses the update if an owner could not report its consumers now.
 	inherited, err := s.listInheritedConsumers(ctx, current, definition)
 	if err != nil {

@@ -64,6 +64,8 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 	case *controlstatepb.Operation_ReportConsumers:
 		report := kind.ReportConsumers
 		return ReportConsumers{Task: ident.TaskID(report.GetTask()), Version: report.GetVersion(), Consumers: report.GetConsumers()}
+	case *controlstatepb.Operation_EndTask:
+		return EndTask{Task: ident.TaskID(kind.EndTask)}
 	case *controlstatepb.Operation_SetImport:
 		change := kind.SetImport
 		return SetImport{Task: ident.TaskID(change.GetTask()), TransferID: change.GetTransferId(), Revision: change.GetRevision(), IsComplete: change.GetIsComplete()}

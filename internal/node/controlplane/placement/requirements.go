@@ -64,7 +64,7 @@ func FindStage(state *controlstate.State, task ident.TaskID) *furrowv1.StageSpec
 	if !found || task.StageIndex() >= len(pipeline.Spec.GetStages()) {
 		return nil
 	}
-	return pipeline.Spec.GetStages()[task.StageIndex()]
+	return pipeline.GetTaskStage(task)
 }
 
 // isEligible reports whether node may run the tasks of stage, given enough free capacity.

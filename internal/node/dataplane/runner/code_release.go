@@ -48,6 +48,13 @@ func (r *codeReleaser) releaseCode(task *ownedTask) {
 	}
 }
 
+// reportEnd frees the resources of a removed task, once its last step has committed.
+func (r *codeReleaser) reportEnd(task *ownedTask) {
+	if r.control.State().ProtocolVersion() >= controlstate.EndTaskProtocolVersion && !task.pipeline.HasTaskEnded(task.id) {
+		task.writer.AfterCommit(func() { r.queueOperation(controlstate.EndTask{Task: task.id}) })
+	}
+}
+
 func (r *codeReleaser) releaseTask(task *ownedTask) {
 	task.logEvent("task released")
 	release := controlstate.ReleaseTask{Task: task.id}

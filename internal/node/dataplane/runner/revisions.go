@@ -19,7 +19,7 @@ type stageCode struct {
 }
 
 func getCurrentCode(pipeline *controlstate.Pipeline, id ident.TaskID) stageCode {
-	return stageCode{stage: pipeline.Spec.Stages[id.StageIndex()], revision: pipeline.Revision}
+	return stageCode{stage: pipeline.GetTaskStage(id), revision: pipeline.Revision}
 }
 
 // adoptCode replaces c with next if an instance of one serves for the other, and otherwise reports false.
@@ -41,7 +41,7 @@ func selectReplayCode(pipeline *controlstate.Pipeline, id ident.TaskID, stepRevi
 		})
 	}
 	current := getCurrentCode(pipeline, id)
-	if mayReplay(current.stage) {
+	if mayReplay(current.stage) || pipeline.HasTaskEnded(id) {
 		return current, nil
 	}
 	revision := slices.Max(stepRevisions)

@@ -24,6 +24,7 @@ type router struct {
 	readerNames     []string
 	haveInputsEnded bool
 	lacksMovedState bool
+	hasReportedEnd  bool
 	// hasMarkedStateEnd is not durable, because a repeated marker has no effect.
 	hasMarkedStateEnd bool
 	// isCheckingRelease means that a check for the release of the task waits for a commit, or has succeeded.
@@ -85,6 +86,10 @@ func (r *router) selectOutputs() {
 		consumed := task.writer.State().CopyInputs()
 		task.writer.AfterCommit(func() { task.inbox.Release(consumed, true) })
 		task.requests.publishes.failQueued(r.newEndError())
+		if !r.hasReportedEnd && !r.isForwarding() {
+			r.hasReportedEnd = true
+			task.releaser.reportEnd(task)
+		}
 	}
 }
 

@@ -74,7 +74,7 @@ func (s *standby) keepInstanceLaunched(pipeline *controlstate.Pipeline) {
 	}
 	code := getCurrentCode(pipeline, s.id)
 	record, found := s.control.State().Task(s.id)
-	needsInstance := pipeline.Spec.Stages[s.id.StageIndex()].Standby || found && record.MoveID != 0 && record.Standby == s.env.Self.Name
+	needsInstance := code.stage.Standby || found && record.MoveID != 0 && record.Standby == s.env.Self.Name
 	if s.instance != nil && (!needsInstance || !s.instance.adoptCode(code) || s.instance.err != nil) {
 		s.closeInstance()
 	}

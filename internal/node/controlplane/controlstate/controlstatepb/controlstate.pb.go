@@ -152,6 +152,7 @@ type Operation struct {
 	//	*Operation_ReleaseTask
 	//	*Operation_ReportConsumers
 	//	*Operation_SetImport
+	//	*Operation_EndTask
 	//	*Operation_SetMinRevision
 	//	*Operation_SetDegraded
 	//	*Operation_SetRecovery
@@ -363,6 +364,15 @@ func (x *Operation) GetSetImport() *StateImport {
 	return nil
 }
 
+func (x *Operation) GetEndTask() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_EndTask); ok {
+			return x.EndTask
+		}
+	}
+	return 0
+}
+
 func (x *Operation) GetSetMinRevision() *SetMinRevision {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetMinRevision); ok {
@@ -489,6 +499,10 @@ type Operation_SetImport struct {
 	SetImport *StateImport `protobuf:"bytes,62,opt,name=set_import,json=setImport,proto3,oneof"`
 }
 
+type Operation_EndTask struct {
+	EndTask uint64 `protobuf:"fixed64,65,opt,name=end_task,json=endTask,proto3,oneof"`
+}
+
 type Operation_SetMinRevision struct {
 	SetMinRevision *SetMinRevision `protobuf:"bytes,20,opt,name=set_min_revision,json=setMinRevision,proto3,oneof"`
 }
@@ -540,6 +554,8 @@ func (*Operation_ReleaseTask) isOperation_Kind() {}
 func (*Operation_ReportConsumers) isOperation_Kind() {}
 
 func (*Operation_SetImport) isOperation_Kind() {}
+
+func (*Operation_EndTask) isOperation_Kind() {}
 
 func (*Operation_SetMinRevision) isOperation_Kind() {}
 
@@ -2094,7 +2110,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\xab\v\n" +
+	"operations\"\xc8\v\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2117,7 +2133,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\frelease_task\x18< \x01(\x06H\x00R\vreleaseTask\x12T\n" +
 	"\x10report_consumers\x18= \x01(\v2'.furrow.controlstate.v1.ReportConsumersH\x00R\x0freportConsumers\x12D\n" +
 	"\n" +
-	"set_import\x18> \x01(\v2#.furrow.controlstate.v1.StateImportH\x00R\tsetImport\x12R\n" +
+	"set_import\x18> \x01(\v2#.furrow.controlstate.v1.StateImportH\x00R\tsetImport\x12\x1b\n" +
+	"\bend_task\x18A \x01(\x06H\x00R\aendTask\x12R\n" +
 	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevision\x12H\n" +
 	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegraded\x12H\n" +
 	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecovery\x12<\n" +
@@ -2396,6 +2413,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_ReleaseTask)(nil),
 		(*Operation_ReportConsumers)(nil),
 		(*Operation_SetImport)(nil),
+		(*Operation_EndTask)(nil),
 		(*Operation_SetMinRevision)(nil),
 		(*Operation_SetDegraded)(nil),
 		(*Operation_SetRecovery)(nil),

@@ -611,6 +611,21 @@ func (m *Operation_SetImport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Operation_EndTask) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_EndTask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EndTask))
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0x89
+	return len(dAtA) - i, nil
+}
 func (m *ReportConsumers) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2549,6 +2564,15 @@ func (m *Operation_SetImport) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Operation_EndTask) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *ReportConsumers) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4324,6 +4348,17 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 65:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndTask", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Operation_EndTask{EndTask: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -107,6 +107,8 @@ type StageLayout struct {
 	// The totals of released_partitions.
 	ResultCount     uint64 `protobuf:"varint,10,opt,name=result_count,json=resultCount,proto3" json:"result_count,omitempty"`
 	DeadLetterCount uint64 `protobuf:"varint,11,opt,name=dead_letter_count,json=deadLetterCount,proto3" json:"dead_letter_count,omitempty"`
+	// The partitions of a removed stage that need no code and no resources any more.
+	EndedPartitions []uint32 `protobuf:"varint,12,rep,packed,name=ended_partitions,json=endedPartitions,proto3" json:"ended_partitions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *StageLayout) GetDeadLetterCount() uint64 {
 		return x.DeadLetterCount
 	}
 	return 0
+}
+
+func (x *StageLayout) GetEndedPartitions() []uint32 {
+	if x != nil {
+		return x.EndedPartitions
+	}
+	return nil
 }
 
 // Inheritance collects the consumers for which a stage retains an output that it has from version on.
@@ -542,7 +551,7 @@ const file_furrow_controlstate_v1_layout_proto_rawDesc = "" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12;\n" +
 	"\x06stages\x18\x02 \x03(\v2#.furrow.controlstate.v1.StageLayoutR\x06stages\x12D\n" +
-	"\vconnections\x18\x03 \x03(\v2\".furrow.controlstate.v1.ConnectionR\vconnections\"\xfa\x03\n" +
+	"\vconnections\x18\x03 \x03(\v2\".furrow.controlstate.v1.ConnectionR\vconnections\"\xa5\x04\n" +
 	"\vStageLayout\x12)\n" +
 	"\x10handover_version\x18\x01 \x01(\x04R\x0fhandoverVersion\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +
@@ -558,7 +567,8 @@ const file_furrow_controlstate_v1_layout_proto_rawDesc = "" +
 	"\finheritances\x18\t \x03(\v2#.furrow.controlstate.v1.InheritanceR\finheritances\x12!\n" +
 	"\fresult_count\x18\n" +
 	" \x01(\x04R\vresultCount\x12*\n" +
-	"\x11dead_letter_count\x18\v \x01(\x04R\x0fdeadLetterCount\"\xdb\x02\n" +
+	"\x11dead_letter_count\x18\v \x01(\x04R\x0fdeadLetterCount\x12)\n" +
+	"\x10ended_partitions\x18\f \x03(\rR\x0fendedPartitions\"\xdb\x02\n" +
 	"\vInheritance\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x0fis_dead_letters\x18\x02 \x01(\bR\risDeadLetters\x12D\n" +
