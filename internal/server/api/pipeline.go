@@ -163,7 +163,11 @@ func (s *server) planRestart(ctx context.Context, pipeline *controlstate.Pipelin
 	if err = s.requireProtocolVersion(ctx, controlstate.RetiredCodeProtocolVersion, subject); pipeline.IsPaused && errcode.Of(err) == errcode.Conflict {
 		return nil, nil
 	}
-	return []controlstate.Operation{controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: spec.GetDefinition(pipeline.Spec)}}, err
+	update := controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: spec.GetDefinition(pipeline.Spec)}
+	if err == nil {
+		update.KeptStages, err = s.listKeptStages(ctx, pipeline, update.Spec)
+	}
+	return []controlstate.Operation{update}, err
 }
 
 // boundRequestProtocolVersion introduced hashBoundRequestID. All nodes must compute the same id for a retry.

@@ -1,8 +1,10 @@
 package runner
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/execution/executor"
@@ -29,6 +31,8 @@ type handover struct {
 	scanEndIndex uint64
 	// timers holds those that have yet to be sent.
 	timers []*steplogpb.Timer
+	// timerCount counts those that have been sent.
+	timerCount int
 }
 
 // codelessInstance is the instance of a task that only forwards. No method but Close is called.
@@ -84,14 +88,15 @@ func (p *processor) moveEntries() {
 func (p *processor) moveTimers() {
 	if len(p.handover.timers) == 0 {
 		p.task.writer.Append(p.task.timerClock.addElapsedTime(&steplogpb.Record{}))
-		p.handover.timers = p.task.writer.State().ListTimers()
+		p.handover.timers = sortByDeadline(p.task.writer.State().ListTimers())
 	}
 	count := min(len(p.handover.timers), handoverTimerCount)
 	step, moved := &steplogpb.Step{}, &steplogpb.MovedState{}
 	for _, timer := range p.handover.timers[:count] {
+		p.handover.timerCount++
 		step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: timer.Name, IsCanceled: true})
 		moved.Timers = append(moved.Timers, &steplogpb.TimerChange{
-			Name: timer.Name, MessageId: newTimerMessage(p.task.id, timer).ID, DelayNanoseconds: max(0, timer.DelayNanoseconds-timer.ElapsedNanoseconds),
+			Name: timer.Name, MessageId: newTimerMessage(p.task.id, timer).ID, DelayNanoseconds: computeMovedDelay(getRemainingTime(timer), p.handover.timerCount),
 		})
 	}
 	p.handover.timers, step.Outputs = p.handover.timers[count:], p.divideState(moved)
@@ -177,4 +182,20 @@ func (t *ownedTask) renameDuplicateTimers(moved []*steplogpb.TimerChange) {
 	if t.control.State().ProtocolVersion() >= steplog.DuplicateTimerProtocolVersion {
 		t.writer.State().RenameDuplicateTimers(moved)
 	}
+}
+
+// getRemainingTime is negative for an overdue timer.
+func getRemainingTime(timer *steplogpb.Timer) time.Duration {
+	return time.Duration(max(0, timer.DelayNanoseconds) - timer.ElapsedNanoseconds)
+}
+
+func sortByDeadline(timers []*steplogpb.Timer) []*steplogpb.Timer {
+	return slices.SortedStableFunc(slices.Values(timers), func(a, b *steplogpb.Timer) int {
+		return cmp.Or(cmp.Compare(getRemainingTime(a), getRemainingTime(b)), cmp.Compare(a.Index, b.Index))
+	})
+}
+
+// computeMovedDelay returns the nanoseconds for the timer at index in a transfer. They keep overdue timers in that order.
+func computeMovedDelay(remaining time.Duration, index int) int64 {
+	return int64(min(max(0, remaining), maxTimerDelay)) + int64(index)
 }

@@ -119,3 +119,30 @@ func TestNewTaskRunsNoTimerBeforeAllMovedState(t *testing.T) {
 	f.setPaused(false)
 	require.Equal(t, []string{"open", "close"}, f.takePayloads(0, 2))
 }
+
+func TestOverdueTimersKeepTheirOrderInAnImportAndARescale(t *testing.T) {
+	for _, isImport := range []bool{false, true} {
+		f := startCustomChain(t, task.KeyedEntries(func(ctx task.Context, _ task.Entries, message task.Message) error {
+			if message.Timer == "" {
+				ctx.SetTimer("open", 3*time.Second)
+				ctx.SetTimer("close", 5*time.Second)
+			} else {
+				ctx.Emit("", []byte(message.Timer))
+			}
+			return nil
+		}), "handler: custom")
+		f.producer.Publish("key", nil)
+		f.World.RunFor(time.Second)
+		f.setPaused(true)
+		f.World.RunFor(20 * time.Second)
+		if isImport {
+			pages := f.exportState(func() {})
+			f.recreatePaused("handler: custom")
+			require.NoError(t, f.writePages(1, 0, pages...))
+		} else {
+			f.updateChain(1, "handler: custom, parallelism: 2")
+		}
+		f.setPaused(false)
+		require.Equal(t, []string{"open", "close"}, f.takePayloads(0, 2), "isImport=%t", isImport)
+	}
+}

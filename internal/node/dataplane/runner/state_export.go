@@ -128,13 +128,13 @@ func (e *stateExport) selectState(history *steplog.History, err error) {
 		e.task.outbox.SuspendTrim(false) // The wait has no limit, and the checkpoint may need the space.
 		e.task.scheduleAdvance()
 	case history.HasSnapshot:
-		if e.timers = history.State.ListTimers(); len(history.Steps) > 0 {
-			e.timers = history.CheckpointTimers
+		if e.timers = sortByDeadline(history.State.ListTimers()); len(history.Steps) > 0 {
+			e.timers = sortByDeadline(history.CheckpointTimers)
 		}
 		e.snapshot, e.firstChunk, e.remainingSnapshotBytes = history.NewSnapshotReader(), history.FirstChunk, history.SnapshotBytes
 		e.finishPage(&furrowv1.StatePage{SnapshotBytes: new(history.SnapshotBytes), SnapshotData: e.takeFromFirstChunk()})
 	default:
-		e.timers, e.nextIndex, e.lastIndex = history.State.ListTimers(), history.State.KeyedStartIndex(), history.LastIndex
+		e.timers, e.nextIndex, e.lastIndex = sortByDeadline(history.State.ListTimers()), history.State.KeyedStartIndex(), history.LastIndex
 		e.cancelLoad = e.directory.Load(e.task.env.Clock, e.task.log, e.nextIndex, e.lastIndex, func(err error) {
 			if err != nil {
 				e.close(err)
@@ -229,7 +229,7 @@ func (e *stateExport) finishPage(page *furrowv1.StatePage) {
 // exportTimer rounds up, so that the timer never expires early.
 func exportTimer(timer *steplogpb.Timer) *furrowv1.StateTimer {
 	key, name := decodeTimerName(timer.Name)
-	remaining := min(max(0, time.Duration(timer.DelayNanoseconds-timer.ElapsedNanoseconds)), maxTimerDelay)
+	remaining := min(max(0, getRemainingTime(timer)), maxTimerDelay)
 	exported := &furrowv1.StateTimer{Name: []byte(name), RemainingMs: uint64((remaining + time.Millisecond - 1).Milliseconds())}
 	if isKeyedTimer(timer.Name) {
 		exported.Key = append([]byte{}, key...)

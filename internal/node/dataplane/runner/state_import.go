@@ -18,6 +18,7 @@ const IncompleteImportReason = "an import of its state is incomplete; if it has 
 // run between them, and the next owner accepts only a new import.
 type stateImport struct {
 	id, pageCount uint64
+	timerCount    int
 	// checkpointIndex, if not 0, starts the imported snapshot, which lacks missingSnapshotBytes.
 	checkpointIndex, missingSnapshotBytes uint64
 	isComplete                            bool
@@ -124,12 +125,13 @@ func (i *stateImport) appendPage(owner *ownedTask, page *furrowv1.StatePage) {
 
 	step := &steplogpb.Step{}
 	for _, timer := range page.Timers {
+		i.timerCount++
 		name := string(timer.Name)
 		if timer.Key != nil {
 			name = encodeTimerName(string(timer.Key), name)
 		}
 		delay := time.Duration(min(timer.RemainingMs, uint64(time.Duration(maxTimerDelay).Milliseconds()))) * time.Millisecond
-		step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: name, DelayNanoseconds: int64(delay)})
+		step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: name, DelayNanoseconds: computeMovedDelay(delay, i.timerCount)})
 	}
 	owner.renameDuplicateTimers(step.TimerChanges)
 	var writes []*steplogpb.KeyedWrite
@@ -144,5 +146,3 @@ func (i *stateImport) appendPage(owner *ownedTask, page *furrowv1.StatePage) {
 	}
 	owner.keyed.appendRecord(owner.timerClock.addElapsedTime(record), writes)
 }
-
-const incompleteImportReason = IncompleteImportReason

@@ -164,8 +164,8 @@ func (s *supervisor) advanceInstance() {
 			s.stop()
 		}
 	case s.isHalted || s.restartAlarm.IsPending():
-	case task.writer != nil && task.writer.State().ImportPhase() == steplogpb.ImportPhase_IMPORT_PHASE_STARTED:
-		s.haltTask(StateFailed, incompleteImportReason)
+	case task.writer != nil && task.awaitsImport():
+		s.haltTask(StateFailed, IncompleteImportReason)
 	case !task.meetsConstraints() && (s.instance == nil || spec.HasSameCode(s.instance.stage, task.getStage())):
 		// Replaced code first takes its checkpoint, so that the next owner need not run it.
 		s.haltAsUnplaced()
