@@ -11,6 +11,6 @@ id, and not at all once the cluster has protocol 3. A node without a cluster acc
 
 **Rejected.** A check in the handshake: an empty node gets its cluster while its sessions last.
 
-**Cost.** 8 bytes and one allocation per message; 16 bytes after a forced recovery.
+**Cost.** 8 bytes and one allocation per message; about 20 bytes after a forced recovery.
 
 **Tests.** `TestNodeOfEarlierClusterLeavesQuorumIntact`, `TestMessageWithoutOriginNeedsKnownPeerAndEarlierProtocolVersion`.

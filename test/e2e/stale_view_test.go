@@ -28,6 +28,7 @@ func TestStaleNodeGivesNoFinalOrConfirmedAnswer(t *testing.T) {
 
 	c.postJSON(token, "GetPipeline", `{"name": "added"}`, http.StatusServiceUnavailable)
 	c.postJSON(token, "DeletePipeline", `{"name": "added"}`, http.StatusServiceUnavailable)
+	c.postJSON(token, "Fetch", `{"pipeline": "updated", "stage": "b", "consumer": "reader"}`, http.StatusServiceUnavailable)
 	c.postJSON(token, "DrainNode", `{"name": "unknown"}`, http.StatusServiceUnavailable)
 }
 

@@ -65,17 +65,17 @@ func NewHandler(config Config) http.Handler {
 
 	// Payloads are mostly compressed already, and gzip would limit a node's throughput.
 	handleProtected(furrowv1connect.NewFurrowServiceHandler(s, withJSONCodecs(), connect.WithCompression("gzip", nil, nil),
-		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
+		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	handleProtected(furrowv1connect.NewArtifactServiceHandler(s, connect.WithCompression("gzip", nil, nil),
-		connect.WithReadMaxBytes(maxArtifactRequestBytes), connect.WithInterceptors(errorEncoder{})))
+		connect.WithReadMaxBytes(maxArtifactRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	handleProtected(furrowv1connect.NewSpoolServiceHandler(s, withJSONCodecs(), connect.WithCompression("gzip", nil, nil),
-		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
+		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	handleProtected(furrowv1connect.NewStateServiceHandler(s, connect.WithCompression("gzip", nil, nil),
-		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{})))
+		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	// An overview is polled over the radio and is very repetitive, so it has a handler that allows gzip.
 	handleProtected(furrowv1connect.FurrowServiceGetOverviewProcedure, connect.NewUnaryHandler(
 		furrowv1connect.FurrowServiceGetOverviewProcedure, s.GetOverview,
-		connect.WithReadMaxBytes(maxOverviewRequestBytes), connect.WithInterceptors(errorEncoder{})))
+		connect.WithReadMaxBytes(maxOverviewRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	reflector := grpcreflect.NewStaticReflector(furrowv1connect.FurrowServiceName, furrowv1connect.StateServiceName,
 		furrowv1connect.ArtifactServiceName, furrowv1connect.SpoolServiceName)
 	handleProtected(grpcreflect.NewHandlerV1(reflector))

@@ -30,7 +30,10 @@ func (c *founderCheck) isWaiting() bool {
 
 // explainWait returns, for the operator, why isWaiting holds.
 func (c *founderCheck) explainWait() string {
+	origin, command := "bootstrap", "bootstrap"
+	if c.state.Generation() > 0 { // A bootstrap would wait for the join addresses that the recovery has given up.
+		origin, command = "forced recovery", "recover --force"
+	}
 	return fmt.Sprintf("node %q has restarted as the only voter, and its disk may be an old copy. "+
-		"Only if it has had no fellow voters since its bootstrap or forced recovery, run `furrow cluster bootstrap` on it",
-		c.env.Self.Name)
+		"Only if it has had no fellow voters since its %s, run `furrow cluster %s` on it", c.env.Self.Name, origin, command)
 }

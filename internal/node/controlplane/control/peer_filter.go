@@ -97,8 +97,17 @@ func (f *peerFilter) explainRejection(origin *controlpb.Origin) string {
 		return "its state is from a forced recovery without the authority's key"
 	case slices.ContainsFunc(f.state.RevokedNames(), isFounder):
 		return "its state is from a forced recovery on a revoked node"
+	case f.isOtherBranch(origin) && !ident.IsFoundingConfigEpoch(f.state.ConfigEpoch()):
+		return "its state is from a forced recovery that is unrelated to this node's, and would discard what has been acknowledged here"
 	}
 	return ""
+}
+
+// isOtherBranch reports whether a higher generation is known not to descend from that of this node. Generations are
+// random, so it may be the earlier one.
+func (f *peerFilter) isOtherBranch(origin *controlpb.Origin) bool {
+	ancestors := origin.GetAncestorGenerations()
+	return len(ancestors) > 0 && ancestors[0] < f.state.Generation() && !slices.Contains(ancestors, f.state.Generation())
 }
 
 // confirmPeer records that a control message of member had this cluster's id.
@@ -119,6 +128,7 @@ func (f *peerFilter) getHeader() []byte {
 	if f.header == nil || f.headerEpoch != f.state.ConfigEpoch() {
 		origin := &controlpb.Origin{
 			ClusterHash: hashClusterID(f.state.ClusterID()), Generation: f.state.Generation(), FounderHash: hashFounder(f.state.GenerationFounder()),
+			AncestorGenerations: f.state.AncestorGenerations(),
 		}
 		f.header, f.headerEpoch = protowire.AppendBytes(slices.Clone(originTag), platform.Encode(origin)), f.state.ConfigEpoch()
 	}

@@ -155,7 +155,8 @@ func (r *recovery) buildReport() RecoveryReport {
 		"A task that has lost all three replicas, or whose recovered log lacks messages that a connected consumer or " +
 			"producer has seen, stays data_unavailable.",
 		fmt.Sprintf("If the missing voters %v are still running in another partition, "+
-			"whatever that partition has accepted is discarded when it reconnects.", report.MissingVoters),
+			"whatever that partition has accepted is discarded when it reconnects. If it was recovered too, both may stay apart until "+
+			"you empty the data directories of one.", report.MissingVoters),
 	}
 	if tasks := r.listEndangeredTasks(); len(tasks) > 0 {
 		report.PossibleLosses = append(report.PossibleLosses, fmt.Sprintf(

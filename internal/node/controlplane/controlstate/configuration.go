@@ -22,6 +22,12 @@ func (s *State) Generation() uint64 { return GenerationOf(s.configEpoch) }
 // generation, and for one from a release whose forced recovery did not need the authority's key.
 func (s *State) GenerationFounder() string { return s.generationFounder }
 
+// maxAncestorCount bounds AncestorGenerations, which every message between nodes carries.
+const maxAncestorCount = 32
+
+// AncestorGenerations returns the latest generations from which forced recoveries have led to this one, oldest first.
+func (s *State) AncestorGenerations() []uint64 { return s.ancestorGenerations }
+
 // GenerationOf returns the cluster generation of a configuration epoch, task epoch or witness generation.
 func GenerationOf(epoch uint64) uint64 { return epoch >> generationShift }
 
@@ -89,6 +95,7 @@ func (s *State) StartGeneration(generation uint64, survivor Node) {
 		}
 	}
 	s.fencedAddresses = sortUnique(addresses)
+	s.ancestorGenerations = append(slices.Clone(s.ancestorGenerations[max(0, len(s.ancestorGenerations)+1-maxAncestorCount):]), s.Generation())
 	s.configEpoch = generation<<generationShift + ident.FoundingConfigEpoch
 	s.generationFounder = survivor.Member.Name
 	s.Reconfigure([]ident.Member{survivor.Member})

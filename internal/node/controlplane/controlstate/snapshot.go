@@ -24,7 +24,8 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 		Proposals:       s.proposals.encode(),
 		Submissions:     s.submissions.encode(),
 
-		GenerationFounder: s.generationFounder,
+		GenerationFounder:   s.generationFounder,
+		AncestorGenerations: s.ancestorGenerations,
 	}
 	for _, node := range s.nodes.values {
 		snapshot.Nodes = append(snapshot.Nodes, node.encode())
@@ -53,6 +54,7 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	state.clusterID, state.configEpoch = snapshot.GetClusterId(), snapshot.GetConfigEpoch()
 	state.voters, state.fencedAddresses = ident.DecodeMembers(snapshot.GetVoters()), snapshot.GetFencedAddresses()
 	state.taskEpochFloor, state.generationFounder = snapshot.GetTaskEpochFloor(), snapshot.GetGenerationFounder()
+	state.ancestorGenerations = snapshot.GetAncestorGenerations()
 	for _, encoded := range snapshot.GetNodes() {
 		node := decodeNode(encoded)
 		node.Labels = state.interner.internMap(node.Labels)

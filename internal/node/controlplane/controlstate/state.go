@@ -13,8 +13,9 @@ type State struct {
 	configEpoch     uint64
 	voters          []ident.Member
 	fencedAddresses []string
-	// generationFounder is the value of GenerationFounder. No operation reads it.
-	generationFounder string
+	// These are the values of GenerationFounder and AncestorGenerations. No operation reads them.
+	generationFounder   string
+	ancestorGenerations []uint64
 	// taskEpochFloor is below the epoch of every later Assign. See epoch_floor.go.
 	taskEpochFloor uint64
 	// protocolVersion rises only at a barrier. See protocol_version.go.

@@ -99,7 +99,19 @@ func (r *replication) sendOffers() {
 	}
 	if !r.alarm.IsPending() {
 		r.notifyWaiters()
+	} else if len(r.holders) == holderCount && r.hasSilentPeer() && !s.control.IsConnected() {
+		// Trying each unreachable member in turn would take minutes.
+		r.finishWaiters(errcode.New(errcode.NoQuorum, "artifact %s is not stored: node %q reaches neither its holders nor a quorum", r.hash, s.env.Self.Name))
 	}
+}
+
+func (r *replication) hasSilentPeer() bool {
+	for _, peer := range r.peers {
+		if peer.unansweredCount > maxUnansweredOffers {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *replication) isUnconfirmed(holder ident.Member) bool {
@@ -121,6 +133,10 @@ func (r *replication) notifyWaiters() {
 		err = errcode.New(errcode.InsufficientReplicas, "artifact %s is stored on %d nodes, expected %d; the others are unreachable or full",
 			r.hash, len(r.holders), holderCount)
 	}
+	r.finishWaiters(err)
+}
+
+func (r *replication) finishWaiters(err error) {
 	waiters := r.waiters
 	r.waiters = nil
 	for _, done := range waiters {

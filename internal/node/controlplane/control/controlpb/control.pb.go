@@ -275,9 +275,11 @@ type Origin struct {
 	ClusterHash uint32 `protobuf:"fixed32,1,opt,name=cluster_hash,json=clusterHash,proto3" json:"cluster_hash,omitempty"`
 	Generation  uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The hash of Snapshot.generation_founder, or 0 if that is empty.
-	FounderHash   uint32 `protobuf:"fixed32,3,opt,name=founder_hash,json=founderHash,proto3" json:"founder_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FounderHash uint32 `protobuf:"fixed32,3,opt,name=founder_hash,json=founderHash,proto3" json:"founder_hash,omitempty"`
+	// Snapshot.ancestor_generations.
+	AncestorGenerations []uint64 `protobuf:"varint,4,rep,packed,name=ancestor_generations,json=ancestorGenerations,proto3" json:"ancestor_generations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Origin) Reset() {
@@ -329,6 +331,13 @@ func (x *Origin) GetFounderHash() uint32 {
 		return x.FounderHash
 	}
 	return 0
+}
+
+func (x *Origin) GetAncestorGenerations() []uint64 {
+	if x != nil {
+		return x.AncestorGenerations
+	}
+	return nil
 }
 
 // Position is the encoding of view.Position.
@@ -1321,13 +1330,14 @@ const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"\x05probe\x18\v \x01(\v2\x18.furrow.control.v1.ProbeH\x00R\x05probe\x12@\n" +
 	"\vprobe_reply\x18\f \x01(\v2\x1d.furrow.control.v1.ProbeReplyH\x00R\n" +
 	"probeReplyB\x06\n" +
-	"\x04body\"n\n" +
+	"\x04body\"\xa1\x01\n" +
 	"\x06Origin\x12!\n" +
 	"\fcluster_hash\x18\x01 \x01(\aR\vclusterHash\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\ffounder_hash\x18\x03 \x01(\aR\vfounderHash\"u\n" +
+	"\ffounder_hash\x18\x03 \x01(\aR\vfounderHash\x121\n" +
+	"\x14ancestor_generations\x18\x04 \x03(\x04R\x13ancestorGenerations\"u\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\x04R\bprefixes\x127\n" +

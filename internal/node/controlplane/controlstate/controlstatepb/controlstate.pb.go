@@ -1706,8 +1706,10 @@ type Snapshot struct {
 	ProtocolVersion uint32 `protobuf:"varint,13,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The node on which the authority started this generation. Nodes below protocol version 3 drop it, and do not set it.
 	GenerationFounder string `protobuf:"bytes,14,opt,name=generation_founder,json=generationFounder,proto3" json:"generation_founder,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The latest generations from which this one descends, oldest first. Nodes below protocol version 3 drop them.
+	AncestorGenerations []uint64 `protobuf:"varint,15,rep,packed,name=ancestor_generations,json=ancestorGenerations,proto3" json:"ancestor_generations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1836,6 +1838,13 @@ func (x *Snapshot) GetGenerationFounder() string {
 		return x.GenerationFounder
 	}
 	return ""
+}
+
+func (x *Snapshot) GetAncestorGenerations() []uint64 {
+	if x != nil {
+		return x.AncestorGenerations
+	}
+	return nil
 }
 
 type SetWitnesses_Change struct {
@@ -2271,7 +2280,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\fmin_revision\x18\x0f \x01(\x04R\vminRevision\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
-	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xb8\x05\n" +
+	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xeb\x05\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -2288,7 +2297,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x0erevoked_tokens\x18\v \x03(\tR\rrevokedTokens\x12(\n" +
 	"\x10task_epoch_floor\x18\f \x01(\x04R\x0etaskEpochFloor\x12)\n" +
 	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersion\x12-\n" +
-	"\x12generation_founder\x18\x0e \x01(\tR\x11generationFounderBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
+	"\x12generation_founder\x18\x0e \x01(\tR\x11generationFounder\x121\n" +
+	"\x14ancestor_generations\x18\x0f \x03(\x04R\x13ancestorGenerationsBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once
