@@ -8,5 +8,7 @@
   longer counts as the first step, so a failover does not skip the start step.
 - **Rejected:** waiting for the end of the old tasks would run their backlog before the start step. Taking the first forwarded
   message as the marker deadlocks if one old task has none.
+- **Failed attempt:** with only the new order, `state.value = 0` in a start step would have reset the moved value. The Python SDK
+  now takes an assignment without an earlier read as an initial value.
 - **Cost:** the backlog waits for the state of the slowest old task. A start step now sees the moved state, and its writes last.
 - **Test:** `TestNewTaskRunsNoTimerBeforeAllMovedState`, `TestStateOfStartStepsSurvivesImportAndRescale`.

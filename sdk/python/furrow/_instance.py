@@ -58,17 +58,18 @@ class Instance:
             raise TypeError(f"a handler cannot modify a state of type {type(state).__name__}: use a dict or dataclass")
         return state
 
-    def open_keyed_state(self, key: str) -> KeyedState[Any]:
+    def open_keyed_state(self, key: str, is_start: bool = False) -> KeyedState[Any]:
         if self._definition.create_keyed_value is None:
             raise TypeError("the task is not decorated with furrow.keyed")
-        return KeyedState(self._entries, key, self._definition.create_keyed_value)
+        return KeyedState(self._entries, key, self._definition.create_keyed_value, is_start)
 
     def run_step(self, step: Step) -> Effects:
         effects = Effects()
         context = Context(self._config, step, effects, self.is_stateless)
-        state = self.open_keyed_state(step.message.key) if self.is_keyed else self.state
+        is_start = step.message.timer == START_TIMER
+        state = self.open_keyed_state(step.message.key, is_start) if self.is_keyed else self.state
         arguments = (context,) if state is None else (context, state)
-        if step.message.timer != START_TIMER:
+        if not is_start:
             run_callback(self._definition.handler, *arguments, step.message)
         elif self._definition.start_handler is not None:
             run_callback(self._definition.start_handler, *arguments)

@@ -28,15 +28,18 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
     The threads of a step may share it.
     """
 
-    __slots__ = ("_create_value", "_is_final", "_key", "_lock", "_objects", "_reader", "_stored")
+    __slots__ = ("_create_value", "_is_final", "_is_start", "_key", "_lock", "_objects", "_reader", "_stored")
 
-    def __init__(self, reader: EntryReader, key: str, create_value: Callable[[], Value]) -> None:
+    def __init__(
+        self, reader: EntryReader, key: str, create_value: Callable[[], Value], is_start: bool = False
+    ) -> None:
         self._reader = reader
         self._key = key
         self._create_value = create_value
         self._stored: dict[str, bytes | None] = {}
         self._objects: dict[str, Any] = {}
         self._is_final = False
+        self._is_start = is_start
         # Serializes the requests of reader, whose replies have no id, and gives all threads one object per entry.
         self._lock = threading.RLock()
 
@@ -97,7 +100,11 @@ class KeyedState(MutableMapping[str, Any], Generic[Value]):
 
     def _store_object(self, name: str, value: object) -> None:
         with self._lock:
-            self._get_objects()[name] = value
+            objects = self._get_objects()
+            # A start step initializes what it assigns without reading it, so an entry that a rescale has moved is kept.
+            is_initial_value = self._is_start and name not in objects and value is not _MISSING
+            if not is_initial_value or self._reader.read_value(self._key, name) is None:
+                objects[name] = value
 
     def _finish_step(self) -> dict[str, bytes | None]:
         with self._lock:

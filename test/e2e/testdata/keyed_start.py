@@ -11,6 +11,7 @@ def append(context, state, message):
 
 @append.on_start
 def start(context, state):
+    state.value = ""  # Must not replace a moved value.
     state.value += str(context.config.partition)
     context.emit("", state.value)
 

@@ -19,7 +19,9 @@ func TestEndedTaskNeedsNoResourcesAndNoCode(t *testing.T) {
 	f.publish(5, 0)
 	f.World.RunFor(3 * time.Second)
 	f.updatePipeline(chain)
-	f.waitUntil("the reservation ends", func() bool { return !placement.ReservesCapacity(placement.FindStage(f.DrawActiveNode().Control.State(), f.sink)) })
+	f.waitUntil("the reservation ends", func() bool {
+		return !placement.ReservesCapacity(placement.FindStage(f.DrawActiveNode().Control.State(), f.sink))
+	})
 
 	f.launchError = errors.New("the node lacks the hardware")
 	f.failOver(f.sink)
