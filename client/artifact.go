@@ -9,7 +9,14 @@ import (
 
 // PackArtifact returns the reproducible tar.gz archive of a directory's content, or of one file. It fails with
 // TOO_LARGE above 64 MiB compressed or 256 MiB unpacked.
-func PackArtifact(path string) ([]byte, error) { return archive.Pack(path) }
+// It refuses files with cluster credentials.
+func PackArtifact(path string) ([]byte, error) {
+	content, err := archive.Pack(path)
+	if err != nil {
+		return nil, err
+	}
+	return content, archive.CheckNoCredentials(content)
+}
 
 // UploadArtifact returns the value for StageSpec.Artifact, once three nodes have fsynced the tar.gz archive in content.
 // The cluster deletes an archive that no pipeline has referenced for ten minutes.

@@ -5,7 +5,10 @@ import (
 	"io"
 	"log/slog"
 	"math"
+	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -35,10 +38,15 @@ func newAgentCommand(handlers task.Registry) *cobra.Command {
 			if err := applyFlagSources(command.LocalNonPersistentFlags()); err != nil {
 				return err
 			}
-			config, err := options.buildConfig(command.ErrOrStderr())
+			queue := newLogQueue()
+			config, err := options.buildConfig(queue)
 			if err != nil {
 				return err
 			}
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // Tasks would inherit signal.Ignore.
+			defer queue.startWriting(command.ErrOrStderr(), func(recordCount int64) {
+				config.Logger.Warn("the reader of the log was too slow", "dropped_record_count", recordCount)
+			})()
 			return daemon.Run(command.Context(), config)
 		},
 	}

@@ -36,9 +36,6 @@ func packArtifacts(file *spec.File, filePath string) (artifacts []*packedArtifac
 		}
 		if byPath[path] == nil {
 			content, err := client.PackArtifact(path)
-			if err == nil {
-				err = checkNoCredentials(path)
-			}
 			if err != nil {
 				return nil, fmt.Errorf("%s: artifact %s of stage %s: %w", filePath, path, stage.GetName(), err)
 			}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -110,32 +109,4 @@ func checkNotRevoked(name string, authority *pki.Authority, configPaths ...strin
 		}
 	}
 	return nil
-}
-
-// checkNoCredentials refuses a directory that holds secrets which `furrow init`, `node enroll` or `dev` wrote. They
-// default to the working directory, so `artifact: .` would copy them to the nodes.
-func checkNoCredentials(directory string) error {
-	directory, err := filepath.EvalSymlinks(directory)
-	if err != nil {
-		return err
-	}
-	return filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
-		if err == nil && isCredentialFile(path) {
-			return errcode.New(errcode.InvalidArgument, "%s holds cluster credentials; give the code a directory of its own", path)
-		}
-		return err
-	})
-}
-
-func isCredentialFile(path string) bool {
-	if extension := filepath.Ext(path); extension == ".yaml" || extension == ".yml" {
-		config, err := client.LoadConfig(path)
-		return err == nil && config.Token != ""
-	}
-	if filepath.Ext(path) != ".pem" {
-		return false
-	}
-	_, authorityErr := pki.LoadAuthority(path)
-	_, nodeErr := pki.LoadCredentials(path)
-	return authorityErr == nil || nodeErr == nil
 }

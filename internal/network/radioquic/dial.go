@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,6 +34,14 @@ type dialResult struct {
 // A slow handshake may mean that a processor is overloaded, and more handshakes would keep it so. An attempt therefore
 // waits for one of the endpoint's dial slots, and hedges back off while half of them are in use.
 func (e *Endpoint) Dial(ctx context.Context, addresses []string, hedgeInterval time.Duration, tlsConfig *tls.Config) (*Conn, error) {
+	conn, err := e.dialAny(ctx, addresses, hedgeInterval, tlsConfig)
+	if err != nil {
+		return nil, err
+	}
+	return e.newConn(conn), nil
+}
+
+func (e *Endpoint) dialAny(ctx context.Context, addresses []string, hedgeInterval time.Duration, tlsConfig *tls.Config) (*quic.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results := make(chan dialResult)
@@ -54,7 +63,7 @@ func (e *Endpoint) Dial(ctx context.Context, addresses []string, hedgeInterval t
 			return nil, context.Cause(ctx)
 		case result := <-results:
 			if result.err == nil {
-				return e.newConn(result.conn), nil
+				return result.conn, nil
 			}
 			firstErr = cmp.Or(firstErr, result.err)
 			failedCount++
@@ -75,7 +84,14 @@ func (e *Endpoint) attemptDial(ctx context.Context, address string, tlsConfig *t
 }
 
 func (e *Endpoint) runHandshake(ctx context.Context, address string, tlsConfig *tls.Config) (*quic.Conn, error) {
-	resolved, err := net.ResolveUDPAddr("udp", address)
+	addresses, err := e.resolveAddress(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if len(addresses) > 1 {
+		return e.dialAny(ctx, addresses, HedgeInterval, tlsConfig)
+	}
+	resolved, err := net.ResolveUDPAddr("udp", addresses[0])
 	if err != nil {
 		return nil, err
 	}
@@ -88,4 +104,18 @@ func (e *Endpoint) runHandshake(ctx context.Context, address string, tlsConfig *
 	defer releaseSlot()
 	defer time.AfterFunc(dialSlotTimeout, releaseSlot).Stop()
 	return e.transport.Dial(ctx, resolved, tlsConfig, e.config)
+}
+
+// resolveAddress returns each IP address of a host with its port, those of IPv4 first.
+func (e *Endpoint) resolveAddress(ctx context.Context, address string) (addresses []string, err error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" {
+		return []string{address}, err
+	}
+	hosts, err := e.lookupHost(ctx, host)
+	slices.SortStableFunc(hosts, func(a, b net.IPAddr) int { return len(b.IP.To4()) - len(a.IP.To4()) })
+	for _, resolved := range hosts {
+		addresses = append(addresses, net.JoinHostPort(resolved.String(), port))
+	}
+	return addresses, err
 }

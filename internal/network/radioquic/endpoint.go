@@ -51,7 +51,8 @@ type Endpoint struct {
 	uplinkMutex sync.Mutex
 	uplink      *congestion.Uplink
 	// dialSlots is a semaphore for outbound handshakes.
-	dialSlots chan struct{}
+	dialSlots  chan struct{}
+	lookupHost func(ctx context.Context, host string) ([]net.IPAddr, error)
 
 	listener              *quic.Listener
 	pendingHandshakeCount atomic.Int32
@@ -59,7 +60,7 @@ type Endpoint struct {
 
 // NewEndpoint returns an endpoint that is the only reader of socket, and never closes it.
 func NewEndpoint(socket net.PacketConn, options Options) *Endpoint {
-	e := &Endpoint{socket: socket, uplink: congestion.NewUplink()}
+	e := &Endpoint{socket: socket, uplink: congestion.NewUplink(), lookupHost: net.DefaultResolver.LookupIPAddr}
 	e.dialSlots = make(chan struct{}, cmp.Or(options.DialSlotCount, defaultDialSlotCount))
 	e.transport = &quic.Transport{
 		Conn:                ignoreSendErrors(socket),

@@ -22,6 +22,9 @@ func (s *server) UploadArtifact(
 		return nil, err
 	}
 	summary, err := archive.Validate(bytes.NewReader(content))
+	if err == nil {
+		err = archive.CheckNoCredentials(content)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,9 @@ type errorEncoder struct{}
 
 func (errorEncoder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if err := findDecodingError(request.Any()); err != nil {
+			return nil, encodeError(ctx, err)
+		}
 		response, err := next(ctx, request)
 		return response, encodeError(ctx, err)
 	}
@@ -22,12 +25,22 @@ func (errorEncoder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (errorEncoder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return encodeError(ctx, next(ctx, conn))
+		return encodeError(ctx, next(ctx, decodingConn{conn}))
 	}
 }
 
 func (errorEncoder) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
 	return next
+}
+
+// decodingConn returns the errors of requestCodec.
+type decodingConn struct{ connect.StreamingHandlerConn }
+
+func (c decodingConn) Receive(request any) error {
+	if err := c.StreamingHandlerConn.Receive(request); err != nil {
+		return err
+	}
+	return findDecodingError(request)
 }
 
 // encodeError reports the revocation of the request's token in place of the cancellation that it caused.

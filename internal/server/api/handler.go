@@ -61,16 +61,19 @@ func NewHandler(config Config) http.Handler {
 	})
 	authorizer := authorizer{tokens: newTokenVerifier(config), errorWriter: connect.NewErrorWriter()}
 	mux := http.NewServeMux()
-	handleProtected := func(pattern string, handler http.Handler) { mux.Handle(pattern, authorizer.wrapHandler(handler)) }
+	budget := newRequestBudget()
+	handleProtected := func(pattern string, handler http.Handler) {
+		mux.Handle(pattern, authorizer.wrapHandler(budget.wrapHandler(handler)))
+	}
 
 	// Payloads are mostly compressed already, and gzip would limit a node's throughput.
-	handleProtected(furrowv1connect.NewFurrowServiceHandler(s, withJSONCodecs(), connect.WithCompression("gzip", nil, nil),
+	handleProtected(furrowv1connect.NewFurrowServiceHandler(s, withRequestCodecs(maxRequestFieldCount), withJSONCodecs(), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
-	handleProtected(furrowv1connect.NewArtifactServiceHandler(s, connect.WithCompression("gzip", nil, nil),
+	handleProtected(furrowv1connect.NewArtifactServiceHandler(s, withRequestCodecs(maxRequestFieldCount), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(maxArtifactRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
-	handleProtected(furrowv1connect.NewSpoolServiceHandler(s, withJSONCodecs(), connect.WithCompression("gzip", nil, nil),
+	handleProtected(furrowv1connect.NewSpoolServiceHandler(s, withRequestCodecs(maxRequestFieldCount), withJSONCodecs(), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
-	handleProtected(furrowv1connect.NewStateServiceHandler(s, connect.WithCompression("gzip", nil, nil),
+	handleProtected(furrowv1connect.NewStateServiceHandler(s, withRequestCodecs(maxStateFieldCount), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	// An overview is polled over the radio and is very repetitive, so it has a handler that allows gzip.
 	handleProtected(furrowv1connect.FurrowServiceGetOverviewProcedure, connect.NewUnaryHandler(

@@ -16,6 +16,7 @@ const addressPollInterval = time.Second
 
 // deriveAdvertisedAddresses fills in the advertised addresses that are not set, from the addresses of the sockets.
 func (c *Config) deriveAdvertisedAddresses(nodeAddress, apiAddress net.Addr) (err error) {
+	c.isAdvertiseDerived, c.isAdvertiseAPIDerived = c.Advertise == "", c.Advertise == "" && c.AdvertiseAPI == ""
 	if c.Advertise == "" {
 		if c.Advertise, err = replaceWildcard(nodeAddress, findOnlyInterfaceAddress); err != nil {
 			return err
@@ -65,6 +66,12 @@ func findOnlyInterfaceAddress() (string, error) {
 func (d *Daemon) followAddresses(ctx context.Context) {
 	node := newAddressTracker(d.config.Advertise, d.sockets.node.LocalAddr())
 	api := newAddressTracker(d.config.AdvertiseAPI, d.sockets.apiUDP.LocalAddr())
+	if d.config.isAdvertiseDerived {
+		node.findRouteSource = d.findRouteSource
+	}
+	if d.config.isAdvertiseAPIDerived {
+		api.findRouteSource = d.findRouteSource
+	}
 	for node.canChange || api.canChange {
 		if assigned, err := listInterfaceAddresses(); err != nil {
 			d.config.Logger.Debug("cannot list the network interfaces", "error", err)
@@ -79,6 +86,17 @@ func (d *Daemon) followAddresses(ctx context.Context) {
 		case <-time.After(addressPollInterval):
 		}
 	}
+}
+
+// findRouteSource returns the local address of the route to a join address, or the zero Addr. It sends that no packet.
+func (d *Daemon) findRouteSource() netip.Addr {
+	for _, address := range d.config.Join {
+		if conn, err := net.DialTimeout("udp4", address, addressPollInterval/time.Duration(len(d.config.Join))); err == nil {
+			_ = conn.Close()
+			return udpbatch.ConvertAddress(conn.LocalAddr()).Addr()
+		}
+	}
+	return netip.Addr{}
 }
 
 // interfaceAddress is a global unicast address of this machine.
@@ -112,6 +130,8 @@ type addressTracker struct {
 	address       string
 	interfaceName string
 	canChange     bool
+	// findRouteSource, if not nil, chooses among several networks. It is set unless the operator has chosen.
+	findRouteSource func() netip.Addr
 }
 
 func newAddressTracker(advertised string, bound net.Addr) *addressTracker {
@@ -126,6 +146,13 @@ func (t *addressTracker) update(assigned []interfaceAddress) (hasChanged bool) {
 		return false
 	}
 	current := netip.MustParseAddrPort(t.address)
+	if t.findRouteSource != nil && slices.ContainsFunc(assigned, func(a interfaceAddress) bool { return a.ip.Is4() && a.ip != current.Addr() }) {
+		source := t.findRouteSource()
+		if index := slices.IndexFunc(assigned, func(a interfaceAddress) bool { return a.ip == source }); index >= 0 && source != current.Addr() {
+			t.address, t.interfaceName = netip.AddrPortFrom(source, current.Port()).String(), assigned[index].interfaceName
+			return true
+		}
+	}
 	if index := slices.IndexFunc(assigned, func(a interfaceAddress) bool { return a.ip == current.Addr() }); index >= 0 {
 		t.interfaceName = assigned[index].interfaceName
 		return false

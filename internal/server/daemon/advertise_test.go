@@ -50,3 +50,11 @@ func TestNodeThatStartedWithoutAnAddressAdvertisesItsFirstLease(t *testing.T) {
 	require.True(t, tracker.update(parseAssignments("mesh=fd00::1 mesh=10.0.0.3")))
 	require.Equal(t, "10.0.0.3:7400", tracker.address)
 }
+
+func TestDerivedAddressMovesToTheNetworkThatReachesTheCluster(t *testing.T) {
+	tracker := newAddressTracker("172.17.0.1:7400", &net.UDPAddr{IP: net.IPv6unspecified})
+	tracker.findRouteSource = (&Daemon{config: Config{Join: []string{"127.0.0.1:7400"}}}).findRouteSource
+	require.False(t, tracker.update(parseAssignments("docker=172.17.0.1 camera=192.168.1.1")))
+	require.True(t, tracker.update(parseAssignments("docker=172.17.0.1 camera=192.168.1.1 mesh=127.0.0.1")))
+	require.Equal(t, "127.0.0.1:7400", tracker.address)
+}

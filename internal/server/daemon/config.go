@@ -30,6 +30,8 @@ type Config struct {
 	Listen, Advertise string
 	// API is the TCP and UDP address for clients, and AdvertiseAPI the address under which they reach it.
 	API, AdvertiseAPI string
+	// These mean that the address is that of the only network at the start.
+	isAdvertiseDerived, isAdvertiseAPIDerived bool
 	// Join lists the advertised addresses of any nodes of the cluster.
 	Join []string
 	// Zone names the nodes that tend to fail together.

@@ -1,0 +1,39 @@
+package archive
+
+import (
+	"archive/tar"
+	"bytes"
+	"io"
+	"regexp"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/network/pki"
+)
+
+const maxCredentialFileBytes = 256 << 10
+
+// configTokenPattern matches the token of a client configuration, in any style of YAML.
+var configTokenPattern = regexp.MustCompile(`(?m)(^\W*|[{,]\s*["']?)token["']?\s*:[\s"'|>-]*furrow1\.\S+\.[A-Z2-7]+\.`)
+
+// CheckNoCredentials refuses a valid archive that holds secrets which `furrow init`, `node enroll` or `dev` wrote, under any
+// name. They default to the working directory, so `artifact: .` would copy them to the nodes.
+func CheckNoCredentials(archive []byte) error {
+	_, err := visitEntries(bytes.NewReader(archive), func(header *tar.Header, reader io.Reader) error {
+		if header.Size > maxCredentialFileBytes {
+			return nil
+		}
+		content, err := io.ReadAll(reader)
+		if err == nil && holdsCredentials(content) {
+			return errcode.New(errcode.InvalidArgument, "%s holds cluster credentials; give the code a directory of its own", header.Name)
+		}
+		return err
+	})
+	return err
+}
+
+func holdsCredentials(content []byte) bool {
+	content = bytes.ReplaceAll(content, []byte{0}, nil) // An editor may have saved the file as UTF-16.
+	_, authorityErr := pki.ParseAuthority(content)
+	_, nodeErr := pki.ParseCredentials(content)
+	return authorityErr == nil || nodeErr == nil || bytes.Contains(content, []byte("furrow1.")) && configTokenPattern.Match(content)
+}

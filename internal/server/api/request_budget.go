@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/server/api/wire"
+	rpc "furrow.example/furrow/proto/furrow/v1/furrowv1connect"
+)
+
+const (
+	// A request of up to freeRequestBytes needs no reservation.
+	freeRequestBytes = 16 << 10
+	// Requests of up to maxBatchRequestBytes, and larger ones, each have poolBytes, so that a slow upload delays no batch.
+	maxBatchRequestBytes = 2 << 20
+	poolBytes            = 2 * wire.MaxRequestBytes
+	reservationTimeout   = 2 * time.Second
+)
+
+// requestBudget bounds the bytes of the unary requests that a node reads and handles at the same time.
+type requestBudget struct{ batchPool, largePool *semaphore.Weighted }
+
+func newRequestBudget() requestBudget {
+	return requestBudget{semaphore.NewWeighted(poolBytes), semaphore.NewWeighted(poolBytes)}
+}
+
+func (b requestBudget) wrapHandler(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body := &budgetedBody{ReadCloser: request.Body, ctx: request.Context(), pool: b.largePool, limitBytes: wire.MaxRequestBytes}
+		switch request.URL.Path {
+		case rpc.FurrowServicePublishStreamProcedure, rpc.FurrowServiceConsumeStreamProcedure:
+			next.ServeHTTP(writer, request)
+			return
+		case rpc.ArtifactServiceUploadArtifactProcedure:
+			body.limitBytes = maxArtifactRequestBytes
+		}
+		if body.expectedBytes = request.ContentLength; body.expectedBytes <= 0 {
+			body.expectedBytes = body.limitBytes
+		} else if body.expectedBytes <= maxBatchRequestBytes {
+			body.pool = b.batchPool
+		}
+		defer func() { body.pool.Release(body.reservedBytes) }()
+		request.Body = body
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// budgetedBody reserves expectedBytes of pool when it exceeds freeRequestBytes.
+type budgetedBody struct {
+	io.ReadCloser
+	ctx                                                 context.Context
+	pool                                                *semaphore.Weighted
+	limitBytes, expectedBytes, reservedBytes, readBytes int64
+}
+
+func (b *budgetedBody) Read(buffer []byte) (int, error) {
+	count, err := b.ReadCloser.Read(buffer)
+	b.readBytes += int64(count)
+	if refusal := b.reserveBytes(); refusal != nil {
+		_, _ = io.Copy(io.Discard, b.ReadCloser) // A client of HTTP/1.1 reads the response only after its upload.
+		return 0, wire.EncodeError(refusal)
+	}
+	return count, err
+}
+
+func (b *budgetedBody) reserveBytes() error {
+	if max(b.readBytes, b.expectedBytes) > b.limitBytes {
+		return errcode.New(errcode.TooLarge, "the request exceeds the limit of %d bytes", b.limitBytes)
+	}
+	if b.readBytes <= freeRequestBytes || b.reservedBytes > 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, reservationTimeout)
+	defer cancel()
+	requiredBytes := min(b.expectedBytes, wire.MaxRequestBytes) // An artifact leaves room for one message.
+	if b.pool.Acquire(ctx, requiredBytes) != nil {
+		return errcode.New(errcode.Backpressure, "the node is handling too many large requests to accept another of %d bytes", b.expectedBytes)
+	}
+	b.reservedBytes = requiredBytes
+	return nil
+}
