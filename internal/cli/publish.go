@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -156,6 +157,7 @@ func (p *publisher) publishAndClose(ctx context.Context) (err error) {
 	if len(p.paths) > 0 || !isTerminal(p.InOrStdin()) { // The display would overwrite what the user types.
 		defer p.showProgress("Acknowledged", cmp.Or(len(p.paths), -1), p.acknowledgedCount.Load)()
 	}
+	go p.monitorProgress(ctx, fail)
 	inputResult := make(chan error, 1)
 	go func() { inputResult <- p.publishInput(ctx) }()
 	select {
@@ -173,6 +175,16 @@ func (p *publisher) publishAndClose(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timeout)
 	defer cancel()
 	return p.producer.Close(ctx)
+}
+
+// monitorProgress applies the timeout while the command waits for input.
+func (p *publisher) monitorProgress(ctx context.Context, fail func(error)) {
+	const pollInterval = 100 * time.Millisecond
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		if err := p.waitWhileProgressing(ctx, p.producer.Flush); errors.Is(err, context.DeadlineExceeded) {
+			fail(err)
+		}
+	}
 }
 
 // waitWhileProgressing runs wait, and repeats it after a timeout while acknowledgements are still expected.

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -46,6 +47,9 @@ func (p *publisher) runSpooler(ctx context.Context, address string) error {
 		summary += fmt.Sprintf(" (%d in all runs of %s)", s.spooledCount.Load(), p.config.Name)
 	} else if err != nil {
 		summary += ". Repeating the input adds duplicates, unless the command has --producer " + s.producer.Name() + " and no --append"
+	}
+	if err != nil && ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) {
+		summary += "\nThe node may also have spooled the batch that was in flight"
 	}
 	if err != nil {
 		return fmt.Errorf("%w\n%s", err, summary)
