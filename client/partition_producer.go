@@ -44,7 +44,9 @@ type partitionProducer struct {
 	isRefused     bool
 	sendable      condition
 	enqueuedBytes int64
-	window        sendWindow
+	// completedBytes is the part of enqueuedBytes that has left the Producer's window.
+	completedBytes int64
+	window         sendWindow
 
 	// callbackMutex keeps callbacks in order while two streams overlap. It is acquired before Producer.mutex.
 	callbackMutex sync.Mutex
@@ -74,6 +76,7 @@ func (q *partitionProducer) enqueueMessage(message Message, done func(error)) er
 		}
 		q.repeatedBytes = messageOverheadBytes
 		p.pendingBytes += q.repeatedBytes
+		q.enqueuedBytes += messageOverheadBytes
 		q.sendable.broadcast()
 	}
 	if done != nil {
@@ -130,6 +133,7 @@ func (q *partitionProducer) completeMessages(callbacks []func(error), windowByte
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.pendingBytes -= windowBytes
+	q.completedBytes += int64(windowBytes)
 	p.progress.broadcast()
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -83,6 +84,8 @@ type Producer struct {
 	isClosing     bool
 	// These count the messages of this run that were sent or are pending, and those of them that are stored.
 	enqueuedCount, acknowledgedCount uint64
+	// waiters has one element for each call of Publish that waits for the window, in order.
+	waiters list.List
 }
 
 // NewProducer returns a Producer. ctx bounds only this call.
@@ -148,6 +151,7 @@ func (p *Producer) startRun(ctx context.Context) error {
 //
 // Unless Publish returns an error, it calls done, which may be nil, exactly once: with nil when the message is fsynced
 // on three nodes. The calls for one partition are in order. done must not block or call the Producer.
+// A repeated message is verified only with the last stored one of its partition, so do not wait for done while IsRepeating.
 func (p *Producer) Publish(ctx context.Context, message Message, done func(error)) error {
 	if err := wire.ValidateMessage(message.Key, message.Payload); err != nil {
 		return err
@@ -155,8 +159,7 @@ func (p *Producer) Publish(ctx context.Context, message Message, done func(error
 	partition := p.partitions[task.SelectPartition(message.Key, len(p.partitions))]
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	hasCapacity := func() bool { return p.pendingBytes == 0 || p.pendingBytes+message.getSize() <= p.config.WindowBytes }
-	if err := p.waitUntil(ctx, func() bool { return p.isClosing || hasCapacity() }); err != nil {
+	if err := p.waitForCapacity(ctx, message.getSize()); err != nil {
 		return err
 	}
 	if p.isClosing {
@@ -165,13 +168,31 @@ func (p *Producer) Publish(ctx context.Context, message Message, done func(error
 	return partition.enqueueMessage(message, done)
 }
 
-// Flush waits until no message is pending. It returns PRODUCER_MISMATCH while this run has repeated only some of the
+// waitForCapacity admits calls in order, so that small messages do not starve a large one. It requires the mutex.
+func (p *Producer) waitForCapacity(ctx context.Context, messageBytes int) error {
+	hasCapacity := func() bool { return p.pendingBytes == 0 || p.pendingBytes+messageBytes <= p.config.WindowBytes }
+	if p.waiters.Len() == 0 && hasCapacity() {
+		return p.failure
+	}
+	waiter := p.waiters.PushBack(nil)
+	defer p.progress.broadcast()
+	defer p.waiters.Remove(waiter)
+	return p.waitUntil(ctx, func() bool { return p.isClosing || p.waiters.Front() == waiter && hasCapacity() })
+}
+
+// Flush waits for all earlier messages. It returns PRODUCER_MISMATCH while this run has repeated only some of the
 // messages that earlier runs stored in any partition, because only the complete repetition can be verified.
 func (p *Producer) Flush(ctx context.Context) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err := p.waitUntil(ctx, func() bool { return p.pendingBytes == 0 }); err != nil {
-		return err
+	endOffsets := make([]int64, len(p.partitions))
+	for index, partition := range p.partitions {
+		endOffsets[index] = partition.enqueuedBytes
+	}
+	for index, partition := range p.partitions {
+		if err := p.waitUntil(ctx, func() bool { return partition.completedBytes >= endOffsets[index] }); err != nil {
+			return err
+		}
 	}
 	if !slices.ContainsFunc(p.partitions, func(partition *partitionProducer) bool { return partition.isStarted }) {
 		return nil
@@ -182,6 +203,13 @@ func (p *Producer) Flush(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// IsRepeating reports whether the Producer still expects messages that an earlier run has stored.
+func (p *Producer) IsRepeating() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.ContainsFunc(p.partitions, func(q *partitionProducer) bool { return q.last.sequence < q.stored.sequence })
 }
 
 // Name returns ProducerConfig.Name, or the random name in its absence. After a failure, a Producer with this name can
@@ -258,7 +286,8 @@ func (p *Producer) forgetName(ctx context.Context) {
 		}
 	}
 	if len(request.Partitions) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, forgetTimeout)
+		responseTime, _ := p.client.endpoints.getResponseTime()
+		ctx, cancel := context.WithTimeout(ctx, forgetTimeout+3*responseTime) // A probe precedes the request.
 		defer cancel()
 		// A failure costs only a few bytes in the checkpoints of the partitions.
 		_, _ = callIdempotent(ctx, p.client, p.client.rpc.ForgetProducer, request)

@@ -29,14 +29,14 @@ func (q *partitionProducer) isForeign(position producerPosition) bool {
 	return position.sequence > q.last.sequence || position.sequence > q.stored.sequence && position != q.getPendingPosition(position.sequence)
 }
 
-// verifyRepetition checks that the published messages are exactly the stored ones. It requires Producer.mutex.
+// verifyRepetition checks that the published messages begin with the stored ones. It requires Producer.mutex.
 func (q *partitionProducer) verifyRepetition() error {
 	name, partition := q.producer.config.Name, q.task.GetPartition()
 	switch {
-	case q.last.sequence != q.stored.sequence:
+	case q.last.sequence < q.stored.sequence:
 		return errcode.New(errcode.ProducerMismatch, "producer %q has %d messages stored in partition %d, so the %d of "+
 			"this run cannot be verified; %s", name, q.stored.sequence, partition, q.last.sequence, mismatchRemedy)
-	case q.last.hash != q.stored.hash:
+	case q.last.sequence == q.stored.sequence && q.last.hash != q.stored.hash:
 		return errcode.New(errcode.ProducerMismatch, "messages 1 to %d of producer %q differ from those stored in partition %d; %s",
 			q.stored.sequence, name, partition, mismatchRemedy)
 	}
@@ -104,6 +104,7 @@ func (q *partitionProducer) extendRepetition(position producerPosition) {
 	for _, message := range q.pending {
 		q.repeated = append(q.repeated, message.done)
 		q.producer.pendingBytes -= message.getSize()
+		q.completedBytes += int64(message.getSize())
 	}
 	q.stored, q.pending = position, nil
 	q.producer.progress.broadcast()

@@ -1,0 +1,18 @@
+# HANG-49: a repeating producer that waits for `done` blocks (not fixed)
+
+**Found by** an independent model tester of the clients.
+
+**Symptom.** A named Go producer waited for each message's `done`. In its second run, the first call never came.
+
+**Cause.** A task stores one running hash for each producer, so a repeated message is verified only with the last stored one.
+
+**Fix.** Only a mitigation: `Producer.IsRepeating` tells a program when not to wait, and `Publish` says so.
+
+**Rejected.** Calling `done` at once would confirm messages that differ from the stored ones. Failing after an idle time would
+fail programs with slow input. A hash for each message needs unbounded state.
+
+**Cost.** None.
+
+**What remains.** A program that ignores this still blocks.
+
+**Test.** `TestIsRepeatingEndsWithTheStoredMessages` covers the mitigation.
