@@ -77,3 +77,14 @@ func (c *Consumer) orderGroups() {
 	}
 	c.progress.broadcast()
 }
+
+// stopStageIfCaughtUp ends the wait for the stage's older task groups to end, if no result of a newer one is waiting
+// for that. It requires the mutex.
+func (c *Consumer) stopStageIfCaughtUp(stage string) {
+	if slices.ContainsFunc(c.partitions, func(q *partitionConsumer) bool { return q.task.GetStage() == stage && !q.hasCaughtUp }) {
+		return
+	}
+	for _, partition := range c.partitions {
+		partition.hasStopped = partition.hasStopped || partition.task.GetStage() == stage
+	}
+}

@@ -24,6 +24,7 @@ type partitionConsumer struct {
 	isRegistered bool
 	// hasStopped follows the end of ConsumerConfig.StopAtEnd, and hasEnded the last result of a retired task.
 	hasStopped, hasEnded bool
+	hasCaughtUp          bool
 	// These relate the task to the other task groups of its stage. See Consumer.orderGroups.
 	awaitsPredecessor, hasSuccessor bool
 
@@ -43,6 +44,8 @@ type consumeStream struct {
 	sentSequence uint64
 	// streamSequence is the last result that this stream has delivered or started after.
 	streamSequence uint64
+	// isOpen means that a node of protocol version 3 or later has accepted the stream's start.
+	isOpen bool
 }
 
 func (q *partitionConsumer) run(ctx context.Context) {
@@ -91,6 +94,9 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 	if errcode.Of(wire.DecodeError(err)) == errcode.Conflict && q.receivedSequence > stream.streamSequence {
 		return errcode.New(errcode.Unavailable, "an overlapping stream has received and acknowledged the results after %d", stream.streamSequence)
 	}
+	if errcode.Of(wire.DecodeError(err)) == errcode.Conflict && stream.isOpen { // The next stream learns whether the cursor still exists.
+		return errcode.New(errcode.Unavailable, "the results after %d were released while the stream was open", stream.streamSequence)
+	}
 	return err
 }
 
@@ -138,15 +144,15 @@ func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse)
 		s.hasReportedMissed = true
 		c.config.OnMissed(s.task.GetStage(), int(s.task.GetPartition()), response.GetMissedCount())
 	}
+	s.durableSequence = max(s.durableSequence, response.GetAcknowledgedSequence())
 	for _, result := range response.GetResults() {
 		if err := s.enqueueResult(result); err != nil {
 			return err
 		}
 	}
-	if response.GetIsRegistered() || len(response.GetResults()) > 0 || response.GetHasCaughtUp() || response.GetHasEnded() {
+	if s.isOpen = s.isOpen || response.GetIsRegistered(); s.isOpen || len(response.GetResults()) > 0 || response.GetHasCaughtUp() || response.GetHasEnded() {
 		s.isRegistered = true
 	}
-	s.durableSequence = max(s.durableSequence, response.GetAcknowledgedSequence())
 	if layout := response.GetLayout(); layout != nil {
 		c.followGroups(layout.GetGroups(), layout.GetRevision())
 	}
@@ -154,8 +160,9 @@ func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse)
 		s.hasEnded = true
 		c.orderGroups()
 	}
-	if c.config.StopAtEnd && (s.hasEnded || response.GetHasCaughtUp() && !s.hasSuccessor) {
-		s.hasStopped = true
+	if c.config.StopAtEnd && (response.GetHasEnded() || response.GetHasCaughtUp()) {
+		s.hasCaughtUp, s.hasStopped = true, s.hasStopped || s.hasEnded || !s.hasSuccessor
+		c.stopStageIfCaughtUp(s.task.GetStage())
 	}
 	c.lastRetry = nil
 	c.progress.broadcast()
@@ -168,7 +175,7 @@ func (s *consumeStream) enqueueResult(result *furrowv1.Result) error {
 	switch {
 	case s.hasStopped || result.GetSequence() <= s.receivedSequence:
 		s.releaseBytes(0) // The credit of a discarded result can be granted again.
-	case s.receivedSequence > 0 && result.GetSequence() != s.receivedSequence+1:
+	case s.receivedSequence > 0 && result.GetSequence() > max(s.receivedSequence, s.durableSequence)+1:
 		return errcode.New(errcode.Conflict, "results %d to %d of stage %q, partition %d were deleted before consumer %q "+
 			"received them; another process may be using that name",
 			s.receivedSequence+1, result.GetSequence()-1, s.task.GetStage(), s.task.GetPartition(), s.consumer.config.Name)

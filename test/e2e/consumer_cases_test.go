@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -86,4 +87,42 @@ func testNewDeadLetterOutput(t *testing.T, f *clientFixture) {
 func testDeletionOfUnknownConsumer(t *testing.T, f *clientFixture) {
 	f.runOnFirstNode("", "consume", f.config.Pipeline, "--consumer", "reader")
 	require.Contains(t, f.runOnFirstNode("", "consumer", "delete", f.config.Pipeline, "raeder"), "no such cursor")
+}
+
+func testEndOfResultsDuringRescale(t *testing.T, f *clientFixture) {
+	markerPath := f.getPath(f.config.Pipeline + ".started")
+	code := fmt.Sprintf("import furrow, time; furrow.stateless(lambda *_: (open(%q, 'w'), time.sleep(600))).run()", markerPath)
+	f.config.Pipeline += "-slow"
+	f.stageKeys = fmt.Sprintf("command: [python3, %q]", f.writeFile("long_step.py", code))
+	f.submitPipeline()
+	require.NoError(t, startCLIProducer(f.cluster, f.config).publishMessages(newFrames(1, 1, 0), false))
+	f.waitUntil("the step has started", func() bool {
+		_, err := os.Stat(markerPath)
+		return err == nil
+	})
+	f.updateStages("{name: stage, parallelism: 2, " + f.stageKeys + "}")
+	require.Empty(t, f.runOnFirstNode("", "consume", f.config.Pipeline, "--consumer", "reader"))
+}
+
+func testTimeoutWithOpenInput(t *testing.T, f *clientFixture) {
+	f.config.Pipeline += "-unplaced"
+	f.stageKeys += ", constraints: {class: absent}"
+	f.submitPipeline()
+	producer := startCLIProducer(f.cluster, f.config, "--timeout", "2s")
+	require.NoError(t, producer.publishMessages(newFrames(1, 1, 0), false))
+	require.ErrorContains(t, producer.waitForExit(), "no progress within --timeout 2s")
+}
+
+func testFetchOfLargeResultsIsShared(t *testing.T, f *clientFixture) {
+	messages := newFrames(1, 40, 0, 1, 2, 3)
+	for index := range messages {
+		messages[index].Payload = make([]byte, 20_000)
+	}
+	require.NoError(t, f.publishMessages(repeatMode, messages))
+	counts := make([]int, clientPartitionCount)
+	_, results := f.receiveResults(100, false)
+	for _, result := range results {
+		counts[result.Partition]++
+	}
+	require.Equal(t, []int{25, 25, 25, 25}, counts)
 }

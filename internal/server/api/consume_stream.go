@@ -15,7 +15,11 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-const maxStreamResponseBytes = 128 << 10
+const (
+	maxStreamResponseBytes = 128 << 10
+	// stageWindowBytes bounds what nodes read ahead for the streams of one consumer and stage.
+	stageWindowBytes = 32 << 20
+)
 
 type consumeSession struct {
 	*session
@@ -24,6 +28,7 @@ type consumeSession struct {
 	results  *resultQueue
 	// followsLayout means that the client reads the tasks that replace this one.
 	followsLayout bool
+	afterSequence *uint64
 
 	creditBytes       atomic.Int64
 	requestedSequence atomic.Uint64
@@ -61,8 +66,10 @@ func (s *server) ConsumeStream(
 	c := &consumeSession{
 		session: s.newSession(ctx, task, s.node.Gateway.SelectConsumerNodes), consumer: first.GetConsumer(),
 		output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(), followsLayout: first.GetTask().GroupIndex != nil,
+		afterSequence: first.AfterSequence,
 	}
-	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), first.AfterSequence, c.changed, c.fail)
+	windowBytes := stageWindowBytes / max(1, int(pipeline.Spec.GetStages()[task.StageIndex()].GetParallelism()))
+	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), first.AfterSequence, windowBytes, c.changed, c.fail)
 	defer c.results.unsubscribe()
 	go c.commitCursor()
 	return serveStream(c.session, stream, c, first)
@@ -115,7 +122,11 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 	if !c.hasSentCaughtUp && c.results.hasCaughtUp() {
 		response.HasCaughtUp, c.hasSentCaughtUp = true, true
 	}
-	if durable := c.durableSequence.Load(); durable > c.sentSequence {
+	durable := c.durableSequence.Load()
+	if start := c.results.getStartSequence(); c.afterSequence != nil && start > *c.afterSequence { // It explains the gap to the client.
+		durable = max(durable, start)
+	}
+	if durable > c.sentSequence {
 		response.AcknowledgedSequence, c.sentSequence = durable, durable
 	}
 	if !c.hasSentEnd && c.results.hasEnded() {

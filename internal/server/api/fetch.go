@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -20,7 +21,9 @@ import (
 const (
 	defaultFetchCount = 100
 	maxFetchBytes     = 4 << 20
-	maxFetchWait      = time.Minute
+	// readAheadBytesPerResult sizes the first credit of the partitions. They get more as their results are taken.
+	readAheadBytesPerResult = 4 << 10
+	maxFetchWait            = time.Minute
 	// partitionTimeout is how long an unavailable partition delays the results of the others.
 	partitionTimeout = 2 * time.Second
 )
@@ -31,7 +34,11 @@ type fetchedPartition struct {
 	cursor       *furrowv1.Cursor
 	stageIndex   int
 	hasLiveOwner bool
+	taken        *fetchShare
 }
+
+// fetchShare is a part of the limits of a response.
+type fetchShare struct{ count, bytes int }
 
 // isAwaited reports whether the partition's first delivery is still expected.
 func (p fetchedPartition) isAwaited() bool {
@@ -79,11 +86,12 @@ func (s *server) Fetch(
 		remainingCount: int(min(cmp.Or(request.Msg.GetMaxCount(), defaultFetchCount), maxRequestMessageCount)),
 		remainingBytes: maxFetchBytes,
 	}
+	windowBytes := max(1, min(f.remainingCount*readAheadBytesPerResult, maxFetchBytes)/max(1, len(tasks)))
 	for _, task := range tasks {
-		queue := s.subscribe(task, selectOutput(request.Msg.GetDeadLetters()), consumer, wire.SelectScope(request.Msg.GetStage()), nil, changed, fail)
+		queue := s.subscribe(task, selectOutput(request.Msg.GetDeadLetters()), consumer, wire.SelectScope(request.Msg.GetStage()), nil, windowBytes, changed, fail)
 		context.AfterFunc(ctx, queue.suspendSubscription)
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
-		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, task.StageIndex(), hasLiveOwner[task]})
+		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, task.StageIndex(), hasLiveOwner[task], &fetchShare{}})
 	}
 	err = f.waitForResults(ctx, changed, wait)
 	for _, partition := range f.partitions {
@@ -127,7 +135,9 @@ func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Du
 		if len(f.response.GetResults()) == 0 {
 			timeout = wait
 		}
-		if !hasCaughtUp && !f.isFull() {
+		// An older task group reports that it has caught up before it reports its end.
+		isHeldBack := len(f.response.GetResults()) == 0 && slices.ContainsFunc(f.partitions, func(p fetchedPartition) bool { return !p.queue.hasCaughtUp() })
+		if !hasCaughtUp && !f.isFull() || isHeldBack {
 			timeout = max(timeout, partitionTimeout)
 			if len(f.response.GetResults()) == 0 {
 				timeout += extension
@@ -168,21 +178,47 @@ func (f *fetch) isFull() bool { return f.remainingCount <= 0 || f.remainingBytes
 // takeResults divides the remaining count and bytes equally among the partitions that have results.
 func (f *fetch) takeResults() {
 	for !f.isFull() {
-		ready := f.listReadyPartitions()
+		quota := f.computeQuota()
+		ready := f.listReadyPartitions(quota)
 		if len(ready) == 0 {
 			return
 		}
 		shareCount, shareBytes := max(1, f.remainingCount/len(ready)), max(1, f.remainingBytes/len(ready))
 		for _, partition := range ready {
-			results, size := partition.queue.takeResults(min(shareCount, f.remainingCount), min(shareBytes, f.remainingBytes))
+			results, size := partition.queue.takeResults(
+				min(shareCount, f.remainingCount, quota.count-partition.taken.count), min(shareBytes, f.remainingBytes, quota.bytes-partition.taken.bytes))
+			*partition.taken = fetchShare{partition.taken.count + len(results), partition.taken.bytes + size}
 			f.remainingCount, f.remainingBytes = f.remainingCount-len(results), f.remainingBytes-size
 			f.addResults(partition.cursor, results)
 		}
 	}
 }
 
-func (f *fetch) listReadyPartitions() []fetchedPartition {
-	return slices.DeleteFunc(f.listServedPartitions(), func(p fetchedPartition) bool { return p.queue.isEmpty() })
+// computeQuota returns the equal share of each partition that is still delivering, so that the fastest takes no more.
+func (f *fetch) computeQuota() fetchShare {
+	total, activeCount := fetchShare{f.remainingCount, f.remainingBytes}, 0
+	for _, p := range f.listServedPartitions() {
+		if !p.queue.isEmpty() || p.taken.count > 0 && !p.queue.hasCaughtUp() {
+			total, activeCount = fetchShare{total.count + p.taken.count, total.bytes + p.taken.bytes}, activeCount+1
+		}
+	}
+	activeCount = max(1, activeCount)
+	quota := fetchShare{(total.count + activeCount - 1) / activeCount, (total.bytes + activeCount - 1) / activeCount}
+	isOwed := func(p fetchedPartition) bool {
+		return p.taken.count > 0 && !p.queue.hasCaughtUp() && !p.hasReached(quota)
+	}
+	if len(f.response.GetResults()) > 0 && !slices.ContainsFunc(f.partitions, isOwed) {
+		return fetchShare{math.MaxInt, math.MaxInt} // Results of unequal sizes leave a part of both limits.
+	}
+	return quota
+}
+
+func (p fetchedPartition) hasReached(quota fetchShare) bool {
+	return p.taken.count >= quota.count || p.taken.bytes >= quota.bytes
+}
+
+func (f *fetch) listReadyPartitions(quota fetchShare) []fetchedPartition {
+	return slices.DeleteFunc(f.listServedPartitions(), func(p fetchedPartition) bool { return p.queue.isEmpty() || p.hasReached(quota) })
 }
 
 // listServedPartitions keeps each key's results in order across a rescale: of each stage, it returns only partitions of

@@ -29,11 +29,13 @@ type resultQueue struct {
 	progressTime  time.Time
 	// isOpen means that the consumer's cursor has committed, and hasAcknowledged that the consumer has moved it before.
 	isOpen, hasAcknowledged bool
+	startSequence           uint64
 }
 
 // subscribe returns a queue that notifies changed at each delivery. The caller must call unsubscribe.
 func (s *server) subscribe(
-	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, afterSequence *uint64, changed signal, fail func(error),
+	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, afterSequence *uint64,
+	maxWindowBytes int, changed signal, fail func(error),
 ) *resultQueue {
 	q := &resultQueue{loop: s.loop}
 	s.loop.Post(func() {
@@ -46,6 +48,7 @@ func (s *server) subscribe(
 				q.addResults(results, endSequence)
 				changed.notify()
 			})
+		q.subscription.WindowBytes = min(q.subscription.WindowBytes, maxWindowBytes)
 		q.subscription.OnProgress = q.recordProgress
 		q.subscription.OnOpen = func(startSequence uint64) {
 			q.recordOpening(startSequence)
@@ -58,7 +61,7 @@ func (s *server) subscribe(
 func (q *resultQueue) recordOpening(startSequence uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.missedCount = q.subscription.MissedCount()
+	q.startSequence, q.missedCount = startSequence, q.subscription.MissedCount()
 	q.isOpen, q.hasAcknowledged = true, startSequence > q.missedCount
 }
 
@@ -83,6 +86,12 @@ func (q *resultQueue) isRegistered() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.isOpen || q.hasLast
+}
+
+func (q *resultQueue) getStartSequence() uint64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.startSequence
 }
 
 func (q *resultQueue) hasEarlierAcknowledgement() bool {

@@ -46,6 +46,8 @@ type Subscription struct {
 	OnOpen func(startSequence uint64)
 	// OnProgress, if set, runs when the owner has sent something, but not the end of a result.
 	OnProgress func()
+	// WindowBytes may be lowered until the cursor is open.
+	WindowBytes int
 
 	control     proxy.Control
 	task        ident.TaskID
@@ -60,7 +62,8 @@ type Subscription struct {
 }
 
 // Consume registers a consumer durably, and delivers a task's results after afterSequence, or after the consumer's
-// cursor if that is nil. A new consumer's cursor precedes the oldest result that is not acknowledged by all others.
+// cursor if that is nil, or if the consumer has itself released later ones.
+// A new consumer's cursor precedes the oldest result that is not acknowledged by all others.
 //
 // endSequence is the last result that is known to be committed. results is empty only with an error, which ends the
 // subscription, in the first call if no result is waiting, and when HasEnded becomes true.
@@ -73,7 +76,7 @@ func (g *Gateway) ConsumeWithScope(
 	task ident.TaskID, output Output, consumer string, scope furrowv1.ConsumerScope, afterSequence *uint64, deliver func([]Result, uint64, error),
 ) *Subscription {
 	edge := steplog.Edge(output)
-	s := &Subscription{control: g.control, task: task, idPrefix: steplog.NewMessageIDPrefix(task, edge), deliver: deliver}
+	s := &Subscription{control: g.control, task: task, idPrefix: steplog.NewMessageIDPrefix(task, edge), deliver: deliver, WindowBytes: subscriptionBytes}
 	if err := checkName("consumer", consumer); err != nil {
 		s.cancelOpen = g.failLater(err, s.fail)
 		return s

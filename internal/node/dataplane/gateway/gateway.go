@@ -21,6 +21,8 @@ import (
 const (
 	// maxQueuedBytes bounds the publishes of all callers. One call may exceed it.
 	maxQueuedBytes = 64 << 20
+	// reservedPipelineBytes is what each pipeline may queue although others have used up maxQueuedBytes.
+	reservedPipelineBytes = 1 << 20
 	// maxNameBytes bounds the name of a producer or consumer, which every checkpoint repeats.
 	maxNameBytes = 256
 )
@@ -48,6 +50,7 @@ type Gateway struct {
 	sent        map[uint64]*request
 	queuedBytes int
 
+	pipelineBytes     map[ident.PipelineID]int
 	retainedTransfers map[transferKey]*resultTransfer
 }
 
@@ -62,6 +65,7 @@ func New(env platform.Env, control proxy.Control, detector Detector, logs Replic
 		producers: map[producerKey]*requestQueue{},
 		sent:      map[uint64]*request{},
 
+		pipelineBytes:     map[ident.PipelineID]int{},
 		retainedTransfers: map[transferKey]*resultTransfer{},
 	}
 	g.proxy = proxy.New(env, proxy.Config{

@@ -128,7 +128,7 @@ func TestCursorsAreDurableAndIndependent(t *testing.T) {
 	require.Equal(t, errcode.NotFound, errcode.Of(f.acknowledge("slow", 3)))
 	require.Equal(t, errcode.InvalidArgument, errcode.Of(f.acknowledge("fast", 4)))
 	for afterSequence, expectedCode := range map[uint64]errcode.Code{1: errcode.Conflict, 4: errcode.DataUnavailable} {
-		_, err := f.consume("fast", &afterSequence)
+		_, err := f.consume("slow", &afterSequence)
 		require.Equal(t, expectedCode, errcode.Of(err))
 	}
 }

@@ -91,7 +91,7 @@ func (g *Gateway) getProducerQueue(id ident.TaskID, producer string) *requestQue
 
 // PublishBatch is Publish with the optional fields of Batch.
 func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerPosition, error)) (cancel func()) {
-	if err := g.checkPublish(batch.Producer, batch.FirstSequence, batch.Messages); err != nil {
+	if err := g.checkPublish(id, batch.Producer, batch.FirstSequence, batch.Messages); err != nil {
 		return g.failLater(err, func(err error) { done(ProducerPosition{}, err) })
 	}
 	queue := g.getProducerQueue(id, batch.Producer)
@@ -124,11 +124,13 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 	return cancel
 }
 
-func (g *Gateway) checkPublish(producer string, firstSequence uint64, messages []Message) error {
+func (g *Gateway) checkPublish(id ident.TaskID, producer string, firstSequence uint64, messages []Message) error {
 	if firstSequence == 0 {
 		return errcode.New(errcode.InvalidArgument, "first sequence is 0, expected at least 1")
 	}
+	batchBytes := 0
 	for _, message := range messages {
+		batchBytes += len(message.Key) + len(message.Payload)
 		if len(message.Payload) > task.MaxMessageBytes {
 			return errcode.New(errcode.TooLarge, "payload has %d bytes, limit %d", len(message.Payload), task.MaxMessageBytes)
 		}
@@ -136,10 +138,25 @@ func (g *Gateway) checkPublish(producer string, firstSequence uint64, messages [
 			return errcode.New(errcode.TooLarge, "key has %d bytes, limit %d", len(message.Key), task.MaxKeyBytes)
 		}
 	}
-	if g.queuedBytes >= maxQueuedBytes {
+	if !g.hasQueueCapacity(id.Pipeline(), batchBytes) {
 		return errcode.New(errcode.Backpressure, "node %s holds %d bytes of unacknowledged messages, limit %d", g.env.Self.Name, g.queuedBytes, maxQueuedBytes)
 	}
 	return checkName("producer", producer)
+}
+
+// hasQueueCapacity keeps stalled pipelines from blocking the others. Up to twice maxQueuedBytes, an idle pipeline may
+// also queue one batch that exceeds its reserve.
+func (g *Gateway) hasQueueCapacity(pipeline ident.PipelineID, batchBytes int) bool {
+	ownBytes := g.pipelineBytes[pipeline]
+	return g.queuedBytes < maxQueuedBytes || ownBytes+batchBytes <= reservedPipelineBytes ||
+		ownBytes < reservedPipelineBytes && g.queuedBytes < 2*maxQueuedBytes
+}
+
+func (g *Gateway) addQueuedBytes(pipeline ident.PipelineID, byteCount int) {
+	g.queuedBytes += byteCount
+	if g.pipelineBytes[pipeline] += byteCount; g.pipelineBytes[pipeline] == 0 {
+		delete(g.pipelineBytes, pipeline)
+	}
 }
 
 // splitMessages returns at least one request. Each has a previous hash if the first one's is known.

@@ -23,6 +23,8 @@ const (
 	minPollTimeout = 250 * time.Millisecond
 	// transferTimePerByte extends that time for a request that a poll could overtake. It allows for 1 Mbit/s.
 	transferTimePerByte = 8 * time.Microsecond
+	// maxTransferTimePerByte replaces it while the network still has data queued for the owner. It allows for 100 kbit/s.
+	maxTransferTimePerByte = 80 * time.Microsecond
 	// stallTimeout is how long a request waits for a task that says it cannot make progress, or has no owner.
 	stallTimeout = 3 * time.Second
 	// producerIdleTimeout is how long an idle queue remembers what its producer was acknowledged.
@@ -38,6 +40,11 @@ type request struct {
 	done      func(*proxypb.Reply, error)
 	startTime time.Duration
 	isSent    bool
+	// location and sendTime describe the last transmission.
+	location proxy.Location
+	sendTime time.Duration
+	// mayBeOvertaken means that the owner's answer to the last poll is no evidence that the request was lost.
+	mayBeOvertaken bool
 	// reply is not nil if the request is complete, or if the owner asks for it again.
 	reply *proxypb.Reply
 }
@@ -92,7 +99,7 @@ func (q *requestQueue) add(content *proxypb.Request, done func(*proxypb.Reply, e
 		q.alarm.Stop() // Its deadline is the idle timeout.
 	}
 	q.requests = append(q.requests, added)
-	q.gateway.queuedBytes += added.bytes
+	q.gateway.addQueuedBytes(q.task.Pipeline(), added.bytes)
 	return added
 }
 
@@ -105,7 +112,7 @@ func (q *requestQueue) remove(index int) *request {
 	} else {
 		q.requests = q.requests[:index]
 	}
-	q.gateway.queuedBytes -= removed.bytes
+	q.gateway.addQueuedBytes(q.task.Pipeline(), -removed.bytes)
 	q.markUnsent(removed)
 	return removed
 }
@@ -150,12 +157,16 @@ func (q *requestQueue) advanceRequests() {
 }
 
 // sendRequest gives each transmission its own id, so that a late reply to an earlier one causes no further resend.
+// A request that a poll can overtake keeps its id, because the earlier transmission may still complete.
 func (q *requestQueue) sendRequest(r *request) {
 	if publish := r.content.GetPublish(); publish != nil {
 		publish.IsOldest, publish.AcknowledgedSequence = q.sentCount == 0, q.acknowledgedSequence
 		publish.AcknowledgedStartIndex = q.acknowledgedStartIndex
 	}
-	r.content.Id, r.isSent, r.reply = q.gateway.env.Random.Uint64(), true, nil
+	if r.mayBeOvertaken = r.bytes > maxOrderedBytes; !r.mayBeOvertaken || r.content.Id == 0 || r.location != q.location {
+		r.content.Id = q.gateway.env.Random.Uint64()
+	}
+	r.isSent, r.reply, r.location, r.sendTime = true, nil, q.location, q.gateway.env.Clock.Now()
 	q.sentCount++
 	q.sentBytes += r.bytes
 	q.gateway.sent[r.content.Id] = r
@@ -190,7 +201,10 @@ func (q *requestQueue) handleTimeout() {
 		return
 	}
 	q.pollCount++
-	q.sendToOwner(&proxypb.Request{Id: q.requests[0].content.Id})
+	oldest, env := q.requests[0], q.gateway.env
+	oldest.mayBeOvertaken = oldest.mayBeOvertaken && env.Network.QueuedBytes(q.location.Node) > 0 &&
+		env.Clock.Now()-oldest.sendTime < time.Duration(oldest.bytes)*maxTransferTimePerByte
+	q.sendToOwner(&proxypb.Request{Id: oldest.content.Id})
 	q.advanceRequests()
 }
 
@@ -221,6 +235,9 @@ func (q *requestQueue) handleReply(answered *request, reply *proxypb.Reply) {
 		if reply.Error != nil && q.isStalled() {
 			q.failAll(proxy.DecodeError(reply.Error))
 		}
+		return
+	}
+	if answered.mayBeOvertaken && reply.Outcome != proxypb.Outcome_OUTCOME_COMPLETE {
 		return
 	}
 	if !answered.isComplete() {

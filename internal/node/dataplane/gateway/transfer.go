@@ -22,6 +22,7 @@ type transferKey struct {
 	task          ident.TaskID
 	edge          steplog.Edge
 	startSequence uint64
+	windowBytes   int
 }
 
 // resultTransfer receives results from a task's owner. Until one of them is released, it can pass from one Subscription
@@ -40,12 +41,12 @@ type resultTransfer struct {
 
 // openTransfer returns a retained transfer of the results after start, or a new one.
 func (g *Gateway) openTransfer(task ident.TaskID, edge steplog.Edge, start steplog.Position, receiver *Subscription) *resultTransfer {
-	key := transferKey{task, edge, start.Sequence}
+	key := transferKey{task, edge, start.Sequence, receiver.WindowBytes}
 	t := g.retainedTransfers[key]
 	if t == nil || t.receiver != nil {
 		t = &resultTransfer{gateway: g, key: key, isReusable: true}
 		t.expiry = platform.NewAlarm(g.env.Clock, t.close)
-		t.stream = g.proxy.Subscribe(proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: subscriptionBytes, Receive: t.receiveBatch})
+		t.stream = g.proxy.Subscribe(proxy.SubscriptionConfig{Task: task, Edge: edge, After: start, WindowBytes: key.windowBytes, Receive: t.receiveBatch})
 	}
 	t.receiver = receiver
 	t.expiry.Stop()

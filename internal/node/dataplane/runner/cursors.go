@@ -22,10 +22,13 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 		cursor.DeletedCount = task.router.countDeletedMessages(edge, request.Consumer, request.Scope)
 	}
 	start := cursor.Position
-	if after := request.AfterSequence; after != nil {
+	// A late acknowledgement of the consumer's previous run may have released what this one was about to read.
+	after := request.AfterSequence
+	isReleasedByConsumer := after != nil && cursor.MissedCount <= *after && *after < acknowledged.Sequence
+	if after != nil && !isReleasedByConsumer {
 		if *after < acknowledged.Sequence {
 			c.failIfOwner(errcode.New(errcode.Conflict, "task %s has released its %s up to sequence %d, and consumer %q has received only %d; "+
-				"its cursor was deleted, or another process uses that name", task.id, edge, acknowledged.Sequence, request.Consumer, *after))
+				"its cursor was deleted", task.id, edge, acknowledged.Sequence, request.Consumer, *after))
 			return
 		}
 		if *after > end.Sequence {
