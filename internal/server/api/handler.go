@@ -67,11 +67,11 @@ func NewHandler(config Config) http.Handler {
 	}
 
 	// Payloads are mostly compressed already, and gzip would limit a node's throughput.
-	handleProtected(furrowv1connect.NewFurrowServiceHandler(s, withRequestCodecs(maxRequestFieldCount), withJSONCodecs(), connect.WithCompression("gzip", nil, nil),
+	handleProtected(furrowv1connect.NewFurrowServiceHandler(s, withRequestCodecs(maxRequestFieldCount), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	handleProtected(furrowv1connect.NewArtifactServiceHandler(s, withRequestCodecs(maxRequestFieldCount), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(maxArtifactRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
-	handleProtected(furrowv1connect.NewSpoolServiceHandler(s, withRequestCodecs(maxRequestFieldCount), withJSONCodecs(), connect.WithCompression("gzip", nil, nil),
+	handleProtected(furrowv1connect.NewSpoolServiceHandler(s, withRequestCodecs(maxRequestFieldCount), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))
 	handleProtected(furrowv1connect.NewStateServiceHandler(s, withRequestCodecs(maxStateFieldCount), connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(wire.MaxRequestBytes), connect.WithInterceptors(errorEncoder{}, staleViewGuard{s})))

@@ -52,7 +52,7 @@ func (c requestCodec) Unmarshal(data []byte, target any) error {
 	if c.name == protoCodecName {
 		fieldCount = countProtoFields(data, message.ProtoReflect().Descriptor())
 	} else {
-		fieldCount, unmarshal = countJSONFields(data), protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal
+		fieldCount, unmarshal = countJSONFields(data), unmarshalJSON
 	}
 	if fieldCount > c.maxFieldCount {
 		storeDecodingError(message, errcode.New(errcode.TooLarge, "the request has more than %d fields and list elements", c.maxFieldCount))
