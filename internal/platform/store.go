@@ -63,6 +63,10 @@ type DiskUsage struct {
 	// CapacityBytes is the LiveBytes at which writers must stop adding payload. The store keeps a reserve beyond it
 	// for votes, manifests and other small records. It shrinks when other programs fill the file system.
 	CapacityBytes int64
+	// ReserveBytes is how much the store accepts now beyond its free capacity, also if LiveBytes exceeds CapacityBytes.
+	ReserveBytes int64
+	// MaxCapacityBytes is CapacityBytes if no other program used the file system, or 0 if that is unknown.
+	MaxCapacityBytes int64
 }
 
 // Store is a node's durable storage.

@@ -135,7 +135,9 @@ func (s *store) write(apply func(*DiskImage)) {
 }
 
 func (s *store) Usage() platform.DiskUsage {
-	return platform.DiskUsage{LiveBytes: s.liveBytes, CapacityBytes: s.process.host.DiskCapacity}
+	const reserveBytes = 1 << 20
+	capacityBytes := s.process.host.DiskCapacity
+	return platform.DiskUsage{LiveBytes: s.liveBytes, CapacityBytes: capacityBytes, ReserveBytes: min(capacityBytes, reserveBytes)}
 }
 
 func (s *store) Sync(done func()) {

@@ -29,9 +29,15 @@ const (
 )
 
 // Disk is the state of one node's disk.
+//
+// Its rules keep one invariant: work that frees a disk always gets space. That is reading, acknowledging, deleting,
+// trimming, compacting and uploading a spool. All other work stops at the headroom of its Purpose. If the capacity falls
+// below the used bytes, the work that frees the disk continues in the store's reserve.
 type Disk struct {
 	// UsedBytes includes reservations.
 	UsedBytes, CapacityBytes int64
+	// ReserveBytes is platform.DiskUsage.ReserveBytes.
+	ReserveBytes int64
 	// LogCount is the number of logs that have entries on the disk.
 	LogCount int64
 }
@@ -39,7 +45,7 @@ type Disk struct {
 // MeasureDisk returns the state of store, without reservations and LogCount.
 func MeasureDisk(store platform.Store) Disk {
 	usage := store.Usage()
-	return Disk{UsedBytes: usage.LiveBytes, CapacityBytes: min(usage.CapacityBytes, MaxDiskBytes)}
+	return Disk{UsedBytes: usage.LiveBytes, CapacityBytes: min(usage.CapacityBytes, MaxDiskBytes), ReserveBytes: usage.ReserveBytes}
 }
 
 // LogSize describes what a log stores on each of its replicas.
@@ -58,6 +64,12 @@ func (d Disk) CountAvailableBytes(purpose Purpose) int64 {
 
 // CountFreeBytes returns what a reservation can take. Only writes that lead to a trim may use all of it.
 func (d Disk) CountFreeBytes() int64 { return max(0, d.CapacityBytes-metadataBytes-d.UsedBytes) }
+
+// CountWritableBytes returns what the disk accepts of entries that their owner has appended. Cursors may wait behind them.
+func (d Disk) CountWritableBytes() int64 { return max(0, d.CapacityBytes-d.UsedBytes) + d.ReserveBytes }
+
+// CountReleaseBytes returns how much one log may have in flight of entries that free space, if they exceed CountFreeBytes.
+func (d Disk) CountReleaseBytes() int64 { return d.CountWritableBytes() / max(d.LogCount, shareFactor) }
 
 // CountUnreservedBytes returns how much one log may have in flight without a reservation. Owners learn of each other's
 // writes one round trip late, so these amounts must fit together.
@@ -86,6 +98,13 @@ func (d Disk) CountGrowthBytes(purpose Purpose, storedBytes int64) int64 {
 		return max(growthBytes, (2*d.CountAvailableBytes(PurposeWorkingSet)-storedBytes)/3)
 	}
 	return growthBytes
+}
+
+// CountSpoolBytes returns how much a spool may add. It leaves the two copies that a chain requires for a message of
+// maxMessageBytes, and the headroom of working sets for those of branches.
+func (d Disk) CountSpoolBytes(maxMessageBytes int64) int64 {
+	uploadBytes := Stage{isSource: true, copyCount: 2}.CountRequiredBytes(maxMessageBytes, maxMessageBytes, 0)
+	return min(d.CountAvailableBytes(PurposeRepair), d.CountAvailableBytes(PurposeWorkingSet)-uploadBytes)
 }
 
 // IsFilling reports whether logs should announce their trims at once, and the disk its usage.

@@ -23,6 +23,8 @@ type Directory struct {
 
 	index     index
 	liveBytes int64
+	// maxEntryBytes is the size of the largest entry so far, which may have been deleted since.
+	entryCount, maxEntryBytes int64
 	// staged holds the writes, appended in stagedEpoch, whose step has yet to follow.
 	staged      []stagedWrite
 	stagedEpoch uint64
@@ -49,6 +51,15 @@ func (d *Directory) IsDamaged() bool { return d.index.isDamaged }
 // CountLiveBytes returns the encoded size of all entries.
 func (d *Directory) CountLiveBytes() int64 { return d.liveBytes }
 
+// CountStoredBytes bounds the size of the log entries that hold the state after a compaction.
+func (d *Directory) CountStoredBytes() int64 {
+	const framingBytes = 5
+	return d.liveBytes + d.liveBytes/maxRecordWrites + framingBytes*d.entryCount
+}
+
+// CountMaxRecordBytes bounds the size of the live writes of one record, which compaction can only copy together.
+func (d *Directory) CountMaxRecordBytes() int64 { return min(d.liveBytes, d.maxEntryBytes+RecordBytes) }
+
 // ListNames returns the sorted names of the entries under key.
 func (d *Directory) ListNames(key string) []string { return d.index.listSuffixes(encodeID(key, "")) }
 
@@ -70,6 +81,8 @@ func (d *Directory) ApplyRecord(record steplog.Record) {
 	for _, write := range d.staged {
 		previous := d.index.swapLocation(write.id, write.location)
 		d.liveBytes += int64(write.location.byteCount) - int64(previous.byteCount)
+		d.entryCount += int64(min(1, write.location.byteCount)) - int64(min(1, previous.byteCount))
+		d.maxEntryBytes = max(d.maxEntryBytes, int64(write.location.byteCount))
 	}
 	d.staged = nil
 }

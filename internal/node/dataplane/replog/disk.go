@@ -38,10 +38,19 @@ type DiskSpace struct {
 	// Node has the disk with the fewest FreeBytes, which is what a reservation can take.
 	Node                     string
 	FreeBytes, CapacityBytes int64
+	// releaseBytes is how much more the log may append of entries that free space.
+	releaseBytes int64
 }
 
 // MeasureDiskSpace returns what the log's disks can take, according to their last reports.
 func (l *Log) MeasureDiskSpace() DiskSpace { return l.disks.measureSpace() }
+
+// FitsOnlyInReserve reports whether entries of byteCount exceed the free space, but fit in the log's share of the stores'
+// reserves. Only entries that free space may use it.
+func (l *Log) FitsOnlyInReserve(byteCount int64) bool {
+	space := l.disks.measureSpace()
+	return addFraming(byteCount) > space.FreeBytes && byteCount <= space.releaseBytes
+}
 
 // SetWorkingSet records how much the log retains while its consumers keep up, and the size of its checkpoint. On a
 // filling disk, working sets precede all backlogs.
@@ -73,7 +82,8 @@ func (d *diskAdmission) getLogSize() flowcontrol.LogSize {
 }
 
 func (d *diskAdmission) measureSpace() DiskSpace {
-	space, size := DiskSpace{QuotaBytes: math.MaxInt64, UnreservedBytes: math.MaxInt64, FreeBytes: math.MaxInt64}, d.getLogSize()
+	space := DiskSpace{QuotaBytes: math.MaxInt64, UnreservedBytes: math.MaxInt64, FreeBytes: math.MaxInt64, releaseBytes: math.MaxInt64}
+	size := d.getLogSize()
 	addDisk := func(name string, disk flowcontrol.Disk) {
 		if quotaBytes := disk.CountQuotaBytes(size); quotaBytes < space.QuotaBytes {
 			space.QuotaBytes, space.QuotaNode = quotaBytes, name
@@ -82,6 +92,7 @@ func (d *diskAdmission) measureSpace() DiskSpace {
 			space.Node, space.FreeBytes, space.CapacityBytes = name, freeBytes, disk.CapacityBytes
 		}
 		space.UnreservedBytes = min(space.UnreservedBytes, disk.CountUnreservedBytes()-d.content.uncommittedBytes)
+		space.releaseBytes = min(space.releaseBytes, disk.CountReleaseBytes()-d.content.uncommittedBytes)
 	}
 	addDisk(d.session.env.Self.Name, d.local.measure())
 	for _, f := range *d.followers {
@@ -101,7 +112,7 @@ func admitsBytes(disk flowcontrol.Disk, class platform.Class, storedBytes int64,
 	if class == platform.ClassBulk {
 		return int64(byteCount) <= disk.CountGrowthBytes(flowcontrol.PurposeRepair, storedBytes)
 	}
-	return int64(byteCount) <= disk.CapacityBytes-disk.UsedBytes
+	return int64(byteCount) <= disk.CountWritableBytes()
 }
 
 // isFull reports whether another follower would help the log, or the disk of f.

@@ -17,6 +17,8 @@ type follower struct {
 	// node may have been released in between.
 	joinCounter uint64
 	hasAnswered bool
+	// answeredCounter is the highest version counter of a write that the node has accepted.
+	answeredCounter uint64
 
 	// held is fsynced on the follower. sent is held and what is in flight.
 	held, sent manifest.Extents
@@ -100,6 +102,7 @@ func (f *follower) getStallStartTime() time.Duration { return cmp.Or(f.firstLoss
 
 // recordReply records a reply.
 func (f *follower) recordReply(holdings manifest.Holdings, reply *replogpb.WriteReply, now time.Duration) {
+	f.answeredCounter = max(f.answeredCounter, reply.Counter)
 	previous := f.acknowledgedNotice
 	f.acknowledgedNotice = notice{
 		manifestCounter: max(previous.manifestCounter, reply.ManifestCounter),

@@ -66,6 +66,8 @@ type Log struct {
 	disks     diskAdmission
 	capacity  capacityState
 	load      loadMeter
+
+	confirmations []confirmation
 }
 
 func newLog(service *Service, task *controlstate.Task, epoch uint64, observer Observer) *Log {
@@ -207,7 +209,7 @@ func (l *Log) scheduleAdvance() {
 func (l *Log) advanceProtocol() {
 	for _, step := range [...]func(*Log){
 		(*Log).restoreTail, (*Log).advanceBallot, (*Log).reportFence, (*Log).advanceClaim, (*Log).advanceFailover,
-		(*Log).advanceReservation, (*Log).advanceCommit, (*Log).finishFetches, (*Log).reportCapacity,
+		(*Log).advanceReservation, (*Log).advanceCommit, (*Log).advanceConfirmations, (*Log).finishFetches, (*Log).reportCapacity,
 	} {
 		if l.phase != phaseClosed {
 			step(l)

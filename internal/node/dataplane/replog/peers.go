@@ -109,6 +109,7 @@ func (t *peerTable) observeBatch(from ident.Member, batch *replogpb.Batch) (hasC
 		LogCount:      int64(batch.LogCount),
 		UsedBytes:     min(max(batch.LiveBytes, 0), flowcontrol.MaxDiskBytes),
 		CapacityBytes: min(max(batch.CapacityBytes, 0), flowcontrol.MaxDiskBytes),
+		ReserveBytes:  min(max(batch.ReserveBytes, 0), flowcontrol.MaxDiskBytes),
 	}
 	sender := t.getOrCreate(from.Name)
 	sender.recordRun(from, t.env.Clock.Now())

@@ -33,12 +33,16 @@ const (
 // advanceCommit commits what all three replicas of the last segment have fsynced, once a manifest that lists the
 // segment is durable.
 func (l *Log) advanceCommit() {
-	if l.phase != phaseOpen || l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
+	if !l.canCommit() {
 		return
 	}
 	if index := l.findCommittableIndex(); index > l.commitIndex {
 		l.commitEntries(index)
 	}
+}
+
+func (l *Log) canCommit() bool {
+	return l.phase == phaseOpen && !l.segmentVersion.IsAfter(l.witnesses.findDurableVersion())
 }
 
 func (l *Log) findCommittableIndex() uint64 {

@@ -141,11 +141,15 @@ func (s *Service) advanceLogs() {
 // newBatch returns a batch of messages that also reports this node's load.
 func (s *Service) newBatch(messages []*replogpb.Message) *replogpb.Batch {
 	usage := s.disk.measure()
+	if !usage.IsFilling() {
+		usage.ReserveBytes = 0 // It would only lengthen every batch.
+	}
 	return &replogpb.Batch{
 		Messages:              messages,
 		LiveBytes:             usage.UsedBytes,
 		LogCount:              uint32(usage.LogCount),
 		CapacityBytes:         usage.CapacityBytes,
+		ReserveBytes:          usage.ReserveBytes,
 		UncommittedBytes:      s.uncommittedBytes,
 		LagMilliseconds:       uint32(platform.MeasureLag(s.env.Network).Milliseconds()),
 		FollowedBacklogWeight: s.server.followedBacklogs.GetTotalWeight(s.env.Clock.Now()),

@@ -13,6 +13,8 @@ const (
 	// minIntervalBytes. A larger factor saves radio bytes, and lengthens the transfer of inputs in a failover.
 	intervalFactor   = 3
 	minIntervalBytes = 128 << 10
+	// minEmptyIntervalBytes replaces minIntervalBytes for the disk space of empty records, which no quota counts.
+	minEmptyIntervalBytes = 16 << 10
 	// A checkpoint is also due when replay would take minReplayTime plus replayTimePerMiB of checkpoint size.
 	minReplayTime    = 100 * time.Millisecond
 	replayTimePerMiB = time.Second
@@ -100,7 +102,7 @@ func (c *checkpointer) admitBytes(remainingBytes int64) bool {
 	if !log.HasCheckpointCapacity() && log.CountFreeWindowBytes() <= 0 {
 		return false
 	}
-	isReserved := log.ReserveSpace(remainingBytes, 0)
+	isReserved := log.ReserveSpace(remainingBytes, 0) || log.FitsOnlyInReserve(remainingBytes)
 	if !isReserved {
 		c.task.advanceAlarm.FireWithin(blockedInterval)
 	}
@@ -126,6 +128,9 @@ func (c *checkpointer) isDue(replay backlog) bool {
 	}
 	logBytes := task.writer.BytesSinceCheckpoint()
 	if c.checkNewStandby(replay, logBytes) || logBytes >= interval || task.throttle.isBlocked && logBytes > 0 && allowsTrim {
+		return true
+	}
+	if allowsTrim && task.writer.CountEmptyRecordBytes() >= max(minEmptyIntervalBytes, intervalFactor*c.checkpointBytes) {
 		return true
 	}
 	if replay.stepCount == 0 {
@@ -172,6 +177,7 @@ func (c *checkpointer) startCheckpoint(step *steplogpb.Step, taken snapshot, sou
 	checkpoint := &steplogpb.Checkpoint{
 		HasSnapshot: !source.traits.IsStateless, SnapshotBytes: uint64(snapshotBytes), Data: taken.firstChunk, Revision: source.revision,
 	}
+	c.task.compactor.stepBytes += c.task.writer.CountEmptyRecordBytes()
 	record := c.task.writer.Append(c.task.timerClock.addElapsedTime(&steplogpb.Record{Step: step, Checkpoint: checkpoint}))
 
 	c.task.env.Logger.Debug("checkpoint started", "task", c.task.id, "index", record.Index)

@@ -10,7 +10,7 @@ import (
 
 // compactor lets a log with keyed state be trimmed: it scans the oldest records, and appends their live values again.
 // It copies one byte for every intervalFactor bytes of steps. So its cost does not depend on the size of the state, and
-// the log settles at no more than 1+intervalFactor times that size.
+// the log settles at no more than 1+intervalFactor times that size. It copies faster if the state has shrunk, or if a disk is filling.
 type compactor struct {
 	task *ownedTask
 	// checkpointIndex is the last committed checkpoint.
@@ -20,6 +20,8 @@ type compactor struct {
 	// stepBytes is the size of the steps since the last checkpoint, which turns them into creditBytes.
 	stepBytes, creditBytes int64
 	isReading              bool
+	// targetBatchIndex is the throttle's lastBatchIndex when an urgent scan was last extended. Each extension needs a new step.
+	targetBatchIndex uint64
 }
 
 // followCheckpoint follows the last record of the checkpoint at index, or the adoption of a log that has it.
@@ -43,18 +45,65 @@ func (c *compactor) allowTrim(startIndex uint64) {
 	c.task.outbox.SetCheckpointIndex(min(c.checkpointIndex, cmp.Or(startIndex, c.checkpointIndex)))
 }
 
-// isUrgent reports whether the task waits for disk space, of which compaction would free more than it writes.
-func (c *compactor) isUrgent() bool {
+// isActive reports whether compaction limits the trim of the log.
+func (c *compactor) isActive() bool {
+	return c.task.writer.State().KeyedStartIndex() != 0 && !c.task.router.isForwarding()
+}
+
+// countSpareBytes returns the free space that a step must leave, so that compaction can follow it.
+func (c *compactor) countSpareBytes() int64 {
+	if !c.isActive() {
+		return 0
+	}
+	const spareDiskDivisor = 32
+	keyed := c.task.keyed
+	return max(keyed.CountMaxRecordBytes(), min(keyed.CountLiveBytes(), c.task.throttle.admittedSpace.CapacityBytes/spareDiskDivisor))
+}
+
+// findUrgentTarget returns the targetIndex of an urgent scan, which includes earlier copies that steps have made obsolete.
+func (c *compactor) findUrgentTarget() uint64 {
+	if c.task.throttle.lastBatchIndex > c.targetBatchIndex {
+		return c.checkpointIndex
+	}
+	return c.targetIndex
+}
+
+// hasGarbage reports whether the log retains more than maxBytes besides its state, and a scan could continue.
+func (c *compactor) hasGarbage(maxBytes int64) bool {
 	task := c.task
-	return task.throttle.isBlocked && task.outbox.IsTrimmedToCheckpoint() && task.log.RetainedBytes() > 2*task.keyed.CountLiveBytes()
+	return c.isActive() && c.nextIndex < c.findUrgentTarget() &&
+		task.log.RetainedBytes()-task.keyed.CountStoredBytes()-task.checkpointer.checkpointBytes > maxBytes+maxEmptyLogBytes
+}
+
+// hasExcessGarbage is hasGarbage for the limit on a filling disk.
+func (c *compactor) hasExcessGarbage() bool {
+	const freeDiskDivisor = 4
+	return c.hasGarbage(min(c.task.keyed.CountLiveBytes(), c.task.log.MeasureDiskSpace().FreeBytes/freeDiskDivisor))
+}
+
+// isLogCompact reports whether neither a consumer nor garbage retains much of a keyed log before its last checkpoint.
+func (c *compactor) isLogCompact() bool {
+	return !c.isActive() || c.task.outbox.FindRetainIndex() >= c.checkpointIndex && !c.hasExcessGarbage()
+}
+
+// isUrgent reports whether the scan must continue without credit.
+func (c *compactor) isUrgent() bool {
+	task, throttle := c.task, c.task.throttle
+	isNeeded := c.hasGarbage(getIntervalBytes(task.keyed.CountStoredBytes())+getIntervalBytes(task.checkpointer.checkpointBytes)) ||
+		(throttle.isBlocked || task.log.IsDiskPressured()) && c.hasExcessGarbage() ||
+		throttle.isBlocked && throttle.isLogEmpty() && c.hasGarbage(0)
+	return isNeeded && task.outbox.IsTrimmedToCheckpoint() && c.nextIndex < task.outbox.FindRetainIndex()
 }
 
 func (c *compactor) advanceCompaction() {
 	task := c.task
 	startIndex := task.writer.State().KeyedStartIndex()
 	c.nextIndex = max(c.nextIndex, startIndex)
-	if startIndex == 0 || c.isReading || c.nextIndex >= c.targetIndex || c.creditBytes < 0 && !c.isUrgent() {
+	if startIndex == 0 || c.isReading || (c.nextIndex >= c.targetIndex || c.creditBytes < 0) && !c.isUrgent() {
 		return
+	}
+	if c.nextIndex >= c.targetIndex {
+		c.targetIndex, c.targetBatchIndex = c.findUrgentTarget(), task.throttle.lastBatchIndex
 	}
 	c.isReading = true
 	// One read must be able to keep up with one batch of steps.
@@ -85,7 +134,7 @@ func (c *compactor) copyLiveValues(records []steplog.Record) {
 	task.keyed.appendRecord(content, live)
 	task.log.AddLoad(measureKeyedWrites(live))
 	task.writer.AfterCommit(func() { c.allowTrim(nextIndex) })
-	c.nextIndex, c.creditBytes = nextIndex, c.creditBytes-measureKeyedWrites(live)
+	c.nextIndex, c.creditBytes = nextIndex, max(0, c.creditBytes)-measureKeyedWrites(live)
 	if nextIndex >= c.targetIndex {
 		c.creditBytes = min(c.creditBytes, 0)
 	}

@@ -44,7 +44,7 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	if cursor.Sequence == cursor.MissedCount { // Until it acknowledges, the consumer may not have received an earlier reply.
 		reply.MissedCount = cursor.MissedCount + cursor.DeletedCount
 	}
-	task.writer.ConfirmOwnership(func() { c.complete(reply) })
+	task.confirmOwnership(func() { c.complete(reply) })
 }
 
 // setCursor advances or deletes a consumer's cursor. A cursor never moves back.

@@ -42,7 +42,7 @@ func newProducerLimitError(task *ownedTask, producer string) error {
 
 func listProducers(task *ownedTask, c *call, afterName string) {
 	reply := &proxypb.Reply{Producers: task.writer.State().ListActiveProducers(afterName, producerPageSize)}
-	task.writer.ConfirmOwnership(func() { c.complete(reply) })
+	task.confirmOwnership(func() { c.complete(reply) })
 }
 
 func canFenceProducers(task *ownedTask) bool {

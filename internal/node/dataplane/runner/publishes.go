@@ -2,8 +2,10 @@ package runner
 
 import (
 	"cmp"
+	"strings"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -147,7 +149,7 @@ func (q *publishQueue) checkContinuity(c *call, publish *proxypb.Publish, last *
 		err := errcode.New(errcode.DataUnavailable, "task %s acknowledged sequence %d of producer %q, but its recovered log ends at sequence %d",
 			task.id, publish.AcknowledgedSequence, publish.Producer, lastSequence)
 		c.failIfOwner(err)
-		task.writer.AfterCommit(func() { task.reportDataLoss(err) })
+		task.confirmOwnership(func() { task.reportDataLoss(err) })
 	case publish.FirstSequence-1 > lastSequence && !publish.IsOldest:
 		c.requestResend()
 	case publish.FirstSequence-1 > lastSequence:
@@ -182,6 +184,16 @@ func (q *publishQueue) takeMessage() *steplogpb.Published {
 	}
 	q.takenCount++
 	return q.messages[q.takenCount-1].published
+}
+
+// hasSpooledMessage reports whether a spool waits for the queued messages.
+func (q *publishQueue) hasSpooledMessage() bool {
+	for producer := range q.newest {
+		if strings.HasPrefix(producer, ident.SpoolProducerPrefix) {
+			return true
+		}
+	}
+	return false
 }
 
 // rewind returns the messages that a failed instance had taken.

@@ -25,8 +25,8 @@ type requestServer struct {
 	task      *ownedTask
 	publishes *publishQueue
 	pending   map[callKey]*call
-	// Publishes are counted apart, so that they cannot crowd out the acknowledgements that would unblock them.
-	publishBytes, otherBytes int
+	// Calls that can wait for steps are counted apart, so that they cannot crowd out the consumers that would unblock them.
+	publishBytes, positionBytes, consumerBytes, otherBytes int
 	// early holds the calls that arrived before the log was read.
 	early []*call
 }
@@ -123,8 +123,13 @@ func (s *requestServer) executeCall(c *call) {
 }
 
 func (c *call) getByteCounter() *int {
-	if c.request.GetPublish() != nil {
+	switch request := c.request; {
+	case request.GetPublish() != nil:
 		return &c.server.publishBytes
+	case request.GetGetProducer() != "":
+		return &c.server.positionBytes
+	case request.GetOpenCursor() != nil || request.GetSetCursor() != nil && !request.GetSetCursor().IsDeleted:
+		return &c.server.consumerBytes
 	}
 	return &c.server.otherBytes
 }
@@ -142,7 +147,19 @@ func (c *call) completeAfterCommit() {
 func (c *call) fail(err error) { c.complete(&proxypb.Reply{Error: proxy.EncodeError(err)}) }
 
 // failIfOwner reports an error that follows from the content of the log, unless a later owner has a longer one.
-func (c *call) failIfOwner(err error) { c.server.task.writer.ConfirmOwnership(func() { c.fail(err) }) }
+func (c *call) failIfOwner(err error) { c.server.task.confirmOwnership(func() { c.fail(err) }) }
+
+// confirmOwnership is steplog.Writer.ConfirmOwnership without a record, so that reading takes no disk space.
+func (t *ownedTask) confirmOwnership(callback func()) {
+	pendingCount := 2
+	finishPart := func() {
+		if pendingCount--; pendingCount == 0 {
+			callback()
+		}
+	}
+	t.log.ConfirmOwnership(finishPart)
+	t.writer.AfterCommit(finishPart)
+}
 
 // requestResend makes the gateway send the request again, after those that precede it.
 func (c *call) requestResend() { c.finish(&proxypb.Reply{}) }

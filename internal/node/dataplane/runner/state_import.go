@@ -43,7 +43,7 @@ func writeState(owner *ownedTask, c *call, request *proxypb.StateRequest) {
 	if err == nil && isKnown {
 		err = checkKeylessEntries(owner, page)
 	}
-	if err == nil && (owner.checkpointer.hasUnsentChunks() || !owner.checkpointer.admitBytes(int64(page.SizeVT()))) {
+	if err == nil && !admitPage(owner, int64(page.SizeVT()), !isKnown) {
 		err = errcode.New(errcode.Backpressure, "the log of %s has no space for %d bytes of state now", owner.describeTask(owner.id), page.SizeVT())
 	}
 	if err != nil {
@@ -56,6 +56,16 @@ func writeState(owner *ownedTask, c *call, request *proxypb.StateRequest) {
 	}
 	current.appendPage(owner, page)
 	c.completeAfterCommit()
+}
+
+// admitPage applies the log's quota, except to a first page that frees the space of an earlier import.
+func admitPage(owner *ownedTask, pageBytes int64, isFirst bool) bool {
+	freesSpace := isFirst && owner.log.RetainedBytes() >= pageBytes
+	if !freesSpace && pageBytes > owner.log.MeasureDiskSpace().QuotaBytes {
+		owner.log.RefreshDiskUsage()
+		return false
+	}
+	return !owner.checkpointer.hasUnsentChunks() && owner.checkpointer.admitBytes(pageBytes)
 }
 
 func checkImportable(owner *ownedTask) error {

@@ -76,9 +76,9 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 	t.admittedSpace = space
 	// A batch can exceed its limit by one input.
 	smallBytes := min(space.QuotaBytes, space.UnreservedBytes/2)
-	requiredBytes := t.stage.CountRequiredBytes(nextInputBytes, stepBytes, checkpointer.checkpointBytes)
-	// A large step of a source would take the space that frees the disk, and free nothing.
-	mayExceedQuota := t.isLogEmpty() && (t.task.inbox.HasUpstream() || stepBytes <= space.UnreservedBytes)
+	requiredBytes := t.countRequiredBytes(nextInputBytes, stepBytes)
+	// A large step that frees nothing would take the space that frees the disk.
+	mayExceedQuota := t.isLogEmpty() && (stepBytes <= space.UnreservedBytes || t.freesInput())
 	isReserved := stepBytes <= log.CountReservedBytes()
 	switch {
 	case checkpointer.hasReservation(): // The step would use the checkpoint's space.
@@ -87,6 +87,8 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 		batchBytes := min(log.CountFreeWindowBytes(), maxBatchBytes, smallBytes)
 		return batchLimit{byteCount: max(1, int64(float64(batchBytes)/t.expansion)), maxInputBytes: smallBytes}
 	case !t.task.isLogOpen || log.UncommittedBytes() > 0 || log.IsReservationPending():
+	case t.mayUseReserve(requiredBytes):
+		return batchLimit{byteCount: 1, maxInputBytes: nextInputBytes}
 	case !isReserved && requiredBytes > space.FreeBytes:
 		t.requiredBytes = requiredBytes
 		t.blockTask(wasBlocked)
@@ -100,20 +102,33 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 	return batchLimit{}
 }
 
+func (t *throttle) countRequiredBytes(inputBytes, stepBytes int64) int64 {
+	return t.stage.CountRequiredBytes(inputBytes, stepBytes, t.task.checkpointer.checkpointBytes+t.task.compactor.countSpareBytes())
+}
+
+// freesInput reports whether the next step lets an upstream log or a spool delete its input.
+func (t *throttle) freesInput() bool {
+	return t.task.inbox.HasUpstream() || t.task.requests.publishes.hasSpooledMessage()
+}
+
+// mayUseReserve reports whether a step that requires more than the free space may use the reserves of the stores.
+func (t *throttle) mayUseReserve(requiredBytes int64) bool {
+	return t.isLogEmpty() && t.task.log.FitsOnlyInReserve(requiredBytes) && t.freesInput()
+}
+
 // exceedsAdmission reports whether steps of stepBytes, on inputs of inputBytes, need more than their share of the space that
 // was free before they ran. Other steps can lack space only because a disk has lost it since, which no checkpoint remedies.
 func (t *throttle) exceedsAdmission(inputBytes, stepBytes int64) bool {
-	return stepBytes > t.admittedSpace.UnreservedBytes ||
-		t.stage.CountRequiredBytes(inputBytes, stepBytes, t.task.checkpointer.checkpointBytes) > t.admittedSpace.FreeBytes
+	return stepBytes > t.admittedSpace.UnreservedBytes || t.countRequiredBytes(inputBytes, stepBytes) > t.admittedSpace.FreeBytes
 }
 
 // admitSteps reports whether steps of stepBytes, which have run on inputs of inputBytes, may be appended.
 func (t *throttle) admitSteps(inputBytes, stepBytes int64) bool {
-	requiredBytes := t.stage.CountRequiredBytes(inputBytes, stepBytes, t.task.checkpointer.checkpointBytes)
+	requiredBytes := t.countRequiredBytes(inputBytes, stepBytes)
 	t.expansion, t.discardedBytes = max(1, float64(stepBytes)/float64(max(1, inputBytes))), 0
 	log, wasBlocked := t.task.log, t.isBlocked
 	t.isBlocked, t.requiredBytes = false, 0
-	isAdmitted := log.ReserveSpace(stepBytes, requiredBytes-stepBytes)
+	isAdmitted := log.ReserveSpace(stepBytes, requiredBytes-stepBytes) || t.mayUseReserve(requiredBytes)
 	if !isAdmitted && t.task.isLogOpen && log.UncommittedBytes() == 0 && !log.IsReservationPending() {
 		t.requiredBytes = requiredBytes
 		t.blockTask(wasBlocked)
@@ -126,6 +141,9 @@ func (t *throttle) blockTask(wasBlocked bool) {
 	t.task.log.RefreshDiskUsage()
 	if !wasBlocked {
 		t.task.outbox.RequestRelease(true)
+		if t.task.compactor.isActive() {
+			t.task.scheduleAdvance()
+		}
 	}
 	t.alarm.FireWithin(blockedInterval)
 }
@@ -139,7 +157,8 @@ func (t *throttle) computeWorkingSet() int64 {
 
 // isLogEmpty reports whether the log holds hardly more than its checkpoint.
 func (t *throttle) isLogEmpty() bool {
-	return t.task.outbox.IsTrimmedToCheckpoint() && t.task.checkpointer.canStart() && t.task.writer.BytesSinceCheckpoint() < maxEmptyLogBytes
+	return t.task.outbox.IsTrimmedToCheckpoint() && t.task.checkpointer.canStart() && t.task.writer.BytesSinceCheckpoint() < maxEmptyLogBytes &&
+		t.task.compactor.isLogCompact()
 }
 
 func (t *throttle) stop() { t.alarm.Stop() }

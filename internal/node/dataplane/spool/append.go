@@ -173,15 +173,21 @@ func measureWeight(message *proxypb.Message) int64 {
 	return int64(len(message.Key) + len(message.Payload) + messageWeightBytes)
 }
 
-// checkSpace leaves the end of the disk to the working sets of logs. Their backlogs stop earlier than the spool.
+// checkSpace leaves the end of the disk to the working sets of logs, and to the steps that upload the largest message.
+// Backlogs stop earlier than the spool.
 func (s *Service) checkSpace(batches []*spoolpb.Batch) (err error) {
+	disk, largestBytes := flowcontrol.MeasureDisk(s.env.Store), s.maxBatchBytes
 	var requiredBytes int64
 	var messageCount uint64
 	for _, batch := range batches {
-		requiredBytes += int64(newBatchInfo(0, batch).bytes)
+		batchBytes := int64(newBatchInfo(0, batch).bytes)
+		requiredBytes, largestBytes = requiredBytes+batchBytes, max(largestBytes, batchBytes)
 		messageCount += uint64(len(batch.Messages))
 	}
-	switch diskBytes := flowcontrol.MeasureDisk(s.env.Store).CountAvailableBytes(flowcontrol.PurposeRepair); {
+	if s.usage.UsedBytes == 0 && len(batches) == 1 {
+		largestBytes = 0 // Waiting would not help this message, and its task may use other disks.
+	}
+	switch diskBytes := disk.CountSpoolBytes(largestBytes); {
 	case requiredBytes == 0:
 		return nil
 	case s.usage.UsedBytes+requiredBytes > s.usage.LimitBytes:

@@ -40,6 +40,8 @@ type Service struct {
 
 	spools map[uint64]*spool
 	usage  Usage
+	// maxBatchBytes is the size of the largest batch since all spools were empty.
+	maxBatchBytes int64
 	// hasJoined means that this run has been a member. Without a quorum, it cannot become one again after an absence.
 	hasJoined bool
 	markAlarm *platform.Alarm

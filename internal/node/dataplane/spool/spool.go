@@ -97,9 +97,9 @@ func (s *spool) hold(cause string) {
 // the node, so that a new disk finds the position of its predecessor.
 func (s *spool) getProducerName() string {
 	if s.state.IsClosed {
-		return "spool:" + s.env.Self.Name + ":" + formatID(s.id)
+		return ident.SpoolProducerPrefix + s.env.Self.Name + ":" + formatID(s.id)
 	}
-	return "spool:" + s.env.Self.Name
+	return ident.SpoolProducerPrefix + s.env.Self.Name
 }
 
 // addBatch accepts a nil batch, which is damaged.
@@ -117,6 +117,9 @@ func (s *spool) countBatches(sign int64, counted ...batchInfo) {
 		s.messageCount += sign * int64(batch.messageCount)
 		s.bytes += sign * int64(batch.bytes)
 		s.usage.UsedBytes += sign * int64(batch.bytes)
+		if s.maxBatchBytes = max(s.maxBatchBytes, int64(batch.bytes)); s.usage.UsedBytes == 0 {
+			s.maxBatchBytes = 0
+		}
 	}
 }
 

@@ -50,6 +50,7 @@ type History struct {
 	snapshotRecord       struct{ index, lastIndex uint64 }
 	foundSnapshotBytes   uint64
 	bytesSinceCheckpoint int64
+	emptyRecordCount     int64
 	decoder              Decoder
 	// laterCheckpointCount is the number of incomplete checkpoints that have started after CheckpointIndex.
 	laterCheckpointCount uint32
@@ -102,6 +103,9 @@ func (h *History) addEntry(entry replog.Entry) error {
 		h.CheckpointBytes += int64(record.EncodedBytes)
 	default:
 		h.bytesSinceCheckpoint += int64(record.EncodedBytes)
+		if record.EncodedBytes == 0 {
+			h.emptyRecordCount++
+		}
 		if err := h.trackLaterCheckpoint(record); err != nil {
 			h.LastIndex = record.Index - 1 // Another loader may extend h, and must not skip the record.
 			return err

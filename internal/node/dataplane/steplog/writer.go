@@ -28,6 +28,7 @@ type Writer struct {
 	openCheckpointIndex  uint64
 	missingSnapshotBytes uint64
 	bytesSinceCheckpoint int64
+	emptyRecordCount     int64
 
 	// lastIndex is the last entry of the last record, which may still be in queue.
 	lastIndex uint64
@@ -66,6 +67,7 @@ func NewWriter(log Appender, epoch uint64, history *History, onCommit func(Recor
 		lastIndex:            log.LastIndex(),
 		checkpointIndex:      history.CheckpointIndex,
 		bytesSinceCheckpoint: history.bytesSinceCheckpoint,
+		emptyRecordCount:     history.emptyRecordCount,
 		waiters:              []waiter{{index: log.LastIndex(), callback: func() {}}}, // The adopted entries.
 	}
 }
@@ -75,6 +77,12 @@ func (w *Writer) State() *State { return w.state }
 
 // BytesSinceCheckpoint returns the size of the records after the start of the last checkpoint, without its snapshot.
 func (w *Writer) BytesSinceCheckpoint() int64 { return w.bytesSinceCheckpoint }
+
+// CountEmptyRecordBytes returns about how much disk space the empty records after the start of the last checkpoint take.
+func (w *Writer) CountEmptyRecordBytes() int64 {
+	const storedBytes = 48
+	return w.emptyRecordCount * storedBytes
+}
 
 // GetNextIndex returns the index of the next record.
 func (w *Writer) GetNextIndex() uint64 { return w.lastIndex + 1 }
@@ -160,11 +168,14 @@ func (w *Writer) trackCheckpoint(record Record) {
 	case record.Checkpoint != nil:
 		w.openCheckpointIndex = record.Index
 		w.missingSnapshotBytes = record.Checkpoint.SnapshotBytes - uint64(len(record.Checkpoint.Data))
-		w.bytesSinceCheckpoint = 0
+		w.bytesSinceCheckpoint, w.emptyRecordCount = 0, 0
 	case record.SnapshotChunk != nil:
 		w.missingSnapshotBytes -= uint64(len(record.SnapshotChunk.Data))
 	default:
 		w.bytesSinceCheckpoint += int64(record.EncodedBytes)
+		if record.EncodedBytes == 0 {
+			w.emptyRecordCount++
+		}
 		return
 	}
 	if w.missingSnapshotBytes == 0 {

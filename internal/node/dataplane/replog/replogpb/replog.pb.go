@@ -37,8 +37,10 @@ type Batch struct {
 	FollowedBacklogWeight int64 `protobuf:"varint,5,opt,name=followed_backlog_weight,json=followedBacklogWeight,proto3" json:"followed_backlog_weight,omitempty"`
 	// By how much received messages wait longer than usual for the sender's event loop.
 	LagMilliseconds uint32 `protobuf:"varint,11,opt,name=lag_milliseconds,json=lagMilliseconds,proto3" json:"lag_milliseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// What the sender's disk accepts beyond its free capacity. It is reported only while the disk is filling.
+	ReserveBytes  int64 `protobuf:"varint,15,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -116,6 +118,13 @@ func (x *Batch) GetFollowedBacklogWeight() int64 {
 func (x *Batch) GetLagMilliseconds() uint32 {
 	if x != nil {
 		return x.LagMilliseconds
+	}
+	return 0
+}
+
+func (x *Batch) GetReserveBytes() int64 {
+	if x != nil {
+		return x.ReserveBytes
 	}
 	return 0
 }
@@ -2103,7 +2112,7 @@ var File_furrow_replog_v1_replog_proto protoreflect.FileDescriptor
 
 const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xb1\x02\n" +
+	"\x1dfurrow/replog/v1/replog.proto\x12\x10furrow.replog.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xd6\x02\n" +
 	"\x05Batch\x125\n" +
 	"\bmessages\x18\x01 \x03(\v2\x19.furrow.replog.v1.MessageR\bmessages\x12\x1d\n" +
 	"\n" +
@@ -2113,7 +2122,8 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	" \x01(\rR\blogCount\x12+\n" +
 	"\x11uncommitted_bytes\x18\x04 \x01(\x03R\x10uncommittedBytes\x126\n" +
 	"\x17followed_backlog_weight\x18\x05 \x01(\x03R\x15followedBacklogWeight\x12)\n" +
-	"\x10lag_milliseconds\x18\v \x01(\rR\x0flagMilliseconds\"\xd3\t\n" +
+	"\x10lag_milliseconds\x18\v \x01(\rR\x0flagMilliseconds\x12#\n" +
+	"\rreserve_bytes\x18\x0f \x01(\x03R\freserveBytes\"\xd3\t\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12/\n" +

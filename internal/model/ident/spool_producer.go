@@ -1,0 +1,4 @@
+package ident
+
+// SpoolProducerPrefix starts the producer name under which a spool uploads.
+const SpoolProducerPrefix = "spool:"
