@@ -148,8 +148,8 @@ var catalog = []defect{
 	{
 		name:     "P2 replay old steps with the current code",
 		file:     "internal/node/dataplane/runner/revisions.go",
-		original: "if mayReplay(current.stage) {",
-		mutated:  "if true {",
+		original: "if mayReplay(current.stage) ||",
+		mutated:  "if true ||",
 		check:    check{"internal/testing/simulator", randomTrials, "P2: step .* did not start from the state of the previous"},
 	},
 	{

@@ -109,8 +109,14 @@ func (e stepEncoder) encodeResult(step *steplogpb.Step, call executor.Step, resu
 	}
 }
 
+// The dead letter of a timer has timerPayloadPrefix and the timer's name as its payload.
+const timerPayloadPrefix = "furrow.timer:"
+
 // encodeDeadLetter completes step, which has only its input, with message as its only output.
 func encodeDeadLetter(step *steplogpb.Step, message task.Message) {
+	if message.Timer != "" {
+		message.Payload = []byte(timerPayloadPrefix + message.Timer)
+	}
 	routes := []*steplogpb.Route{{Edge: uint32(steplog.DeadLetterEdge)}}
 	step.Outputs = []*steplogpb.Output{{Key: []byte(message.Key), Payload: message.Payload, Routes: routes}}
 }

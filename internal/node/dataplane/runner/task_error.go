@@ -10,7 +10,12 @@ import (
 // may quote messages, state or settings, so it is as confidential as the task's logs.
 const taskErrorSeparator = "; task error: "
 
-func appendTaskError(reason, taskError string) string { return reason + taskErrorSeparator + taskError }
+// maxTaskErrorBytes bounds what the event loop writes to the node's log.
+const maxTaskErrorBytes = 8 << 10
+
+func appendTaskError(reason, taskError string) string {
+	return reason + taskErrorSeparator + strings.ToValidUTF8(taskError[:min(len(taskError), maxTaskErrorBytes)], "?")
+}
 
 // appendMessageFailure treats the message's id as confidential too, because it has the name of a timer or a producer.
 func appendMessageFailure(reason string, failure *steplogpb.Failure) string {
