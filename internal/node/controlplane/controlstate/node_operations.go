@@ -34,13 +34,13 @@ func (o Join) apply(state *State) verdict {
 	case node.JoinCount != 0 && node.JoinCount != previous.JoinCount+1:
 		return nodeRejoined
 	}
-	if state.ProtocolVersion() > FirstProtocolVersion && state.IsLive(node.Member) {
+	isDrainRecorded := state.ProtocolVersion() >= DrainRetentionProtocolVersion && previous.Member == node.Member
+	switch {
+	case state.ProtocolVersion() > FirstProtocolVersion && state.IsLive(node.Member):
 		node.Status = previous.Status
-	} else if state.ProtocolVersion() >= DrainRetentionProtocolVersion && previous.Member == node.Member && previous.WasDraining != (node.Status == NodeDraining) {
-		if node.Status = NodeUp; previous.WasDraining {
-			node.Status = NodeDraining
-		}
-	} else if node.Status != NodeDraining && node.Status != NodeDegraded {
+	case isDrainRecorded && previous.WasDraining:
+		node.Status = NodeDraining
+	case node.Status != NodeDegraded && (node.Status != NodeDraining || isDrainRecorded):
 		node.Status = NodeUp
 	}
 	node.JoinCount, node.Version = previous.JoinCount+1, previous.Version
