@@ -28,9 +28,14 @@ func TestHealth(t *testing.T) {
 		"consumers":        testConsumerList,
 	})
 
+	expectedHealth, expectedLag := "unknown", "-"
+	if slices.ContainsFunc(c.listTasks("counted"), func(task taskStatus) bool { return task.Node == "node1" }) {
+		expectedHealth, expectedLag = "stalled", "0s" // Both followers of that task are silent.
+	}
 	c.signalNodes(syscall.SIGKILL, "node2", "node3")
 	require.Regexp(t, `Nodes: +1 live of 3\n +silent: node2,node3\n`, c.runCommand("", "cluster", "status"))
-	require.Regexp(t, `(?m)^counted +1 +no +3 +3 +unknown +-$`, c.runCommand("", "pipeline", "list"))
+	expectedRow := regexp.MustCompile(`(?m)^counted +1 +no +3 +3 +` + expectedHealth + ` +` + expectedLag + `$`)
+	c.waitUntil("the pipeline is "+expectedHealth, func() bool { return expectedRow.MatchString(c.runCommand("", "pipeline", "list")) })
 	require.Regexp(t, `unreachable +- +- +- +- +owner "node\d" did not answer`, c.runCommand("", "pipeline", "status", "counted"))
 	require.Contains(t, c.runCommand("", "pipeline", "status", "counted", "--json"), `"backlog_count": null`)
 	c.requireFailure("the list lacks the cursors of the tasks", "", "consumer", "list", "counted")

@@ -42,7 +42,7 @@ type Policy struct {
 func New(env platform.Env, control Control, detector Detector) *Policy {
 	policy := &Policy{env: env, state: control.State(), detector: detector, isMembershipChanged: true}
 	control.Watch(func(change controlstate.Change) {
-		policy.isMembershipChanged = policy.isMembershipChanged || len(change.Nodes) > 0
+		policy.isMembershipChanged = policy.isMembershipChanged || len(change.Nodes) > 0 || change.Voters
 	})
 	return policy
 }

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"slices"
 
 	"furrow.example/furrow/internal/base/rendezvous"
@@ -36,14 +37,26 @@ func (p *Policy) ChooseWitnesses() []ident.Member {
 // addDegradedCandidates extends upNodes to minWitnessCount, because no log can be created with fewer witnesses. It
 // takes degraded nodes first, and then draining ones.
 func addDegradedCandidates(state *controlstate.State, upNodes []*controlstate.Node) []*controlstate.Node {
+	count := minWitnessCount
+	if needsSpareWitness(state) {
+		count++
+	}
 	for _, status := range [...]controlstate.NodeStatus{controlstate.NodeDegraded, controlstate.NodeDraining} {
 		for _, node := range state.Nodes() {
-			if len(upNodes) < minWitnessCount && node.Status == status {
+			if len(upNodes) < count && node.Status == status {
 				upNodes = append(upNodes, node)
 			}
 		}
 	}
 	return upNodes
+}
+
+// needsSpareWitness reports whether the loss of one of the last three nodes that are up would end the quorum of voters.
+// No other node could then become a witness.
+func needsSpareWitness(state *controlstate.State) bool {
+	voters := state.Voters()
+	hasAbsentVoter := slices.ContainsFunc(voters, func(voter ident.Member) bool { return !state.IsLive(voter) })
+	return len(voters) > minWitnessCount && hasAbsentVoter && len(ListUpNodes(state)) == minWitnessCount
 }
 
 func (p *Policy) needsNewWitnesses(candidateCount int) bool {
@@ -64,12 +77,33 @@ func (p *Policy) needsNewWitnesses(candidateCount int) bool {
 // HasTooManyStaleWitnesses reports whether a set must be replaced because members are absent, draining or restarted.
 func HasTooManyStaleWitnesses(state *controlstate.State, witnesses []ident.Member) bool {
 	staleCount := len(witnesses) - countUpMembers(state, witnesses)
-	return staleCount > 1 || staleCount == 1 && len(witnesses) < minTolerantWitnessCount
+	areAllLive := !slices.ContainsFunc(witnesses, func(member ident.Member) bool { return !state.IsLive(member) })
+	if staleCount == 1 && len(witnesses) == minWitnessCount+1 && areAllLive && needsSpareWitness(state) {
+		return false
+	}
+	return staleCount > 1 || staleCount == 1 && (len(witnesses) < minTolerantWitnessCount || lacksOneAfterZoneLoss(state, witnesses))
+}
+
+// lacksOneAfterZoneLoss reports whether the loss of some zone would leave one member less than a majority of witnesses.
+func lacksOneAfterZoneLoss(state *controlstate.State, witnesses []ident.Member) bool {
+	upCount, zoneCounts := 0, map[string]int{}
+	for _, member := range witnesses {
+		if node, found := findUpNode(state, member); found {
+			upCount++
+			zoneCounts[node.Zone]++
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(zoneCounts)), upCount-len(witnesses)/2)
+}
+
+func findUpNode(state *controlstate.State, member ident.Member) (*controlstate.Node, bool) {
+	node, found := state.Node(member.Name)
+	return node, found && node.Member == member && node.Status == controlstate.NodeUp
 }
 
 func countUpMembers(state *controlstate.State, members []ident.Member) (count int) {
 	for _, member := range members {
-		if node, found := state.Node(member.Name); found && node.Member == member && node.Status == controlstate.NodeUp {
+		if _, found := findUpNode(state, member); found {
 			count++
 		}
 	}
