@@ -12,3 +12,5 @@
   it changes, the task stops.
 - **Cost:** up to 70 bytes per such record.
 - **Test:** `test_concurrent_records_reach_their_callers_in_any_order` in `sdk/python/tests/test_threads.py`.
+- **Regression:** a tester of the fix showed that a stale mutable value, such as a sensor's buffer, swapped sequential calls. Such
+  values now decide only between calls that overlapped.

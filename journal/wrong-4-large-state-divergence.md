@@ -14,7 +14,9 @@
 - **Limit:** after the last checksum, a task whose payloads are nondeterministic as well can still diverge undetected. One whose
   first node-dependent payload since a checkpoint lies there stops, although its state may be right.
 - **Cost:** a large state is read again after each checkpoint and before the first output of a new owner. Checksums are in a new
-  field, because the SDKs now cover more values; during an upgrade, a mismatch with an old checksum leads to repeated replays, and
-  old nodes see no checksum.
+  field, because the SDKs now cover more values; old nodes see none.
+- **Regression:** at first, a mismatch with an old checksum led to the new rule. A tester of the fix showed that an upgrade then
+  stopped a correct task. The SDKs now compute the old checksum for old steps
+  (`TestReplayRepeatsThePartialChecksumOfAnEarlierRelease`, `TestPartialChecksumOfPythonIgnoresPickleMethods`).
 - **Test:** `TestLargeStateThatDependsOnItsNodeStopsTheTask`, `TestOtherEffectsAfterTheLastChecksumNeedEvidenceOfNondeterminism`,
-  `TestChecksumOfProtocolVersion2ConfirmsButDoesNotRefute`.
+  `TestChecksumOfProtocolVersion2IsCompared`.

@@ -98,6 +98,12 @@ func (t *valueTask[State]) ComputeChecksum(maxBytes int) uint32 {
 	return computeChecksum(reflect.ValueOf(&t.state), maxBytes)
 }
 
+// ComputePartialChecksum verifies the replay of steps that a node of protocol version 2 has logged.
+func (t *valueTask[State]) ComputePartialChecksum(maxBytes int) uint32 {
+	hasher := valueHasher{remainingBytes: int64(maxBytes), isPartial: true}
+	return hasher.computeChecksum(reflect.ValueOf(&t.state))
+}
+
 func (t *valueTask[State]) Restore(r io.Reader) error {
 	t.state = *new(State)
 	return gob.NewDecoder(r).Decode(&t.state)

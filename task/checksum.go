@@ -16,8 +16,12 @@ const valueBytes = 8
 // or is cyclic.
 func computeChecksum(value reflect.Value, maxBytes int) uint32 {
 	hasher := valueHasher{remainingBytes: int64(maxBytes)}
-	hash := hasher.hashValue(value)
-	if hasher.isExhausted() {
+	return hasher.computeChecksum(value)
+}
+
+func (h *valueHasher) computeChecksum(value reflect.Value) uint32 {
+	hash := h.hashValue(value)
+	if h.isExhausted() {
 		return 0
 	}
 	return max(1, uint32(combineHashes(hash, 0)))
@@ -28,6 +32,8 @@ type valueHasher struct {
 	path           referencePath
 	// isDecodedCopy means that the value holds only what its encoder saves, so that unexported fields count.
 	isDecodedCopy bool
+	// isPartial means that only exported fields count.
+	isPartial bool
 }
 
 func (h *valueHasher) isExhausted() bool { return h.remainingBytes < 0 }
@@ -88,7 +94,7 @@ func (h *valueHasher) hashElements(value reflect.Value) (hash uint64) {
 
 func (h *valueHasher) hashStruct(value reflect.Value) uint64 {
 	switch valueType, timeType := value.Type(), reflect.TypeFor[time.Time](); {
-	case !hasUnexportedField(value):
+	case h.isPartial || !hasUnexportedField(value):
 	case valueType.ConvertibleTo(timeType): // The location of an equal instant depends on the node.
 		instant, _ := reflect.TypeAssert[time.Time](value.Convert(timeType))
 		return combineHashes(uint64(instant.Unix()), uint64(instant.Nanosecond()))

@@ -24,6 +24,8 @@ type Backend interface {
 	Snapshot(w io.Writer) (needsRestore bool, err error)
 	// ComputeChecksum returns a checksum of the task's state, or 0 if it exceeds 1 MiB. The report of a batch's last step may call it.
 	ComputeChecksum() (uint32, error)
+	// ComputePartialChecksum is the ComputeChecksum of protocol version 2, whose SDKs omitted some values.
+	ComputePartialChecksum() (uint32, error)
 	InspectState() (Inspection, error)
 	// Interrupt makes a running call return early, if the backend can. Any goroutine may call it, at any time.
 	Interrupt()

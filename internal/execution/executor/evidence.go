@@ -38,6 +38,8 @@ type Evidence struct {
 	EffectsChecksum uint32
 	// StateChecksum covers the state after the step. At most one result of each batch has it.
 	StateChecksum uint32
+	// IsChecksumPartial means that StateChecksum is that of Backend.ComputePartialChecksum.
+	IsChecksumPartial bool
 	// HasAddressOrder is that of the Inspection, if StateChecksum needed one. It is not logged.
 	HasAddressOrder bool
 }
@@ -146,6 +148,10 @@ func (b *evidenceBackend) isChecksumDue() bool {
 
 // addStateChecksum completes the evidence of step. A replay inspects a large state only if its effects do not confirm it.
 func (b *evidenceBackend) addStateChecksum(step *Step, evidence *Evidence) (err error) {
+	if step.Logged.IsChecksumPartial {
+		evidence.StateChecksum, err = b.ComputePartialChecksum()
+		return err
+	}
 	defer b.chargeChecksumTime(b.now())
 	evidence.StateChecksum, err = b.ComputeChecksum()
 	b.isLarge = err == nil && evidence.StateChecksum == 0 && b.traits.Runtime != ""

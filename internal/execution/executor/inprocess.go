@@ -107,6 +107,13 @@ func (b *inProcessBackend) ComputeChecksum() (uint32, error) {
 	return b.computeBoundedChecksum(maxStepChecksumBytes)
 }
 
+func (b *inProcessBackend) ComputePartialChecksum() (uint32, error) {
+	if value, ok := b.task.(interface{ ComputePartialChecksum(maxBytes int) uint32 }); ok {
+		return value.ComputePartialChecksum(maxStepChecksumBytes), nil
+	}
+	return b.ComputeChecksum()
+}
+
 func (b *inProcessBackend) InspectState() (Inspection, error) {
 	checksum, err := b.computeBoundedChecksum(math.MaxInt)
 	return Inspection{Checksum: checksum}, err

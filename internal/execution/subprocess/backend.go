@@ -126,11 +126,20 @@ func (b *backend) prepareDirectory() (string, error) {
 }
 
 // ComputeChecksum asks only a task that has named its runtime. The caller is Process, which samples the memory.
-func (b *backend) ComputeChecksum() (uint32, error) {
+func (b *backend) ComputeChecksum() (uint32, error) { return b.requestChecksum(nil) }
+
+func (b *backend) ComputePartialChecksum() (uint32, error) {
+	if b.version < numberedVersion {
+		return b.requestChecksum(nil)
+	}
+	return b.requestChecksum([]byte{numberedVersion - 1})
+}
+
+func (b *backend) requestChecksum(body []byte) (uint32, error) {
 	if b.traits.Runtime == "" {
 		return 0, nil
 	}
-	reply, err := b.exchangeFrames(frameChecksum, nil, frameChecksumValue)
+	reply, err := b.exchangeFrames(frameChecksum, body, frameChecksumValue)
 	if err != nil {
 		return 0, err
 	}

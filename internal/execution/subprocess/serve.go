@@ -92,7 +92,11 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		reply.writeBool(inspection.HasAddressOrder)
 		return s.replyUnlessFailed(frameInspection, binary.LittleEndian.AppendUint32(reply, inspection.Checksum), err)
 	case frameChecksum:
-		checksum, err := s.backend.ComputeChecksum()
+		compute := s.backend.ComputeChecksum
+		if len(body) > 0 {
+			compute = s.backend.ComputePartialChecksum
+		}
+		checksum, err := compute()
 		return s.replyUnlessFailed(frameChecksumValue, binary.LittleEndian.AppendUint32(nil, checksum), err)
 	}
 	return fmt.Errorf("%w: unknown frame type %q", errProtocol, frameType)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from typing import NamedTuple, TypeVar, cast
 
-from furrow._record_tags import compute_signature, decode_tag, encode_tag, rank_tag
+from furrow._record_tags import compute_signature, decode_tag, encode_tag, select_record
 
 START_TIMER = "furrow.start"
 _UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
@@ -89,14 +89,15 @@ class _LoggedRecords:
 
     def __init__(self, records: Sequence[Record]) -> None:
         self._record_count = len(records)
-        self._tags = {index: tag for index, record in enumerate(records) if (tag := decode_tag(record.value))}
+        tags = sorted((tag, index) for index, record in enumerate(records) if (tag := decode_tag(record.value)))
+        self._tags = {index: tag for tag, index in tags}
         self._untagged_indexes = deque(index for index in range(len(records)) if index not in self._tags)
         self._has_tags = bool(self._tags)  # Earlier releases logged none.
 
     def take_index(self, signature: list[int]) -> int:
         """Return the index of the record for a call. signature is empty on the handler's thread."""
         if signature and self._tags:
-            index = min(self._tags, key=lambda index: rank_tag(self._tags[index], signature))
+            index = select_record(self._tags, signature)
             del self._tags[index]
             return index
         if (signature and self._has_tags) or not self._untagged_indexes:
@@ -183,13 +184,14 @@ class Context:
 
     def _run_and_log(self, compute: Callable[[], object], signature: list[int]) -> Record:
         with _record_lock:
-            start_index = len(self._effects.records) + len(self._recording_thread_ids)
+            finished_count = len(self._effects.records)
+            start_index = finished_count + len(self._recording_thread_ids)
             self._recording_thread_ids.add(threading.get_ident())
         record = None
         try:
             record = _compute_record(compute)
             if signature:
-                record = Record(record.value + encode_tag(start_index, signature), record.error)
+                record = Record(record.value + encode_tag(start_index, finished_count, signature), record.error)
             return record
         finally:
             with _record_lock:

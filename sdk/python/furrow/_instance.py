@@ -9,7 +9,7 @@ import types
 from collections import defaultdict
 from collections.abc import Callable
 from contextvars import ContextVar
-from typing import IO, Any, Protocol
+from typing import IO, Any, Protocol, cast
 
 from furrow._attributes import has_custom_method, has_custom_reducer, read_attributes, write_attributes
 from furrow._callbacks import reject_generator_function, run_callback
@@ -20,6 +20,17 @@ from furrow._set_order import has_address_order, randomize_addresses
 
 _IMMUTABLE_TYPES = (int, float, complex, str, bytes, tuple, frozenset, type(None))
 _restored_state: ContextVar[Any] = ContextVar("restored_state")
+
+
+# The opcodes PROTO, GLOBAL, EMPTY_TUPLE, REDUCE, MEMOIZE and POP store the state at index 0 of the memo.
+# _SnapshotUnpickler replaces the global, which other unpicklers can resolve too.
+_DICT_STATE_GLOBAL = "builtins", "dict.__call__"
+_DICT_STATE_PREFIX = b"\x80\x05c" + "\n".join(_DICT_STATE_GLOBAL).encode() + b"\n)R\x940"
+
+
+class _SnapshotUnpickler(pickle.Unpickler):
+    def find_class(self, module: str, name: str) -> Any:
+        return get_restored_state if (module, name) == _DICT_STATE_GLOBAL else super().find_class(module, name)
 
 
 class SnapshotSink(Protocol):
@@ -86,8 +97,10 @@ class Instance:
         pickler = pickle.Pickler(stream, PICKLE_PROTOCOL)
         if self._omits_type():
             pickler.dispatch_table = {**copyreg.dispatch_table, type(self.state): self._reduce_state}
-        # pickle uses no reducer for a dict, so references to a copied one could not be redirected.
-        pickler.dump(self.state if type(self.state) is dict else self._get_saved_value())
+        if type(self.state) is dict:  # pickle uses no reducer for a dict, so references to it go through the memo.
+            stream.write(_DICT_STATE_PREFIX)
+            cast(Any, pickler).memo = {id(self.state): (0, self.state)}
+        pickler.dump(self._get_saved_value())
         deleted_names = self._initial_attribute_names - set(read_attributes(self.state))
         stream.write(pickle.dumps(sorted(deleted_names), PICKLE_PROTOCOL))
 
@@ -102,6 +115,17 @@ class Instance:
 
     def compute_checksum(self) -> int:
         return compute_checksum(self._get_saved_value())
+
+    def compute_partial_checksum(self) -> int:
+        """Return the checksum that the SDK of protocol version 2 logged for an equal state."""
+        value = self.state
+        if dataclasses.is_dataclass(value):
+            names = getattr(value, "__dict__", None) or [field.name for field in dataclasses.fields(value)]
+            return compute_checksum({name: getattr(value, name, None) for name in names})
+        is_copied = (
+            isinstance(value, dict) and not getattr(value, "__dict__", None) and not _has_iterator_factory(value)
+        )
+        return compute_checksum(dict(value) if is_copied else value)
 
     def inspect_state(self) -> tuple[bool, int]:
         """Return whether the state has a set that is ordered by address, and its checksum at any size."""
@@ -121,8 +145,9 @@ class Instance:
     def _has_changed_factory(self) -> bool:
         if not isinstance(self.state, defaultdict):
             return False
-        is_iterator = isinstance(self.state.default_factory, types.MethodWrapperType)  # As itertools.count().__next__.
-        return is_iterator or _compute_factory_checksum(self.state) != self._initial_factory_checksum
+        return (
+            _has_iterator_factory(self.state) or _compute_factory_checksum(self.state) != self._initial_factory_checksum
+        )
 
     def _get_saved_value(self) -> Any:
         if not self._omits_type() or not _is_saved_as_dict(self.state):
@@ -132,10 +157,10 @@ class Instance:
     def restore_snapshot(self, stream: IO[bytes]) -> None:
         self.state = None  # Frees the old state before the new one is allocated.
         token = _restored_state.set(state := self._create_state())
-        saved = pickle.load(stream)
+        saved = _SnapshotUnpickler(stream).load()
         _restored_state.reset(token)
         trailer = stream.read()
-        if type(saved) is not dict or type(state) is dict:
+        if type(saved) is not dict:
             state = _adopt_state(saved, state)
         elif isinstance(state, dict) and not dataclasses.is_dataclass(state):
             state.clear()
@@ -187,3 +212,8 @@ def _is_saved_as_dict(state: object) -> bool:
 
 def _compute_factory_checksum(state: object) -> int:
     return compute_checksum(state.default_factory) if isinstance(state, defaultdict) else 0
+
+
+def _has_iterator_factory(state: object) -> bool:
+    """As in defaultdict(itertools.count().__next__)."""
+    return isinstance(getattr(state, "default_factory", None), types.MethodWrapperType)

@@ -1,13 +1,14 @@
 """Identifies the calls of Context.record from other threads than the handler's, whose order a replay cannot repeat.
 
-The tag follows the pickle of the recorded value. It holds the call's start index and a signature of its function.
+The tag follows the pickle of the recorded value.
 """
 
 import contextlib
+import dis
 import functools
 import struct
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from furrow._checksum import compute_checksum
 
@@ -15,6 +16,16 @@ from furrow._checksum import compute_checksum
 _TAG_SUFFIX = b"#"
 _MAX_SIGNATURE_LENGTH = 16
 _MAX_VALUE_BYTES = 1 << 20
+# The lowest bit of an element of a signature.
+_MUTABLE_FLAG = 1
+
+
+class Tag(NamedTuple):
+    """start_index calls had started before this one, and finished_count of them had returned."""
+
+    start_index: int
+    finished_count: int
+    signature: list[int]
 
 
 def compute_signature(compute: Callable[..., Any]) -> list[int]:
@@ -24,25 +35,60 @@ def compute_signature(compute: Callable[..., Any]) -> list[int]:
         values += *compute.args, *compute.keywords.values()
         compute = compute.func
     values += getattr(compute, "__self__", None), *(getattr(compute, "__defaults__", None) or ())
-    for cell in getattr(compute, "__closure__", None) or ():
-        with contextlib.suppress(ValueError):  # The variable is not assigned.
-            values.append(cell.cell_contents)
-    identity = getattr(compute, "__qualname__", ""), getattr(getattr(compute, "__code__", None), "co_firstlineno", 0)
-    return [compute_checksum(value, _MAX_VALUE_BYTES) for value in [identity, *values][:_MAX_SIGNATURE_LENGTH]]
+    code = getattr(compute, "__code__", None)
+    closure = getattr(compute, "__closure__", None) or ()
+    for name, cell in zip(getattr(code, "co_freevars", ()), closure, strict=False):
+        if name not in _list_assigned_names(code):  # A replay skips those assignments.
+            with contextlib.suppress(ValueError):  # The variable has no value.
+                values.append(cell.cell_contents)
+    values.insert(0, (getattr(compute, "__qualname__", ""), getattr(code, "co_firstlineno", 0)))
+    return [
+        compute_checksum(value, _MAX_VALUE_BYTES) & ~_MUTABLE_FLAG | (0 if _is_immutable(value) else _MUTABLE_FLAG)
+        for value in values[:_MAX_SIGNATURE_LENGTH]
+    ]
 
 
-def encode_tag(start_index: int, signature: list[int]) -> bytes:
-    return struct.pack(f"<{1 + len(signature)}IB", start_index, *signature, 1 + len(signature)) + _TAG_SUFFIX
+@functools.lru_cache
+def _list_assigned_names(code: Any) -> list[str]:
+    return [instruction.argval for instruction in dis.get_instructions(code) if instruction.opname == "STORE_DEREF"]
 
 
-def decode_tag(value: bytes) -> tuple[int, ...]:
-    """Return the start index and the signature in the tag of value, or () if it has none."""
+def _is_immutable(value: object) -> bool:
+    if isinstance(value, tuple):
+        return all(map(_is_immutable, value))
+    return value is None or isinstance(value, int | float | str | bytes)
+
+
+def encode_tag(start_index: int, finished_count: int, signature: list[int]) -> bytes:
+    numbers = start_index, finished_count, *signature
+    return struct.pack(f"<{len(numbers)}IB", *numbers, len(numbers)) + _TAG_SUFFIX
+
+
+def decode_tag(value: bytes) -> Tag | None:
     if not value.endswith(_TAG_SUFFIX):
-        return ()
-    return struct.unpack_from(f"<{value[-2]}I", value, len(value) - 2 - 4 * value[-2])
+        return None
+    start_index, finished_count, *signature = struct.unpack_from(
+        f"<{value[-2]}I", value, len(value) - 2 - 4 * value[-2]
+    )
+    return Tag(start_index, finished_count, signature)
 
 
-def rank_tag(tag: tuple[int, ...], signature: list[int]) -> tuple[bool, int, int]:
-    """Return a rank that is lowest for the earliest call among those with the most similar signature."""
-    difference_count = sum(logged != actual for logged, actual in zip(tag[1:], signature, strict=False))
-    return tag[1] != signature[0], difference_count, tag[0]
+def select_record(tags: dict[int, Tag], signature: list[int]) -> int:
+    """Return the index, among tags, of the earliest call with the same function and immutable values.
+
+    tags is sorted by start_index.
+    Mutable values may be stale in a replay, so they decide only between that call and those that overlapped it.
+    """
+
+    first_index = next(iter(tags))
+    if tags[first_index].signature == signature:
+        return first_index
+
+    def count_differences(index: int, flag: int) -> int:
+        pairs = zip(tags[index].signature, signature, strict=False)
+        return sum(logged != actual for logged, actual in pairs if actual & _MUTABLE_FLAG == flag)
+
+    ranks = {index: (tag.signature[0] != signature[0], count_differences(index, 0)) for index, tag in tags.items()}
+    earliest = min(tags, key=lambda index: (ranks[index], tags[index].start_index))
+    candidates = (index for index in tags if ranks[index] == ranks[earliest] and tags[index].finished_count <= earliest)
+    return min(candidates, key=lambda index: (count_differences(index, _MUTABLE_FLAG), tags[index].start_index))

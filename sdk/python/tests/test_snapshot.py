@@ -156,3 +156,17 @@ class SnapshotTest(unittest.TestCase):
         instance = Instance(create_task(WithLock), furrow.Config(), None)
         instance.restore_snapshot(io.BytesIO(pickle.dumps({"values": [1]})))
         self.assertEqual([1], instance.state.values)
+
+    def test_dict_is_restored_into_the_result_of_its_factory(self):
+        totals = {}
+        driver = Driver(create_task(lambda: totals))
+        totals["north"] = {"parent": totals}
+        driver.take_checkpoint()
+        self.assertIs(totals, driver.state)
+        self.assertIs(totals, totals["north"]["parent"])
+
+    def test_snapshot_of_a_dict_is_a_plain_pickle(self):
+        shared = ["maize"]
+        instance = Instance(create_task(lambda: {"north": shared, "south": shared}), furrow.Config(), None)
+        instance.write_snapshot(stream := io.BytesIO())
+        self.assertEqual(instance.state, pickle.loads(stream.getvalue()))

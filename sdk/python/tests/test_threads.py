@@ -68,3 +68,24 @@ class ThreadTest(unittest.TestCase):
         driver.process("")
         driver.fail_over()
         self.assertEqual([0, ""] * 8, driver.state)
+
+    def test_sequential_records_of_a_thread_keep_their_order(self):
+        buffer, remaining_count = [], 0
+
+        def read_sample():
+            nonlocal remaining_count
+            buffer.extend([] if buffer else [os.urandom(4) for _ in range(3)])
+            remaining_count = len(buffer) - 1
+            return buffer.pop()
+
+        @furrow.stateful(list)
+        def store_samples(context, samples, message):
+            with ThreadPoolExecutor() as pool:
+                samples += [pool.submit(context.record, read_sample).result() for _ in range(2)]
+
+        driver = Driver(store_samples)
+        driver.process("")
+        driver.process("")
+        expected = list(driver.state)
+        driver.fail_over()
+        self.assertEqual(expected, driver.state)

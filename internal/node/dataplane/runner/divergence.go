@@ -53,8 +53,6 @@ func (d *divergenceDetector) compareStep(record steplog.Record, result executor.
 	case logged.StateChecksum == replayed.StateChecksum:
 		*d = divergenceDetector{hasChecksums: d.hasChecksums, hasNondeterministicEffects: d.hasNondeterministicEffects || d.differing != nil}
 	case d.unconfirmed == nil:
-	case record.Step.StateChecksum == 0: // A partial checksum can differ for an equal state, so the trials decide.
-		d.hasChecksums = true
 	case replayed.HasAddressOrder:
 		return "reached another state than the first run, with a set whose elements are hashed by address"
 	default:
@@ -86,5 +84,6 @@ func encodeEvidence(step *steplogpb.Step, evidence executor.Evidence, runtime st
 func decodeEvidence(step *steplogpb.Step) executor.Evidence {
 	return executor.Evidence{
 		SnapshotCount: step.SnapshotCount, EffectsChecksum: step.EffectsChecksum, StateChecksum: cmp.Or(step.StateChecksum, step.PartialStateChecksum),
+		IsChecksumPartial: step.PartialStateChecksum != 0,
 	}
 }
