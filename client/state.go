@@ -13,12 +13,13 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/model/statefile"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
 )
 
 // StateConfig selects the stage whose state is exported or imported.
 type StateConfig struct {
 	Pipeline, Stage string
-	// OnPage, if set, is called for each page of the file, once it has been transferred.
+	// OnPage, if set, is called for each page of the file, once it has been transferred. Other progress has an empty page.
 	OnPage func(*furrowv1.StatePage)
 }
 
@@ -85,10 +86,17 @@ func (c *Client) ImportState(ctx context.Context, config StateConfig, input io.R
 		}
 		return c.writePages(ctx, transfers, pages)
 	}
+	var timers keylessTimers
 	for hasStarted := false; ; hasStarted = true {
 		partition, page, err := reader.ReadPage()
 		switch {
 		case errors.Is(err, io.EOF):
+			for _, pages := range timers.dividePages() {
+				if err := c.writePages(ctx, transfers, pages); err != nil {
+					return err
+				}
+				config.reportPage(&furrowv1.StatePage{})
+			}
 			return writeToAll(true)
 		case err != nil:
 			return err
@@ -101,11 +109,61 @@ func (c *Client) ImportState(ctx context.Context, config StateConfig, input io.R
 			}
 		}
 		move := repartition.Move{SourcePartition: int(partition), SourceParallelism: int(reader.Header.GetParallelism()), TargetParallelism: len(transfers)}
-		if err := c.writePages(ctx, transfers, dividePage(page, move)); err != nil {
+		if err := c.writePages(ctx, transfers, dividePage(timers.takeTimers(page, move), move)); err != nil {
 			return err
 		}
 		config.reportPage(page)
 	}
+}
+
+// keylessTimers collects the timers without a key for another parallelism. One that may be named after a key follows
+// that key. The others stay spread over the partitions, because no start step will set them again.
+type keylessTimers struct {
+	pages []timerPage
+	// partitionCounts holds the number of partitions that have each name.
+	partitionCounts map[string]int
+}
+
+type timerPage struct {
+	move   repartition.Move
+	timers []*furrowv1.StateTimer
+}
+
+// takeTimers returns the rest of page.
+func (k *keylessTimers) takeTimers(page *furrowv1.StatePage, move repartition.Move) *furrowv1.StatePage {
+	if move.SourceParallelism == move.TargetParallelism || len(page.GetTimers()) == 0 {
+		return page
+	}
+	if k.partitionCounts == nil {
+		k.partitionCounts = map[string]int{}
+	}
+	rest, taken := &furrowv1.StatePage{Entries: page.GetEntries()}, timerPage{move: move}
+	for _, timer := range page.GetTimers() {
+		if timer.Key != nil {
+			rest.Timers = append(rest.Timers, timer)
+		} else {
+			taken.timers = append(taken.timers, timer)
+			k.partitionCounts[string(timer.GetName())]++
+		}
+	}
+	k.pages = append(k.pages, taken)
+	return rest
+}
+
+// dividePages requires all pages of the file.
+func (k *keylessTimers) dividePages() (divided []map[int]*furrowv1.StatePage) {
+	for _, page := range k.pages {
+		parts := map[int]*furrowv1.StatePage{}
+		for _, timer := range page.timers {
+			name, partition := string(timer.GetName()), page.move.SourcePartition%page.move.TargetParallelism
+			if k.partitionCounts[name] == 1 && task.SelectPartition(name, page.move.SourceParallelism) == page.move.SourcePartition {
+				partition = page.move.MapTimerName(name)
+			}
+			parts[partition] = &furrowv1.StatePage{Timers: append(parts[partition].GetTimers(), timer)}
+		}
+		divided = append(divided, parts)
+	}
+	return divided
 }
 
 // dividePage returns the parts of a page for the partitions of the importing stage.
@@ -126,7 +184,7 @@ func dividePage(page *furrowv1.StatePage, move repartition.Move) map[int]*furrow
 		part.Entries = append(part.Entries, &furrowv1.StateEntry{Key: []byte(key), Name: entry.GetName(), Value: entry.GetValue()})
 	}
 	for _, timer := range page.GetTimers() {
-		partition := move.MapTimerName(string(timer.GetName()))
+		partition := move.SourcePartition % move.TargetParallelism
 		if timer.Key != nil {
 			var key string
 			partition, key = move.MapKey(string(timer.GetKey()))

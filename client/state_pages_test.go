@@ -1,8 +1,6 @@
 package client
 
 import (
-	"maps"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,12 +10,26 @@ import (
 	"furrow.example/furrow/task"
 )
 
-func TestImportMovesTimersWithoutAKeyAsARescaleDoes(t *testing.T) {
-	for _, name := range []string{"north", "east", "south", "west"} {
-		page := &furrowv1.StatePage{Timers: []*furrowv1.StateTimer{{Name: []byte(name)}}}
-		for parallelism, expected := range map[int]int{2: 1, 3: task.SelectPartition(name, 3)} {
-			parts := dividePage(page, repartition.Move{SourcePartition: 1, SourceParallelism: 2, TargetParallelism: parallelism})
-			require.Equal(t, []int{expected}, slices.Collect(maps.Keys(parts)), name)
+func TestImportMovesOnlyTimersThatAreNamedAfterAKey(t *testing.T) {
+	var timers keylessTimers
+	expected, actual := map[int][]string{}, map[int][]string{}
+	for partition := range 4 {
+		page := &furrowv1.StatePage{Timers: []*furrowv1.StateTimer{{Name: []byte("poll")}}}
+		expected[partition%3] = append(expected[partition%3], "poll")
+		for _, key := range []string{"north", "east", "south", "west"} {
+			if task.SelectPartition(key, 4) == partition {
+				page.Timers = append(page.Timers, &furrowv1.StateTimer{Name: []byte(key)})
+				expected[task.SelectPartition(key, 3)] = append(expected[task.SelectPartition(key, 3)], key)
+			}
+		}
+		require.Empty(t, timers.takeTimers(page, repartition.Move{SourcePartition: partition, SourceParallelism: 4, TargetParallelism: 3}).GetTimers())
+	}
+	for _, parts := range timers.dividePages() {
+		for partition, page := range parts {
+			for _, timer := range page.GetTimers() {
+				actual[partition] = append(actual[partition], string(timer.GetName()))
+			}
 		}
 	}
+	require.Equal(t, expected, actual)
 }

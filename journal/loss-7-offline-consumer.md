@@ -9,6 +9,9 @@
   consensus, each after its own inheritances. A placeholder cursor retains the new output until then. Cursors record whether their
   consumer names a stage.
 - **Rejected:** registering consumers in the control state would make every first subscription depend on the quorum.
+- **Failed attempt:** reports were first made per update, in order. An independent model reviewer showed that one unplaced stage then
+  kept others from trimming. Each inheritance now has its own, and needs none from a task that never had an owner
+  (`TestUnplacedStageDelaysNoOtherInheritance`).
 - **Cost:** protocol version 3; until then the earlier mechanism applies. New outputs are not trimmed, and `consumer delete`
   waits, until the reports have committed. An older streaming client with `--stage` is inherited by added final stages too.
 - **Test:** `TestOfflineConsumerIsInheritedAcrossUpdates`, `TestStageThatGainsDeadLettersInheritsTheirConsumers`,

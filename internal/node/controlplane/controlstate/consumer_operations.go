@@ -5,17 +5,18 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
 )
 
-// ReportConsumers passes the consumers of a task to the stages that inherit them at the layout's Version.
+// ReportConsumers passes the consumers of a task to a stage that inherits them.
 type ReportConsumers struct {
-	Task      ident.TaskID
-	Version   uint64
-	Consumers []*controlstatepb.InheritedConsumer
+	Task        ident.TaskID
+	Inheritance layout.InheritanceID
+	Consumers   []*controlstatepb.InheritedConsumer
 }
 
 func (o ReportConsumers) String() string {
-	return fmt.Sprintf("report the consumers of task %s for layout version %d", o.Task, o.Version)
+	return fmt.Sprintf("report the consumers of task %s for layout version %d", o.Task, o.Inheritance.Version)
 }
 func (o ReportConsumers) addKeys(keys *ConflictKeys) { keys.addWrite(hashPipeline(o.Task.Pipeline())) }
 
@@ -28,12 +29,22 @@ func (o ReportConsumers) apply(state *State) verdict {
 		return invalidArgument
 	}
 	updated := *pipeline
-	updated.Layout = pipeline.GetGraph().AddReport(o.Task, o.Version, o.Consumers)
+	updated.Layout = pipeline.GetGraph().AddReport(o.Task, o.Inheritance, o.Consumers)
 	state.storePipeline(updated)
 	return succeeded
 }
 
 func (o ReportConsumers) encode() *controlstatepb.Operation {
-	encoded := &controlstatepb.ReportConsumers{Task: uint64(o.Task), Version: o.Version, Consumers: o.Consumers}
+	encoded := &controlstatepb.ReportConsumers{
+		Task: uint64(o.Task), Consumers: o.Consumers,
+		StageIndex: o.Inheritance.StageIndex, Version: o.Inheritance.Version, IsDeadLetters: o.Inheritance.IsDeadLetters,
+	}
 	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_ReportConsumers{ReportConsumers: encoded}}
+}
+
+func decodeReportConsumers(encoded *controlstatepb.ReportConsumers) ReportConsumers {
+	return ReportConsumers{
+		Task: ident.TaskID(encoded.GetTask()), Consumers: encoded.GetConsumers(),
+		Inheritance: layout.InheritanceID{StageIndex: encoded.GetStageIndex(), Version: encoded.GetVersion(), IsDeadLetters: encoded.GetIsDeadLetters()},
+	}
 }

@@ -84,6 +84,10 @@ func (o UpdatePipeline) apply(state *State) verdict {
 		var err error
 		updated.Spec, updated.Layout, err = pipeline.GetGraph().ApplyUpdate(layout.Update{
 			Definition: o.Spec, Revision: updated.Revision, Consumers: o.Consumers, KeptStages: o.KeptStages, ProtocolVersion: state.ProtocolVersion(),
+			IsNeverAssigned: func(id ident.TaskID) bool {
+				_, result := state.matchTask(id, 0)
+				return result == succeeded
+			},
 		})
 		if err != nil {
 			return topologyChanged

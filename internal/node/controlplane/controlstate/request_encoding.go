@@ -62,8 +62,7 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 	case *controlstatepb.Operation_ReleaseTask:
 		return ReleaseTask{Task: ident.TaskID(kind.ReleaseTask), ResultCount: encoded.GetResultCount(), DeadLetterCount: encoded.GetDeadLetterCount()}
 	case *controlstatepb.Operation_ReportConsumers:
-		report := kind.ReportConsumers
-		return ReportConsumers{Task: ident.TaskID(report.GetTask()), Version: report.GetVersion(), Consumers: report.GetConsumers()}
+		return decodeReportConsumers(kind.ReportConsumers)
 	case *controlstatepb.Operation_EndTask:
 		return EndTask{Task: ident.TaskID(kind.EndTask)}
 	case *controlstatepb.Operation_SetImport:

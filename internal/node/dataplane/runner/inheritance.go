@@ -8,6 +8,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -65,14 +66,19 @@ func (r *router) advanceInheritance() {
 			task.requests.executeCall(c)
 		}
 	}
-	switch version, stageIndexes := r.graph.FindMissingReport(task.id); {
-	case version == 0:
-		r.isInheritanceComplete = len(pending) == 0
-	case version <= r.reportedVersion || len(pending) > 0 && pending[0].Version < version:
-	case slices.ContainsFunc(stageIndexes, r.lacksLog): // A new consumer cannot subscribe there by itself yet.
-		r.releaseAlarm.FireWithin(blockedInterval)
-	default:
-		r.reportConsumers(version)
+	missing := r.graph.ListMissingReports(task.id)
+	r.isInheritanceComplete = len(pending) == 0 && len(missing) == 0
+	for _, target := range missing {
+		isEarlier := func(own *controlstatepb.Inheritance) bool {
+			return own.Version < target.Version && own.IsDeadLetters == target.IsDeadLetters
+		}
+		switch {
+		case slices.Contains(r.reported, target) || slices.ContainsFunc(pending, isEarlier):
+		case r.lacksLog(int(target.StageIndex)) && (!r.hasEnded() || !r.areOutputsAcknowledged()): // A new consumer can read only here.
+			r.releaseAlarm.FireWithin(blockedInterval)
+		default:
+			r.reportConsumers(target)
+		}
 	}
 }
 
@@ -84,13 +90,13 @@ func (r *router) lacksLog(stageIndex int) bool {
 	})
 }
 
-func (r *router) reportConsumers(version uint64) {
-	report := controlstate.ReportConsumers{Task: r.task.id, Version: version}
+func (r *router) reportConsumers(target layout.InheritanceID) {
+	report := controlstate.ReportConsumers{Task: r.task.id, Inheritance: target}
 	for _, cursor := range listConsumerCursors(r.task.writer.State()) {
 		report.Consumers = append(report.Consumers,
 			&controlstatepb.InheritedConsumer{Name: cursor.Consumer, IsDeadLetters: cursor.Edge == steplog.DeadLetterEdge, Scope: cursor.Scope})
 	}
-	r.reportedVersion = version
+	r.reported = append(r.reported, target)
 	r.task.writer.ConfirmOwnership(func() { r.task.releaser.queueOperation(report) })
 }
 

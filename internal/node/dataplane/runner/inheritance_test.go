@@ -101,3 +101,20 @@ func TestLateConsumerIsToldOfTheResultsOfDeletedTasks(t *testing.T) {
 		require.Equal(t, expected, missedCount, consumer)
 	}
 }
+
+func TestUnplacedStageDelaysNoOtherInheritance(t *testing.T) {
+	f := startChain(t, 1, "handler: number, on_failure: dead_letter")
+	chain := formatChain("handler: number, on_failure: dead_letter")
+	const vehicle = "\n- {name: vehicle, handler: identity, constraints: {class: absent}, on_failure: dead_letter}"
+	f.updatePipeline(chain + vehicle)
+	f.updatePipeline(chain[:len(chain)-1] + ", parallelism: 2}" + vehicle + "\n- {name: other, inputs: [middle], handler: identity}")
+	f.waitUntil("the old task is deleted", func() bool { return f.GetTask(f.sink) == nil })
+	f.publish(5, 0)
+	for _, stageName := range []string{"sink", "other"} {
+		f.sink = f.findTask(stageName)
+		f.startConsumer()
+		f.requireResults()
+		f.World.RunFor(5 * time.Second)
+		require.Equal(t, uint64(5), f.registerConsumer(f.sink, gateway.OutputResults, "late"), "stage %s has released its results", stageName)
+	}
+}

@@ -32,8 +32,8 @@ type router struct {
 	releaseAlarm      *platform.Alarm
 	// isInheritanceComplete means that graph leaves the task no consumers to register or to report.
 	isInheritanceComplete bool
-	// reportedVersion is the last layout version for which this owner has reported the task's consumers.
-	reportedVersion uint64
+	// reported holds the inheritances for which this owner has reported the task's consumers.
+	reported []layout.InheritanceID
 	// deferredDeletions holds the deletions of consumers that wait for an inheritance.
 	deferredDeletions []*call
 }
@@ -185,9 +185,7 @@ func registerConsumers(task *ownedTask, edge steplog.Edge, consumers []string) {
 
 // checkRelease has an ended task deleted once every reader and consumer has durably consumed all its outputs.
 func (r *router) checkRelease() {
-	task, state := r.task, r.task.writer.State()
-	isAcknowledged := func(edge steplog.Edge) bool { return state.Acknowledged(edge).Sequence >= state.Output(edge).Sequence }
-	isConsumed := isAcknowledged(steplog.ResultEdge) && isAcknowledged(steplog.DeadLetterEdge)
+	task, isConsumed := r.task, r.areOutputsAcknowledged()
 	r.isCheckingRelease = true
 	task.writer.AfterCommit(func() {
 		if task.outbox.HasUnreleasedTaskEdge() {
@@ -197,6 +195,12 @@ func (r *router) checkRelease() {
 			task.releaser.releaseTask(task)
 		}
 	})
+}
+
+func (r *router) areOutputsAcknowledged() bool {
+	state := r.task.writer.State()
+	isAcknowledged := func(edge steplog.Edge) bool { return state.Acknowledged(edge).Sequence >= state.Output(edge).Sequence }
+	return isAcknowledged(steplog.ResultEdge) && isAcknowledged(steplog.DeadLetterEdge)
 }
 
 func newControlOutput(control *steplogpb.Control) *steplogpb.Output {

@@ -69,7 +69,7 @@ type queuedTimer struct {
 // newTimerQueue resumes logged timers, all of which have run for unloggedTime longer than the log says.
 func newTimerQueue(clock platform.Clock, logged []*steplogpb.Timer, unloggedTime time.Duration, onExpiry func()) *timerQueue {
 	q := &timerQueue{clock: clock, alarm: platform.NewAlarm(clock, onExpiry), byName: map[string]*queuedTimer{}}
-	for _, timer := range logged {
+	for _, timer := range sortByDeadline(logged) { // The clock advances during this loop.
 		q.push(timer.Name, timer.MessageId, timer.Index, time.Duration(max(0, timer.DelayNanoseconds)-timer.ElapsedNanoseconds)-unloggedTime)
 	}
 	return q

@@ -571,6 +571,8 @@ type ReportConsumers struct {
 	Task          uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Consumers     []*InheritedConsumer   `protobuf:"bytes,3,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	StageIndex    uint32                 `protobuf:"varint,4,opt,name=stage_index,json=stageIndex,proto3" json:"stage_index,omitempty"`
+	IsDeadLetters bool                   `protobuf:"varint,5,opt,name=is_dead_letters,json=isDeadLetters,proto3" json:"is_dead_letters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -624,6 +626,20 @@ func (x *ReportConsumers) GetConsumers() []*InheritedConsumer {
 		return x.Consumers
 	}
 	return nil
+}
+
+func (x *ReportConsumers) GetStageIndex() uint32 {
+	if x != nil {
+		return x.StageIndex
+	}
+	return 0
+}
+
+func (x *ReportConsumers) GetIsDeadLetters() bool {
+	if x != nil {
+		return x.IsDeadLetters
+	}
+	return false
 }
 
 // StateImport is the last import of state into a task.
@@ -2150,11 +2166,14 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\fcancel_drain\x18\x1f \x01(\v2\x17.furrow.ident.v1.MemberH\x00R\vcancelDrain\x12!\n" +
 	"\fresult_count\x18? \x01(\x04R\vresultCount\x12*\n" +
 	"\x11dead_letter_count\x18@ \x01(\x04R\x0fdeadLetterCountB\x06\n" +
-	"\x04kind\"\x88\x01\n" +
+	"\x04kind\"\xd1\x01\n" +
 	"\x0fReportConsumers\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12G\n" +
-	"\tconsumers\x18\x03 \x03(\v2).furrow.controlstate.v1.InheritedConsumerR\tconsumers\"\x7f\n" +
+	"\tconsumers\x18\x03 \x03(\v2).furrow.controlstate.v1.InheritedConsumerR\tconsumers\x12\x1f\n" +
+	"\vstage_index\x18\x04 \x01(\rR\n" +
+	"stageIndex\x12&\n" +
+	"\x0fis_dead_letters\x18\x05 \x01(\bR\risDeadLetters\"\x7f\n" +
 	"\vStateImport\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +

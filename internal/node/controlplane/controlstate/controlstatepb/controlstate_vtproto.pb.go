@@ -656,6 +656,21 @@ func (m *ReportConsumers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDeadLetters {
+		i--
+		if m.IsDeadLetters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.StageIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StageIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Consumers) > 0 {
 		for iNdEx := len(m.Consumers) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Consumers[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2611,6 +2626,12 @@ func (m *ReportConsumers) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.StageIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StageIndex))
+	}
+	if m.IsDeadLetters {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4500,6 +4521,45 @@ func (m *ReportConsumers) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StageIndex", wireType)
+			}
+			m.StageIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StageIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeadLetters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeadLetters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

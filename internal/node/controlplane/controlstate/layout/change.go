@@ -27,6 +27,8 @@ type Update struct {
 	KeptStages []uint32
 	// ProtocolVersion is that of the cluster.
 	ProtocolVersion uint32
+	// IsNeverAssigned reports whether a task has never had an owner. It is required from InheritanceProtocolVersion.
+	IsNeverAssigned func(ident.TaskID) bool
 }
 
 // change builds the record that follows an Update.

@@ -71,28 +71,63 @@ func (c *change) recordOutputs(previous Graph) {
 			origins, isRescaled := updated.selectByName(before, index)
 			for _, origin := range origins {
 				_, isKept := updated.selectByName(after, origin)
-				inheritance.Origins = append(inheritance.Origins, &controlstatepb.Inheritance_Origin{StageIndex: uint32(origin), IsReplaced: isRescaled || !isKept})
+				c.addOrigin(previous, inheritance, origin, isRescaled || !isKept)
 			}
 			c.history.Stages[index].Inheritances, c.history.Version = append(c.history.Stages[index].Inheritances, inheritance), c.version
 		}
 	}
 }
 
-// FindMissingReport returns the lowest version for which a task has yet to report its consumers, or 0, and the stages
-// that inherit them.
-func (g Graph) FindMissingReport(id ident.TaskID) (version uint64, stageIndexes []int) {
-	for index, stage := range g.Stages {
-		for _, inheritance := range stage.Inheritances {
-			switch {
-			case findUnreportedOrigin(inheritance, id) < 0:
-			case version == 0 || inheritance.Version < version:
-				version, stageIndexes = inheritance.Version, []int{index}
-			case inheritance.Version == version:
-				stageIndexes = append(stageIndexes, index)
+// addOrigin requires no report from a task that never had an owner. It has no consumers but those that it inherits.
+func (c *change) addOrigin(previous Graph, inheritance *controlstatepb.Inheritance, stageIndex int, isReplaced bool) {
+	origin, tasks := &controlstatepb.Inheritance_Origin{StageIndex: uint32(stageIndex), IsReplaced: isReplaced}, previous.ListTasks(stageIndex)
+	for _, id := range tasks {
+		if c.IsNeverAssigned(id) {
+			origin.ReportedPartitions = append(origin.ReportedPartitions, uint32(id.Partition()))
+		}
+	}
+	if previous.Stages[stageIndex].Consumers != nil && len(origin.ReportedPartitions) == len(tasks) { // Only its tasks register these.
+		origin.ReportedPartitions = nil
+	}
+	if len(origin.ReportedPartitions) < len(tasks) {
+		inheritance.Origins = append(inheritance.Origins, origin)
+		return
+	}
+	for _, earlier := range previous.Stages[stageIndex].Inheritances {
+		if earlier.IsDeadLetters != inheritance.IsDeadLetters {
+			continue
+		}
+		addConsumers(inheritance, origin, earlier.Consumers)
+		for _, indirect := range proto.CloneOf(earlier).Origins {
+			indirect.IsReplaced = indirect.IsReplaced && isReplaced
+			if !slices.ContainsFunc(inheritance.Origins, func(other *controlstatepb.Inheritance_Origin) bool { return proto.Equal(other, indirect) }) {
+				inheritance.Origins = append(inheritance.Origins, indirect)
 			}
 		}
 	}
-	return version, stageIndexes
+}
+
+// InheritanceID names one inheritance of the stage at StageIndex.
+type InheritanceID struct {
+	StageIndex    uint32
+	Version       uint64
+	IsDeadLetters bool
+}
+
+func newInheritanceID(stageIndex int, inheritance *controlstatepb.Inheritance) InheritanceID {
+	return InheritanceID{StageIndex: uint32(stageIndex), Version: inheritance.Version, IsDeadLetters: inheritance.IsDeadLetters}
+}
+
+// ListMissingReports returns the inheritances for which a task has yet to report its consumers.
+func (g Graph) ListMissingReports(id ident.TaskID) (missing []InheritanceID) {
+	for index, stage := range g.Stages {
+		for _, inheritance := range stage.Inheritances {
+			if findUnreportedOrigin(inheritance, id) >= 0 {
+				missing = append(missing, newInheritanceID(index, inheritance))
+			}
+		}
+	}
+	return missing
 }
 
 func findUnreportedOrigin(inheritance *controlstatepb.Inheritance, id ident.TaskID) int {
@@ -101,28 +136,33 @@ func findUnreportedOrigin(inheritance *controlstatepb.Inheritance, id ident.Task
 	})
 }
 
-// AddReport returns the history after a task has reported its consumers for the inheritances of version.
-func (g Graph) AddReport(id ident.TaskID, version uint64, consumers []*controlstatepb.InheritedConsumer) *controlstatepb.Layout {
+// AddReport returns the history after a task has reported its consumers for target.
+func (g Graph) AddReport(id ident.TaskID, target InheritanceID, consumers []*controlstatepb.InheritedConsumer) *controlstatepb.Layout {
 	history := proto.CloneOf(g.Layout)
-	for _, stage := range history.Stages {
+	for stageIndex, stage := range history.Stages {
 		for _, inheritance := range stage.Inheritances {
-			index := findUnreportedOrigin(inheritance, id)
-			if index < 0 || inheritance.Version != version {
+			if newInheritanceID(stageIndex, inheritance) != target {
 				continue
 			}
-			origin := inheritance.Origins[index]
-			for _, consumer := range consumers {
-				if consumer.IsDeadLetters == inheritance.IsDeadLetters && (origin.IsReplaced || consumer.Scope != furrowv1.ConsumerScope_CONSUMER_SCOPE_STAGE) {
-					addConsumer(inheritance, consumer)
+			for index := findUnreportedOrigin(inheritance, id); index >= 0; index = findUnreportedOrigin(inheritance, id) {
+				origin := inheritance.Origins[index]
+				addConsumers(inheritance, origin, consumers)
+				origin.ReportedPartitions = append(origin.ReportedPartitions, uint32(id.Partition()))
+				if len(origin.ReportedPartitions) == len(g.ListTasks(id.StageIndex())) {
+					inheritance.Origins = slices.Delete(inheritance.Origins, index, index+1)
 				}
-			}
-			origin.ReportedPartitions = append(origin.ReportedPartitions, uint32(id.Partition()))
-			if len(origin.ReportedPartitions) == len(g.ListTasks(id.StageIndex())) {
-				inheritance.Origins = slices.Delete(inheritance.Origins, index, index+1)
 			}
 		}
 	}
 	return history
+}
+
+func addConsumers(inheritance *controlstatepb.Inheritance, origin *controlstatepb.Inheritance_Origin, consumers []*controlstatepb.InheritedConsumer) {
+	for _, consumer := range consumers {
+		if consumer.IsDeadLetters == inheritance.IsDeadLetters && (origin.IsReplaced || consumer.Scope != furrowv1.ConsumerScope_CONSUMER_SCOPE_STAGE) {
+			addConsumer(inheritance, consumer)
+		}
+	}
 }
 
 func addConsumer(inheritance *controlstatepb.Inheritance, added *controlstatepb.InheritedConsumer) {
