@@ -43,11 +43,21 @@ func (OS) SyncDirectory(directory string) error {
 
 // FreeBytes implements FS.
 func (OS) FreeBytes(directory string) (int64, error) {
-	var status syscall.Statfs_t
+	status, err := readFileSystemStatus(directory)
+	return int64(status.Bavail * uint64(status.Bsize)), err
+}
+
+// MeasureTotalBytes implements Sizer.
+func (OS) MeasureTotalBytes(directory string) (int64, error) {
+	status, err := readFileSystemStatus(directory)
+	return int64((status.Blocks - status.Bfree + status.Bavail) * uint64(status.Bsize)), err
+}
+
+func readFileSystemStatus(directory string) (status syscall.Statfs_t, _ error) {
 	if err := syscall.Statfs(directory, &status); err != nil {
-		return 0, fmt.Errorf("statfs %s: %w", directory, err)
+		return status, fmt.Errorf("statfs %s: %w", directory, err)
 	}
-	return int64(status.Bavail * uint64(status.Bsize)), nil
+	return status, nil
 }
 
 type osFile struct{ *os.File }

@@ -34,6 +34,12 @@ type File interface {
 	DropCache() error
 }
 
+// Sizer is an FS that knows its size.
+type Sizer interface {
+	// MeasureTotalBytes returns what FreeBytes would return if the file system had no files.
+	MeasureTotalBytes(directory string) (int64, error)
+}
+
 // Allocator is a File that can reserve space without writing it.
 type Allocator interface {
 	// AllocateSpace extends an empty file to size bytes, which read as zeros. Not every file system supports it.

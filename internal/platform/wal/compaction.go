@@ -12,25 +12,47 @@ const capacityPercent = 75
 
 // Usage implements platform.Store.
 func (s *Store) Usage() platform.DiskUsage {
-	segmentBytes := s.pool.segmentBytes
-	unreservedBytes := (s.countFreeSegments() - reserveSegments + 1) * segmentBytes
+	segmentBytes, garbageBytes := s.pool.segmentBytes, s.countCollectableBytes()
+	unreservedBytes := (s.countFreeSegments() - compactionSegments) * segmentBytes
 	if s.countFreeSegments() > reserveSegments { // Compaction keeps up, so garbage is as good as free space.
-		unreservedBytes += s.countGarbageBytes()
+		unreservedBytes += garbageBytes
 	}
-	return platform.DiskUsage{
-		LiveBytes:     s.index.liveBytes,
-		CapacityBytes: min(s.pool.usableFileCount.Load()*segmentBytes*capacityPercent/100, s.index.liveBytes+max(0, unreservedBytes)),
+	// Large records leave the end of each segment unused.
+	unreservedBytes = max(0, unreservedBytes) * max(capacityPercent, 100*(segmentBytes-maxRecordBytes)/segmentBytes) / 100
+	usage := platform.DiskUsage{
+		LiveBytes:        s.index.liveBytes + s.deferred.byteCount,
+		CapacityBytes:    min(computeCapacity(s.pool.targetBytes.Load()), s.index.liveBytes+unreservedBytes),
+		MaxCapacityBytes: computeCapacity(s.pool.maxTargetBytes.Load()),
 	}
+	maxLiveBytes := s.index.liveBytes + s.countRoomBytes() + garbageBytes - compactionSegments*segmentBytes
+	usage.ReserveBytes = min(segmentBytes, max(0, maxLiveBytes-max(usage.LiveBytes, usage.CapacityBytes)))
+	return usage
 }
 
+func computeCapacity(fileBytes int64) int64 { return fileBytes * capacityPercent / 100 }
+
 func (s *Store) countFreeSegments() int64 {
-	return s.pool.usableFileCount.Load() - int64(len(s.segments))
+	return (s.pool.usableBytes.Load() - s.fileBytes) / s.pool.segmentBytes
+}
+
+// countRoomBytes returns how much can be appended without compaction, once the releases so far have committed.
+func (s *Store) countRoomBytes() int64 {
+	last := s.segments[len(s.segments)-1]
+	return s.countFreeSegments()*s.pool.segmentBytes + last.header.FileBytes - last.usedBytes
+}
+
+// canReleaseSegment is false while the copies could need a file that is free only after their own commit.
+func (s *Store) canReleaseSegment() bool {
+	return s.releasingBytes == 0 || s.countRoomBytes()-s.releasingBytes >= compactionSegments*s.pool.segmentBytes
 }
 
 // compactSegments releases the oldest segments while that is worthwhile, copying at most about one segment per commit.
 // Releasing strictly in order means that a deletion record never outlives its need: whatever it deleted is older.
 func (s *Store) compactSegments() {
-	for limit := s.stats.CompactedBytes + s.pool.segmentBytes/2; s.stats.CompactedBytes < limit && s.isWorthCompacting(); {
+	if !s.isShortOfFiles() {
+		s.paddingBytes = 0
+	}
+	for limit := s.stats.CompactedBytes + s.pool.segmentBytes/2; s.stats.CompactedBytes < limit && s.canReleaseSegment() && s.isWorthCompacting(); {
 		// Copies stay in memory until they commit, and a segment of old keyed state is almost all live.
 		if !s.isShortOfFiles() && !s.copyOldestSegment(minSegmentBytes) {
 			return
@@ -52,9 +74,11 @@ func (s *Store) countGarbageBytes() int64 {
 	return garbageBytes
 }
 
+func (s *Store) countCollectableBytes() int64 { return max(0, s.countGarbageBytes()-s.paddingBytes) }
+
 // isWorthCompacting holds when the log is mostly garbage, or when files are running out and one can be gained.
 func (s *Store) isWorthCompacting() bool {
-	garbageBytes, segmentBytes := s.countGarbageBytes(), s.pool.segmentBytes
+	garbageBytes, segmentBytes := s.countCollectableBytes(), s.pool.segmentBytes
 	return len(s.segments) > 1 && garbageBytes > segmentBytes && (s.isShortOfFiles() || garbageBytes > s.index.liveBytes+2*segmentBytes)
 }
 
@@ -75,8 +99,12 @@ func (s *Store) releaseOldestSegment() {
 	oldest := s.segments[0]
 	oldest.streams = nil
 	s.segments = s.segments[1:]
+	s.fileBytes, s.releasingBytes = s.fileBytes-oldest.header.FileBytes, s.releasingBytes+oldest.header.FileBytes
 	s.appendRecord(record{kind: kindRelease, index: s.segments[0].header.Sequence})
-	s.Sync(func() { s.pool.returnFile(oldest.file, !oldest.isDamaged) })
+	s.syncAppended(func() {
+		s.releasingBytes -= oldest.header.FileBytes
+		s.pool.returnFile(oldest.file, !oldest.isDamaged)
+	})
 }
 
 func (s *Store) isReleased(candidate *segment) bool {

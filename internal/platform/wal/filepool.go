@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
@@ -22,6 +23,8 @@ const (
 	reserveSegments = 3
 	// freeSpaceInterval is how often the pool looks at the free space of the file system.
 	freeSpaceInterval = time.Second
+	// fileWarningInterval is how often a commit that waits for a file is logged.
+	fileWarningInterval = 10 * time.Second
 	// A spare beyond the reserve is removed when the store has not needed it for a whole spareLifetime.
 	spareLifetime = 30 * time.Second
 	// prewriteBytes is one page. Larger writes make Linux cache the file in larger folios, and every commit then
@@ -42,36 +45,83 @@ type filePool struct {
 	fs           vfs.FS
 	directory    string
 	segmentBytes int64
-	// usableFileCount is how many files the disk limit and the free space allow in all.
-	usableFileCount atomic.Int64
+	logger       *slog.Logger
+	// usableBytes is the total size of the files that the disk limit and the free space allow. targetBytes is that
+	// without shrinkingBytes, and maxTargetBytes also without the files of other programs, or 0 if those are unknown.
+	usableBytes, targetBytes, maxTargetBytes atomic.Int64
 	// isStoreBusy is Store.isBusy at the start of the last commit.
 	isStoreBusy atomic.Bool
 	wakeup      chan struct{}
 	hasSpare    chan struct{}
+	isStopped   atomic.Bool
 
 	mutex     sync.Mutex
 	spares    []*segmentFile
 	obsolete  []*segmentFile
-	usedCount int64
+	usedBytes int64
+	// returnCount counts the calls of returnFile.
+	returnCount uint64
 	// minSpareCount is the least number of spares that the writer has left since the last call of discardIdleSpares.
 	minSpareCount int
-	// limitBytes is Options.LimitBytes minus the reservations.
-	limitBytes int64
+	// reservedBytes is the part of limitBytes that is for files outside the WAL.
+	limitBytes, reservedBytes int64
+	// availableBytes is the size of the pool's files plus the free space of the file system. totalBytes is its size, or 0.
+	availableBytes, totalBytes int64
+	// liveBytes is that of the store at its last commit.
+	liveBytes int64
+	// These replace a lowered limit while they are higher, and only fall. drainingBytes leaves the live records the space
+	// that their consumers need. shrinkingBytes lets writes continue until compaction has met the limit.
+	drainingBytes, shrinkingBytes int64
 }
 
-func newFilePool(options Options, segmentBytes int64, usedCount int) *filePool {
+// newFilePool counts all files of content as used. previousSegmentBytes is the size of its last segment, or 0.
+func newFilePool(options Options, content *directoryContent, previousSegmentBytes int64) (*filePool, error) {
 	pool := &filePool{
 		fs:           options.FS,
 		directory:    options.Directory,
-		segmentBytes: segmentBytes,
+		segmentBytes: chooseSegmentBytes(options.LimitBytes),
+		logger:       options.Logger,
 		limitBytes:   options.LimitBytes,
 		wakeup:       make(chan struct{}, 1),
 		hasSpare:     make(chan struct{}, 1),
-		usedCount:    int64(usedCount),
 	}
-	pool.usableFileCount.Store(pool.getMaxFileCount())
-	return pool
+	for _, found := range content.segments {
+		pool.usedBytes += found.file.size
+	}
+	for _, file := range content.unusedFiles {
+		pool.usedBytes += file.size
+	}
+	if err := pool.measureFileSystem(pool.usedBytes); err != nil {
+		return nil, err
+	}
+	// Segments of another size cannot reuse the existing files.
+	const minFileCount = MinLimitBytes / minSegmentBytes
+	lacksSpace := pool.availableBytes-pool.usedBytes < minFileCount*max(pool.segmentBytes, previousSegmentBytes)
+	if lacksSpace && previousSegmentBytes >= minSegmentBytes && previousSegmentBytes <= min(maxSegmentBytes, options.LimitBytes/minFileCount) {
+		pool.segmentBytes = previousSegmentBytes
+	}
+	return pool, nil
 }
+
+// measureFileSystem requires the size of the pool's files.
+func (p *filePool) measureFileSystem(fileBytes int64) error {
+	var totalBytes int64
+	freeBytes, err := p.fs.FreeBytes(p.directory)
+	if sizer, ok := p.fs.(vfs.Sizer); ok && err == nil {
+		totalBytes, err = sizer.MeasureTotalBytes(p.directory)
+	}
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.availableBytes, p.totalBytes = fileBytes+freeBytes, totalBytes
+	p.publishLimits()
+	return nil
+}
+
+// countFileBytes requires the mutex, and omits the obsolete files.
+func (p *filePool) countFileBytes() int64 { return p.usedBytes + int64(len(p.spares))*p.segmentBytes }
 
 func sendSignal(channel chan struct{}) {
 	select {
@@ -90,6 +140,8 @@ func (p *filePool) takeFile(ctx context.Context) (*segmentFile, error) {
 		}
 		select {
 		case <-p.hasSpare:
+		case <-time.After(fileWarningInterval):
+			p.logger.Warn("commit waits for a segment file; free space on the file system", "directory", p.directory, "required_bytes", p.segmentBytes)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -102,7 +154,7 @@ func (p *filePool) popSpare(keepCount int) (file *segmentFile) {
 	defer p.mutex.Unlock()
 	if len(p.spares) > keepCount {
 		file, p.spares = p.spares[0], p.spares[1:]
-		p.usedCount++
+		p.usedBytes += file.size
 		p.minSpareCount = min(p.minSpareCount, len(p.spares))
 	}
 	return file
@@ -121,9 +173,10 @@ func (p *filePool) discardIdleSpares() {
 func (p *filePool) returnFile(file *segmentFile, isReusable bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.usedCount--
+	p.usedBytes -= file.size
+	p.returnCount++
 	// A busy store keeps more spares, because creating a file writes it once more.
-	isNeeded := int64(len(p.spares)) <= 2*reserveSegments+p.usedCount && p.usedCount+int64(len(p.spares)) < p.getMaxFileCount()
+	isNeeded := int64(len(p.spares)) <= 2*reserveSegments+p.usedBytes/p.segmentBytes && p.countFileBytes()+p.segmentBytes <= p.getMaxBytes()
 	if isNeeded && isReusable && file.size == p.segmentBytes {
 		p.spares = append(p.spares, file)
 		sendSignal(p.hasSpare)
@@ -134,6 +187,7 @@ func (p *filePool) returnFile(file *segmentFile, isReusable bool) {
 }
 
 func (p *filePool) run(ctx context.Context) error {
+	defer p.isStopped.Store(true)
 	ticker := time.NewTicker(freeSpaceInterval)
 	defer ticker.Stop()
 	spareTicker := time.NewTicker(spareLifetime)
@@ -156,28 +210,23 @@ func (p *filePool) run(ctx context.Context) error {
 // adjustFiles removes the obsolete files, and creates one spare if the reserve is short.
 func (p *filePool) adjustFiles() error {
 	p.mutex.Lock()
-	obsolete, spareCount, fileCount := p.obsolete, len(p.spares), p.usedCount+int64(len(p.spares))
-	maxFileCount := p.getMaxFileCount()
-	p.obsolete = nil
+	obsolete := p.takeExcessFiles()
+	spareCount, fileBytes := len(p.spares), p.countFileBytes()
 	p.mutex.Unlock()
-	if err := p.removeFiles(obsolete); err != nil {
+	if err := errors.Join(p.removeFiles(obsolete), p.measureFileSystem(fileBytes)); err != nil {
 		return err
 	}
-
-	freeBytes, err := p.fs.FreeBytes(p.directory)
-	if err != nil {
-		return err
-	}
-	usableFileCount := min(maxFileCount, fileCount+freeBytes/p.segmentBytes)
-	p.usableFileCount.Store(usableFileCount)
 	// Without any spare, the limit yields: a store that was opened with a lower limit must compact to get below it.
-	if spareCount >= reserveSegments || fileCount >= usableFileCount && spareCount > 0 {
+	if spareCount >= reserveSegments || fileBytes+p.segmentBytes > p.usableBytes.Load() && spareCount > 0 {
 		return nil
 	}
 
 	file, err := p.createFile()
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		p.usableFileCount.Store(fileCount)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.availableBytes = fileBytes
+		p.publishLimits()
 		return nil
 	}
 	if err != nil {

@@ -86,11 +86,16 @@ func recoverStore(options Options, content *directoryContent) (*Store, error) {
 		replayed.disk = replayed.disk&directoryIDMask | rand.Uint64()&^directoryIDMask
 	}
 
+	pool, err := newFilePool(options, content, last.header.FileBytes)
+	if err != nil {
+		return nil, err
+	}
 	store := &Store{
 		options:  options,
 		disk:     replayed.disk,
 		index:    replayed.index,
-		pool:     newFilePool(options, chooseSegmentBytes(options.LimitBytes), len(content.segments)+len(content.unusedFiles)),
+		pool:     pool,
+		deferred: deferredWrites{streams: map[platform.Stream]*streamChanges{}, lastSequence: last.header.Sequence + 1},
 		open:     &batch{},
 		writing:  &batch{},
 		toWriter: make(chan *batch, 1),
@@ -109,9 +114,10 @@ func recoverStore(options Options, content *directoryContent) (*Store, error) {
 		if found.header.Sequence < replayed.firstLiveSequence {
 			store.pool.returnFile(found.file, !found.isDamaged)
 		} else {
-			store.segments = append(store.segments, found)
+			store.segments, store.fileBytes = append(store.segments, found), store.fileBytes+found.header.FileBytes
 		}
 	}
+	pool.yieldLimit(store.index.liveBytes, store.fileBytes)
 	// Appending to the last segment could make the remains of a torn write valid again.
 	store.startSegment(last)
 	// A spare file may be the work of a process that ended before it synced the directory.

@@ -2,46 +2,150 @@ package wal
 
 import (
 	"errors"
+	"math"
+	"time"
 
 	"furrow.example/furrow/errcode"
 )
 
-// ReserveBytes sets aside a part of Options.LimitBytes for files outside the WAL, until release is called. It refuses
-// with BACKPRESSURE if the WAL would have too little room to compact. Both functions may be called on any goroutine.
+const (
+	// smallReservationBytes is always granted, because a task must be able to start in order to drain a full disk.
+	smallReservationBytes = 64 << 10
+	// workingSegments is the number of free files with which writes and compaction both continue.
+	workingSegments = reserveSegments + compactionSegments
+	// A reservation fails if compaction has released no file for shrinkTimeout.
+	shrinkTimeout      = 10 * time.Second
+	shrinkPollInterval = 10 * time.Millisecond
+)
+
+// ReserveBytes sets aside a part of Options.LimitBytes for files outside the WAL, until release is called. It waits until
+// compaction has freed that space, and refuses with BACKPRESSURE if the live records would have too little headroom.
+// Both functions may be called on any goroutine but that of the event loop.
 func (s *Store) ReserveBytes(byteCount int64) (release func(), err error) {
-	release = func() { _, _ = s.pool.adjustLimit(byteCount) } // Raising the limit cannot fail.
-	excess, err := s.pool.adjustLimit(-byteCount)
+	mustShrink, err := s.pool.addReservation(byteCount)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.pool.removeFiles(excess); err != nil {
+	if mustShrink {
+		s.options.Post(func() { s.commitAlarm.FireWithin(0) }) // Compaction follows a commit.
+		if !s.pool.waitUntilShrunk() {
+			err = errcode.New(errcode.Backpressure, "%d bytes of the disk limit are needed, and compaction has not freed them", byteCount)
+		}
+	}
+	if err == nil {
+		s.pool.mutex.Lock()
+		excess := s.pool.takeExcessFiles()
+		s.pool.mutex.Unlock()
+		err = s.pool.removeFiles(excess)
+	}
+	release = func() { s.pool.removeReservation(byteCount) }
+	if err != nil {
 		release()
 		return nil, err
 	}
 	return release, nil
 }
 
-// adjustLimit adds deltaBytes to the limit, and returns the unused files that the caller must remove to meet it.
-func (p *filePool) adjustLimit(deltaBytes int64) (excess []*segmentFile, err error) {
+func (p *filePool) addReservation(byteCount int64) (mustShrink bool, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if availableBytes := max(0, p.limitBytes-(p.usedCount+reserveSegments+2)*p.segmentBytes); -deltaBytes > availableBytes {
-		return nil, errcode.New(errcode.Backpressure, "%d bytes are needed, but only %d bytes of the disk limit are available",
-			-deltaBytes, availableBytes)
+	isSmall, previousBytes := byteCount <= smallReservationBytes, p.getMaxBytes()
+	if !isSmall && !p.leavesHeadroom(byteCount) {
+		return false, errcode.New(errcode.Backpressure, "%d bytes of the disk limit are needed, but %d bytes of its capacity of %d are in use",
+			byteCount, p.liveBytes, computeCapacity(p.targetBytes.Load()))
 	}
-	p.limitBytes += deltaBytes
-	if deltaBytes < 0 {
-		excess, p.obsolete = p.obsolete, nil
-		for p.usedCount+int64(len(p.spares)) > p.getMaxFileCount() {
-			excess, p.spares = append(excess, p.spares[0]), p.spares[1:]
-		}
+	p.reservedBytes += byteCount
+	if mustShrink = !isSmall && !p.meetsLimit(p.usedBytes); mustShrink {
+		p.shrinkingBytes = previousBytes
 	}
-	sendSignal(p.wakeup)
-	return excess, nil
+	p.publishLimits()
+	return mustShrink, nil
 }
 
-// getMaxFileCount requires the mutex. The remainder of the limit is for directories and the node's small files.
-func (p *filePool) getMaxFileCount() int64 { return p.limitBytes/p.segmentBytes - 1 }
+// leavesHeadroom admits a reservation like a backlog, like a small repair, or if it takes a quarter of the free capacity.
+func (p *filePool) leavesHeadroom(byteCount int64) bool {
+	remainingBytes := p.targetBytes.Load() - byteCount
+	capacityBytes, lostBytes := computeCapacity(remainingBytes), computeCapacity(byteCount)
+	return p.liveBytes+workingSegments*p.segmentBytes <= remainingBytes &&
+		capacityBytes-p.liveBytes >= min(capacityBytes/4, capacityBytes/16+lostBytes/2, 3*lostBytes)
+}
+
+func (p *filePool) removeReservation(byteCount int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.reservedBytes -= byteCount
+	p.publishLimits()
+	sendSignal(p.wakeup)
+}
+
+func (p *filePool) waitUntilShrunk() bool {
+	var deadline time.Time
+	for previousCount := uint64(math.MaxUint64); !p.isStopped.Load(); time.Sleep(shrinkPollInterval) {
+		p.mutex.Lock()
+		isShrunk, returnCount := p.shrinkingBytes == 0, p.returnCount
+		p.mutex.Unlock()
+		if returnCount != previousCount {
+			previousCount, deadline = returnCount, time.Now().Add(shrinkTimeout)
+		}
+		if isShrunk || time.Now().After(deadline) {
+			return isShrunk
+		}
+	}
+	return false
+}
+
+// yieldLimit lets a store that has just been opened exceed a limit that was lowered below its content.
+func (p *filePool) yieldLimit(liveBytes, fileBytes int64) {
+	if fileBytes > p.limitBytes || liveBytes > computeCapacity(p.limitBytes)+p.segmentBytes {
+		p.logger.Warn("the disk limit is exceeded until enough records have been released", "limit_bytes", p.limitBytes, "live_bytes", liveBytes)
+		p.drainingBytes, p.shrinkingBytes = math.MaxInt64, math.MaxInt64
+	}
+	p.recordUsage(liveBytes, fileBytes)
+}
+
+// recordUsage follows each commit. fileBytes is the size of the files that the store needs.
+func (p *filePool) recordUsage(liveBytes, fileBytes int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.liveBytes = liveBytes
+	// About 1/16 of the capacity stays free. That admits no backlog, but the steps that consume one.
+	p.drainingBytes = min(p.drainingBytes, liveBytes*16/15*100/capacityPercent+workingSegments*p.segmentBytes)
+	if p.drainingBytes <= p.limitBytes-p.segmentBytes {
+		p.drainingBytes = 0
+	}
+	if p.shrinkingBytes = min(p.shrinkingBytes, fileBytes+workingSegments*p.segmentBytes); p.meetsLimit(fileBytes) {
+		p.shrinkingBytes = 0
+	}
+	p.publishLimits()
+}
+
+// getTargetBytes requires the mutex, like the next four functions. One segment of the limit is for directories, the
+// node's small files and the first reservations.
+func (p *filePool) getTargetBytes() int64 {
+	fileCount := (p.limitBytes-max(0, p.reservedBytes-p.segmentBytes/2))/p.segmentBytes - 1
+	return max(fileCount*p.segmentBytes, p.drainingBytes)
+}
+
+func (p *filePool) getMaxBytes() int64 { return max(p.getTargetBytes(), p.shrinkingBytes) }
+
+func (p *filePool) meetsLimit(fileBytes int64) bool {
+	return fileBytes+reserveSegments*p.segmentBytes <= p.getTargetBytes()
+}
+
+func (p *filePool) publishLimits() {
+	p.usableBytes.Store(min(p.getMaxBytes(), p.availableBytes))
+	p.targetBytes.Store(min(p.getTargetBytes(), p.availableBytes))
+	p.maxTargetBytes.Store(min(p.getTargetBytes(), p.totalBytes))
+}
+
+// takeExcessFiles returns the unused files that the caller must remove to meet the limit.
+func (p *filePool) takeExcessFiles() (excess []*segmentFile) {
+	excess, p.obsolete = p.obsolete, nil
+	for len(p.spares) > 1 && p.countFileBytes() > p.getMaxBytes() {
+		excess, p.spares = append(excess, p.spares[0]), p.spares[1:]
+	}
+	return excess
+}
 
 func (p *filePool) removeFiles(files []*segmentFile) (err error) {
 	for _, file := range files {

@@ -61,7 +61,9 @@ func (s *scrubber) continuePass() {
 		if len(store.segments) == 1 {
 			store.startSegment(oldest)
 		}
-		store.releaseOldestSegment()
+		if store.canReleaseSegment() {
+			store.releaseOldestSegment()
+		}
 		store.Sync(func() { s.continueAfterBytes(oldest.usedBytes) })
 	default:
 		store.options.Clock.AfterFunc(s.pause, s.startPass)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/base/decay"
@@ -32,6 +33,11 @@ type Store struct {
 	// segments is the unreleased part of the log, oldest first. Records are appended to the last.
 	segments []*segment
 	pool     *filePool
+	// fileBytes is the size of the files of segments, and releasingBytes that of the files whose release has yet to commit.
+	fileBytes, releasingBytes int64
+	// paddingBytes is the garbage that remained after a compaction of all segments, while files are short.
+	paddingBytes int64
+	deferred     deferredWrites
 
 	// open collects writes, while the writer goroutine commits writing, which is empty if that goroutine is idle.
 	open, writing *batch
@@ -74,18 +80,22 @@ func (s *Store) Put(stream platform.Stream, index uint64, value []byte) {
 	if len(value) > platform.MaxValueBytes {
 		panic(fmt.Sprintf("put record: value of %d bytes exceeds MaxValueBytes", len(value)))
 	}
-	s.index.put(stream, s.appendRecord(record{kind: kindPut, stream: stream, index: index, value: value}))
+	s.writeRecord(record{kind: kindPut, stream: stream, index: index, value: value})
 }
 
 // Delete implements platform.Store.
 func (s *Store) Delete(stream platform.Stream, from, to uint64) {
-	if s.index.deleteRange(stream, from, to) {
-		s.appendRecord(record{kind: kindDelete, stream: stream, index: from, value: byteOrder.AppendUint64(nil, to)})
-	}
+	s.writeRecord(record{kind: kindDelete, stream: stream, index: from, value: byteOrder.AppendUint64(nil, to)})
 }
 
 // Get implements platform.Store.
 func (s *Store) Get(stream platform.Stream, index uint64) (value []byte, found bool) {
+	if changes := s.deferred.streams[stream]; changes != nil && changes.replacesRecord(index) {
+		if put := changes.puts[index]; put != nil {
+			return put.record.value, true
+		}
+		return nil, false
+	}
 	source, found := s.index.find(stream, index)
 	if !found {
 		return nil, false
@@ -99,7 +109,14 @@ func (s *Store) Get(stream platform.Stream, index uint64) (value []byte, found b
 
 // ListStreams implements platform.Store.
 func (s *Store) ListStreams(space platform.Space) []platform.Stream {
-	return platform.SelectStreams(maps.Keys(s.index.streams), space)
+	streams := slices.DeleteFunc(platform.SelectStreams(maps.Keys(s.index.streams), space),
+		func(stream platform.Stream) bool { return s.deferred.streams[stream] != nil })
+	for stream := range s.deferred.streams {
+		if stream.Space == space && len(s.ListIndexes(stream)) > 0 {
+			streams = append(streams, stream)
+		}
+	}
+	return platform.SelectStreams(slices.Values(streams), space)
 }
 
 // ListIndexes implements platform.Store.
@@ -107,11 +124,23 @@ func (s *Store) ListIndexes(stream platform.Stream) (indexes []uint64) {
 	for _, stored := range s.index.streams[stream] {
 		indexes = append(indexes, stored.index)
 	}
+	if changes := s.deferred.streams[stream]; changes != nil {
+		return changes.applyToIndexes(indexes)
+	}
 	return indexes
 }
 
 // Sync implements platform.Store.
 func (s *Store) Sync(done func()) {
+	if len(s.deferred.queue) > 0 {
+		s.deferred.queue = append(s.deferred.queue, &deferredCall{done: done})
+	} else {
+		s.syncAppended(done)
+	}
+}
+
+// syncAppended is Sync without the deferred writes.
+func (s *Store) syncAppended(done func()) {
 	if len(s.open.data) == 0 && len(s.open.callbacks) == 0 && len(s.writing.data) > 0 {
 		s.writing.callbacks = append(s.writing.callbacks, done)
 		return
@@ -168,7 +197,7 @@ func (s *Store) startSegment(previous *segment) *segment {
 		FileBytes:     s.pool.segmentBytes,
 		PreviousBytes: previous.usedBytes,
 	}}
-	s.segments = append(s.segments, started)
+	s.segments, s.fileBytes = append(s.segments, started), s.fileBytes+started.header.FileBytes
 	s.startExtent(started)
 	return started
 }
@@ -199,6 +228,8 @@ func (s *Store) finishCommit() {
 	for _, done := range callbacks {
 		done()
 	}
+	s.pool.recordUsage(s.index.liveBytes, s.fileBytes+s.releasingBytes)
+	s.resumeDeferredWrites()
 	s.compactSegments()
 	if len(s.open.callbacks) > 0 || len(s.open.data) >= unsyncedBytes {
 		s.commitAlarm.FireWithin(0)

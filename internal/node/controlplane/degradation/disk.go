@@ -1,6 +1,7 @@
 package degradation
 
 import (
+	"cmp"
 	"time"
 
 	"furrow.example/furrow/internal/platform"
@@ -58,7 +59,7 @@ func (s *TimedStore) probe(done func()) {
 func (s *TimedStore) measureLag() time.Duration {
 	usage := s.Usage()
 	s.maxCapacityBytes = max(s.maxCapacityBytes, usage.CapacityBytes)
-	lostBytes := s.maxCapacityBytes - usage.CapacityBytes
+	lostBytes := cmp.Or(usage.MaxCapacityBytes, s.maxCapacityBytes) - usage.CapacityBytes
 	if max(0, usage.CapacityBytes-usage.LiveBytes) < min(minFreeBytes, lostBytes/lostCapacityDivisor) {
 		return maxLag
 	}
