@@ -7,5 +7,7 @@
 - **Fix:** Garbage decides. A log is compacted without credit above four times its state, and under disk pressure once its garbage exceeds
   the state or a quarter of the free space; until then it is not empty. Steps leave space to copy the largest value.
   A scan passes its own copies again only after a new step, so it always ends.
+- **Failed attempt:** Every keyed step left 1/32 of the disk. `TestRandomWorkloadsDrainFullDisks` showed that this blocks steps which free
+  space, so only a state that grows must leave the last 1/16.
 - **Cost:** State that takes most of a disk is copied many times per byte of steps. It used to stop the pipeline.
 - **Tests:** `TestKeyedLogIsCompactedBeforeItFillsTheDisk`, `TestIdleKeyedTaskFreesTheSpaceOfDeletedState`.

@@ -245,3 +245,32 @@ func TestImportThatDoesNotFitLeavesSpaceToOtherPipelines(t *testing.T) {
 	unrelated.requireThroughput(10_000)
 	require.NoError(t, c.importValues(admissionDiskBytes/valueBytes/2), "a smaller import replaces it")
 }
+
+func TestArchiveLeavesTheHeadroomOfWorkingSets(t *testing.T) {
+	c := startArtifactCluster(t, 4, 6)
+	require.NoError(t, c.uploadArchive("n1"))
+	_, others := c.listCopies()
+	c.World.Host(others[0]).DiskCapacity = c.World.Host("n1").Env().Store.Usage().LiveBytes * 103 / 100
+	require.Equal(t, errcode.Backpressure, errcode.Of(c.uploadArchive(others[0])))
+}
+
+func TestFullSpoolDoesNotBlockTheSourceOfAnotherPipeline(t *testing.T) {
+	cluster := startSharedDisks(t, 1)
+	unrelated := addChain(t, cluster, "unrelated")
+	startSpoolWorkload(t, cluster, "survey")
+	unrelated.publish(5, admissionDiskBytes/64)
+	unrelated.requireDelivery()
+}
+
+func TestKeyedStateThatOutgrowsTheDiskBlocksOnlyItsPipeline(t *testing.T) {
+	c := addPipeline(t, startSharedDisks(t, 1), "keyed", storingSink)
+	unrelated := addChain(t, c.Cluster, "unrelated")
+	c.startConsumer()
+	c.publishToKeys(2*admissionDiskBytes/valueBytes, fmt.Sprint(valueBytes))
+	c.World.RunFor(2 * time.Minute)
+	require.Equal(t, runner.StateBlocked, c.GetTaskStatus(c.sink).State)
+	require.Less(t, c.measureLiveBytes(), int64(admissionDiskBytes*31/32))
+	unrelated.requireDelivery()
+	c.setDiskCapacity(1 << 30)
+	c.requireDelivery()
+}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"furrow.example/furrow/internal/node/dataplane/artifact/artifactpb"
+	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
 	"furrow.example/furrow/internal/node/messaging/transfer"
 	"furrow.example/furrow/internal/platform"
 )
@@ -48,8 +49,7 @@ func loadCopies(store platform.Store) (copies []*localCopy) {
 }
 
 func hasCapacity(store platform.Store, byteCount int64) bool {
-	usage := store.Usage()
-	return byteCount <= usage.CapacityBytes-usage.LiveBytes
+	return byteCount <= flowcontrol.MeasureDisk(store).CountArtifactBytes()
 }
 
 func (b blob) countChunks() uint64 { return uint64((b.sizeBytes + chunkBytes - 1) / chunkBytes) }

@@ -107,6 +107,11 @@ func (d Disk) CountSpoolBytes(maxMessageBytes int64) int64 {
 	return min(d.CountAvailableBytes(PurposeRepair), d.CountAvailableBytes(PurposeWorkingSet)-uploadBytes)
 }
 
+// CountArtifactBytes returns how large an archive may be. A small one always fits, because its task may free the disk.
+func (d Disk) CountArtifactBytes() int64 {
+	return max(d.CountAvailableBytes(PurposeRepair), d.CountWritableBytes()/shareFactor)
+}
+
 // IsFilling reports whether logs should announce their trims at once, and the disk its usage.
 func (d Disk) IsFilling() bool { return d.CountAvailableBytes(PurposeOptional) <= 0 }
 

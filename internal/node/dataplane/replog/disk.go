@@ -38,6 +38,8 @@ type DiskSpace struct {
 	// Node has the disk with the fewest FreeBytes, which is what a reservation can take.
 	Node                     string
 	FreeBytes, CapacityBytes int64
+	// AvailableBytes is the free space beyond the headroom of working sets.
+	AvailableBytes int64
 	// releaseBytes is how much more the log may append of entries that free space.
 	releaseBytes int64
 }
@@ -82,7 +84,8 @@ func (d *diskAdmission) getLogSize() flowcontrol.LogSize {
 }
 
 func (d *diskAdmission) measureSpace() DiskSpace {
-	space := DiskSpace{QuotaBytes: math.MaxInt64, UnreservedBytes: math.MaxInt64, FreeBytes: math.MaxInt64, releaseBytes: math.MaxInt64}
+	space := DiskSpace{QuotaBytes: math.MaxInt64, UnreservedBytes: math.MaxInt64, FreeBytes: math.MaxInt64}
+	space.AvailableBytes, space.releaseBytes = math.MaxInt64, math.MaxInt64
 	size := d.getLogSize()
 	addDisk := func(name string, disk flowcontrol.Disk) {
 		if quotaBytes := disk.CountQuotaBytes(size); quotaBytes < space.QuotaBytes {
@@ -92,6 +95,7 @@ func (d *diskAdmission) measureSpace() DiskSpace {
 			space.Node, space.FreeBytes, space.CapacityBytes = name, freeBytes, disk.CapacityBytes
 		}
 		space.UnreservedBytes = min(space.UnreservedBytes, disk.CountUnreservedBytes()-d.content.uncommittedBytes)
+		space.AvailableBytes = min(space.AvailableBytes, disk.CountAvailableBytes(flowcontrol.PurposeWorkingSet))
 		space.releaseBytes = min(space.releaseBytes, disk.CountReleaseBytes()-d.content.uncommittedBytes)
 	}
 	addDisk(d.session.env.Self.Name, d.local.measure())

@@ -22,6 +22,8 @@ type compactor struct {
 	isReading              bool
 	// targetBatchIndex is the throttle's lastBatchIndex when an urgent scan was last extended. Each extension needs a new step.
 	targetBatchIndex uint64
+	// maxLiveBytes bounds the state while a disk is nearly full.
+	maxLiveBytes int64
 }
 
 // followCheckpoint follows the last record of the checkpoint at index, or the adoption of a log that has it.
@@ -50,14 +52,25 @@ func (c *compactor) isActive() bool {
 	return c.task.writer.State().KeyedStartIndex() != 0 && !c.task.router.isForwarding()
 }
 
-// countSpareBytes returns the free space that a step must leave, so that compaction can follow it.
+// countSpareBytes returns the free space that a step must leave, so that compaction can follow it. A state that grows
+// must also leave the headroom of working sets.
 func (c *compactor) countSpareBytes() int64 {
 	if !c.isActive() {
 		return 0
 	}
-	const spareDiskDivisor = 32
-	keyed := c.task.keyed
-	return max(keyed.CountMaxRecordBytes(), min(keyed.CountLiveBytes(), c.task.throttle.admittedSpace.CapacityBytes/spareDiskDivisor))
+	keyed, space := c.task.keyed, c.task.throttle.admittedSpace
+	if space.AvailableBytes > 0 || c.maxLiveBytes == 0 {
+		c.maxLiveBytes = keyed.CountLiveBytes() + keyedstate.RecordBytes
+	}
+	if c.hasStateGrown() {
+		return max(keyed.CountMaxRecordBytes(), space.FreeBytes-space.AvailableBytes)
+	}
+	return keyed.CountMaxRecordBytes()
+}
+
+// hasStateGrown reports whether the state has grown since a disk became nearly full.
+func (c *compactor) hasStateGrown() bool {
+	return c.isActive() && c.task.keyed.CountLiveBytes() > c.maxLiveBytes
 }
 
 // findUrgentTarget returns the targetIndex of an urgent scan, which includes earlier copies that steps have made obsolete.

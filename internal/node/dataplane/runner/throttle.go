@@ -77,8 +77,8 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 	// A batch can exceed its limit by one input.
 	smallBytes := min(space.QuotaBytes, space.UnreservedBytes/2)
 	requiredBytes := t.countRequiredBytes(nextInputBytes, stepBytes)
-	// A large step that frees nothing would take the space that frees the disk.
-	mayExceedQuota := t.isLogEmpty() && (stepBytes <= space.UnreservedBytes || t.freesInput())
+	// A large step that frees nothing must not take the headroom, which is for the work that frees the disk.
+	mayExceedQuota := t.isLogEmpty() && (stepBytes <= space.UnreservedBytes || requiredBytes <= space.AvailableBytes || t.freesInput())
 	isReserved := stepBytes <= log.CountReservedBytes()
 	switch {
 	case checkpointer.hasReservation(): // The step would use the checkpoint's space.
@@ -113,7 +113,7 @@ func (t *throttle) freesInput() bool {
 
 // mayUseReserve reports whether a step that requires more than the free space may use the reserves of the stores.
 func (t *throttle) mayUseReserve(requiredBytes int64) bool {
-	return t.isLogEmpty() && t.task.log.FitsOnlyInReserve(requiredBytes) && t.freesInput()
+	return t.isLogEmpty() && t.task.log.FitsOnlyInReserve(requiredBytes) && t.freesInput() && !t.task.compactor.hasStateGrown()
 }
 
 // exceedsAdmission reports whether steps of stepBytes, on inputs of inputBytes, need more than their share of the space that
