@@ -23,6 +23,8 @@ const (
 	// has sent peerRateFactor times as much. Every node is assumed to be able to send minPeakRate bytes per second.
 	peerRateFactor = 3
 	minPeakRate    = 384 << 10
+	// A peer that has loss or lag itself assumes at least minReportedRate, because a report of loss has no rate.
+	minReportedRate = 48 << 10
 	// Congestion control keeps the loss that load causes below maxLossRateOfLoad.
 	maxLossRateOfLoad = 0.2
 )
@@ -105,11 +107,15 @@ func (j *judge) describeLag() *degradationpb.LagReport {
 // isMuchWorse compares the report of another node with the present and the recent lag of this one, and with its peak rate.
 func (j *judge) isMuchWorse(other *degradationpb.LagReport, presentLag time.Duration) bool {
 	recentLag := time.Duration(j.recentLag.Value()) / (historyTimeConstant / sampleInterval)
-	factor := time.Duration(peerLagFactor)
-	if other.GetHasPacketLoss() && !j.hasPacketLoss() && recentLag < toleratedLag/2 {
+	ownLag := max(presentLag, recentLag)
+	factor, ownRate, otherRate := time.Duration(peerLagFactor), max(minPeakRate, j.peakSendRate), other.GetTransferRate()
+	switch isImpaired := j.hasPacketLoss() || ownLag >= toleratedLag/2; {
+	case isImpaired && !other.GetHasDiskLag():
+		// This node may have the same fault, and lag less only because it has less to send. Its past rates prove nothing.
+		ownRate, otherRate = j.sendRate.Value(), max(otherRate, minReportedRate)
+	case !isImpaired && other.GetHasPacketLoss():
 		// Loss delays a message of many packets far more than an echo. But an overload of the whole fleet causes loss too.
 		factor = 1
 	}
-	return time.Duration(other.GetLagMs())*time.Millisecond > toleratedLag+factor*max(presentLag, recentLag) &&
-		other.GetTransferRate() < uint64(max(minPeakRate, j.peakSendRate))/peerRateFactor
+	return time.Duration(other.GetLagMs())*time.Millisecond > toleratedLag+factor*ownLag && otherRate < uint64(ownRate)/peerRateFactor
 }
