@@ -7,11 +7,13 @@ case: they forced a recovery whenever a shrunken quorum was destroyed.
 **Cause.** The scheduler sized the voters by the nodes that were up, and restarted voters reconfigured to those that answered.
 
 **Fix.** Both keep absent voters, up to five in all, until a node replaces them. Only a drain or a revocation goes below that.
-The forced recovery is removed from the trials. Three changes keep such a configuration as available as the shrunken one:
+The forced recovery is removed from the trials. Four changes keep such a configuration nearly as available as the shrunken one:
 
 - Disk marks verify a voter without the observers that are Down.
 - If all voters answer except those that consensus has marked Down, they resume after 7 s even with two rolled-back disks.
   The first attempt lacked this, and `TestFourLiveNodesSurviveTwoRollbacks` hung.
+- A retained voter that returns counts unless a mark shows its rollback. A tester of this fix found that it otherwise could not
+  stand in for one of the last three nodes (`TestReturningVoterReplacesOneOfTheLastThreeNodes`).
 - Nodes learn the address of a voter whose record was removed.
 
 **Cost.** While five voters include two absent ones, or four include one, a restart of a live voter stops the control plane for

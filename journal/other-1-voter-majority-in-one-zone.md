@@ -7,7 +7,8 @@ large zone four of seven voters, and its loss ended the quorum.
 zones with 5, 2 and 2 voted.
 
 **Fix.** A node that would give its zone the majority ranks below a flapping one. The cluster has two voters fewer, but at least
-five, if only that avoids a zone's majority. The label `voter: preferred` still ranks first.
+five, if only that avoids a zone's majority. The label `voter: preferred` still ranks first. The lower count needs
+protocol 3: a tester of this fix saw old and new nodes alternate between seven and five voters.
 
 **Cost.** Such a cluster tolerates one unrelated node failure less.
 

@@ -70,3 +70,15 @@ func TestLastThreeNodesResumeAfterARestartOfOne(t *testing.T) {
 	c.startNodes(names[4])
 	c.requireDelivery()
 }
+
+// No majority of the returning disk's observers is running.
+func TestReturningVoterReplacesOneOfTheLastThreeNodes(t *testing.T) {
+	for _, nodeCount := range []int{4, 5, 7} {
+		c := startChain(t, 1, nodeCount)
+		names := c.listNodes()
+		c.crashNodesInTurn(15*time.Second, names[3:]...)
+		c.crashNodes(names[2])
+		c.startNodes(names[nodeCount-1])
+		c.requireDelivery()
+	}
+}

@@ -76,11 +76,16 @@ func (c *absenceCheck) handleProbeResult(result *probeResult) {
 func (c *absenceCheck) areOnlyRetainedVotersSilent(result *probeResult) bool {
 	voters, answering := c.replica.config.Voters, result.responders.all|c.replica.quorums.wiped
 	for index, member := range voters {
-		if !answering.contains(index) && !c.group.application.IsDown(member.Name) {
+		if !answering.contains(index) && !c.isRetained(member) {
 			return false
 		}
 	}
-	return len(voters) <= TolerantVoterCount && len(result.replies) > maxRollbacks
+	return len(result.replies) > maxRollbacks
+}
+
+// isRetained reports whether voter is Down in a configuration that keeps such voters.
+func (c *absenceCheck) isRetained(voter ident.Member) bool {
+	return len(c.replica.config.Voters) <= TolerantVoterCount && c.group.application.IsDown(voter.Name)
 }
 
 // countIntactResponders returns how many responders may be relied on to have all their votes.
@@ -88,13 +93,14 @@ func (c *absenceCheck) areOnlyRetainedVotersSilent(result *probeResult) bool {
 // If all have restarted, the observers of their disks may be as absent as the other voters, and it must suffice that no
 // reachable one knows of a rollback. But an unrestarted responder may be on the minority side of a partition, which one
 // rolled-back voter must not turn into a majority. Then a majority of its observers has to confirm each restarted disk.
+// That does not apply to a retained voter, whose observers may have left with it. The silent voters are then the losses.
 func (c *absenceCheck) countIntactResponders(result *probeResult) int {
 	unrestartedCount := result.responders.unrestarted.count()
 	count := unrestartedCount
 	for index, earlier := range c.replica.config.Voters {
 		if reply, hasReplied := result.replies[index]; hasReplied && reply.member != earlier {
 			verdict := c.group.marks.VerifyDisk(earlier, reply.member)
-			if verdict == diskmark.Intact || verdict == diskmark.Unknown && unrestartedCount == 0 {
+			if verdict == diskmark.Intact || verdict == diskmark.Unknown && (unrestartedCount == 0 || c.isRetained(earlier)) {
 				count++
 			}
 		}

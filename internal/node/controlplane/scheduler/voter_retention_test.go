@@ -45,7 +45,8 @@ func TestOnlyDrainAndRevocationReduceVotersBelowFive(t *testing.T) {
 
 func TestNoZoneGetsTheMajorityOfVoters(t *testing.T) {
 	for _, zones := range []string{"aabbcccc", "aabbccccc", "aabccccc"} {
-		state, _ := newZonedState(zones)
+		state, members := newZonedState(zones)
+		state.Reconfigure(members[1:2])
 		conditions := map[string]placement.Condition{"n0": placement.Flapping}
 		voters, zoneCounts := applyChosenVoters(state, conditions), map[string]int{}
 		require.GreaterOrEqual(t, len(voters), 5, zones)
@@ -56,4 +57,15 @@ func TestNoZoneGetsTheMajorityOfVoters(t *testing.T) {
 		require.LessOrEqual(t, zoneCounts["c"], len(voters)/2, zones)
 		require.Equal(t, voters, applyChosenVoters(state, conditions), zones)
 	}
+}
+
+// A voter of an earlier release would restore the higher count, without end.
+func TestZonesReduceTheVoterCountOnlyAfterAnUpgrade(t *testing.T) {
+	state, members := newZonedState("aaaabbc")
+	state.Apply(controlstate.Join{Node: controlstate.Node{Member: members[0], Zone: "a", OtherProtocolVersion: 2}})
+	state.Reconfigure(members)
+	require.Len(t, applyChosenVoters(state, nil), 7)
+	state.Apply(controlstate.Join{Node: controlstate.Node{Member: members[0], Zone: "a"}})
+	state.Reconfigure(members)
+	require.Len(t, applyChosenVoters(state, nil), 5)
 }

@@ -30,6 +30,9 @@ const (
 	// far exceeds the differences between the voters' observations, so that they do not undo each other's choices.
 	seniorityMargin = 10 * time.Minute
 
+	// zoneFitProtocolVersion introduced the lower count of fitVotersToZones, which a voter of an earlier one would undo.
+	zoneFitProtocolVersion = 3
+
 	// An operator gives this label to the nodes that stay on.
 	voterLabelKey, preferredVoterLabelValue = "voter", "preferred"
 )
@@ -46,7 +49,7 @@ func CountVoters(nodeCount int) int {
 // CountTargetVoters returns the least number of live voters that the cluster should have.
 func CountTargetVoters(state *controlstate.State) int {
 	nodes := listUsableNodes(state)
-	count, _ := fitVotersToZones(nodes, CountVoters(len(nodes)))
+	count, _ := fitVotersToZones(state, nodes, CountVoters(len(nodes)))
 	return count
 }
 
@@ -71,8 +74,12 @@ func IsRetainedVoter(state *controlstate.State, voter ident.Member) bool {
 
 // fitVotersToZones returns maxCount, or two less if only that keeps every zone below a majority, and the most voters that
 // a zone may have. If some zone needs a majority either way, both results are maxCount.
-func fitVotersToZones(nodes []*controlstate.Node, maxCount int) (count, zoneLimit int) {
-	for count = maxCount; count >= max(maxCount-2, epaxos.TolerantVoterCount); count -= 2 {
+func fitVotersToZones(state *controlstate.State, nodes []*controlstate.Node, maxCount int) (count, zoneLimit int) {
+	minCount := maxCount
+	if state.ProtocolVersion() >= zoneFitProtocolVersion {
+		minCount -= 2
+	}
+	for count = maxCount; count >= max(minCount, epaxos.TolerantVoterCount); count -= 2 {
 		usableCount, zoneCounts := 0, map[string]int{}
 		for _, node := range nodes {
 			if zoneCounts[node.Zone]++; zoneCounts[node.Zone] <= count/2 {
@@ -131,7 +138,7 @@ func chooseVoterCount(state *controlstate.State, candidates []voterCandidate) (c
 	if currentCount >= minVoterCount {
 		count = max(count, min(epaxos.TolerantVoterCount, currentCount, max(upCount, minVoterCount)+tierCounts[tierAbsent]))
 	}
-	return fitVotersToZones(nodes, count)
+	return fitVotersToZones(state, nodes, count)
 }
 
 // chooseVoters returns the voters that the cluster should have, sorted. It prefers labeled nodes, then a spread over
