@@ -57,7 +57,7 @@ func (c requestCodec) Unmarshal(data []byte, target any) error {
 	if fieldCount > c.maxFieldCount {
 		storeDecodingError(message, errcode.New(errcode.TooLarge, "the request has more than %d fields and list elements", c.maxFieldCount))
 	} else if err := unmarshal(data, message); err != nil {
-		storeDecodingError(message, errcode.New(errcode.InvalidArgument, "cannot decode the request: %.300q", err.Error()))
+		storeDecodingError(message, errcode.New(errcode.InvalidArgument, "cannot decode the request: %.300s", strings.ToValidUTF8(err.Error(), "?")))
 	}
 	return nil
 }

@@ -73,13 +73,22 @@ func TestRepetitionAfterADiskFaultIsHeld(t *testing.T) {
 }
 
 func TestRollbackToBeforeTheFirstSpooledMessageIsReported(t *testing.T) {
-	c := startCamera(t)
-	image := c.drone.CopyDisk()
-	c.requireFrames(c.capture(5, 0))
-	c.drone.RestoreDisk(image)
-	c.drone.Start()
-	c.World.RunFor(20 * time.Second)
-	c.requireReport("was rolled back")
+	for _, rebootCount := range []int{0, 20} {
+		c := startCamera(t)
+		c.World.Isolate(c.drone.Name)
+		for range rebootCount {
+			c.reboot()
+			c.World.RunFor(2 * time.Second)
+		}
+		c.World.Rejoin(c.drone.Name)
+		c.World.RunFor(30 * time.Second)
+		image := c.drone.CopyDisk()
+		c.requireFrames(c.capture(5, 0))
+		c.drone.RestoreDisk(image)
+		c.drone.Start()
+		c.World.RunFor(20 * time.Second)
+		c.requireReport("was rolled back")
+	}
 }
 
 func TestRollbackOfAVehicleThatWasIdleInRangeIsReported(t *testing.T) {

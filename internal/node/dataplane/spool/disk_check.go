@@ -80,6 +80,10 @@ func (s *Service) verifyDiskMarks(earlier ident.Member, delay time.Duration) {
 		verdict, delay = s.control.DiskMarks().VerifyDisk(earlier, s.env.Self), backoff.DoubleDelay(delay, minMarkQueryDelay, maxMarkQueryDelay)
 	}
 	if verdict == diskmark.Unknown {
+		// The marks of earlier may be gone for good, which must not keep later runs from their verdicts.
+		if s.control.DiskMarks().IsAuditComplete(s.env.Self, func(ident.Member) bool { return false }) && s.readVerifiedRun() == earlier {
+			s.writeVerifiedRun()
+		}
 		s.env.Clock.AfterFunc(max(delay, minMarkQueryDelay), func() { s.verifyDiskMarks(earlier, delay) })
 		return
 	}
