@@ -14,3 +14,7 @@
 - **Test:** `test_concurrent_records_reach_their_callers_in_any_order` in `sdk/python/tests/test_threads.py`.
 - **Regression:** a tester of the fix showed that a stale mutable value, such as a sensor's buffer, swapped sequential calls. Such
   values now decide only between calls that overlapped.
+- **Second regression:** a call nested through a thread was logged, and a later one took its value. No timing tells such a call from a
+  concurrent one, so the first `record` of a stateful task now wraps `Thread.start` and `ThreadPoolExecutor.submit` to pass on its scope.
+- **Not fixed:** module `random` is shared by all threads, so using it while another thread is in `record` still stops the replay. So can a
+  nested call that reaches an existing thread through a queue.

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from typing import NamedTuple, TypeVar, cast
 
+from furrow._record_scope import is_recording, open_scope
 from furrow._record_tags import compute_signature, decode_tag, encode_tag, select_record
 
 START_TIMER = "furrow.start"
@@ -121,7 +122,7 @@ class Context:
         self._is_stateless = is_stateless
         self._random: random.Random | None = None
         self._handler_thread_id = threading.get_ident()
-        self._recording_thread_ids: set[int] = set()
+        self._started_record_count = 0
         self._logged_records = _LoggedRecords(step.records) if step.is_replay else None
         # One more than the highest index of the records that have been returned.
         self._record_end_index = 0
@@ -157,8 +158,7 @@ class Context:
 
     def rand(self) -> random.Random:
         """Return a generator whose seed is logged."""
-        thread_id, recording_ids = threading.get_ident(), self._recording_thread_ids
-        if thread_id in recording_ids or (recording_ids and thread_id != self._handler_thread_id):
+        if is_recording():
             return random.Random()  # A replay skips the recorded function, so it must not affect later numbers.
         if self._random is None:
             self._random = random.Random(self._step.seed)
@@ -167,10 +167,10 @@ class Context:
     def record(self, compute: Callable[[], Value]) -> Value:
         """Return a copy of the picklable result of compute, and log it. A replay returns the logged result."""
         self._get_effects()
-        thread_id = threading.get_ident()
-        is_ordered = self._is_stateless or thread_id == self._handler_thread_id
+        is_unlogged = self._is_stateless or is_recording()  # No replay repeats the call.
+        is_ordered = is_unlogged or threading.get_ident() == self._handler_thread_id
         signature = [] if is_ordered else compute_signature(compute)
-        if thread_id in self._recording_thread_ids:  # The outer call logs the result.
+        if is_unlogged:
             record = _compute_record(compute)
         elif self._logged_records is None:
             record = self._run_and_log(compute, signature)
@@ -184,20 +184,15 @@ class Context:
 
     def _run_and_log(self, compute: Callable[[], object], signature: list[int]) -> Record:
         with _record_lock:
-            finished_count = len(self._effects.records)
-            start_index = finished_count + len(self._recording_thread_ids)
-            self._recording_thread_ids.add(threading.get_ident())
-        record = None
-        try:
+            start_index, finished_count = self._started_record_count, len(self._effects.records)
+            self._started_record_count += 1
+        with open_scope():
             record = _compute_record(compute)
-            if signature:
-                record = Record(record.value + encode_tag(start_index, finished_count, signature), record.error)
-            return record
-        finally:
-            with _record_lock:
-                self._recording_thread_ids.remove(threading.get_ident())
-                if record is not None:
-                    self._append_record(record, len(self._effects.records))
+        if signature:
+            record = Record(record.value + encode_tag(start_index, finished_count, signature), record.error)
+        with _record_lock:
+            self._append_record(record, len(self._effects.records))
+        return record
 
     def _append_record(self, record: Record, index: int) -> None:
         self._get_effects().records.append(record)

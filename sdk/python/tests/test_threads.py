@@ -1,4 +1,5 @@
 import contextlib
+import functools
 import os
 import pickle
 import random
@@ -85,6 +86,31 @@ class ThreadTest(unittest.TestCase):
 
         driver = Driver(store_samples)
         driver.process("")
+        driver.process("")
+        expected = list(driver.state)
+        driver.fail_over()
+        self.assertEqual(expected, driver.state)
+
+    def test_only_work_that_a_recorded_function_starts_is_nested(self):
+        def run_in_thread(function, *arguments):
+            results = []
+            (thread := threading.Thread(target=lambda: results.append(function(*arguments)))).start()
+            thread.join()
+            return results[0]
+
+        @furrow.stateful(list)
+        def store_samples(context, samples, message):
+            with ThreadPoolExecutor(1) as pool:
+                for run in run_in_thread, lambda *arguments: pool.submit(*arguments).result():
+                    read_sample = functools.partial(run, context.record, lambda: os.urandom(4))
+                    samples += context.record(read_sample), read_sample()
+                is_recording = threading.Event()
+                number = pool.submit(lambda: is_recording.wait() and context.rand().random())
+                context.record(lambda: is_recording.set() or number.result())
+                is_recording.set()
+                samples.append(number.result())
+
+        driver = Driver(store_samples)
         driver.process("")
         expected = list(driver.state)
         driver.fail_over()
