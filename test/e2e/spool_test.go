@@ -96,7 +96,7 @@ func TestClientsSpoolOutOfRangeAndAcrossAReboot(t *testing.T) {
 		tooLarge := []testMessage{{Payload: bytes.Repeat([]byte("x"), 4<<20)}}
 		require.Regexp(t, "SPOOL_FULL.*--spool-limit of 4194304", f.publishMessages(appendMode, tooLarge), f.client.name)
 	}
-	d.requireFailure(`NOT_FOUND: pipeline "typo" did not exist when node "node6" last had contact`, "frame\n", "publish", "typo", "--spool", "--address", d.drone.APIAddress)
+	d.requireFailure(`NO_QUORUM: pipeline "typo" did not exist when node "node6" last had contact`, "frame\n", "publish", "typo", "--spool", "--timeout", "3s", "--address", d.drone.APIAddress)
 
 	output := d.runCommand("", "spool", "list", "--address", d.drone.APIAddress)
 	require.Regexp(t, `node6 +python +stage +waiting +50 `, output)

@@ -67,7 +67,7 @@ func (s *server) findStoredPipeline(ctx context.Context, name string, id uint64)
 		case found && (id == 0 || stored.ID == ident.PipelineID(id)):
 			done(stored, nil)
 		case id == 0 && !s.node.Control.IsMember() && len(state.Nodes()) > 0:
-			done(nil, errcode.New(errcode.NotFound, "pipeline %.200q did not exist when node %q last had contact with the cluster", name, s.node.Env.Self.Name))
+			done(nil, errcode.New(errcode.NoQuorum, "pipeline %.200q did not exist when node %q last had contact with the cluster", name, s.node.Env.Self.Name))
 		default:
 			done(nil, nil)
 		}
