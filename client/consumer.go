@@ -113,7 +113,7 @@ func (c *Client) NewConsumer(ctx context.Context, config ConsumerConfig) (*Consu
 	}
 	consumer.mutex.Lock()
 	defer consumer.mutex.Unlock()
-	consumer.followGroups(groups, pipeline.GetLayout().GetRevision())
+	consumer.followGroups(groups, pipeline.GetLayout().GetRevision(), true)
 	return consumer, nil
 }
 

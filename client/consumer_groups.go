@@ -10,14 +10,14 @@ import (
 )
 
 // followGroups opens the streams of the task groups that the Consumer has yet to read, and closes those of the deleted
-// ones. groups may be older than an earlier argument. It requires the mutex.
-func (c *Consumer) followGroups(groups []*furrowv1.TaskGroup, revision uint64) {
+// ones. groups may be older than an earlier argument. With StopAtEnd, it opens streams only if isSubscribing. It requires the mutex.
+func (c *Consumer) followGroups(groups []*furrowv1.TaskGroup, revision uint64, isSubscribing bool) {
 	indexes, _ := wire.SelectOutputs(c.config.Pipeline, groups, c.config.Stage, c.config.DeadLetters)
 	partitionCount := 0
 	for _, index := range indexes {
 		partitionCount += int(groups[index].GetParallelism())
 	}
-	mayAddGroups := !c.config.StopAtEnd || len(c.isGroupKnown) == 0
+	mayAddGroups := !c.config.StopAtEnd || isSubscribing
 	for _, index := range indexes {
 		if mayAddGroups && !c.isGroupKnown[index] && c.failure == nil {
 			c.isGroupKnown[index] = true

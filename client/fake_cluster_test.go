@@ -54,6 +54,9 @@ type fakeCluster struct {
 	trimmedCount  int
 	// subscribeDelay is the time from the start of a consumer's stream to its first result.
 	subscribeDelay time.Duration
+	// layout, if set, is that of an update which GetPipeline does not return.
+	layout           *furrowv1.PipelineLayout
+	subscribedStages []string
 }
 
 type fakeNode struct {
@@ -231,9 +234,10 @@ func (n *fakeNode) ConsumeStream(
 		n.runLocked(func() { n.trimmedCount++ })
 		return wire.EncodeError(errcode.New(errcode.Conflict, "the results up to sequence %d are trimmed", sent))
 	}
+	n.runLocked(func() { n.subscribedStages = append(n.subscribedStages, first.GetTask().GetStage()) })
 	startTime := time.Now()
 	return serveFakeStream(ctx, n, stream, handleRequest, func(route *furrowv1.Route) *furrowv1.ConsumeStreamResponse {
-		response := &furrowv1.ConsumeStreamResponse{Route: route, AcknowledgedSequence: acknowledged}
+		response := &furrowv1.ConsumeStreamResponse{Route: route, AcknowledgedSequence: acknowledged, Layout: n.layout}
 		if time.Since(startTime) < n.subscribeDelay {
 			return response
 		}

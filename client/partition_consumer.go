@@ -150,11 +150,12 @@ func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse)
 			return err
 		}
 	}
+	isSubscribing := !s.isRegistered // The tasks of an earlier update do not inherit this consumer.
 	if s.isOpen = s.isOpen || response.GetIsRegistered(); s.isOpen || len(response.GetResults()) > 0 || response.GetHasCaughtUp() || response.GetHasEnded() {
 		s.isRegistered = true
 	}
 	if layout := response.GetLayout(); layout != nil {
-		c.followGroups(layout.GetGroups(), layout.GetRevision())
+		c.followGroups(layout.GetGroups(), layout.GetRevision(), isSubscribing)
 	}
 	if response.GetHasEnded() {
 		s.hasEnded = true

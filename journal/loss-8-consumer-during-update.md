@@ -5,6 +5,8 @@
 - **Cause:** the API listed the consumers seconds before the commit.
 - **Fix:** that of [the offline consumer](loss-7-offline-consumer.md). The old tasks report only after the commit, and after the
   new tasks have their logs. A later consumer subscribes there by itself.
-- **Remains:** a first subscription after that report, through a node that still does not know of the update, is not inherited.
-- **Cost:** none beyond that fix.
-- **Test:** `TestOfflineConsumerIsInheritedAcrossUpdates`.
+- **Stale views:** a task refuses a new consumer whose node has missed the update. A client that stops at the end still follows a
+  layout that arrives before its subscription is confirmed.
+- **Cost:** such a consumer retries until its node has the update.
+- **Test:** `TestOfflineConsumerIsInheritedAcrossUpdates`, `TestNodeThatMissedAnUpdateRegistersNoNewConsumer`,
+  `TestConsumerThatStopsAtTheEndSubscribesToTheGroupsOfAnEarlierUpdate`.

@@ -82,6 +82,9 @@ func (g *Gateway) ConsumeWithScope(
 		return s
 	}
 	open := &proxypb.OpenCursor{Edge: uint32(edge), Consumer: consumer, Scope: scope}
+	if pipeline, found := g.control.State().Pipeline(task.Pipeline()); found {
+		open.Revision = pipeline.Revision
+	}
 	if afterSequence != nil {
 		open.AfterSequence = new(*afterSequence)
 	}

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -17,6 +18,12 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	state := task.writer.State()
 	acknowledged, end := state.Acknowledged(edge), state.Output(edge)
 	cursor, isRegistered := state.Cursor(edge, request.Consumer)
+	// The task may have reported its consumers to stages that the gateway does not know.
+	if revision := layout.GetRevision(task.router.graph.Version); !isRegistered && request.Revision != 0 && request.Revision < revision {
+		c.fail(errcode.New(errcode.Unavailable, "the new consumer %q needs a node that has revision %d of the pipeline, but its node has revision %d",
+			request.Consumer, revision, request.Revision))
+		return
+	}
 	if !isRegistered {
 		cursor = steplog.Cursor{Position: acknowledged, MissedCount: acknowledged.Sequence}
 		cursor.DeletedCount = task.router.countDeletedMessages(edge, request.Consumer, request.Scope)

@@ -9,7 +9,10 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/task"
 )
 
@@ -117,4 +120,25 @@ func TestUnplacedStageDelaysNoOtherInheritance(t *testing.T) {
 		f.World.RunFor(5 * time.Second)
 		require.Equal(t, uint64(5), f.registerConsumer(f.sink, gateway.OutputResults, "late"), "stage %s has released its results", stageName)
 	}
+}
+
+func TestNodeThatMissedAnUpdateRegistersNoNewConsumer(t *testing.T) {
+	f := startChain(t, 1, "handler: number")
+	owner := f.Node(f.GetTask(f.sink).Owner.Name)
+	stale := f.Node(f.GetTask(f.sink).Standby)
+	f.World.Intercept = func(packet sim.Packet) bool {
+		isControl := packet.Service == platform.ServiceConsensus || packet.Service == platform.ServiceControl || packet.Service == platform.ServiceRelay
+		return packet.To != stale.Env.Self.Name || !isControl
+	}
+	file, err := spec.Parse([]byte(formatChain("handler: number") + "\n- {name: last, inputs: [sink], handler: identity}"))
+	require.NoError(t, err)
+	require.NoError(t, f.Execute(owner, controlstate.UpdatePipeline{ID: f.pipeline.ID, Revision: 1, Spec: file.Pipeline}))
+	f.World.RunFor(3 * time.Second)
+	subscribe := func(consumer string) error {
+		return f.Await(func(done func(error)) {
+			stale.Gateway.Consume(f.sink, gateway.OutputResults, consumer, nil, func(_ []gateway.Result, _ uint64, err error) { done(err) })
+		})
+	}
+	require.NoError(t, subscribe("consumer"))
+	require.ErrorContains(t, subscribe("new"), "needs a node that has revision 2")
 }

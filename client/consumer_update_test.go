@@ -1,0 +1,25 @@
+package client_test
+
+import (
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/client"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+func TestConsumerThatStopsAtTheEndSubscribesToTheGroupsOfAnEarlierUpdate(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.layout = &furrowv1.PipelineLayout{Revision: 2, Groups: []*furrowv1.TaskGroup{
+			{Stage: "copy", Parallelism: partitionCount, HasResults: true}, {Stage: "added", Parallelism: 1, HasResults: true},
+		}}
+		consumer, err := cluster.newClient().NewConsumer(cluster.ctx, client.ConsumerConfig{Name: "reader", StopAtEnd: true})
+		require.NoError(t, err)
+		_, err = consumer.Receive(cluster.ctx)
+		require.ErrorIs(t, err, io.EOF)
+		require.NoError(t, consumer.Close(cluster.ctx))
+		cluster.runLocked(func() { require.Contains(t, cluster.subscribedStages, "added") })
+	})
+}
