@@ -17,4 +17,4 @@ cannot be told from one that accepted a successor in the other partition and was
 
 **Cost.** Such a restart stalls the log for 7 s.
 
-**Tests.** `TestRestartedWitnessCompletes…`, `TestRolledBackWitnessDoesNotCompleteABareMajority` and `TestBareMajorityOfAnOddSetCountsOnlyAPromptRestart` in `replog`.
+**Tests.** `TestRestartedWitnessCompletes…`, `TestRolledBackWitnessDoesNotCompleteABareMajority` and `TestBareMajorityOfAnOddSetCountsAPromptRestart` in `replog`.

@@ -18,7 +18,7 @@ failover of a log of a later generation replaces them, and its manifest deletes 
 **Rejected.** Resetting at every write of a later generation: a salvage wrote to candidates before it had read their bounds, and would
 then have adopted a trimmed log as an empty one.
 
-**Cost.** One field in the replica record and two in messages, which older nodes ignore. A salvage takes one more round trip. A
-returning node that still runs an earlier release keeps the bug.
+**Cost.** One field in the replica record and two in messages, which older nodes ignore. A salvage takes one more round trip. The
+bug remains while the returning node or the owner runs an earlier release.
 
 **Tests.** `TestReturningNodesDiscardTheLogsOfTheirGeneration` and `TestDiscardedTaskDoesNotStopItsRecoveredUpstreamTask` in `internal/testing/simulator`.

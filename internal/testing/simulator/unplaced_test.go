@@ -1,6 +1,7 @@
 package simulator_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -124,23 +125,67 @@ func (c *chain) findStatus() runner.TaskStatus {
 func TestUnplacedTaskIsRepairedAndReturnsToItsOwnerWithoutAQuorum(t *testing.T) {
 	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 30}, "constraints: {name: n30}")
 	c.crashVoters(false)
-	c.World.Isolate("n30")
-	c.World.Host("n30").Pause()
-	c.waitUntil("three other nodes have the log", func() bool {
-		status := c.findStatus()
-		return status.State == "unplaced" && !status.IsUnderReplicated && !slices.Contains(status.Replicas, "n30")
-	})
-	owner := c.findRunningNode(c.source)
-	c.World.RunFor(30 * time.Second)
-	require.Equal(t, owner, c.findRunningNode(c.source))
-
-	c.World.Rejoin("n30")
-	c.World.Host("n30").Resume()
 	c.consumer = c.NewConsumer(c.sink, gateway.OutputResults, "consumer")
-	c.requireDelivery()
-	require.False(t, c.Node("n30").Control.IsConnected())
+	for range 4 {
+		c.World.Isolate("n30")
+		c.World.Host("n30").Pause()
+		c.waitUntil("three other nodes have the log", func() bool {
+			status := c.findStatus()
+			return status.State == "unplaced" && !status.IsUnderReplicated && !slices.Contains(status.Replicas, "n30")
+		})
+		owner := c.findRunningNode(c.source)
+		c.World.RunFor(15 * time.Second)
+		require.Equal(t, owner, c.findRunningNode(c.source))
+
+		c.World.Rejoin("n30")
+		c.World.Host("n30").Resume()
+		c.requireDelivery()
+		require.False(t, c.Node("n30").Control.IsConnected())
+	}
 
 	c.startNodes(c.listNodes()...)
 	require.NoError(t, c.WaitUntilHealthy())
 	c.requireDelivery()
+}
+
+func TestSubscriberThatMissedALogOnlyOwnerFollowsTheRepeatedClaim(t *testing.T) {
+	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 30}, "constraints: {name: n30}")
+	c.crashVoters(false)
+	var runningNames []string
+	for _, active := range c.ListActiveNodes() {
+		runningNames = append(runningNames, active.Env.Self.Name)
+	}
+	subscriber := excludeNames(runningNames, append(listNames(c.GetTask(c.source).Witnesses.Members), c.findStatus().Replicas...)...)[0]
+	resultCount := 0
+	c.Node(subscriber).Gateway.Consume(c.sink, gateway.OutputResults, "consumer", new(uint64), func(results []gateway.Result, _ uint64, _ error) {
+		resultCount += len(results)
+	})
+	for range 2 {
+		for _, name := range []string{"n30", subscriber} {
+			c.World.Isolate(name)
+		}
+		c.World.RunFor(20 * time.Second)
+		c.World.Rejoin("n30")
+		c.publishAndFlush(fmt.Sprint("after-", len(c.published)), 1, 0)
+		c.World.RunFor(5 * time.Second)
+		c.World.Rejoin(subscriber)
+		c.waitUntil("the subscriber has all results", func() bool { return resultCount == len(c.published) })
+	}
+}
+
+func TestUnplacedTaskKeepsItsReservationOnItsFormerOwner(t *testing.T) {
+	const requirements = "constraints: {name: n5}, resources: {cpu: 3}"
+	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 5}, requirements)
+	for index := range 8 {
+		_, err := c.Submit(fmt.Sprintf("name: waiting%d\nstages:\n- {name: source, handler: identity, %s}", index, requirements))
+		require.NoError(t, err)
+	}
+	c.consumer = c.NewConsumer(c.sink, gateway.OutputResults, "consumer")
+	for range 2 {
+		c.crashNodes("n5")
+		c.waitUntilUnplacedAndRepaired()
+		c.startNodes("n5")
+		c.requireDelivery()
+		require.Len(t, c.Node("n5").Control.State().TasksOwnedBy("n5"), 1)
+	}
 }

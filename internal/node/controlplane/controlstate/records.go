@@ -111,7 +111,7 @@ type Task struct {
 	// HasClaims means that Epoch and the witness generation follow BallotRange. It is never reset.
 	HasClaims bool
 	// IsLogOnly means that no node met the task's requirements at its last Assign. Owner then repairs and serves the log,
-	// but launches no code and reserves no cpu or memory.
+	// but launches no code. Its cpu and memory stay reserved on FormerOwner.
 	IsLogOnly bool
 	// FormerOwner names the last owner that could run the task. It is "" unless IsLogOnly.
 	FormerOwner string

@@ -29,8 +29,8 @@ type State struct {
 	tasksByPipeline taskIndex[ident.PipelineID]
 	tasksByOwner    taskIndex[string]
 	tasksByStandby  taskIndex[string]
-	// tasksBySecondStandby omits the tasks without one.
-	tasksBySecondStandby taskIndex[string]
+	// tasksBySecondStandby and tasksByFormerOwner omit the tasks without one.
+	tasksBySecondStandby, tasksByFormerOwner taskIndex[string]
 
 	// shadowedTasks holds the replicated record of each task for which readers see a newer one from Overlay.
 	// Operations and snapshots use only replicated records.
@@ -50,6 +50,7 @@ func NewState() *State {
 		tasksByOwner:         taskIndex[string]{},
 		tasksByStandby:       taskIndex[string]{},
 		tasksBySecondStandby: taskIndex[string]{},
+		tasksByFormerOwner:   taskIndex[string]{},
 		shadowedTasks:        map[ident.TaskID]*Task{},
 	}
 }
@@ -94,6 +95,11 @@ func (s *State) TasksOfPipeline(id ident.PipelineID) []*Task {
 
 // TasksOwnedBy returns the tasks of all incarnations of the named node, or the unplaced tasks for "".
 func (s *State) TasksOwnedBy(name string) []*Task { return s.tasksByOwner[name].listValues() }
+
+// ListTasksWithFormerOwner returns the log-only tasks that last ran on the named node.
+func (s *State) ListTasksWithFormerOwner(name string) []*Task {
+	return s.tasksByFormerOwner[name].listValues()
+}
 
 // TasksWithStandby returns the tasks whose standby is the named node, or those without a standby for "".
 func (s *State) TasksWithStandby(name string) []*Task { return s.tasksByStandby[name].listValues() }
@@ -169,6 +175,9 @@ func (s *State) deleteTask(id ident.TaskID) {
 	if task.SecondStandby != "" {
 		s.tasksBySecondStandby.remove(task.SecondStandby, id)
 	}
+	if task.FormerOwner != "" {
+		s.tasksByFormerOwner.remove(task.FormerOwner, id)
+	}
 	delete(s.shadowedTasks, id)
 	s.change.Tasks = append(s.change.Tasks, id)
 }
@@ -198,6 +207,9 @@ func (s *State) indexTask(task *Task) {
 		if previous.Owner.Name != task.Owner.Name {
 			s.tasksByOwner.remove(previous.Owner.Name, task.ID)
 		}
+		if previous.FormerOwner != task.FormerOwner && previous.FormerOwner != "" {
+			s.tasksByFormerOwner.remove(previous.FormerOwner, task.ID)
+		}
 		if previous.Standby != task.Standby {
 			s.tasksByStandby.remove(previous.Standby, task.ID)
 		}
@@ -208,6 +220,9 @@ func (s *State) indexTask(task *Task) {
 	s.tasksByPipeline.put(task.ID.Pipeline(), task)
 	s.tasksByOwner.put(task.Owner.Name, task)
 	s.tasksByStandby.put(task.Standby, task)
+	if task.FormerOwner != "" {
+		s.tasksByFormerOwner.put(task.FormerOwner, task)
+	}
 	if task.SecondStandby != "" {
 		s.tasksBySecondStandby.put(task.SecondStandby, task)
 	}

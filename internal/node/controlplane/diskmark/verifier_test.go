@@ -13,6 +13,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/diskmark/diskmarkpb"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 func (c *cluster) restartSubject(restartCount int) {
@@ -106,4 +107,13 @@ func TestObserversThatTheOldDiskDoesNotNameAreAsked(t *testing.T) {
 	c.restartAll()
 	c.RunFor(time.Second)
 	require.Equal(t, RolledBack, c.verifySubject(first))
+}
+
+func TestRollbackIsDetectedAfterLaterStartsHaveFilledTheHistory(t *testing.T) {
+	c := startCluster()
+	first, image := c.subject.Env().Self, c.subject.CopyDisk()
+	c.write()
+	c.subject.RestoreDisk(image)
+	c.restartSubject(maxHistoryLength)
+	knownbug.ExpectFailure(t, "LOSS-25", c.verifySubject(first) == RolledBack)
 }

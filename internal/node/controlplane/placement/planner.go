@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
@@ -98,7 +99,7 @@ func (p *Planner) SetRoles(id ident.TaskID, owner ident.Member, standbys Standby
 		}
 	}
 	updated.Owner, updated.Standby, updated.SecondStandby = owner, standbys.First, standbys.Second
-	updated.IsLogOnly = false
+	updated.IsLogOnly, updated.FormerOwner = false, ""
 	p.countRoles(&updated, 1)
 	p.planned[id] = &updated
 }
@@ -120,11 +121,11 @@ func (p *Planner) hasCapacity(node *controlstate.Node, task *controlstate.Task, 
 	if !ReservesCapacity(stage) {
 		return true
 	}
-	// The tasks of an ended incarnation keep their capacity from other tasks, but not from each other: they may not all fit.
+	// Log-only tasks and those of an ended incarnation keep their capacity from other tasks, but not from each other: they may not all fit.
 	switch load := p.getLoad(node.Member.Name); {
-	case task.Owner.Name != node.Member.Name || task.IsLogOnly:
+	case cmp.Or(task.FormerOwner, task.Owner.Name) != node.Member.Name:
 		return load.reserved.addTasks(stage, 1).fitsNode(node, stage)
-	case task.Owner != node.Member:
+	case task.Owner != node.Member || task.IsLogOnly:
 		return load.runningReserved.addTasks(stage, 1).fitsNode(node, stage)
 	default:
 		return load.runningReserved.fitsNode(node, stage)
@@ -149,6 +150,10 @@ func (p *Planner) countRoles(task *controlstate.Task, delta int) {
 	if !task.Owner.IsZero() {
 		p.getLoad(task.Owner.Name).countOwnedTask(task, FindStage(p.state, task.ID), delta)
 		p.getOwnerCounts(task.ID.Pipeline())[task.Owner.Name] += delta
+	}
+	if task.FormerOwner != "" {
+		load := p.getLoad(task.FormerOwner)
+		load.reserved = load.reserved.addTasks(FindStage(p.state, task.ID), delta)
 	}
 	if task.Standby != "" {
 		p.getLoad(task.Standby).countStandbyTask(task, FindStage(p.state, task.ID), delta)
@@ -202,6 +207,9 @@ func (p *Planner) getLoad(name string) *nodeLoad {
 		}
 		for _, task := range p.state.TasksOwnedBy(name) {
 			load.countOwnedTask(task, FindStage(p.state, task.ID), 1)
+		}
+		for _, task := range p.state.ListTasksWithFormerOwner(name) {
+			load.reserved = load.reserved.addTasks(FindStage(p.state, task.ID), 1)
 		}
 		p.loads[name] = load
 	}

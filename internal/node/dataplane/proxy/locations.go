@@ -20,6 +20,8 @@ type Location struct {
 	Node string
 	// Epoch is that of the owner's assignment, which may not have committed yet.
 	Epoch uint64
+	// laterBallot, if not 0, is a ballot with which Node may have claimed the task again before that assignment.
+	laterBallot uint64
 }
 
 // announcement is a location that the control state has not reached yet, or its owner with a higher ballot.
@@ -55,8 +57,7 @@ func (p *Proxy) Announce(task ident.TaskID, node string, service platform.Servic
 
 // RecordTakeover makes this node the location of task, which it has claimed with ballot and expects to be assigned in epoch.
 func (p *Proxy) RecordTakeover(task ident.TaskID, epoch, ballot uint64) {
-	p.announced[task] = announcement{Location: Location{Node: p.env.Self.Name, Epoch: epoch}, ballot: ballot}
-	p.followTask(task)
+	p.recordOwner(task, announcement{Location: Location{Node: p.env.Self.Name, Epoch: epoch}, ballot: ballot})
 	p.Announce(task, p.env.Self.Name, platform.ServiceGateway)
 }
 
@@ -68,10 +69,19 @@ func (p *Proxy) RecordBallot(task ident.TaskID, epoch, ballot uint64) {
 func (p *Proxy) recordIfNewer(task ident.TaskID, owner announcement) (isNewer bool) {
 	record, found := p.config.Control.State().Task(task)
 	if isNewer = found && owner.Epoch >= record.Epoch && owner.ballot > p.findNewestOwner(task).ballot; isNewer {
-		p.announced[task] = owner
-		p.followTask(task)
+		p.recordOwner(task, owner)
 	}
 	return isNewer
+}
+
+// recordOwner treats a higher ballot of an unassigned owner as a move, because a repeated claim has no subscriptions.
+func (p *Proxy) recordOwner(task ident.TaskID, owner announcement) {
+	record, found := p.config.Control.State().Task(task)
+	if known := p.announced[task]; found && record.Epoch < owner.Epoch && known.Node == owner.Node && known.Epoch == owner.Epoch {
+		owner.laterBallot = owner.ballot
+	}
+	p.announced[task] = owner
+	p.followTask(task)
 }
 
 func (p *Proxy) handleAnnouncement(task ident.TaskID, epoch uint64, location *proxypb.Location) {

@@ -14,6 +14,8 @@ import (
 const (
 	// maxClaimOffset leaves the assigned owner the end of each range, so that it can outbid every claim.
 	maxClaimOffset = controlstate.BallotRange * 3 / 4
+	// maxLogOnlyClaimOffset leaves claims for the node that takes the task back.
+	maxLogOnlyClaimOffset = maxClaimOffset - 15
 	// rangeRenewalOffset is the ballot in a range from which an owner opens the next one.
 	rangeRenewalOffset = controlstate.BallotRange / 4
 )

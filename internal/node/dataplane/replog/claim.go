@@ -22,6 +22,8 @@ type claim struct {
 	previous, expected *controlstate.Task
 	// hasVerdict means that the owner counts as failed.
 	hasVerdict bool
+	// isRepeated means that this node has run the task on an earlier claim that expected the same epoch.
+	isRepeated bool
 	// expiry withdraws the claim.
 	expiry *platform.Alarm
 }
@@ -34,17 +36,17 @@ func (s *Service) WatchTakeovers(listener func(expected *controlstate.Task, ball
 
 // ClaimLog prepares the failover that would turn a task's record into expected. hasVerdict starts that failover.
 func (s *Service) ClaimLog(record, expected *controlstate.Task, hasVerdict bool) {
-	s.claimLog(record, expected, record.Owner.Name, hasVerdict)
+	s.claimLog(record, expected, record.Owner.Name, hasVerdict, false)
 }
 
-func (s *Service) claimLog(record, expected *controlstate.Task, suspect string, hasVerdict bool) {
+func (s *Service) claimLog(record, expected *controlstate.Task, suspect string, hasVerdict, mayRepeat bool) {
 	log := s.logs[record.ID]
 	if log != nil && log.isPreparing() && !log.isClaimValid(expected) {
 		log.Close()
 		log = nil
 	}
 	if log == nil {
-		log = s.startClaim(record, expected, suspect)
+		log = s.startClaim(record, expected, suspect, mayRepeat)
 	}
 	if log == nil || !log.isPreparing() {
 		return
@@ -54,20 +56,24 @@ func (s *Service) claimLog(record, expected *controlstate.Task, suspect string, 
 	log.scheduleAdvance()
 }
 
-// startClaim returns nil if the task must wait for its assignment. That includes a second takeover by this node, because
-// its subscribers would not notice one with the same expected epoch.
-func (s *Service) startClaim(record, expected *controlstate.Task, suspect string) *Log {
+// startClaim returns nil if the task must wait for its assignment. Unless mayRepeat, that includes a second takeover by this
+// node: subscribers notice one with the same expected epoch only through lookups, and only from protocol version 3.
+func (s *Service) startClaim(record, expected *controlstate.Task, suspect string, mayRepeat bool) *Log {
 	local := s.replicas.GetOrCreate(record.ID)
 	ballot := max(record.GetBaseBallot(), local.Accepted().Epoch) + 1
 	if record.Standby != s.env.Self.Name {
 		ballot++ // The standby has probably made a claim of its own.
 	}
+	maxOffset, isRepeated := uint64(maxClaimOffset), s.renewer.isRequesting(expected)
+	if expected.IsLogOnly {
+		maxOffset = maxLogOnlyClaimOffset
+	}
 	if !record.HasClaims || record.Witnesses.Generation == 0 || isSalvage(expected) || local.IsFenced(ballot) ||
-		ballot > record.GetBaseBallot()+maxClaimOffset || s.renewer.isRequesting(expected) {
+		ballot > record.GetBaseBallot()+maxOffset || isRepeated && !mayRepeat {
 		return nil
 	}
 	log := newLog(s, expected, ballot, nil)
-	log.claim, log.selector.suspect = &claim{previous: record, expiry: platform.NewAlarm(s.env.Clock, log.withdrawClaim)}, suspect
+	log.claim, log.selector.suspect = &claim{previous: record, isRepeated: isRepeated, expiry: platform.NewAlarm(s.env.Clock, log.withdrawClaim)}, suspect
 	log.startFailover()
 	for _, name := range [...]string{expected.Standby, expected.SecondStandby} {
 		standby, found := s.control.State().Node(name)

@@ -262,7 +262,7 @@ func (l *Log) applyRecord() {
 	case l.witnesses.isAssigned:
 		l.witnesses.noteCommitted(record.Witnesses.Generation)
 		l.scheduleAdvance()
-	case !l.isOpenedFor(record):
+	case !l.isOpenedFor(record) || l.claim != nil && l.claim.isRepeated: // Another epoch moves the subscribers of the earlier claim.
 		l.markFenced()
 	case !l.isPreparing():
 		l.witnesses.confirmAssignment()

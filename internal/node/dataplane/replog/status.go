@@ -7,6 +7,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/witness"
 )
@@ -14,7 +15,7 @@ import (
 // Status returns the state of the log, and why it makes no progress if that is so.
 func (l *Log) Status() Status {
 	status := Status{Phase: l.formatPhase(), Replicas: l.listReplicaNames()}
-	status.IsUnderReplicated = l.isUnderReplicated() || l.isReplacingLostWitness() || l.hasDamagedReplica()
+	status.IsUnderReplicated = l.isUnderReplicated() || l.isReplacingLostWitness() || l.mayGainDrainingWitness() || l.hasDamagedReplica()
 	if l.phase != phaseClosed {
 		status.Code, status.Reason = l.explainStall()
 		status.IsWaitingForDisk = l.findFollowerWithoutSpace() != ""
@@ -30,6 +31,15 @@ func (l *Log) isReplacingLostWitness() bool {
 	}
 	preferred := l.service.placement.ChooseWitnesses()
 	return len(preferred) >= witness.MinSetSize && !haveSameMembers(members, preferred)
+}
+
+// mayGainDrainingWitness reports whether a set that was chosen before a drain can still commit. That drain must wait.
+func (l *Log) mayGainDrainingWitness() bool {
+	next := l.witnesses.next
+	return next != nil && slices.ContainsFunc(next.Members, func(member ident.Member) bool {
+		node, found := l.service.control.State().Node(member.Name)
+		return found && node.Status == controlstate.NodeDraining
+	})
 }
 
 func (l *Log) explainStall() (code errcode.Code, reason string) {

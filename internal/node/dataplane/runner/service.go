@@ -172,7 +172,7 @@ func (s *Service) reconcileTask(id ident.TaskID) {
 
 // takeOverTask starts a task whose assignment to this node has not committed.
 func (s *Service) takeOverTask(expected *controlstate.Task, ballot uint64) {
-	if task := s.tasks[expected.ID]; task == nil || task.isClosed && task.epoch < expected.Epoch {
+	if task := s.tasks[expected.ID]; task == nil || task.isClosed && (task.epoch < expected.Epoch || !task.isAssigned) {
 		s.proxy.RecordTakeover(expected.ID, expected.Epoch, ballot)
 		s.addTask(expected)
 	}

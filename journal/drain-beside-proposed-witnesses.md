@@ -1,0 +1,12 @@
+# A witness set that was proposed before a drain could commit after it
+
+**Found by** the review of this journal; it was never seen on real processes.
+
+**Cause.** A drain read only committed witness sets.
+
+**Fix.** A log counts as under-replicated, for which a drain waits, while its next witness set has a draining member. That needs
+the owner's view to show the drain; an owner whose view lags can still hide such a set.
+
+**Cost.** None.
+
+**Test.** `TestLogIsUnderReplicatedWhileADrainingWitnessMayCommit` in `replog`.
