@@ -8,6 +8,7 @@
   A commit that waits for a file is logged.
 - **Rejected:** Compacting within the write would hold the backlog in memory. Checks by each writer would miss spools and snapshots.
 - **Cost:** Commits can wait for one pass of compaction. Empty disks with limits below 1 GiB have about 2 MiB less capacity.
-- **Remains:** A start needs one file. A directory that an earlier release has exhausted needs a few free segments on its file system once, and so may one
-  whose node is killed repeatedly during such a pass on a full file system.
-- **Test:** `TestLargeWritesWaitForCompactionOnAFullFileSystem`.
+- **Same mistake:** Each start took a file. With two free files or fewer, it now erases the end of the last segment and continues there.
+- **Remains:** A directory that an earlier release has exhausted needs a few free segments on its file system once.
+- **Tests:** `TestLargeWritesWaitForCompactionOnAFullFileSystem`, `TestRepeatedCrashesDuringCompactionExhaustNoFiles`,
+  `TestStartWithoutSpareFilesRevivesNoTornWrite`.

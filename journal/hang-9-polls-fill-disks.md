@@ -7,5 +7,5 @@
   when fenced, and echo the counter otherwise. The empty records that remain, such as those of producer runs, make a checkpoint due.
 - **Rejected:** Only counting the records. A failed task takes no checkpoint, and one unread dead letter prevents every trim.
 - **Cost:** None; a confirmation takes one round trip, as before.
-- **Remains:** Opening a producer still appends a record, which a stalled consumer retains like a message.
+- **Same mistake:** Opening a producer needs its record. A long log on a full disk refuses that with `BACKPRESSURE` (`TestProducerRunsStopAppendingToAFullLog`).
 - **Tests:** `TestPollingConsumerAppendsNoEntries`, `TestEmptyRecordsAreTrimmed`.

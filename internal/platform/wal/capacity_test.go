@@ -2,7 +2,9 @@ package wal
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,12 +19,16 @@ const backlogRecordBytes = 64 << 10
 
 var trafficStream = platform.Stream{Space: platform.SpaceEntries, ID: [3]uint64{4}}
 
-func openWithLimit(t *testing.T, fs vfs.FS, limitBytes int64) *harness {
+func openWithoutCommit(t *testing.T, fs vfs.FS, limitBytes int64) *harness {
 	options, world := newOptions(fs)
 	options.LimitBytes, options.Post = limitBytes, func(func()) {}
 	store, err := Open(options)
 	require.NoError(t, err)
-	opened := &harness{Store: store, t: t, world: world}
+	return &harness{Store: store, t: t, world: world}
+}
+
+func openWithLimit(t *testing.T, fs vfs.FS, limitBytes int64) *harness {
+	opened := openWithoutCommit(t, fs, limitBytes)
 	opened.commitAll()
 	return opened
 }
@@ -31,9 +37,15 @@ func openWithLimit(t *testing.T, fs vfs.FS, limitBytes int64) *harness {
 func (h *harness) commitAll() {
 	isSynced := false
 	h.Sync(func() { isSynced = true })
+	h.commitBatches(math.MaxInt)
+	require.True(h.t, isSynced)
+}
+
+func (h *harness) commitBatches(maxCount int) {
 	canceled, cancel := context.WithCancel(h.t.Context())
 	cancel()
-	for h.world.RunFor(0); len(h.toWriter) > 0; h.world.RunFor(0) {
+	for h.world.RunFor(0); len(h.toWriter) > 0 && maxCount > 0; h.world.RunFor(0) {
+		maxCount--
 		next := <-h.toWriter
 		for index, current := range next.extents {
 			for range reserveSegments + 1 {
@@ -45,7 +57,6 @@ func (h *harness) commitAll() {
 		h.finishCommit()
 	}
 	require.NoError(h.t, h.pool.adjustFiles())
-	require.True(h.t, isSynced)
 }
 
 func (h *harness) writeBacklog(byteCount int) {
@@ -177,5 +188,51 @@ func TestMaxCapacityIgnoresOtherPrograms(t *testing.T) {
 		usage := openWithLimit(t, sizedMemory{vfs.NewMemory(8 << 20), totalBytes}, 65<<20).Usage()
 		require.Less(t, usage.CapacityBytes, int64(8<<20))
 		require.Equal(t, expectedBytes, usage.MaxCapacityBytes)
+	}
+}
+
+func TestRepeatedCrashesDuringCompactionExhaustNoFiles(t *testing.T) {
+	const limitBytes = 32 << 20
+	disk := vfs.NewMemory(limitBytes - minSegmentBytes)
+	store := openWithLimit(t, disk, limitBytes)
+	store.writeBacklog(16 << 20)
+	store.writeGarbage(8 << 20)
+	expected := store.readContent()
+	for round := range 16 {
+		store = openWithoutCommit(t, disk, limitBytes)
+		store.Sync(func() {})
+		store.commitBatches(2 - round/8)
+		last := store.segments[slices.IndexFunc(append(slices.Clone(store.segments), &segment{}), func(s *segment) bool { return s.file == nil })-1]
+		scan := scanSegment([]*segment{last}, func(locatedRecord) {})
+		_, err := last.file.WriteAt([]byte("torn"), scan.end-8) // The last record is a marker or a release.
+		require.NoError(t, err)
+	}
+	reopened := openWithLimit(t, disk, limitBytes)
+	require.Equal(t, store.Disk(), reopened.Disk())
+	require.Equal(t, expected, reopened.readContent())
+	require.Zero(t, reopened.Stats().DamagedCount)
+}
+
+// The second record of the torn batch starts on a new page, where the batch of the next run ends.
+func TestStartWithoutSpareFilesRevivesNoTornWrite(t *testing.T) {
+	for seed := range uint64(40) {
+		random, disk := rand.New(rand.NewPCG(seed, 0)), vfs.NewMemory(3*minSegmentBytes)
+		var afterPowerLoss *vfs.Memory
+		store := openWithLimit(t, disk, MinLimitBytes)
+		diskID := store.Disk()
+		store = openWithoutCommit(t, syncHookFS{disk, func() { afterPowerLoss = disk.CloneAfterPowerLoss(random) }}, MinLimitBytes)
+		firstValueBytes := pageBytes - len(store.open.data) - recordHeaderBytes
+		for index := range uint64(2) {
+			store.Put(entryStream, index, drawValue(random, []int{firstValueBytes, 10}[index]))
+		}
+		store.commitAll()
+
+		store = openWithoutCommit(t, afterPowerLoss, MinLimitBytes)
+		store.Put(voteStream, 0, drawValue(random, firstValueBytes))
+		store.commitAll()
+		reopened := openWithLimit(t, afterPowerLoss, MinLimitBytes)
+		require.Len(t, reopened.segments, 1)
+		require.Equal(t, diskID, reopened.Disk())
+		require.Equal(t, store.readContent(), reopened.readContent(), "seed %d", seed)
 	}
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -118,10 +119,34 @@ func recoverStore(options Options, content *directoryContent) (*Store, error) {
 		}
 	}
 	pool.yieldLimit(store.index.liveBytes, store.fileBytes)
-	// Appending to the last segment could make the remains of a torn write valid again.
-	store.startSegment(last)
+	canContinue := last.header.Version == formatVersion && last.header.Disk == store.disk && !last.isDamaged
+	if !canContinue || store.countFreeSegments() > compactionSegments {
+		store.startSegment(last)
+	} else if err := store.continueSegment(last); err != nil {
+		return nil, fmt.Errorf("erase the end of %s: %w", last.file.path, err)
+	}
 	// A spare file may be the work of a process that ended before it synced the directory.
 	return store, options.FS.SyncDirectory(options.Directory)
+}
+
+// continueSegment appends to the last segment of the previous run, which leaves the free files to compaction. It first
+// erases the remains of a torn write, which an append could make valid again.
+func (s *Store) continueSegment(last *segment) error {
+	scan, zeros := scanner{file: last.file, limit: last.file.size}, make([]byte, pageBytes)
+	for offset := last.usedBytes; offset < last.header.FileBytes; offset = alignToPage(offset + 1) {
+		erased := zeros[:alignToPage(offset+1)-offset]
+		if bytes.Equal(scan.readBytes(offset, int64(len(erased))), erased) {
+			continue
+		}
+		if _, err := last.file.WriteAt(erased, offset); err != nil {
+			return err
+		}
+	}
+	last.encodedHeader = last.header.appendTo(nil)
+	if alignToPage(last.usedBytes)+s.summary.measureMarker() <= last.header.FileBytes {
+		s.startExtent(last)
+	}
+	return last.file.Sync()
 }
 
 // chooseSegmentBytes returns a power of two, so that a small change of the limit keeps the existing files.

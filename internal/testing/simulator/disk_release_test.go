@@ -15,6 +15,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
@@ -273,4 +274,58 @@ func TestKeyedStateThatOutgrowsTheDiskBlocksOnlyItsPipeline(t *testing.T) {
 	unrelated.requireDelivery()
 	c.setDiskCapacity(1 << 30)
 	c.requireDelivery()
+}
+
+func TestProducerRunsStopAppendingToAFullLog(t *testing.T) {
+	c := addPipeline(t, startSharedDisks(t, 1), "unread", "")
+	c.fillWithBacklog()
+	c.setDiskCapacity(c.measureLiveBytes())
+	for range 300 {
+		for range 20 {
+			c.DrawActiveNode().Gateway.GetProducerPosition(c.source, "idle", func(gateway.ProducerPosition, error) {})
+		}
+		c.World.RunFor(100 * time.Millisecond)
+	}
+	require.Less(t, c.countStoredEntries(), 5000)
+	c.startConsumer()
+	c.waitForResults(len(c.published))
+}
+
+// countLaunchesForOversizedStep returns how often a task is restarted while its step waits for disk space.
+func countLaunchesForOversizedStep(t *testing.T, isStateful bool) (launchCount int) {
+	expandMessage := task.Func(func(context task.Context, message task.Message) error {
+		context.Emit(message.Key, message.Payload)
+		for count := 0; count < fanOut && string(message.Payload) == "expand"; count++ {
+			context.Emit(message.Key, make([]byte, largeMessageBytes))
+		}
+		return nil
+	})
+	newTask := func(task.Config) (task.Task, error) {
+		if launchCount++; isStateful {
+			return struct{ task.Task }{expandMessage}, nil
+		}
+		return expandMessage, nil
+	}
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 3, Handlers: task.Registry{"expand": newTask}})
+	require.NoError(t, err)
+	c := addPipeline(t, cluster, "expanded", "- {name: sink, inputs: [source], handler: expand}")
+	c.setDiskCapacity(admissionDiskBytes)
+	c.startConsumer()
+	c.publish(3, 10_000)
+	c.requireDelivery()
+	launchCount = 0
+	c.publishToKeys(1, "expand")
+	c.World.RunFor(30 * time.Second)
+	require.Less(t, c.GetTaskStatus(c.sink).RetainedBytes, int64(10_000), "a checkpoint has freed the earlier steps")
+	c.setDiskCapacity(4 * admissionDiskBytes)
+	c.waitForResults(len(c.published) + fanOut)
+	return launchCount
+}
+
+func TestOversizedStepRestartsNoStatelessTask(t *testing.T) {
+	require.Zero(t, countLaunchesForOversizedStep(t, false))
+}
+
+func TestOversizedStepRestartsNoStatefulTask(t *testing.T) {
+	knownbug.ExpectFailure(t, "OTHER-OVERSIZED-STEP", countLaunchesForOversizedStep(t, true) == 0)
 }

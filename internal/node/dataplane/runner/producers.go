@@ -2,8 +2,10 @@ package runner
 
 import (
 	"cmp"
+	"strings"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -51,6 +53,15 @@ func canFenceProducers(task *ownedTask) bool {
 
 // getProducer ends the runs below the request's MinRunId, and reports the position that their accepted messages yield.
 func getProducer(task *ownedTask, c *call, name string) {
+	// The call appends records, which no quota limits. Deletions, which use the name "", and spools free space.
+	const maxFullLogEntries = 4096
+	if log := task.log; name != "" && !strings.HasPrefix(name, ident.SpoolProducerPrefix) &&
+		log.LastIndex() > log.FirstIndex()+maxFullLogEntries && log.MeasureDiskSpace().AvailableBytes <= 0 && !task.throttle.isLogEmpty() {
+		log.RefreshDiskUsage()
+		c.fail(errcode.New(errcode.Backpressure, "a disk of %s is too full to open producer %q; its log is retained %s",
+			task.describeTask(task.id), name, task.describeRetention()))
+		return
+	}
 	minRunID := min(c.request.MinRunId, task.writer.GetNextIndex())
 	if canFenceProducers(task) && minRunID > task.writer.State().GetProducerFence(name).GetMinRunId() {
 		task.writer.Append(&steplogpb.Record{ProducerFences: []*steplogpb.ProducerFence{{Name: name, MinRunId: minRunID}}})

@@ -33,7 +33,7 @@ func (p *processor) appendWhenAdmitted(batch []*pendingStep, snapshotBytes int, 
 }
 
 // advanceUnloggedBatch keeps a batch that does not fit in memory. If that lasts for an oversized one, and a checkpoint would
-// free space, it discards the batch with its instance, which cannot take a checkpoint while it is ahead of the log.
+// free space, it discards the batch with its instance, which cannot take a snapshot while it is ahead of the log.
 func (p *processor) advanceUnloggedBatch() {
 	batch, task := p.unlogged, p.task
 	switch {
@@ -41,6 +41,11 @@ func (p *processor) advanceUnloggedBatch() {
 		p.unlogged = nil
 		batch.appendSteps()
 		task.scheduleAdvance()
+	case p.instance.traits.IsStateless:
+		if checkpointer := task.checkpointer; task.throttle.isBlocked && checkpointer.canStart() && checkpointer.isDue(p.backlog) &&
+			checkpointer.admitBytes(checkpointer.checkpointBytes) {
+			p.appendCheckpoint(nil, snapshot{})
+		}
 	case batch.isOversized && task.throttle.isBlocked && task.env.Clock.Now() >= batch.discardDeadline &&
 		task.outbox.NeedsCheckpointToTrim() && !task.throttle.isLogEmpty():
 		task.env.Logger.Warn("steps discarded for lack of disk space", "task", task.id.String(), "step_bytes", batch.stepBytes)
