@@ -8,16 +8,27 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 func TestReplacedFileInAReadOnlyDirectoryStaysHidden(t *testing.T) {
+	require.Equal(t, "weightsmaize", readFilesAfterReplacement(t, 0o500))
+}
+
+func TestReplacedFileInAWritableDirectoryStaysHidden(t *testing.T) {
+	knownbug.ExpectFailure(t, "SECURITY-3", readFilesAfterReplacement(t, 0o700) == "weightsmaize")
+}
+
+// readFilesAfterReplacement returns what a running process can read in a directory of the given mode.
+func readFilesAfterReplacement(t *testing.T, mode os.FileMode) string {
 	if !supportsNamespaces() {
 		t.Skip("the kernel does not allow mount namespaces")
 	}
 	directory, hiddenPaths := createNodeFiles(t)
 	require.NoError(t, os.WriteFile(directory+"/settings", []byte("maize"), 0o600))
 	require.NoError(t, os.Symlink("settings", directory+"/link"))
-	require.NoError(t, os.Chmod(directory, 0o500))
+	require.NoError(t, os.Chmod(directory, mode))
 	command := exec.CommandContext(t.Context(), "sh", "-c", `echo; read line; cat ../node.pem $0/node.pem $0/wal/* $0/work/model $0/link; true`, directory)
 	command.Dir = directory + "/work"
 	stdin, err := command.StdinPipe()
@@ -35,5 +46,5 @@ func TestReplacedFileInAReadOnlyDirectoryStaysHidden(t *testing.T) {
 	output, err := io.ReadAll(stdout)
 	require.NoError(t, err)
 	require.NoError(t, command.Wait())
-	require.Equal(t, "weightsmaize", string(output))
+	return string(output)
 }

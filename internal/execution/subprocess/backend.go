@@ -70,6 +70,10 @@ func (b *backend) Start() (executor.Traits, error) {
 	if err := b.launchProcess(); err != nil {
 		return executor.Traits{}, err
 	}
+	return b.requestStart()
+}
+
+func (b *backend) requestStart() (executor.Traits, error) {
 	reply, err := b.sendRequest(frameStart, encodeStart(b.taskConfig), frameStarted)
 	if err != nil {
 		return executor.Traits{}, err

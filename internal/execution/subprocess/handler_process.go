@@ -7,6 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
+	"syscall"
+	"time"
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/execution/guard"
@@ -17,6 +20,10 @@ import (
 
 // handlerVariable names the handler that a child process of a node binary serves.
 const handlerVariable = "FURROW_TASK_HANDLER"
+
+// A child process sends one byte when it reaches ServeHandlerIfChild, within handlerReadyTimeout. The code before that
+// may wait for a resource that the node holds.
+const handlerReadyTimeout = 20 * time.Second
 
 // servedHandlers describes this program, and is set before any node starts.
 var servedHandlers []string
@@ -33,6 +40,10 @@ func ServeHandlerIfChild(handlers task.Registry) (isChild bool, err error) {
 	if handlers[name] == nil {
 		return true, fmt.Errorf("handler %q is not registered in this program", name)
 	}
+	descriptor, _ := strconv.Atoi(os.Getenv(socketVariable))
+	if _, err := syscall.Write(descriptor, []byte{0}); err != nil {
+		return true, err
+	}
 	return true, Serve(handlers[name])
 }
 
@@ -45,24 +56,37 @@ func NewHandlerFactory(config Config, inProcess executor.BackendFactory) executo
 	return func(id ident.TaskID, pipeline *furrowv1.PipelineSpec) executor.Backend {
 		child := &backend{config: config, id: id, stage: pipeline.Stages[id.StageIndex()], taskConfig: executor.NewTaskConfig(id, pipeline)}
 		child.ctx, child.cancel = context.WithCancel(context.Background())
-		return &handlerBackend{Backend: child, child: child, fallback: inProcess(id, pipeline)}
+		return &handlerBackend{Backend: child, child: child, fallback: inProcess(id, pipeline), readyTimeout: handlerReadyTimeout}
 	}
 }
 
 type handlerBackend struct {
 	executor.Backend
-	child    *backend
-	fallback executor.Backend
+	child        *backend
+	fallback     executor.Backend
+	readyTimeout time.Duration
 }
 
 func (b *handlerBackend) Start() (executor.Traits, error) {
-	traits, err := b.child.Start()
+	traits, err := b.startChild()
 	if err == nil || b.child.ctx.Err() != nil {
 		return traits, err
 	}
 	b.child.Close()
 	b.Backend = b.fallback
 	return b.fallback.Start()
+}
+
+func (b *handlerBackend) startChild() (executor.Traits, error) {
+	if err := b.child.launchProcess(); err != nil {
+		return executor.Traits{}, err
+	}
+	timer := time.AfterFunc(b.readyTimeout, func() { b.child.process.kill(context.DeadlineExceeded) })
+	_, err := b.child.process.reader.ReadByte()
+	if timer.Stop(); err != nil {
+		return executor.Traits{}, err
+	}
+	return b.child.requestStart()
 }
 
 // Interrupt may run concurrently with Start. It has no effect on an in-process backend.

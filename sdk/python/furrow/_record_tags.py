@@ -4,8 +4,11 @@ The tag follows the pickle of the recorded value.
 """
 
 import contextlib
+import dataclasses
 import dis
+import enum
 import functools
+import os
 import struct
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -54,9 +57,11 @@ def _list_assigned_names(code: Any) -> list[str]:
 
 
 def _is_immutable(value: object) -> bool:
-    if isinstance(value, tuple):
+    if isinstance(value, tuple | frozenset):
         return all(map(_is_immutable, value))
-    return value is None or isinstance(value, int | float | str | bytes)
+    if dataclasses.is_dataclass(value) and getattr(getattr(type(value), "__dataclass_params__", None), "frozen", False):
+        return all(_is_immutable(getattr(value, field.name, None)) for field in dataclasses.fields(value))
+    return value is None or isinstance(value, int | float | str | bytes | enum.Enum | os.PathLike)
 
 
 def encode_tag(start_index: int, finished_count: int, signature: list[int]) -> bytes:

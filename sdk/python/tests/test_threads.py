@@ -1,4 +1,5 @@
 import contextlib
+import dataclasses
 import functools
 import os
 import pickle
@@ -115,3 +116,48 @@ class ThreadTest(unittest.TestCase):
         expected = list(driver.state)
         driver.fail_over()
         self.assertEqual(expected, driver.state)
+
+    def check_replay_in_reverse_order(self, sensors):
+        @furrow.stateful(dict)
+        def store_samples(context, samples, message):
+            samples.update(dict.fromkeys(range(2)))
+            for index in (1, 0) if context.is_replay else (0, 1):  # As threads may be scheduled.
+                with ThreadPoolExecutor() as pool:
+                    samples[index] = pool.submit(context.record, sensors[index].read_sample).result()
+
+        driver = Driver(store_samples)
+        driver.process("")
+        expected = dict(driver.state)
+        driver.fail_over()
+        self.assertEqual(expected, driver.state)
+
+    def test_frozen_objects_tell_records_apart(self):
+        self.check_replay_in_reverse_order([Sensor("north"), Sensor("south")])
+
+    @unittest.expectedFailure  # The known issue HANG-50.
+    def test_equal_records_repeat_in_another_order(self):
+        self.check_replay_in_reverse_order([Sensor("north"), Sensor("north")])
+
+    @unittest.expectedFailure  # The known issue HANG-50.
+    def test_random_module_repeats_during_the_record_of_another_thread(self):
+        @furrow.stateful(list)
+        def draw_number(context, numbers, message):
+            has_drawn = threading.Event()
+            with ThreadPoolExecutor() as pool:
+                future = pool.submit(context.record, has_drawn.wait)
+                if context.is_replay:  # A replayed record returns at once.
+                    future.result()
+                numbers.append(random.random())
+                has_drawn.set()
+
+        driver = Driver(draw_number)
+        driver.process("")
+        driver.fail_over()
+
+
+@dataclasses.dataclass(frozen=True)
+class Sensor:
+    name: str
+
+    def read_sample(self):
+        return os.urandom(8)

@@ -1,0 +1,52 @@
+package runner_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/testing/knownbug"
+	"furrow.example/furrow/internal/testing/simulator"
+	"furrow.example/furrow/task"
+)
+
+func TestUnchangedCodeReplaysAfterAnUpdateInProtocolVersion1(t *testing.T) {
+	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 9, ProtocolVersion: 1}, "handler: number, max_attempts: 1")
+	f.startConsumer()
+	f.publish(1, 0)
+	f.requireResults()
+	f.onProcess = func(task.Context, task.Config, task.Message) error { return errors.New("connection refused") }
+	f.publish(1, 0)
+	f.waitForState(f.middle, runner.StateFailed)
+	f.onProcess = nil
+	f.updateChain(1, "handler: number, max_attempts: 2")
+	f.World.RunFor(5 * time.Second)
+	knownbug.ExpectFailure(t, "HANG-56", len(f.consumer.Results) == 2)
+}
+
+func TestFatalMessageEndsAtMostOneNode(t *testing.T) {
+	f := startFatalHandler(t, 3)
+	f.publish(3, 0)
+	f.waitForResultCount(2)
+	knownbug.ExpectFailure(t, "HANG-3", f.nodeCrashCount <= 1)
+}
+
+func TestDivergenceAfterTheLastChecksumIsDetectedDespiteVaryingPayloads(t *testing.T) {
+	callCount, zoneOffset := 0, uint64(0)
+	f := startChainWithHandler(t, 6, func(task.Config) (task.Task, error) {
+		created := &partlyVerifiedTask{numberingTask: numberingTask{fixture: &fixture{}}}
+		created.getSuffix = func(count uint64) string {
+			if callCount++; count == 15 {
+				created.count += zoneOffset
+			}
+			return fmt.Sprint(callCount)
+		}
+		return created, nil
+	})
+	f.publishBeforeFailover(false)
+	zoneOffset = 2
+	f.failOver(f.middle)
+	knownbug.ExpectFailure(t, "WRONG-4", f.GetTaskStatus(f.middle).State == runner.StateReplayDiverged)
+}
