@@ -47,7 +47,7 @@ func (s StateConfig) reportPage(page *furrowv1.StatePage) {
 }
 
 // ExportState writes the entries, snapshots and timers of a stage to output, as a state file. The pipeline continues. Each
-// partition is consistent in itself, and all are from one moment only if the pipeline is paused.
+// partition is consistent in itself, and all are from one moment only if the pipeline is paused or idle.
 func (c *Client) ExportState(ctx context.Context, config StateConfig, output io.Writer) error {
 	transfers, err := c.startTransfers(ctx, config)
 	if err != nil {
