@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,43 +8,60 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/testing/simulator"
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/platform"
 )
 
-func TestLargeMessageCrossesSlowLinkOnce(t *testing.T) {
-	const payloadBytes = 600_000
-	link := simulator.RadioLink
-	link.BytesPerSecond, link.HasTransport = 60_000, true
-	f := startFixtureWithOptions(t, simulator.Options{Seed: 1, NodeCount: 3, Link: link}, "identity")
-	publish := func(producer string) (result error) {
-		isDone, messages := false, []gateway.Message{{Payload: make([]byte, payloadBytes)}}
-		f.gateway.PublishInBackground(f.task, producer, gateway.ProducerPosition{}, 0, messages, func(_ gateway.ProducerPosition, err error) {
-			isDone, result = true, err
-		})
-		require.True(t, f.World.RunUntil(2*time.Minute, func() bool { return isDone }))
-		return result
+// slowNetwork delays each large message by 20 s, and lets small ones overtake it, as the real transport does.
+type slowNetwork struct {
+	platform.Network
+	clock                   platform.Clock
+	largeCount, queuedBytes int
+}
+
+func (n *slowNetwork) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+	size := message.SizeVT()
+	if size <= 512<<10 {
+		n.Network.Send(to, service, class, message)
+		return
 	}
-	f.setPaused(t, true) // The task then replicates nothing, so only the gateway sends payloads.
-	initialBytes := f.World.Traffic().ByteCount
-	require.ErrorContains(t, publish("first"), "paused")
-	require.Less(t, f.World.Traffic().ByteCount-initialBytes, int64(2*payloadBytes))
-	f.setPaused(t, false)
-	require.NoError(t, publish("second"))
+	copied := &proxypb.Envelope{}
+	if err := copied.UnmarshalVT(platform.Encode(message)); err != nil {
+		panic(err)
+	}
+	n.largeCount, n.queuedBytes = n.largeCount+1, n.queuedBytes+size
+	n.clock.AfterFunc(20*time.Second, func() {
+		n.queuedBytes -= size
+		n.Network.Send(to, service, class, copied)
+	})
+}
+
+func (n *slowNetwork) QueuedBytes(string) int { return n.queuedBytes }
+
+func TestLargeMessageCrossesSlowLinkOnce(t *testing.T) {
+	f := startFixture(t, 3)
+	node := f.Node(f.GetTask(f.task).Standby)
+	env := node.Env
+	network := &slowNetwork{Network: node.Control.RelayedNetwork(), clock: env.Clock}
+	env.Network = network
+	f.gateway = gateway.New(env, node.Control, node.Detector, node.Logs)
+	require.NoError(t, f.publish(1, nil, strings.Repeat("a", 600_000)))
+	require.Equal(t, 1, network.largeCount)
 }
 
 func TestStalledPipelineDoesNotBlockOthers(t *testing.T) {
 	f := startFixture(t, 3)
-	other, err := f.Submit("{name: alarms, stages: [{name: echo, handler: identity}]}")
+	images, err := f.Submit("{name: images, stages: [{name: echo, handler: identity, parallelism: 5}]}")
 	require.NoError(t, err)
-	f.setPaused(t, true)
-	f.gateway = f.Node(f.GetTask(f.task).Owner.Name).Gateway
+	require.NoError(t, f.Execute(f.Node("n1"), controlstate.SetPaused{ID: images.ID, IsPaused: true}))
+	f.World.RunFor(2 * time.Second)
 	image := []gateway.Message{{Payload: make([]byte, 14<<20)}}
 	for index := range 5 {
-		f.gateway.Publish(f.task, fmt.Sprint("camera", index), 1, nil, image, func(gateway.ProducerPosition, error) {})
+		f.gateway.Publish(ident.NewTaskID(images.ID, 0, index), "camera", 1, nil, image, func(gateway.ProducerPosition, error) {})
 	}
 	f.World.RunFor(5 * time.Second)
-	f.task = ident.NewTaskID(other.ID, 0, 0)
 	require.NoError(t, f.publish(1, nil, "a"))
 	require.NoError(t, f.publish(2, nil, strings.Repeat("b", 2<<20)))
 }
