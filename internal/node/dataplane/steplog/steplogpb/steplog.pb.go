@@ -854,9 +854,10 @@ type Producer struct {
 	UnixSeconds int64 `protobuf:"varint,6,opt,name=unix_seconds,json=unixSeconds,proto3" json:"unix_seconds,omitempty"`
 	// The fields below, and is_forgotten in a step, need protocol version 3.
 	//
-	// The run id of the producer's first message or, without one, the next log index when it was accepted. Of the steps,
-	// only that message's has it.
+	// The next log index when the producer's first message was accepted. Of the steps, only that message's has it.
 	StartIndex uint64 `protobuf:"varint,7,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	// The run id of that message, or 0.
+	FirstRunId uint64 `protobuf:"varint,10,opt,name=first_run_id,json=firstRunId,proto3" json:"first_run_id,omitempty"`
 	// Distinguishes the ids of the messages from those before a deletion of the producer.
 	Incarnation uint64 `protobuf:"varint,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Only in a step: the producer was deleted while the message was queued, so the step stores no position.
@@ -940,6 +941,13 @@ func (x *Producer) GetUnixSeconds() int64 {
 func (x *Producer) GetStartIndex() uint64 {
 	if x != nil {
 		return x.StartIndex
+	}
+	return 0
+}
+
+func (x *Producer) GetFirstRunId() uint64 {
+	if x != nil {
+		return x.FirstRunId
 	}
 	return 0
 }
@@ -2151,7 +2159,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1f\n" +
 	"\vend_version\x18\x03 \x01(\x04R\n" +
-	"endVersion\"\xb8\x02\n" +
+	"endVersion\"\xda\x02\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -2161,6 +2169,9 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\funix_seconds\x18\x06 \x01(\x03R\vunixSeconds\x12\x1f\n" +
 	"\vstart_index\x18\a \x01(\x04R\n" +
 	"startIndex\x12 \n" +
+	"\ffirst_run_id\x18\n" +
+	" \x01(\x04R\n" +
+	"firstRunId\x12 \n" +
 	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\t \x01(\bR\tisDeleted\"n\n" +

@@ -781,6 +781,11 @@ func (m *Producer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstRunId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstRunId))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsDeleted {
 		i--
 		if m.IsDeleted {
@@ -2223,6 +2228,9 @@ func (m *Producer) SizeVT() (n int) {
 	}
 	if m.IsDeleted {
 		n += 2
+	}
+	if m.FirstRunId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstRunId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4540,6 +4548,25 @@ func (m *Producer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeleted = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstRunId", wireType)
+			}
+			m.FirstRunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstRunId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
