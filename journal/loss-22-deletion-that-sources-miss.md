@@ -12,8 +12,9 @@ replicas that it reaches refuse publishes until they know its outcome, which cov
 
 **Rejected.** Confirming after the commit: a retry would find the pipeline gone, and succeed.
 
-**Cost.** A deletion takes one read and two more round trips. If it fails after the check, publishes pause for 8 s, or until those
-replicas reach a quorum. Nodes of earlier releases neither check nor pause.
+**Cost.** A deletion takes one read and two more round trips. After `OUTCOME_UNKNOWN`, publishes pause for 8 s, or until those
+replicas reach a quorum. A definite refusal releases them; a tester found that the first version did not.
+Nodes of earlier releases neither check nor pause.
 
 **Tests.** `TestDeletionIsRefusedWhileTheReplicasOfASourceAreCutOff`, `TestSourceThatIsCutOffDuringADeletionAcknowledgesNothing`,
 `TestClientsOfPipelineRecreatedDuringPartition`.

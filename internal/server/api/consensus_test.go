@@ -9,8 +9,12 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/eventloop"
+	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
@@ -69,4 +73,24 @@ func TestResumeAndRestartAreOneRequest(t *testing.T) {
 	_, err := s.SetPipelinePaused(t.Context(), connect.NewRequest(&furrowv1.SetPipelinePausedRequest{Name: "survey"}))
 	require.NoError(t, err)
 	require.EqualValues(t, 2, <-resumedRevisions, "a later refusal would leave the pipeline resumed")
+}
+
+func TestRefusedDeletionLeavesTheSourceRunningWithoutAQuorum(t *testing.T) {
+	cluster, pipeline := startSimulatedPipeline(t, "identity")
+	isFencing := false
+	cluster.World.Intercept = func(packet sim.Packet) bool {
+		isFencing = isFencing || packet.Service == platform.ServiceQuery
+		return !isFencing || packet.Service != platform.ServiceConsensus
+	}
+	s := serveSimulatedNode(t, cluster, func(*server) bool { return true })
+	_, err := s.DeletePipeline(t.Context(), connect.NewRequest(&furrowv1.DeletePipelineRequest{Name: "survey"}))
+	require.Equal(t, errcode.NoQuorum, errcode.Of(err))
+
+	isAcknowledged := false
+	require.NoError(t, s.loop.Call(t.Context(), func() {
+		producer := cluster.NewProducer(ident.NewTaskID(pipeline.ID, 0, 0), "producer")
+		producer.Publish("key", nil)
+		isAcknowledged = cluster.World.RunUntil(time.Minute, func() bool { return producer.PendingCount() == 0 })
+	}))
+	require.True(t, isAcknowledged)
 }

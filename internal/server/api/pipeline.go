@@ -199,27 +199,35 @@ func (s *server) deletePipeline(ctx context.Context, request *furrowv1.DeletePip
 		}
 		id = pipeline.ID
 	}
+	var release func()
+	var err error
 	if !request.GetForce() {
-		if err := s.fenceSources(ctx, id); err != nil {
+		if release, err = s.fenceSources(ctx, id); err != nil {
 			return err
 		}
 	}
-	if err := s.submitOperation(ctx, requestID, controlstate.DeletePipeline{ID: id}); errcode.Of(err) != errcode.NotFound {
-		return err
+	err = s.submitOperation(ctx, requestID, controlstate.DeletePipeline{ID: id})
+	switch code := errcode.Of(err); {
+	case code == errcode.NotFound:
+		return nil
+	case code != "" && code != errcode.OutcomeUnknown && release != nil:
+		s.loop.Post(release)
 	}
-	return nil
+	return err
 }
 
-func (s *server) fenceSources(ctx context.Context, id ident.PipelineID) error {
+// fenceSources returns a nil release function if the pipeline is already deleted.
+func (s *server) fenceSources(ctx context.Context, id ident.PipelineID) (release func(), _ error) {
 	if err := s.syncRecord(ctx, recordKey{pipelineID: id}); err != nil {
-		return err
+		return nil, err
 	}
-	return s.awaitCompletion(ctx, func(done func(error)) func() {
+	return awaitResult(ctx, s, func(done func(func(), error)) func() {
 		state := s.node.Control.State()
 		if pipeline, found := state.Pipeline(id); found {
-			s.node.Query.FenceSources(state, pipeline, done)
+			var releaseFence func()
+			releaseFence = s.node.Query.FenceSources(state, pipeline, func(err error) { done(releaseFence, err) })
 		} else {
-			done(nil)
+			done(nil, nil)
 		}
 		return nil
 	})

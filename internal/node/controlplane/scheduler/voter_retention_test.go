@@ -44,7 +44,7 @@ func TestOnlyDrainAndRevocationReduceVotersBelowFive(t *testing.T) {
 }
 
 func TestNoZoneGetsTheMajorityOfVoters(t *testing.T) {
-	for _, zones := range []string{"aabbcccc", "aabbccccc", "aabccccc"} {
+	for _, zones := range []string{"aabbcccc", "aabbccccc", "aabccccc", "aabcccccc"} {
 		state, members := newZonedState(zones)
 		state.Reconfigure(members[1:2])
 		conditions := map[string]placement.Condition{"n0": placement.Flapping}

@@ -72,12 +72,14 @@ func IsRetainedVoter(state *controlstate.State, voter ident.Member) bool {
 		!slices.ContainsFunc(placement.ListUpNodes(state), isLearner)
 }
 
-// fitVotersToZones returns maxCount, or two less if only that keeps every zone below a majority, and the most voters that
+// fitVotersToZones returns maxCount, or a lower count if only that keeps every zone below a majority, and the most voters that
 // a zone may have. If some zone needs a majority either way, both results are maxCount.
 func fitVotersToZones(state *controlstate.State, nodes []*controlstate.Node, maxCount int) (count, zoneLimit int) {
 	minCount := maxCount
 	if state.ProtocolVersion() >= zoneFitProtocolVersion {
-		minCount -= 2
+		if minCount = epaxos.TolerantVoterCount; maxCount > smallClusterVoterCount {
+			minCount = smallClusterVoterCount // A large fleet often loses several unrelated nodes at once.
+		}
 	}
 	for count = maxCount; count >= max(minCount, epaxos.TolerantVoterCount); count -= 2 {
 		usableCount, zoneCounts := 0, map[string]int{}

@@ -48,8 +48,8 @@ type dependencies struct {
 	directories     *directorySet
 	onLaunchFailure func(ident.TaskID)
 	explainUnplaced func(ident.TaskID) string
-	// suspensionCounts holds the number of unfinished calls of SuspendPublishing.
-	suspensionCounts map[ident.PipelineID]int
+	// suspensions holds the pipeline of each recent call of SuspendPublishing, or 0 if it was released.
+	suspensions map[uint64]ident.PipelineID
 }
 
 // Service runs every task whose owner is this incarnation of this node.
@@ -69,7 +69,7 @@ func New(env platform.Env, control Control, detector Detector, logs *replog.Serv
 		tasks:        map[ident.TaskID]*ownedTask{},
 		startChecks:  map[uint64]*startCheck{},
 	}
-	s.suspensionCounts = map[ident.PipelineID]int{}
+	s.suspensions = map[uint64]ident.PipelineID{}
 	s.onLaunchFailure = func(ident.TaskID) {}
 	s.explainUnplaced = func(ident.TaskID) string { return "" }
 	s.directories = newDirectorySet(s.dependencies)

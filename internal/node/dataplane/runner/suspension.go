@@ -16,25 +16,36 @@ const (
 )
 
 // SuspendPublishing refuses the publishes to a pipeline that is about to be deleted, until a linearizable read after
-// suspensionTime has put the outcome in this node's view.
-func (s *Service) SuspendPublishing(id ident.PipelineID) {
-	s.suspensionCounts[id]++
-	s.env.Clock.AfterFunc(suspensionTime, func() { s.endSuspension(id) })
+// suspensionTime has put the outcome in this node's view. The pipeline 0 releases the suspension, even before it arrives.
+func (s *Service) SuspendPublishing(suspensionID uint64, pipeline ident.PipelineID) {
+	_, isKnown := s.suspensions[suspensionID]
+	if !isKnown {
+		s.env.Clock.AfterFunc(suspensionTime, func() { s.endSuspension(suspensionID) })
+	}
+	if !isKnown || pipeline == 0 {
+		s.suspensions[suspensionID] = pipeline
+	}
 }
 
-func (s *Service) endSuspension(id ident.PipelineID) {
-	s.control.Propose(0, []controlstate.Operation{controlstate.ReadPipeline{ID: id}}, suspensionReadTimeout, func(_ []error, err error) {
+func (s *Service) endSuspension(id uint64) {
+	if s.suspensions[id] == 0 {
+		delete(s.suspensions, id)
+		return
+	}
+	s.control.Propose(0, []controlstate.Operation{controlstate.ReadPipeline{ID: s.suspensions[id]}}, suspensionReadTimeout, func(_ []error, err error) {
 		if err != nil {
 			s.env.Clock.AfterFunc(suspensionReadTimeout, func() { s.endSuspension(id) })
-		} else if s.suspensionCounts[id]--; s.suspensionCounts[id] == 0 {
-			delete(s.suspensionCounts, id)
+		} else {
+			delete(s.suspensions, id)
 		}
 	})
 }
 
 func (d *dependencies) checkSuspension(task ident.TaskID) error {
-	if d.suspensionCounts[task.Pipeline()] > 0 {
-		return errcode.New(errcode.Backpressure, "task %s accepts no message until it knows the outcome of a deletion of its pipeline", task)
+	for _, pipeline := range d.suspensions {
+		if pipeline == task.Pipeline() {
+			return errcode.New(errcode.Backpressure, "task %s accepts no message until it knows the outcome of a deletion of its pipeline", task)
+		}
 	}
 	return nil
 }

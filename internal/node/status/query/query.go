@@ -44,7 +44,7 @@ type Service struct {
 	CheckStart func(checkID uint64, pipeline *furrowv1.PipelineSpec) (isFinished bool, traits executor.Traits, err error)
 	// FindManifest is replog.Service.FindWitnessedManifest. Only FenceSources needs it and SuspendPublishing.
 	FindManifest      func(ident.TaskID) (*manifest.Manifest, bool)
-	SuspendPublishing func(ident.PipelineID)
+	SuspendPublishing func(suspensionID uint64, pipeline ident.PipelineID)
 	// ListSpools, if not nil, returns the spools of this node.
 	ListSpools func() []*furrowv1.Spool
 	// HasNeededArtifact, if not nil, is artifact.Service.HasNeededCopy.

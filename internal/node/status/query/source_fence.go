@@ -15,13 +15,18 @@ import (
 // sourceFenceProtocolVersion introduced querypb.ReplicaSet.
 const sourceFenceProtocolVersion = 3
 
+// releaseAttemptCount attempts at the end of a suspension take about a minute.
+const releaseAttemptCount = 64
+
 // FenceSources precedes the deletion of a pipeline. It fails with DATA_UNAVAILABLE unless the deletion will stop every
 // source task: one whose replicas are cut off together would keep acknowledging messages that the deletion discards.
 //
 // A commit needs all replicas, and another replica set needs a witness majority. So it suffices to reach such a majority,
 // and one replica of the newest set that it knows. Those replicas refuse publishes until they know the outcome of the
 // deletion, in case they are cut off before it reaches them. state must be current.
-func (s *Service) FenceSources(state *controlstate.State, pipeline *controlstate.Pipeline, done func(error)) {
+//
+// After a success, the caller calls release if the deletion is definitely refused. The replicas need a quorum to learn that otherwise.
+func (s *Service) FenceSources(state *controlstate.State, pipeline *controlstate.Pipeline, done func(error)) (release func()) {
 	fence := &sourceFence{service: s, state: state, pipeline: pipeline, replicas: map[ident.TaskID][]string{}}
 	request := &querypb.Request{}
 	if state.ProtocolVersion() < sourceFenceProtocolVersion {
@@ -41,6 +46,7 @@ func (s *Service) FenceSources(state *controlstate.State, pipeline *controlstate
 			fence.suspendPublishing(done)
 		}
 	})
+	return func() { fence.releaseSuspension(releaseAttemptCount) }
 }
 
 // sourceFence is one call of FenceSources.
@@ -53,10 +59,13 @@ type sourceFence struct {
 	replicas map[ident.TaskID][]string
 	// silentNames holds the nodes that are Down or have not answered.
 	silentNames []string
+	// suspendedNames holds the nodes that may have the suspension suspensionID.
+	suspendedNames []string
+	suspensionID   uint64
 }
 
 func (f *sourceFence) collectReports(names []string, request *querypb.Request, done func(map[string]*querypb.Report)) {
-	names = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), f.isUnreachable)
+	names = f.selectReachable(names)
 	f.service.CollectReports(names, request, func(reports map[string]*querypb.Report) {
 		f.silentNames = append(f.silentNames, slices.DeleteFunc(names, func(name string) bool { return reports[name] != nil })...)
 		done(reports)
@@ -68,8 +77,8 @@ func (f *sourceFence) isUnreachable(name string) bool {
 	return !found || node.Status == controlstate.NodeDown || slices.Contains(f.silentNames, name)
 }
 
-func (f *sourceFence) countReachable(names []string) int {
-	return len(slices.DeleteFunc(slices.Clone(names), f.isUnreachable))
+func (f *sourceFence) selectReachable(names []string) []string {
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(names))), f.isUnreachable)
 }
 
 func (f *sourceFence) findReplicas(reports map[string]*querypb.Report) error {
@@ -83,7 +92,7 @@ func (f *sourceFence) findReplicas(reports map[string]*querypb.Report) error {
 		}
 	}
 	for _, task := range f.tasks {
-		if witnesses := listNames(task.Witnesses.Members); len(witnesses) > 0 && 2*f.countReachable(witnesses) <= len(witnesses) {
+		if witnesses := listNames(task.Witnesses.Members); len(witnesses) > 0 && 2*len(f.selectReachable(witnesses)) <= len(witnesses) {
 			return f.newError(task, "most of its witnesses", witnesses)
 		}
 		for _, status := range reports[task.Owner.Name].GetTasks() {
@@ -100,12 +109,28 @@ func (f *sourceFence) suspendPublishing(done func(error)) {
 	for _, task := range f.tasks {
 		names = append(append(names, task.Owner.Name), f.replicas[task.ID]...)
 	}
-	f.collectReports(names, &querypb.Request{SuspendedPipeline: uint64(f.pipeline.ID)}, func(map[string]*querypb.Report) { done(f.checkReplicas()) })
+	f.suspendedNames, f.suspensionID = f.selectReachable(names), f.service.env.Random.Uint64()|1
+	f.collectReports(names, &querypb.Request{SuspendedPipeline: uint64(f.pipeline.ID), SuspensionId: f.suspensionID}, func(map[string]*querypb.Report) {
+		err := f.checkReplicas()
+		if err != nil {
+			f.releaseSuspension(releaseAttemptCount)
+		}
+		done(err)
+	})
+}
+
+func (f *sourceFence) releaseSuspension(attemptCount int) {
+	f.service.CollectReports(f.suspendedNames, &querypb.Request{SuspensionId: f.suspensionID}, func(reports map[string]*querypb.Report) {
+		f.suspendedNames = slices.DeleteFunc(f.suspendedNames, func(name string) bool { return reports[name] != nil })
+		if len(f.suspendedNames) > 0 && attemptCount > 1 {
+			f.releaseSuspension(attemptCount - 1)
+		}
+	})
 }
 
 func (f *sourceFence) checkReplicas() error {
 	for _, task := range f.tasks {
-		if task.Witnesses.Generation > 0 && f.countReachable(f.replicas[task.ID]) == 0 {
+		if task.Witnesses.Generation > 0 && len(f.selectReachable(f.replicas[task.ID])) == 0 {
 			return f.newError(task, "all of its replicas", f.replicas[task.ID])
 		}
 	}
@@ -128,8 +153,8 @@ func (s *Service) answerSourceFence(request *querypb.Request, report *querypb.Re
 			})
 		}
 	}
-	if id := request.GetSuspendedPipeline(); id != 0 {
-		s.SuspendPublishing(ident.PipelineID(id))
+	if id := request.GetSuspensionId(); id != 0 {
+		s.SuspendPublishing(id, ident.PipelineID(request.GetSuspendedPipeline()))
 	}
 }
 

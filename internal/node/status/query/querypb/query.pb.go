@@ -139,8 +139,10 @@ type Request struct {
 	ManifestTasks []uint64 `protobuf:"fixed64,90,rep,packed,name=manifest_tasks,json=manifestTasks,proto3" json:"manifest_tasks,omitempty"`
 	// The node refuses publishes to this pipeline until it knows the outcome of its deletion.
 	SuspendedPipeline uint64 `protobuf:"varint,91,opt,name=suspended_pipeline,json=suspendedPipeline,proto3" json:"suspended_pipeline,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Identifies that suspension. Without suspended_pipeline, the request ends it.
+	SuspensionId  uint64 `protobuf:"fixed64,92,opt,name=suspension_id,json=suspensionId,proto3" json:"suspension_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -253,6 +255,13 @@ func (x *Request) GetManifestTasks() []uint64 {
 func (x *Request) GetSuspendedPipeline() uint64 {
 	if x != nil {
 		return x.SuspendedPipeline
+	}
+	return 0
+}
+
+func (x *Request) GetSuspensionId() uint64 {
+	if x != nil {
+		return x.SuspensionId
 	}
 	return 0
 }
@@ -770,7 +779,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
 	"\arequest\x18\x02 \x01(\v2\x18.furrow.query.v1.RequestH\x00R\arequest\x121\n" +
 	"\x06report\x18\x03 \x01(\v2\x17.furrow.query.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\x8b\x04\n" +
+	"\x04body\"\xb0\x04\n" +
 	"\aRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\x04R\bpipeline\x12'\n" +
 	"\x0funhealthy_tasks\x18\x02 \x01(\bR\x0eunhealthyTasks\x12#\n" +
@@ -786,7 +795,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\vwith_spools\x18< \x01(\bR\n" +
 	"withSpools\x12%\n" +
 	"\x0emanifest_tasks\x18Z \x03(\x06R\rmanifestTasks\x12-\n" +
-	"\x12suspended_pipeline\x18[ \x01(\x04R\x11suspendedPipelineB\v\n" +
+	"\x12suspended_pipeline\x18[ \x01(\x04R\x11suspendedPipeline\x12#\n" +
+	"\rsuspension_id\x18\\ \x01(\x06R\fsuspensionIdB\v\n" +
 	"\t_log_taskB\x0f\n" +
 	"\r_standby_task\"Q\n" +
 	"\n" +

@@ -137,6 +137,14 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspensionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SuspensionId))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.SuspendedPipeline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SuspendedPipeline))
 		i--
@@ -914,6 +922,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.SuspendedPipeline != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SuspendedPipeline))
 	}
+	if m.SuspensionId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1620,6 +1631,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 92:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspensionId", wireType)
+			}
+			m.SuspensionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SuspensionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
