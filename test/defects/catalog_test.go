@@ -316,8 +316,8 @@ var catalog = []defect{
 	{
 		name:     "P6 resume without absent voters whatever the disk marks say",
 		file:     "internal/node/controlplane/epaxos/absence.go",
-		original: "verdict == diskmark.Unknown && unrestartedCount == 0",
-		mutated:  "unrestartedCount == 0",
+		original: "verdict == diskmark.Unknown && (unrestartedCount == 0",
+		mutated:  "(unrestartedCount == 0",
 		check:    check{"internal/testing/simulator", "TestTwoRolledBackVotersWaitForTheAbsentIntactOne", "P6: rolled-back voters"},
 	},
 	{
