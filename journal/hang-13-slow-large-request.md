@@ -13,3 +13,5 @@ it has had the time for 100 kbit/s.
 **Cost.** On a busy link, a large request that was really lost is resent up to ten times later.
 
 **Test.** `TestLargeMessageCrossesSlowLinkOnce`.
+
+**Failed attempt.** The first test used the simulated transport, in which no poll overtook the request, and passed without the fix.

@@ -15,3 +15,6 @@ proves a loss.
 **Cost.** A few bytes in each publish and reply.
 
 **Test.** `TestReuseOfEvictedNameIsNoDataLoss`.
+
+**Failed attempt.** The start index was at first the run id, which a client can repeat. It is now the task's own log index. That
+also lets a producer expose lost entries after a `producer delete`: `TestProducerExposesLostEntriesAfterADeletion`.

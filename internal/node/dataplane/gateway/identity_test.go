@@ -118,7 +118,8 @@ func TestMessageIDsDifferAfterDeletion(t *testing.T) {
 func TestReuseOfEvictedNameIsNoDataLoss(t *testing.T) {
 	f := startFixture(t, 3)
 	firstGateway, otherGateway := f.gateway, f.Node("n3").Gateway
-	require.NoError(t, f.publish(1, nil, "a", "b", "c"))
+	require.NoError(t, f.publishInRun("producer", gateway.ProducerRun{ID: 1}, []byte("a")))
+	require.NoError(t, f.publish(2, nil, "b", "c"))
 	f.gateway.ForgetProducer(f.task, "producer")
 	f.World.RunFor(time.Second)
 	for index := range 1100 {
@@ -129,7 +130,7 @@ func TestReuseOfEvictedNameIsNoDataLoss(t *testing.T) {
 	require.Zero(t, f.getRun(t, 0).Position.Sequence)
 
 	f.gateway = otherGateway
-	require.NoError(t, f.publish(1, nil, "x"))
+	require.NoError(t, f.publishInRun("producer", gateway.ProducerRun{ID: 1}, []byte("x")))
 	f.gateway = firstGateway
 	require.NoError(t, f.publish(2, nil, "y"))
 }

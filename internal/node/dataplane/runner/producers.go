@@ -99,7 +99,7 @@ func deleteProducers(task *ownedTask, c *call, names []string) {
 	var fences []*steplogpb.ProducerFence
 	for _, name := range names {
 		fence := &steplogpb.ProducerFence{Name: name, MaxDeletedRunId: maxStartIndex}
-		if last, startIndex := queue.findLastAccepted(name); last != nil && startIndex <= maxStartIndex {
+		if last, startIndex := queue.findLastAccepted(name); last != nil && cmp.Or(last.FirstRunId, startIndex) <= maxStartIndex {
 			record.DeletedProducers, reply.Producers = append(record.DeletedProducers, name), append(reply.Producers, &steplogpb.Producer{Name: name})
 			fence.MaxDeletedRunId, isDeleted[name] = task.writer.GetNextIndex(), true
 		}

@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"cmp"
 	"strings"
 
 	"furrow.example/furrow/errcode"
@@ -64,11 +63,12 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 	for _, message := range publish.Messages[duplicateCount:] {
 		hash := producerhash.Extend(last.GetHash(), string(message.Key), message.Payload)
 		last = &steplogpb.Producer{
-			Name: publish.Producer, Sequence: last.GetSequence() + 1, Hash: hash, RequestStart: publish.RequestStart, Incarnation: last.GetIncarnation(),
+			Name: publish.Producer, Sequence: last.GetSequence() + 1, Hash: hash, RequestStart: publish.RequestStart,
+			Incarnation: last.GetIncarnation(), FirstRunId: last.GetFirstRunId(),
 		}
 		if last.Sequence == 1 && canFenceProducers(q.task) {
-			nextIndex := q.task.writer.GetNextIndex()
-			startIndex = min(cmp.Or(publish.RunId, nextIndex), nextIndex)
+			startIndex = q.task.writer.GetNextIndex()
+			last.FirstRunId = min(publish.RunId, startIndex)
 			last.StartIndex, last.Incarnation = startIndex, state.GetNextIncarnation(publish.Producer)
 		}
 		queued := &queuedMessage{published: &steplogpb.Published{Producer: last, Key: message.Key, Payload: message.Payload}, startIndex: startIndex}
@@ -143,9 +143,9 @@ func newPositionReply(producer *steplogpb.Producer) *proxypb.Reply {
 func (q *publishQueue) checkContinuity(c *call, publish *proxypb.Publish, last *steplogpb.Producer, startIndex uint64) bool {
 	task, lastSequence, state := q.task, last.GetSequence(), q.task.writer.State()
 	// A gateway may remember the acknowledgements of a deleted or evicted producer. The gap is then reported as a mismatch.
-	mayBeEvicted := state.MayHaveEvictedProducers() && (startIndex == 0 || startIndex != publish.AcknowledgedStartIndex)
+	mayBeRemoved := (state.HasDeletedProducers() || state.MayHaveEvictedProducers()) && (startIndex == 0 || startIndex != publish.AcknowledgedStartIndex)
 	switch {
-	case publish.AcknowledgedSequence > lastSequence && !state.HasDeletedProducers() && !mayBeEvicted:
+	case publish.AcknowledgedSequence > lastSequence && !mayBeRemoved:
 		err := errcode.New(errcode.DataUnavailable, "task %s acknowledged sequence %d of producer %q, but its recovered log ends at sequence %d",
 			task.id, publish.AcknowledgedSequence, publish.Producer, lastSequence)
 		c.failIfOwner(err)

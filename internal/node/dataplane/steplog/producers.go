@@ -34,7 +34,7 @@ func (e producerEntry) encode() *steplogpb.Producer {
 	last := e.last
 	return &steplogpb.Producer{
 		Name: last.Name, Sequence: last.Sequence, Hash: last.Hash, IsForgotten: last.IsForgotten, RequestStart: last.RequestStart, UnixSeconds: e.unixSeconds,
-		StartIndex: e.startIndex, Incarnation: last.Incarnation,
+		StartIndex: e.startIndex, Incarnation: last.Incarnation, FirstRunId: last.FirstRunId,
 	}
 }
 
