@@ -16,6 +16,9 @@ The forced recovery is removed from the trials. Four changes keep such a configu
   stand in for one of the last three nodes (`TestReturningVoterReplacesOneOfTheLastThreeNodes`).
 - Nodes learn the address of a voter whose record was removed.
 
+A random trial then showed three voters growing to four with a node that had just been lost, and retaining it. A small
+configuration now grows only if all of its voters answer (`TestSmallConfigurationDoesNotGrowWithASilentVoter`).
+
 **Cost.** While five voters include two absent ones, or four include one, a restart of a live voter stops the control plane for
 about 9 s, and a further lost disk needs an absent voter's return or a forced recovery. No rule avoids that: the two absent
 voters and one live one must be a quorum, so the other two cannot be. `furrow node revoke` releases a node that is gone for good.
