@@ -17,3 +17,6 @@ nothing for longer, and would get its last results twice.
 and drops cannot be known, and only Linux reports what a pipe holds.
 
 **Test.** `TestStandardStreamsAndFiles/UnreadResultsAreNotAcknowledgedAtTheEnd`.
+
+**Regression.** The reproducer of HANG-40 is such a parent, and hung. If the reader has read nothing 20 s after the last result,
+the command now exits 1 without acknowledging (`TestStandardStreamsAndFiles/ParentMayReadAfterTheExit`).

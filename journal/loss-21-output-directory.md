@@ -18,3 +18,6 @@ Linux.
 
 **Test.** `TestOneOfConcurrentWritersGetsAResultFile`, `TestUnreadableResultFileIsNotReplaced`,
 `TestRedirectedOutputIsSyncedBesideAnOutputDirectory`.
+
+**Regression.** An independent model tester of this fix found that `flock DIR furrow consume` deadlocked. The lock is now a hidden
+file for each result (`TestLockOfTheOutputDirectoryDoesNotBlockAResult`).

@@ -15,3 +15,6 @@ minutes.
 **Cost.** One system call for each 4 KiB of output.
 
 **Test.** `TestStandardStreamsAndFiles/CursorFollowsASlowReader`.
+
+**Regression.** An independent model tester of this fix found that two commands which append to one file mixed their lines above 4
+KiB. Only pipes and sockets now get small writes, and each write to a file has whole lines (`TestEachWriteToAFileHasWholeLines`).

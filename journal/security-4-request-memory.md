@@ -16,3 +16,7 @@ could refuse every one of several concurrent requests halfway.
 
 **Test.** `TestConcurrentLargeRequestsAreBoundedAndDelayNoBatch`, `TestBinaryRequestWithTooManyFieldsIsNotDecoded`,
 `TestRefusedJSONRequestsHaveAnErrorCode`.
+
+**Regression.** An independent model tester of this fix found that two uploads of a client that had left range kept the pool, so
+that the node refused to spool. An upload without a byte for 10 s now returns its reservation, and spooling has a third pool
+(`TestStalledUploadsReturnTheirReservations`).

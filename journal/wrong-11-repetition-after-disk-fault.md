@@ -17,3 +17,7 @@ not built.
 duplicates.
 
 **Test.** `TestRepetitionAfterADiskFaultIsHeld`.
+
+**Regression.** An independent model tester of this fix found that one run could now fill a held spool's id again after its
+release. The task still had that producer, so messages were held again, deleted if equal, or uploaded without a release. The id
+now includes a count of releases (`TestMessagesThatAreHeldAfterAReleaseGetAnotherSpool`).

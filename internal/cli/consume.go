@@ -30,6 +30,7 @@ const pipePollInterval = 100 * time.Millisecond
 
 type pipeState struct {
 	unreadBytes int64
+	isPipe      bool
 	isClosed    bool
 }
 
@@ -204,9 +205,11 @@ func (p *resultPrinter) printResult(result client.Result) (err error) {
 	if p.printedBytes == 0 && endsWithIncompleteLine(p.rawOutput) {
 		line = append([]byte{'\n'}, line...)
 	}
+	if err == nil && len(line) >= p.output.Available() { // A write has whole lines, because other commands may append to the same file.
+		err = p.output.Flush()
+	}
 	if err == nil {
-		_, _ = p.output.Write(line) // WriteByte repeats the error.
-		err = p.output.WriteByte('\n')
+		_, err = p.output.Write(append(append(p.output.AvailableBuffer(), line...), '\n'))
 		p.printedBytes += int64(len(line)) + 1
 	}
 	return err
@@ -251,7 +254,7 @@ func (p *resultPrinter) finishOutput(ctx context.Context) error {
 	err := p.flushOutput()
 	for err == nil && len(p.unacknowledged) > 0 {
 		time.Sleep(finalPollInterval)
-		err = p.checkReader(ctx)
+		err = p.checkReader(ctx, true)
 	}
 	return err
 }

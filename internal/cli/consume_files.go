@@ -25,11 +25,13 @@ func formatResultFileName(result client.Result) string {
 
 // writeResultFile accepts a repeated result, but does not replace another one: the file may be its only copy.
 func writeResultFile(path string, payload []byte) error {
-	lock := flock.New(filepath.Dir(path), flock.SetFlag(os.O_RDONLY)) // Other commands may use the same directory.
+	// Other commands may use the same directory. The lock is not needed once the result exists.
+	lock := flock.New(filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".lock"))
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer lock.Close()
+	defer os.Remove(lock.Path())
 	if existing, err := os.ReadFile(path); err == nil && !bytes.Equal(existing, payload) {
 		return errcode.New(errcode.AlreadyExists, "%s exists with other content; choose another --output-dir", path)
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {

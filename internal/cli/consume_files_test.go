@@ -1,15 +1,21 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/gofrs/flock"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
 )
 
@@ -50,4 +56,40 @@ func TestRedirectedOutputIsSyncedBesideAnOutputDirectory(t *testing.T) {
 	defer output.Close()
 	printer := &resultPrinter{outputDirectory: t.TempDir(), rawOutput: output}
 	require.ErrorContains(t, printer.syncOutput(), "sync /proc/self/status")
+}
+
+func TestLockOfTheOutputDirectoryDoesNotBlockAResult(t *testing.T) {
+	directory := t.TempDir()
+	lock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	require.NoError(t, lock.Lock())
+	defer lock.Close()
+	timeout := time.AfterFunc(10*time.Second, func() { _ = lock.Close() })
+	require.NoError(t, writeResultFile(filepath.Join(directory, "result"), nil))
+	require.True(t, timeout.Stop())
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 1)
+}
+
+type lineChecker struct {
+	t         *testing.T
+	lineCount int
+}
+
+func (c *lineChecker) Write(data []byte) (int, error) {
+	assert.True(c.t, bytes.HasSuffix(data, []byte("\n")), "a write of %d bytes ends within a line", len(data))
+	c.lineCount += bytes.Count(data, []byte("\n"))
+	return len(data), nil
+}
+
+// Several commands may append to one file.
+func TestEachWriteToAFileHasWholeLines(t *testing.T) {
+	checker := &lineChecker{t: t}
+	printer := &resultPrinter{invocation: &invocation{Command: NewCommand(nil)}, rawOutput: checker}
+	printer.output = bufio.NewWriterSize(outputWriter{printer, t.Context()}, 64<<10)
+	for _, payloadBytes := range []int{20_000, 30_000, 30_000, 200_000, 10} {
+		require.NoError(t, printer.printResult(client.Result{Payload: make([]byte, payloadBytes)}))
+	}
+	require.NoError(t, printer.flushOutput())
+	require.Equal(t, 5, checker.lineCount)
 }

@@ -30,7 +30,7 @@ func (w outputWriter) Write(data []byte) (int, error) {
 		case err := <-result:
 			return len(data), err
 		case <-time.After(pipePollInterval):
-			if err := w.checkReader(w.ctx); err != nil {
+			if err := w.checkReader(w.ctx, false); err != nil {
 				return 0, err
 			}
 		}
@@ -38,7 +38,11 @@ func (w outputWriter) Write(data []byte) (int, error) {
 }
 
 func (p *resultPrinter) writeChunks(data []byte) error {
-	for chunk := range slices.Chunk(data, writeChunkBytes) {
+	chunkBytes := max(1, len(data))
+	if inspectPipe(p.rawOutput).isPipe {
+		chunkBytes = writeChunkBytes
+	}
+	for chunk := range slices.Chunk(data, chunkBytes) {
 		count, err := p.rawOutput.Write(chunk)
 		p.writtenBytes.Add(int64(count))
 		if err != nil {
@@ -48,16 +52,17 @@ func (p *resultPrinter) writeChunks(data []byte) error {
 	return nil
 }
 
-// checkReader acknowledges what has been read. It waits for a stalled reader without limit, except after a signal and
-// with --timeout.
-func (p *resultPrinter) checkReader(ctx context.Context) error {
+// checkReader acknowledges what has been read. It waits for a stalled reader without limit, except after a signal, with
+// --timeout, and if the output isComplete and the reader has not started: it may be waiting for the exit.
+func (p *resultPrinter) checkReader(ctx context.Context, isComplete bool) error {
 	if err := p.acknowledgeReadResults(); err != nil {
 		return err
 	}
 	if p.stallStart.IsZero() {
 		p.stallStart = time.Now()
 	}
-	if stall := time.Since(p.stallStart); ctx.Err() != nil && stall > signaledReaderTimeout || p.Flags().Changed("timeout") && stall > p.timeout {
+	hasTimeout := p.Flags().Changed("timeout") || isComplete && p.readBytes == 0
+	if stall := time.Since(p.stallStart); ctx.Err() != nil && stall > signaledReaderTimeout || hasTimeout && stall > p.timeout {
 		return fmt.Errorf("after %v without a read, %w", stall.Round(time.Second), p.newUnreadError())
 	}
 	return nil

@@ -19,10 +19,11 @@ func inspectPipe(output io.Writer) (state pipeState) {
 	case err != nil:
 	case info.Mode()&os.ModeNamedPipe != 0:
 		// In this order, unreadBytes is final whenever isClosed is true.
-		state.isClosed = hasPollError(file)
+		state.isPipe, state.isClosed = true, hasPollError(file)
 		unreadBytes, _ := unix.IoctlGetUint32(int(file.Fd()), unix.TIOCINQ)
 		state.unreadBytes = int64(unreadBytes)
 	case info.Mode()&os.ModeSocket != 0:
+		state.isPipe = true
 		// This is an upper bound. A reader that closes discards its unread bytes, after it has set the error.
 		unreadBytes, _ := unix.IoctlGetUint32(int(file.Fd()), unix.SIOCOUTQ)
 		if state.unreadBytes, state.isClosed = int64(unreadBytes), hasPollError(file); state.isClosed {

@@ -45,6 +45,7 @@ func TestStandardStreamsAndFiles(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux tells the writer of a pipe how much is unread")
 	}
+	t.Parallel()
 	shared := startCluster(t, 3)
 	for name, test := range map[string]func(*cluster){
 		"UnreadResultsAreNotAcknowledgedAtTheEnd": func(c *cluster) {
@@ -52,6 +53,20 @@ func TestStandardStreamsAndFiles(t *testing.T) {
 			require.Equal(c.t, 1, c.waitForExitCode(command))
 			require.Contains(c.t, c.readFile("unread.log"), "10 results unread")
 			c.requireResults("unread", 1, 10)
+		},
+		"ParentMayReadAfterTheExit": func(c *cluster) {
+			c.submitCountingPipeline("late")
+			c.runCommand("line-1\n", "publish", "late")
+			reader, writer, err := os.Pipe()
+			require.NoError(c.t, err)
+			defer reader.Close()
+			command := c.newCommand(c.t.Context(), "consume", "late", "--consumer", "test", "--count", "1")
+			command.Stdout = writer
+			c.waitForExitCode(c.startCommand("late", command))
+			require.NoError(c.t, writer.Close())
+			output, err := io.ReadAll(reader)
+			require.NoError(c.t, err)
+			require.Equal(c.t, "1 line-1\n", string(output))
 		},
 		"SignalEndsABlockedWrite": func(c *cluster) {
 			command, _ := c.startPipedConsumer("blocked", 20_000, "--follow")

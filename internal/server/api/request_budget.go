@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,16 +19,19 @@ const (
 	// A request of up to freeRequestBytes needs no reservation.
 	freeRequestBytes = 16 << 10
 	// Requests of up to maxBatchRequestBytes, and larger ones, each have poolBytes, so that a slow upload delays no batch.
+	// Spooling has its own pool, because it must not depend on remote clients.
 	maxBatchRequestBytes = 2 << 20
 	poolBytes            = 2 * wire.MaxRequestBytes
 	reservationTimeout   = 2 * time.Second
+	// An upload that receives no byte for uploadStallTimeout fails, and returns its reservation.
+	uploadStallTimeout = 10 * time.Second
 )
 
 // requestBudget bounds the bytes of the unary requests that a node reads and handles at the same time.
-type requestBudget struct{ batchPool, largePool *semaphore.Weighted }
+type requestBudget struct{ batchPool, largePool, spoolPool *semaphore.Weighted }
 
 func newRequestBudget() requestBudget {
-	return requestBudget{semaphore.NewWeighted(poolBytes), semaphore.NewWeighted(poolBytes)}
+	return requestBudget{semaphore.NewWeighted(poolBytes), semaphore.NewWeighted(poolBytes), semaphore.NewWeighted(poolBytes)}
 }
 
 func (b requestBudget) wrapHandler(next http.Handler) http.Handler {
@@ -44,7 +49,15 @@ func (b requestBudget) wrapHandler(next http.Handler) http.Handler {
 		} else if body.expectedBytes <= maxBatchRequestBytes {
 			body.pool = b.batchPool
 		}
-		defer func() { body.pool.Release(body.reservedBytes) }()
+		if request.URL.Path == rpc.SpoolServiceSpoolProcedure {
+			body.pool = b.spoolPool
+		}
+		release := sync.OnceFunc(func() { body.pool.Release(body.reservedBytes) })
+		defer release()
+		body.onStall = func() {
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now()) // A QUIC connection has its own idle timeout.
+			release()
+		}
 		request.Body = body
 		next.ServeHTTP(writer, request)
 	})
@@ -56,9 +69,13 @@ type budgetedBody struct {
 	ctx                                                 context.Context
 	pool                                                *semaphore.Weighted
 	limitBytes, expectedBytes, reservedBytes, readBytes int64
+	onStall                                             func()
 }
 
 func (b *budgetedBody) Read(buffer []byte) (int, error) {
+	if b.reservedBytes > 0 {
+		return b.readReserved(buffer)
+	}
 	count, err := b.ReadCloser.Read(buffer)
 	b.readBytes += int64(count)
 	if refusal := b.reserveBytes(); refusal != nil {
@@ -66,6 +83,20 @@ func (b *budgetedBody) Read(buffer []byte) (int, error) {
 		return 0, wire.EncodeError(refusal)
 	}
 	return count, err
+}
+
+func (b *budgetedBody) readReserved(buffer []byte) (int, error) {
+	stalled := make(chan struct{})
+	timer := time.AfterFunc(uploadStallTimeout, func() {
+		b.onStall()
+		close(stalled)
+	})
+	count, err := b.ReadCloser.Read(buffer)
+	if b.readBytes += int64(count); !timer.Stop() {
+		<-stalled
+		return 0, wire.EncodeError(errcode.New(errcode.Unavailable, "the request received no byte for %v", uploadStallTimeout))
+	}
+	return count, cmp.Or(wire.EncodeError(b.reserveBytes()), err)
 }
 
 func (b *budgetedBody) reserveBytes() error {

@@ -15,6 +15,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
 
 func TestConcurrentLargeRequestsAreBoundedAndDelayNoBatch(t *testing.T) {
@@ -47,4 +48,27 @@ func TestBinaryRequestWithTooManyFieldsIsNotDecoded(t *testing.T) {
 	require.NoError(t, requestCodec{protoCodecName, maxRequestFieldCount}.Unmarshal(bytes.Repeat(oneMessage, maxRequestFieldCount+1), request))
 	require.Empty(t, request.GetMessages())
 	require.Equal(t, errcode.TooLarge, errcode.Of(findDecodingError(request)))
+}
+
+func TestStalledUploadsReturnTheirReservations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		results := make(chan error, 4)
+		handler := newRequestBudget().wrapHandler(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			_, err := io.Copy(io.Discard, request.Body)
+			results <- err
+		}))
+		sendRequest := func(path string, rest io.Reader) {
+			handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, path, io.MultiReader(bytes.NewReader(make([]byte, 1<<20)), rest)))
+		}
+		stalled, writer := io.Pipe()
+		defer writer.Close()
+		go sendRequest("/", stalled)
+		go sendRequest("/", stalled)
+		synctest.Wait()
+		sendRequest(furrowv1connect.SpoolServiceSpoolProcedure, http.NoBody)
+		require.NoError(t, <-results)
+		time.Sleep(15 * time.Second)
+		sendRequest("/", http.NoBody)
+		require.NoError(t, <-results)
+	})
 }

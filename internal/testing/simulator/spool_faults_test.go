@@ -211,3 +211,19 @@ func TestEqualMessagesOfARunAfterARollbackAreHeld(t *testing.T) {
 	require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Release, held[0]))
 	c.requireFrames(first, second, second)
 }
+
+func TestMessagesThatAreHeldAfterAReleaseGetAnotherSpool(t *testing.T) {
+	c := startCamera(t)
+	expected := c.capture(5, 0)
+	c.requireFrames(expected)
+	c.drone.WipeDisk()
+	c.drone.Start()
+	c.World.RunFor(5 * time.Second)
+	for releasedCount := 0; releasedCount < 9; releasedCount += 3 {
+		frames := c.repeatInput(releasedCount + 3)[releasedCount:]
+		c.requireFrames(expected)
+		require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Release, c.listSpools(spool.StateHeld)[0]))
+		expected = append(expected, frames...)
+		c.requireFrames(expected)
+	}
+}

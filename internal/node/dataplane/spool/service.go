@@ -81,6 +81,10 @@ func (s *Service) Release(id string, done func(error)) {
 			return errcode.New(errcode.NotFound, "node %s knows no pipeline %q with the source stage %q",
 				s.env.Self.Name, held.state.Target.GetPipeline(), held.state.Target.GetStage())
 		}
+		if open := s.findOpenSpool(ident.PipelineID(held.state.Target.PipelineId), held.state.Target.Stage); open != nil {
+			open.state.ReleaseCount++
+			open.writeState()
+		}
 		held.state.Target = &spoolpb.Target{PipelineId: uint64(pipeline.ID), Pipeline: pipeline.Spec.Name, Stage: held.state.Target.Stage}
 		held.state.HoldCause, held.state.FirstTask, held.state.Partitions, held.state.RepetitionRanges = "", 0, nil, nil
 		held.writeState()

@@ -241,7 +241,7 @@ func (s *session) trimGroup(trimmed *group) {
 // holdMessages moves the uncertain messages of batch to a held spool. A task has all or none of those of one run of the
 // node, so each run gets its own. The id is the same when a crash repeats the move.
 func (s *session) holdMessages(batch sentBatch) {
-	key := fmt.Sprint(s.spool.id, batch.content.Incarnation)
+	key := fmt.Sprint(s.spool.id, batch.content.Incarnation+s.spool.state.ReleaseCount)
 	for _, partition := range s.spool.state.Partitions {
 		key += fmt.Sprint(" ", batch.number < partition.FirstCertainBatch)
 	}

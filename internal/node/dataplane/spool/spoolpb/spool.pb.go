@@ -158,8 +158,10 @@ type State struct {
 	RepetitionRanges []*BatchRange `protobuf:"bytes,9,rep,name=repetition_ranges,json=repetitionRanges,proto3" json:"repetition_ranges,omitempty"`
 	// Unless the disk was rolled back, no batch from this number has been sent. It is absent during an upload.
 	FirstDiscardableBatch *uint64 `protobuf:"varint,10,opt,name=first_discardable_batch,json=firstDiscardableBatch,proto3,oneof" json:"first_discardable_batch,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Counts the releases of the spools that were split from this one. A released id is never used again.
+	ReleaseCount  uint64 `protobuf:"varint,11,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -258,6 +260,13 @@ func (x *State) GetRepetitionRanges() []*BatchRange {
 func (x *State) GetFirstDiscardableBatch() uint64 {
 	if x != nil && x.FirstDiscardableBatch != nil {
 		return *x.FirstDiscardableBatch
+	}
+	return 0
+}
+
+func (x *State) GetReleaseCount() uint64 {
+	if x != nil {
+		return x.ReleaseCount
 	}
 	return 0
 }
@@ -584,7 +593,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\":\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xeb\x03\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x90\x04\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\x06target\x18\x02 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12\x1b\n" +
@@ -601,7 +610,8 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x06writer\x18\b \x01(\v2\x17.furrow.ident.v1.MemberR\x06writer\x12H\n" +
 	"\x11repetition_ranges\x18\t \x03(\v2\x1b.furrow.spool.v1.BatchRangeR\x10repetitionRanges\x12;\n" +
 	"\x17first_discardable_batch\x18\n" +
-	" \x01(\x04H\x00R\x15firstDiscardableBatch\x88\x01\x01B\x1a\n" +
+	" \x01(\x04H\x00R\x15firstDiscardableBatch\x88\x01\x01\x12#\n" +
+	"\rrelease_count\x18\v \x01(\x04R\freleaseCountB\x1a\n" +
 	"\x18_first_discardable_batch\"4\n" +
 	"\n" +
 	"BatchRange\x12\x14\n" +

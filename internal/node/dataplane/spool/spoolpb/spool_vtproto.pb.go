@@ -149,6 +149,11 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleaseCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.FirstDiscardableBatch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.FirstDiscardableBatch))
 		i--
@@ -622,6 +627,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.FirstDiscardableBatch != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.FirstDiscardableBatch))
+	}
+	if m.ReleaseCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleaseCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1241,6 +1249,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FirstDiscardableBatch = &v
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseCount", wireType)
+			}
+			m.ReleaseCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleaseCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
