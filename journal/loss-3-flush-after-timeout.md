@@ -18,3 +18,6 @@ endless.
 **Cost.** A list of strings is held once more, encoded, during the call.
 
 **Test.** `ProducerTest.test_flush_completes_failed_call` in Python, and `TestFlushCompletesFailedSpoolCall`.
+
+**Regression.** A model tester of the fix found that `flush` resumed an endless iterator after Ctrl-C, and failed if the iterator
+called it. The rest is now kept only after a failed request: `test_flush_does_not_resume_interrupted_call`, `test_iterator_may_call_flush`.

@@ -129,15 +129,18 @@ class Producer:
 
         Only a complete repetition of an earlier run can be verified, so a partial one raises PRODUCER_MISMATCH.
         """
+        # The iterator may itself call flush. Any exception other than a failed request ends its call.
+        remainder, self._remainder = self._remainder, iter(())
         try:
             if self._has_failed_send:
                 self._send_pending()
-            for message in self._remainder:
+            for message in remainder:
                 self._add_message(message)
             self._send_pending()
-        finally:
-            if not self._has_failed_send:
-                self._remainder = iter(())
+        except FurrowError:
+            if self._has_failed_send:
+                self._remainder = remainder
+            raise
         for partition in self._partitions:
             if partition.repeated is not None and self._has_messages:
                 raise self._create_mismatch(

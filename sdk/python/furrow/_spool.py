@@ -91,15 +91,18 @@ class SpoolProducer:
         error they stay pending, and the next flush retries them and the rest of a spool_all. SPOOL_LOST is
         permanent: open the spool again.
         """
+        # The iterator may itself call flush. Any exception other than a failed request ends its call.
+        remainder, self._remainder = self._remainder, iter(())
         try:
             if self._is_outcome_unknown:
                 self._send_pending()
-            for message in self._remainder:
+            for message in remainder:
                 self._add_message(message)
             self._send_pending()
-        finally:
-            if not self._is_outcome_unknown:
-                self._remainder = iter(())
+        except FurrowError:
+            if self._is_outcome_unknown:
+                self._remainder = remainder
+            raise
         if self._repeated is not None and self._repeated.sequence:
             raise self._create_mismatch(self._repeated)
 

@@ -2,7 +2,9 @@
 
 import base64
 import unittest
+from collections.abc import Iterator
 from typing import Any
+from unittest import mock
 
 from furrow._connection import FurrowError
 from furrow._producer import Producer
@@ -83,3 +85,22 @@ class ProducerTest(unittest.TestCase):
         self.assertRaises(FurrowError, producer.publish_all, create_messages(100, 0))
         self.assertGreaterEqual(producer.stored_count, 5)
         self.assertEqual(list(range(producer.stored_count)), list(map(int, connection.payloads)))
+
+    def test_flush_does_not_resume_interrupted_call(self) -> None:
+        for connection, producer, send_all in open_producers():
+            with self.subTest(call=send_all.__name__):
+                with mock.patch.object(connection, "call_procedure", side_effect=KeyboardInterrupt):
+                    self.assertRaises(KeyboardInterrupt, send_all, iter(create_messages(3, 600_000)))
+                producer.flush()
+                self.assertEqual([0], list(map(int, connection.payloads)))
+
+    def test_iterator_may_call_flush(self) -> None:
+        def generate_messages(producer: Any) -> Iterator[tuple[str, bytes]]:
+            for message in create_messages(3, 0):
+                yield message
+                producer.flush()
+
+        for connection, producer, send_all in open_producers():
+            with self.subTest(call=send_all.__name__):
+                send_all(generate_messages(producer))
+                self.assertEqual([0, 1, 2], list(map(int, connection.payloads)))
