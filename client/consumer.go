@@ -123,11 +123,11 @@ func (c *Client) DeleteConsumer(ctx context.Context, config ConsumerConfig) erro
 	if err != nil {
 		return err
 	}
-	_, err = deleteInScope(func(scope *furrowv1.DeletionScope) (*furrowv1.DeleteConsumerResponse, error) {
-		return callIdempotent(ctx, c, c.rpc.DeleteConsumer, &furrowv1.DeleteConsumerRequest{
+	_, err = deleteInScope(ctx, c, c.rpc.DeleteConsumer, func(scope *furrowv1.DeletionScope) *furrowv1.DeleteConsumerRequest {
+		return &furrowv1.DeleteConsumerRequest{
 			Pipeline: config.Pipeline, PipelineId: pipeline.GetId(), Consumer: config.Name, DeadLetters: config.DeadLetters,
 			IsPreparation: scope == nil, Scope: scope,
-		})
+		}
 	})
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -21,10 +23,10 @@ func (c *Client) DeleteProducers(ctx context.Context, pipeline, stage string, na
 		return 0, err
 	}
 	for batch := range slices.Chunk(names, wire.MaxDeletedProducers) {
-		response, err := deleteInScope(func(scope *furrowv1.DeletionScope) (*furrowv1.DeleteProducersResponse, error) {
-			return callIdempotent(ctx, c, c.rpc.DeleteProducers, &furrowv1.DeleteProducersRequest{
+		response, err := deleteInScope(ctx, c, c.rpc.DeleteProducers, func(scope *furrowv1.DeletionScope) *furrowv1.DeleteProducersRequest {
+			return &furrowv1.DeleteProducersRequest{
 				Pipeline: pipeline, PipelineId: current.GetId(), Stage: stage, Producers: batch, IsPreparation: scope == nil, Scope: scope,
-			})
+			}
 		})
 		if deletedCount += int(response.GetDeletedCount()); err != nil {
 			return deletedCount, err
@@ -33,16 +35,21 @@ func (c *Client) DeleteProducers(ctx context.Context, pipeline, stage string, na
 	return deletedCount, nil
 }
 
-// deleteInScope calls sendRequest without a scope, to prepare a deletion, and then with the scope of the response. A
-// node before protocol version 3 deletes at the first call, and returns none.
-func deleteInScope[Response interface {
+// deleteInScope sends a request without a scope, to prepare a deletion, and then one with the scope of the response. A
+// retry repeats both. A node before protocol version 3 deletes at the first request, and returns no scope.
+func deleteInScope[Request, Response any, ResponsePointer interface {
+	*Response
 	GetScope() *furrowv1.DeletionScope
-}](
-	sendRequest func(*furrowv1.DeletionScope) (Response, error),
-) (Response, error) {
-	response, err := sendRequest(nil)
-	if response.GetScope() == nil {
-		return response, err
+}](ctx context.Context, c *Client, send procedure[Request, Response], buildRequest func(*furrowv1.DeletionScope) *Request) (*Response, error) {
+	sendBoth := func(ctx context.Context, preparation *connect.Request[Request]) (*connect.Response[Response], error) {
+		response, err := send(ctx, preparation)
+		if err != nil {
+			return nil, err
+		}
+		if scope := ResponsePointer(response.Msg).GetScope(); scope != nil {
+			return send(ctx, connect.NewRequest(buildRequest(scope)))
+		}
+		return response, nil
 	}
-	return sendRequest(response.GetScope())
+	return callIdempotent(ctx, c, sendBoth, buildRequest(nil))
 }

@@ -15,3 +15,6 @@ transfer.
 **Cost.** A node retains up to four transfers, of up to 17 MiB each, for a minute. A `Fetch` can outlast its `wait_ms`.
 
 **Test.** `TestSlowTransferContinuesAcrossSubscriptions`.
+
+**Regression.** A model tester of the fix found that Python then never left a node that was too slow. After half of its timeout it
+now tries the configured nodes: `test_slow_fetch_stays_for_half_of_its_timeout`.

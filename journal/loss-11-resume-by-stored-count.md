@@ -26,3 +26,6 @@ id are not fenced, and fences need protocol version 3 on all nodes.
 
 **Test.** `TestAppendingProducerAlwaysHasAPrefixStored`, `test_interrupted_appending_run_stores_a_prefix`,
 `TestLaterRunEndsEarlierRun`, and "appending run refuses late requests" in `TestClients`.
+
+**Regression.** A model tester of the fix found that `furrow publish` kept an entry for each repeated message. Those now share
+entries: `TestRepeatedMessagesShareEntries`.

@@ -21,3 +21,6 @@ nodes.
 node.
 
 **Test.** `TestRepeatedDeletionDoesNotAffectReusedName` and `TestCheckpointKeepsIdentitiesOfProducersAndCursors`.
+
+**Regression.** A model tester of the fix found that one unavailable task kept `consumer delete` from freeing the others. The scope
+now marks such a task, and the deletion applies to the rest before it fails: "deletion frees the available stages" in `TestClients`.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +33,7 @@ type publisher struct {
 	publishedCount    atomic.Uint64
 	acknowledgedCount atomic.Uint64
 	onCompletion      func(error)
-	// unacknowledged holds the input indexes of the published messages that are not known to be stored.
-	unacknowledged sync.Map
+	unacknowledged    unacknowledgedSet
 }
 
 func newPublishCommand(connector *connector) *cobra.Command {
@@ -135,12 +133,7 @@ func (p *publisher) addRetryAdvice(err error) error {
 
 // countAcknowledgedPrefix omits the messages that one partition has acknowledged ahead of an earlier one of another.
 func (p *publisher) countAcknowledgedPrefix() uint64 {
-	count := p.publishedCount.Load()
-	for key := range p.unacknowledged.Range {
-		index, _ := key.(uint64)
-		count = min(count, index)
-	}
-	return count
+	return p.unacknowledged.findLowestIndex(p.publishedCount.Load())
 }
 
 func (p *publisher) publishAndClose(ctx context.Context) (err error) {
@@ -204,15 +197,10 @@ func (p *publisher) waitWhileProgressing(ctx context.Context, wait func(context.
 }
 
 func (p *publisher) publishInput(ctx context.Context) error {
+	isRepeating := true
 	publish := func(message client.Message) error {
-		index := p.publishedCount.Load()
-		p.unacknowledged.Store(index, nil)
-		done := func(err error) {
-			if err == nil {
-				p.unacknowledged.Delete(index)
-			}
-			p.onCompletion(err)
-		}
+		isRepeating = isRepeating && p.producer.IsRepeating()
+		done := p.unacknowledged.addMessage(p.publishedCount.Load(), isRepeating, p.onCompletion)
 		err := p.waitWhileProgressing(ctx, func(ctx context.Context) error { return p.producer.Publish(ctx, message, done) })
 		if err == nil {
 			p.publishedCount.Add(1)

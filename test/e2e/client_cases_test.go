@@ -51,6 +51,7 @@ func TestClients(t *testing.T) {
 		{"fetch serves one generation of a stage", identity, testFetchAfterRescale, []string{"Go", "Python", "CLI"}},
 		{"fetch fails until a new consumer has all cursors", identity, testFetchWithoutAllCursors, []string{"Go", "Python", "CLI"}},
 		{"consumer reads a new dead-letter output", decodeHex, testNewDeadLetterOutput, []string{"Python", "JSON"}},
+		{"deletion frees the available stages", identity, testDeletionWithUnplacedStage, []string{"Go", "Python", "JSON"}},
 		{"deletion reports an unknown consumer", identity, testDeletionOfUnknownConsumer, []string{"Go", "Python", "JSON"}},
 		{"consume ends before an old task does", identity, testEndOfResultsDuringRescale, []string{"Go", "Python", "JSON"}},
 		{"publish times out while its input is open", identity, testTimeoutWithOpenInput, []string{"Go", "Python", "JSON"}},

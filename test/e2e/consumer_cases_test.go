@@ -126,3 +126,20 @@ func testFetchOfLargeResultsIsShared(t *testing.T, f *clientFixture) {
 	}
 	require.Equal(t, []int{25, 25, 25, 25}, counts)
 }
+
+func testDeletionWithUnplacedStage(t *testing.T, f *clientFixture) {
+	f.config.Pipeline += "-unplaced"
+	f.stageKeys += "}, {name: unplaced, handler: identity, constraints: {class: absent}"
+	f.submitPipeline()
+	f.runOnFirstNode("", "consume", f.config.Pipeline, "--consumer", "obsolete", "--stage", "stage")
+	hasCursor := func() bool {
+		listed, err := newGoClient(f.cluster, f.config).ListConsumers(f.newBoundedContext(), f.config.Pipeline)
+		require.NoError(t, err)
+		return slices.ContainsFunc(listed.GetConsumers(), func(consumer *furrowv1.Consumer) bool { return consumer.GetName() == "obsolete" })
+	}
+	f.waitUntil("the cursor is listed", hasCursor)
+	f.waitUntil("the cursor is deleted", func() bool {
+		f.requireFailure("UNAVAILABLE|timeout|deadline", "", "consumer", "delete", f.config.Pipeline, "obsolete", "--timeout", "8s")
+		return !hasCursor()
+	})
+}

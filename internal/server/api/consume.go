@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -55,7 +56,7 @@ func (s *server) DeleteConsumer(
 		return nil, err
 	}
 	if request.Msg.GetIsPreparation() {
-		scope, err := s.readDeletionScope(ctx, tasks)
+		scope, err := readDeletionScope(ctx, tasks, s.readAvailableIndex)
 		return buildResponse(&furrowv1.DeleteConsumerResponse{Scope: scope}, err)
 	}
 	err = runForEachTask(ctx, tasks, func(ctx context.Context, task ident.TaskID) error {
@@ -67,7 +68,7 @@ func (s *server) DeleteConsumer(
 			return s.node.Gateway.DeleteConsumer(task, selectOutput(deadLetters), consumer, maxStartIndex, done)
 		})
 	})
-	return buildResponse(&furrowv1.DeleteConsumerResponse{}, err)
+	return buildResponse(&furrowv1.DeleteConsumerResponse{}, cmp.Or(err, checkScopeComplete(request.Msg.GetScope())))
 }
 
 // awaitTasks runs one operation per task, concurrently, and returns the first error.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -17,12 +19,20 @@ import (
 // since, and have used the name again.
 const implicitScopeTimeout = 2 * time.Second
 
+const (
+	// unknownScopeIndex marks a task that did not answer the preparation within partialScopeTimeout.
+	unknownScopeIndex   = math.MaxUint64
+	partialScopeTimeout = 4 * time.Second
+)
+
 // readDeletionScope answers the preparation of a deletion.
-func (s *server) readDeletionScope(ctx context.Context, tasks []ident.TaskID) (*furrowv1.DeletionScope, error) {
+func readDeletionScope(
+	ctx context.Context, tasks []ident.TaskID, readIndex func(context.Context, ident.TaskID) (uint64, error),
+) (*furrowv1.DeletionScope, error) {
 	scope := &furrowv1.DeletionScope{LogIndexes: map[uint64]uint64{}}
 	var mutex sync.Mutex
 	err := runForEachTask(ctx, tasks, func(ctx context.Context, task ident.TaskID) error {
-		index, err := s.readNextIndex(ctx, task)
+		index, err := readIndex(ctx, task)
 		mutex.Lock()
 		defer mutex.Unlock()
 		scope.LogIndexes[uint64(task)] = index
@@ -31,11 +41,31 @@ func (s *server) readDeletionScope(ctx context.Context, tasks []ident.TaskID) (*
 	return scope, err
 }
 
+// readAvailableIndex lets a deletion free the results of the other tasks while task is unavailable.
+func (s *server) readAvailableIndex(ctx context.Context, task ident.TaskID) (uint64, error) {
+	readCtx, cancel := context.WithTimeout(ctx, partialScopeTimeout)
+	defer cancel()
+	index, err := s.readNextIndex(readCtx, task)
+	if wire.IsRetryable(err) || errors.Is(err, context.DeadlineExceeded) {
+		return unknownScopeIndex, ctx.Err()
+	}
+	return index, err
+}
+
+func checkScopeComplete(scope *furrowv1.DeletionScope) error {
+	for task, index := range scope.GetLogIndexes() {
+		if index == unknownScopeIndex {
+			return errcode.New(errcode.Unavailable, "task %s did not answer, so the deletion applies only to the others until it is prepared again", ident.TaskID(task))
+		}
+	}
+	return nil
+}
+
 // findScopeIndex returns the log index up to which a deletion applies in task. A task that is newer than scope is not in it.
 func (s *server) findScopeIndex(ctx context.Context, scope *furrowv1.DeletionScope, task ident.TaskID) (index uint64, isInScope bool, err error) {
 	if scope != nil {
 		index, isInScope = scope.GetLogIndexes()[uint64(task)]
-		return index, isInScope, nil
+		return index, isInScope && index != unknownScopeIndex, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, implicitScopeTimeout)
 	defer cancel()

@@ -53,7 +53,7 @@ func (s *server) DeleteProducers(
 		if err != nil {
 			return nil, err
 		}
-		scope, err := s.readDeletionScope(ctx, tasks)
+		scope, err := readDeletionScope(ctx, tasks, s.readNextIndex)
 		return buildResponse(&furrowv1.DeleteProducersResponse{Scope: scope}, err)
 	}
 	deleted, err := s.collectProducers(ctx, request.Msg.GetPipeline(), request.Msg.GetPipelineId(), request.Msg.GetStage(),

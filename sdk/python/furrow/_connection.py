@@ -100,6 +100,7 @@ class Connection:
         deadline = time.monotonic() + (timeout_seconds or self._timeout_seconds)
         response_timeout, retry_delay = _INITIAL_SILENCE_TIMEOUT_SECONDS, 0.01
         timeout_counts: Counter[str] = Counter()
+        slow_addresses: set[str] = set()
         unanswered_count = 0
         body = json.dumps(request).encode()
         while True:
@@ -117,7 +118,11 @@ class Connection:
                 last_error = FurrowError("UNAVAILABLE", f"node at {address} did not answer {procedure} in time")
                 response_timeout *= _TIMEOUT_GROWTH_FACTOR
                 if procedure == "Fetch":  # The node is receiving a large result, and continues that for the next call.
-                    rotation_count = 0
+                    slow_addresses.add(address)
+                    # A configured node may be on this machine, and have a replica.
+                    others = [other for other in self._configured_addresses if other not in slow_addresses]
+                    is_late = deadline - time.monotonic() < self._timeout_seconds / 2
+                    rotation_count = self._addresses.index(others[0]) if others and is_late else 0
             except (OSError, http.client.HTTPException) as error:
                 last_error = FurrowError("UNAVAILABLE", f"node at {address} did not answer: {error}")
                 timeout_counts[address] += isinstance(error, TimeoutError)

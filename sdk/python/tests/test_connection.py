@@ -28,7 +28,9 @@ class FakeNetwork:
         if f"{address[0]}:{address[1]}" not in self.live_addresses:
             self.advance_clock(timeout)
             raise TimeoutError
-        return FakeSocket(self, timeout)
+        sock = FakeSocket(self, timeout)
+        sock.host = address[0]
+        return sock
 
 
 class FakeSocket(mock.MagicMock):
@@ -52,6 +54,8 @@ class FakeSocket(mock.MagicMock):
         if data.startswith(b"POST /furrow.v1.FurrowService/Publish"):
             self.network.publish_requests.append(data)
             self.delay = self.network.publish_seconds
+        if data.startswith(b"POST /furrow.v1.FurrowService/Fetch") and self.host == "mast":
+            self.delay = 1000
         self.block_for(len(data) * self.network.seconds_per_byte)
         self.response_time = self.network.now + self.delay
 
@@ -137,3 +141,8 @@ class ConnectionTest(unittest.TestCase):
         with self.assertRaises(ValueError) as raised:
             create_connection(["mast:1"], "secret\u200b").call_procedure("Publish", {})
         self.assertNotIn("secret", repr(raised.exception))
+
+    def test_slow_fetch_stays_for_half_of_its_timeout(self) -> None:
+        self.network.live_addresses = {"mast:1", "rover:1"}
+        create_connection(["mast:1", "rover:1"]).call_procedure("Fetch", {})
+        self.assertGreaterEqual(self.network.now, 30)
