@@ -327,5 +327,5 @@ func TestOversizedStepRestartsNoStatelessTask(t *testing.T) {
 }
 
 func TestOversizedStepRestartsNoStatefulTask(t *testing.T) {
-	knownbug.ExpectFailure(t, "OTHER-OVERSIZED-STEP", countLaunchesForOversizedStep(t, true) == 0)
+	knownbug.ExpectFailure(t, "OTHER-22", countLaunchesForOversizedStep(t, true) == 0)
 }

@@ -67,5 +67,5 @@ func TestBurstOfRequestsExecutesOnCongestedLinks(t *testing.T) {
 	}
 	c.RunFor(time.Minute)
 	t.Log("executed requests:", finishedCount)
-	knownbug.ExpectFailure(t, "HANG-VOTERS", finishedCount == len(c.listRunning()))
+	knownbug.ExpectFailure(t, "HANG-59", finishedCount == len(c.listRunning()))
 }
