@@ -6,7 +6,9 @@
 - **Fix:** The store reports a reserve. It takes cursors and the entries before them, and small checkpoints, compactions and steps that free their input.
   A lowered limit yields to the live bytes plus about 1/16, and falls as they do. Artifacts must leave headroom.
 - **Rejected:** Admitting only cursors: the backlog of an earlier stage needs steps. Refusing to start with the lower limit: the node would stay down in the field.
+- **Failed attempt:** One uncommitted step could take the whole reserve, and the simulated reserve never ran out.
+  `TestStatusReportsEntriesThatAFollowerCannotStore` failed. Now each write leaves half of it, and the simulated one is finite.
 - **Cost:** A data directory exceeds a lowered limit until its backlog is read. `Batch.reserve_bytes` is new, and earlier releases ignore it.
-- **Remains:** On a file system that another program has filled, a step above its share of the reserve (one segment) still waits for space.
+- **Remains:** On a file system that another program has filled, a step above its share of the reserve (half a segment) still waits for space.
 - **Tests:** `TestBacklogDrainsAfterTheCapacityFellBelowIt`, `TestLoweredLimitLeavesSpaceUntilTheBacklogHasDrained`,
   `TestReservationLeavesHeadroomAboveTheLiveBytes`, `TestArchiveLeavesTheHeadroomOfWorkingSets`.

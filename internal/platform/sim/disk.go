@@ -111,6 +111,8 @@ type store struct {
 	isSyncing bool
 
 	damageListeners map[platform.Space]func(platform.Stream, uint64)
+	// maxLiveBytes is the end of the reserve, which is fixed when the capacity changes to lastCapacityBytes.
+	lastCapacityBytes, maxLiveBytes int64
 }
 
 func newStore(owner *process) *store {
@@ -137,7 +139,11 @@ func (s *store) write(apply func(*DiskImage)) {
 func (s *store) Usage() platform.DiskUsage {
 	const reserveBytes = 1 << 20
 	capacityBytes := s.process.host.DiskCapacity
-	return platform.DiskUsage{LiveBytes: s.liveBytes, CapacityBytes: capacityBytes, ReserveBytes: min(capacityBytes, reserveBytes)}
+	fullBytes := max(capacityBytes, s.liveBytes)
+	if capacityBytes != s.lastCapacityBytes {
+		s.lastCapacityBytes, s.maxLiveBytes = capacityBytes, fullBytes+min(capacityBytes, reserveBytes)
+	}
+	return platform.DiskUsage{LiveBytes: s.liveBytes, CapacityBytes: capacityBytes, ReserveBytes: min(reserveBytes, max(0, s.maxLiveBytes-fullBytes))}
 }
 
 func (s *store) Sync(done func()) {

@@ -66,7 +66,10 @@ func (d Disk) CountAvailableBytes(purpose Purpose) int64 {
 func (d Disk) CountFreeBytes() int64 { return max(0, d.CapacityBytes-metadataBytes-d.UsedBytes) }
 
 // CountWritableBytes returns what the disk accepts of entries that their owner has appended. Cursors may wait behind them.
-func (d Disk) CountWritableBytes() int64 { return max(0, d.CapacityBytes-d.UsedBytes) + d.ReserveBytes }
+// Each write leaves half of the reserve, so that a step which does not fit cannot lock out the cursors of other logs.
+func (d Disk) CountWritableBytes() int64 {
+	return max(0, d.CapacityBytes-d.UsedBytes) + d.ReserveBytes/2
+}
 
 // CountReleaseBytes returns how much one log may have in flight of entries that free space, if they exceed CountFreeBytes.
 func (d Disk) CountReleaseBytes() int64 { return d.CountWritableBytes() / max(d.LogCount, shareFactor) }
