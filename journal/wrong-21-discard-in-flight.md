@@ -15,3 +15,6 @@ the bound only at the end of a session was not enough either: out of range, a se
 **Cost.** One fsync when an upload resumes. Spool format 2.
 
 **Test.** `TestDiscardSparesWhatAStalledTaskHasReceived`.
+
+**Regression.** An independent model tester of this fix found that the bound was stored only at a later append, so after one
+burst and a restart nothing was discarded. A timer of 3 s now stores it (`TestDiscardAfterARebootDeletesABurstThatWasNeverSent`).

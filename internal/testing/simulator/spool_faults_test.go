@@ -227,3 +227,14 @@ func TestMessagesThatAreHeldAfterAReleaseGetAnotherSpool(t *testing.T) {
 		c.requireFrames(expected)
 	}
 }
+
+func TestDiscardAfterARebootDeletesABurstThatWasNeverSent(t *testing.T) {
+	c := startCamera(t)
+	c.requireFrames(c.capture(1, 0))
+	c.World.Isolate(c.drone.Name)
+	c.capture(20, 20_000)
+	c.World.RunFor(5 * time.Second)
+	c.reboot()
+	require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Discard, c.listSpools(spool.StateWaiting)[0]))
+	require.EqualValues(t, 1, c.listSpools(spool.StateWaiting)[0].MessageCount)
+}

@@ -210,7 +210,6 @@ func (s *spool) appendBatches(batches []*spoolpb.Batch) *spoolpb.Producer {
 	for _, batch := range batches {
 		s.writeBatch(s.nextBatch, batch)
 	}
-	s.uploader.recordStall()
 	s.control.DiskMarks().NoteWrite()
 	s.uploader.syncBatches()
 	return producer

@@ -164,6 +164,7 @@ func (s *session) sendGroup() error {
 		s.sentBatchCount, s.firstUnsentBatch = s.sentBatchCount+1, max(s.firstUnsentBatch, batch.number+1)
 		s.firstDiscardableBatch = max(s.firstDiscardableBatch, batch.number+1)
 	}
+	s.stallAlarm.Reset(stallTimeout)
 	added.ends = slices.Clone(s.sent)
 	s.groups, s.sentBytes = append(s.groups, added), s.sentBytes+added.weightBytes
 

@@ -13,7 +13,7 @@ import (
 const (
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 2 * time.Second
-	stallTimeout  = 10 * time.Second
+	stallTimeout  = 3 * time.Second
 )
 
 // uploader runs one session at a time, and starts another after each error.
@@ -22,6 +22,8 @@ type uploader struct {
 	// alarm starts a session, or continues the current one in an event of its own.
 	alarm   *platform.Alarm
 	session *session
+	// stallAlarm fires stallTimeout after the last group was sent.
+	stallAlarm *platform.Alarm
 
 	// durableBatchEnd follows the batches that may be sent: a task must never have one that a power loss can remove.
 	durableBatchEnd uint64
@@ -38,6 +40,7 @@ type uploader struct {
 func newUploader(uploaded *spool) *uploader {
 	u := &uploader{spool: uploaded}
 	u.alarm = platform.NewAlarm(uploaded.env.Clock, u.advanceUpload)
+	u.stallAlarm = platform.NewAlarm(uploaded.env.Clock, u.recordStall)
 	return u
 }
 
@@ -72,10 +75,11 @@ func (u *uploader) retryAfter(err error) {
 
 // recordStall lets a later run know which batches a stalled upload has not sent.
 func (u *uploader) recordStall() {
-	isStalled := u.session == nil || len(u.session.groups) > 0 && u.spool.env.Clock.Now()-u.session.groups[0].sendTime > stallTimeout
-	if state := u.spool.state; isStalled && state.FirstDiscardableBatch == nil {
+	isStalled := u.session == nil || len(u.session.groups) > 0
+	if state := u.spool.state; isStalled && u.isActive() && state.FirstDiscardableBatch == nil {
 		state.FirstDiscardableBatch = new(u.firstDiscardableBatch)
 		u.spool.writeState()
+		u.spool.env.Store.Sync(func() {})
 	}
 }
 
