@@ -52,6 +52,8 @@ type fakeCluster struct {
 	cursors       [partitionCount]uint64
 	sentCount     int
 	trimmedCount  int
+	// deletionIndexes holds the scope of each DeleteProducers.
+	deletionIndexes []uint64
 	// subscribeDelay is the time from the start of a consumer's stream to its first result.
 	subscribeDelay time.Duration
 	// layout, if set, is that of an update which GetPipeline does not return.

@@ -24,3 +24,6 @@ node.
 
 **Regression.** A model tester of the fix found that one unavailable task kept `consumer delete` from freeing the others. The scope
 now marks such a task, and the deletion applies to the rest before it fails: "deletion frees the available stages" in `TestClients`.
+
+The same tester noticed that a retry then prepared a new scope, which could cover a reused name. It now keeps the first index of
+each task (`TestRetriedDeletionKeepsItsFirstScope`).
