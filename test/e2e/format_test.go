@@ -120,6 +120,10 @@ func unpackFixture(t *testing.T, path string) *cluster {
 
 func TestDiskFormat1Opens(t *testing.T) { testFixtureOpens(t, firstFixturePath) }
 
+func TestPrereleaseDiskFormat2Opens(t *testing.T) {
+	testFixtureOpens(t, "testdata/disk-format-2-prerelease.tar.gz")
+}
+
 // This fixture also has a rescaled keyed stage with timers, a spool of format 1 and a state file of format 1.
 func TestDiskFormat2Opens(t *testing.T) {
 	c := testFixtureOpens(t, fixturePath)
