@@ -141,6 +141,7 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 			return
 		}
 		task.scheduleAdvance()
+		p.inputs.addHandlerTime(batch[0].step, task.env.Clock.Now()-p.callStartTime)
 		for index, result := range results {
 			p.encoder.encodeResult(batch[index].step, steps[index], result)
 			task.cancelTimersOfOtherKind(batch[index].step)
@@ -199,6 +200,9 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 		p.task.checkpointer.addChunkCredit(max(inputBytes, loggedBytes))
 	}
 
+	if p.inputs.isInTimerRound && batch[0].step.GetTimer() != nil {
+		return // The duration of a single timer step does not predict that of a batch of messages.
+	}
 	stepCount := int64(len(batch))
 	limitByTime := stepCount * int64(targetBatchTime) / max(1, int64(handlerTime))
 	limitByBytes := stepCount * maxBatchBytes / int64(loggedBytes)

@@ -33,6 +33,12 @@ type inputSelector struct {
 	// A round of all timers that had expired at roundStartTime alternates with one batch of messages.
 	roundStartTime                time.Duration
 	isInTimerRound, isMessageTurn bool
+	// messageCredit is the handler time that timers have had in excess of messages. While it is positive, messages
+	// interrupt the round, unless timerDebt is positive too.
+	messageCredit time.Duration
+	// timerDebt is the number of timers that messages have added, less the timer steps since. It prevents a backlog from
+	// setting timers faster than they run, and is 0 while no timer has expired.
+	timerDebt int
 }
 
 func newInputSelector(owner *ownedTask, instance *instance) *inputSelector {
@@ -73,7 +79,7 @@ func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep
 			break
 		}
 		batch = append(batch, next)
-		if limit.byteCount -= inputBytes; s.isInTimerRound {
+		if limit.byteCount -= inputBytes; s.isInTimerRound && next.step.GetTimer() != nil {
 			break
 		}
 	}
@@ -90,9 +96,22 @@ func (s *inputSelector) countDeferredBytes() int64 {
 
 // markLogged reports that the oldest input which was taken is now the step of record.
 func (s *inputSelector) markLogged(record steplog.Record) {
+	timerCount := s.timers.heap.Len()
 	s.timers.applyChanges(record)
+	if record.Step.GetTimer() == nil {
+		s.timerDebt = max(0, s.timerDebt+s.timers.heap.Len()-timerCount)
+	}
 	if record.Step.GetPublished() != nil {
 		s.task.requests.publishes.markLogged()
+	}
+}
+
+// addHandlerTime reports the duration of the batch that was taken last, whose first step is firstStep.
+func (s *inputSelector) addHandlerTime(firstStep *steplogpb.Step, handlerTime time.Duration) {
+	if firstStep.GetTimer() == nil {
+		s.messageCredit -= handlerTime
+	} else {
+		s.messageCredit += handlerTime
 	}
 }
 
@@ -101,11 +120,12 @@ func (s *inputSelector) takeNext(isFirst bool) *pendingStep {
 		s.deferred = nil
 		return deferred
 	}
-	if s.isMessageTurn {
+	if s.isMessageTurn || s.messageCredit > 0 && s.timerDebt == 0 {
 		s.isMessageTurn = false
 		if next := s.takeMessage(); next != nil {
 			return next
 		}
+		s.messageCredit = 0
 	}
 	if isFirst && !s.task.router.awaitsMovedState() {
 		if timer := s.takeTimer(); timer != nil {
@@ -144,9 +164,12 @@ func (s *inputSelector) takeTimer() *steplogpb.Timer {
 		return &steplogpb.Timer{Name: task.StartTimer}
 	}
 	if !s.isInTimerRound {
-		s.roundStartTime = s.task.env.Clock.Now()
+		s.roundStartTime, s.messageCredit = s.task.env.Clock.Now(), 0
 	}
 	timer := s.timers.takeExpired()
+	if s.timerDebt = max(0, s.timerDebt-1); timer == nil {
+		s.timerDebt = 0
+	}
 	s.isInTimerRound = timer != nil && s.timers.hasExpiredBy(s.roundStartTime)
 	s.isMessageTurn = timer != nil && !s.isInTimerRound
 	return timer
