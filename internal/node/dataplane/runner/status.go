@@ -37,6 +37,8 @@ type TaskStatus struct {
 	// HasCounts is false, and InputCount and OutputCount are zero, until the log has been read.
 	HasCounts     bool
 	RetainedBytes int64
+	// AcquisitionTime is when this epoch started on this node. After a claim, that precedes the assignment.
+	AcquisitionTime time.Duration
 	// RecoveryTime is how long this epoch took to become able to commit new steps, or zero until it has.
 	RecoveryTime time.Duration
 	// StatelessRevision is the last revision of the pipeline at which the task ran without state in this epoch, or 0.
@@ -66,6 +68,7 @@ func (t *ownedTask) getStatus() TaskStatus {
 		BacklogCount:      t.inbox.CountBacklog() + uint64(len(t.requests.publishes.messages)),
 		RetainedBytes:     t.log.RetainedBytes(),
 		HasCounts:         t.writer != nil,
+		AcquisitionTime:   t.acquisitionTime,
 		RecoveryTime:      t.recoveryTime,
 		StatelessRevision: t.supervisor.statelessRevision,
 		KeyedRevision:     t.supervisor.keyedRevision,

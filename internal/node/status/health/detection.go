@@ -6,6 +6,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -22,14 +23,13 @@ type Detector interface {
 }
 
 // detectionTimer measures the part of a failover that precedes the runner: from the silence of a task's owner until
-// this node receives the assignment. The deciders' notices, which standbys receive, say when the silence began.
+// this node starts the task. The deciders' notices, which standbys receive, say when the silence began.
 type detectionTimer struct {
 	env      platform.Env
 	state    *controlstate.State
 	detector Detector
-	// silenceStarts holds the tasks of suspected owners, and durations those that have moved here from one.
-	silenceStarts map[ident.TaskID]silenceStart
-	durations     map[ident.TaskID]detectionTime
+	// silenceStarts holds the tasks of suspected owners, and movedTasks those that have moved here from one, with their new epoch.
+	silenceStarts, movedTasks map[ident.TaskID]silenceStart
 }
 
 type silenceStart struct {
@@ -37,19 +37,23 @@ type silenceStart struct {
 	time  time.Duration
 }
 
-type detectionTime struct {
-	epoch    uint64
-	duration time.Duration
-}
-
 func newDetectionTimer(env platform.Env, control Control, detector Detector) *detectionTimer {
 	t := &detectionTimer{
 		env: env, state: control.State(), detector: detector,
-		silenceStarts: map[ident.TaskID]silenceStart{}, durations: map[ident.TaskID]detectionTime{},
+		silenceStarts: map[ident.TaskID]silenceStart{}, movedTasks: map[ident.TaskID]silenceStart{},
 	}
 	detector.Watch(t.recordHealth)
 	control.Watch(t.recordAssignments)
 	return t
+}
+
+// getDetectionTime ends where status.RecoveryTime begins, so that their sum is the outage.
+func (t *detectionTimer) getDetectionTime(status runner.TaskStatus) time.Duration {
+	start, found := t.movedTasks[status.Task]
+	if !found || start.epoch != status.Epoch {
+		return 0
+	}
+	return max(0, status.AcquisitionTime-start.time)
 }
 
 func (t *detectionTimer) recordHealth(name string, health detector.Health) {
@@ -68,13 +72,13 @@ func (t *detectionTimer) recordHealth(name string, health detector.Health) {
 func (t *detectionTimer) recordAssignments(change controlstate.Change) {
 	for _, id := range change.Tasks {
 		task, exists := t.state.Task(id)
-		if measured, found := t.durations[id]; found && (!exists || task.Epoch != measured.epoch) {
-			delete(t.durations, id)
+		if measured, found := t.movedTasks[id]; found && (!exists || task.Epoch != measured.epoch) {
+			delete(t.movedTasks, id)
 		}
 		if start, found := t.silenceStarts[id]; found && (!exists || task.Epoch != start.epoch) {
 			delete(t.silenceStarts, id)
 			if exists && task.Owner == t.env.Self {
-				t.durations[id] = detectionTime{epoch: task.Epoch, duration: t.env.Clock.Now() - start.time}
+				t.movedTasks[id] = silenceStart{epoch: task.Epoch, time: start.time}
 			}
 		}
 	}

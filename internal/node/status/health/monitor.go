@@ -27,7 +27,7 @@ type TaskStatus struct {
 	Health *furrowv1.Health
 	// ConsumerLags has one element for each of Consumers.
 	ConsumerLags []time.Duration
-	// DetectionTime is the time from the silence of the previous owner until the assignment reached this node. It is
+	// DetectionTime is the time from the silence of the previous owner until AcquisitionTime. It is
 	// zero if that owner did not fail, or if this node was not told of its silence.
 	DetectionTime time.Duration
 
@@ -80,7 +80,7 @@ func (m *Monitor) ListStatuses() (statuses []TaskStatus) {
 		history := m.getHistory(current)
 		status := TaskStatus{
 			TaskStatus:          current,
-			DetectionTime:       m.detection.durations[current.Task].duration,
+			DetectionTime:       m.detection.getDetectionTime(current),
 			inputDelay:          history.inputs.measureDelay(now, countInputs(current)),
 			hasRecentDeadLetter: now < history.deadLetterDeadline,
 			hasOwnDeadLetter:    history.deadLetterDeadline > 0,
