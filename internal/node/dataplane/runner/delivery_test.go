@@ -128,6 +128,7 @@ func TestCongestedPathCarriesOneDeliveryOfPayloadsAtATime(t *testing.T) {
 
 func TestCongestedDeliveryWaitsOnlyForOneRoundTrip(t *testing.T) {
 	f := startChain(t, 1, "handler: number")
+	f.World.Link.Loss = 0 // A retransmission would add a round trip to either measurement.
 	measureLatency := func() time.Duration {
 		startTime := f.World.Now()
 		f.publish(1, 10) // Too small for a reference.

@@ -88,7 +88,8 @@ func TestForgottenConsumerIsNamedAndRaisesTheDiskAlertBeforeItBlocks(t *testing.
 		host.DiskCapacity = capacityBytes
 	}
 	f.startConsumer("report")
-	f.startConsumer("it's a typo").IsStalled = true
+	forgotten := f.startConsumer("it's a typo")
+	forgotten.IsStalled = true
 	const remedy = "`furrow consumer delete survey 'it'\\\\''s a typo'`$"
 	f.publish(3, 0, 0)
 	f.requireHealth(40*time.Second, "late", `^detect/0: consumer "it's a typo" has not acknowledged 3 results$`, remedy)
@@ -103,6 +104,7 @@ func TestForgottenConsumerIsNamedAndRaisesTheDiskAlertBeforeItBlocks(t *testing.
 	require.Greater(t, alertingCount*messageBytes, capacityBytes/10, "bytes published between the alert and the block")
 	f.publish(100, messageBytes, 100*time.Millisecond)
 	require.Equal(t, runner.StateBlocked, f.GetTaskStatus(f.ingest).State)
+	forgotten.Close() // A running consumer resubscribes every 2 s, which can create its cursor again after the deletion.
 	f.requireHealth(40*time.Second, "blocked", `^detect/0: the disk .* consumer "it's a typo" has not acknowledged \d+ results$`, remedy)
 
 	require.NoError(t, f.Await(func(done func(error)) {
