@@ -8,3 +8,9 @@
 - **Remains:** `--skip-start-check`, or a detour through stateless code, bypasses the refusal.
 - **Cost:** the update is also refused if no partition has state yet.
 - **Test:** `TestUpdatesThatWouldStallThePipelineAreRefused`.
+
+**Gap.** An independent model tester of this fix updated three keyed partitions to one stateful partition with a random initial state.
+The refusal tested only the new parallelism, and [the initial checkpoint](hang-27-false-divergence.md) preceded the moved entries, so the
+task had both kinds of state. Now the old parallelism counts too, and that checkpoint waits for the moved state
+(`TestRescaleToStatefulCodeWithARandomInitialStateCanBeReverted`). A predecessor of protocol version 2 does not mark the end of its
+state, so the messages that it forwards can precede that checkpoint.

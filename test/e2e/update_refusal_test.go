@@ -11,8 +11,10 @@ func TestUpdatesThatWouldStallThePipelineAreRefused(t *testing.T) {
 	const keyed = "{name: count, parallelism: 2, KEYED}"
 	r := startRescaleRun(t, keyed)
 	script := r.writeFile("stateful.py", "import furrow\nfurrow.stateful(dict)(lambda context, state, message: None).run()\n")
-	stateful := fmt.Sprintf("{name: count, parallelism: 2, command: [python3, stateful.py], artifact: %s}", script)
-	r.requireFailure("would change from keyed to stateful", r.formatPipeline(stateful), "pipeline", "update", "-")
+	for _, parallelism := range []int{2, 1} {
+		stateful := fmt.Sprintf("{name: count, parallelism: %d, command: [python3, stateful.py], artifact: %s}", parallelism, script)
+		r.requireFailure("would change from keyed to stateful", r.formatPipeline(stateful), "pipeline", "update", "-")
+	}
 
 	const added = keyed + ", {name: output, inputs: [count], handler: identity"
 	r.runCommand(r.formatPipeline(added+", constraints: {class: absent}}"), "pipeline", "update", "-", "--skip-start-check")

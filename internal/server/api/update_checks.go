@@ -96,10 +96,12 @@ func (s *server) checkClosingSenders(ctx context.Context, current *controlstate.
 }
 
 // checkCodeKind refuses a change between keyed and stateful code for several partitions. Those with state would stop,
-// while the others would create state of the new kind, so that no code could run all of them.
+// while the others would create state of the new kind, so that no code could run all of them. A rescale to one
+// partition would give that task state of both kinds.
 func (s *server) checkCodeKind(ctx context.Context, current *controlstate.Pipeline, stage *furrowv1.StageSpec, started *querypb.StartOutcome) error {
 	stageIndex, found := spec.FindStage(current.Spec, stage.GetName())
-	if !found || stage.GetParallelism() <= 1 || !started.GetIsKeyed() && !started.GetIsStateful() {
+	if !found || max(stage.GetParallelism(), current.Spec.GetStages()[stageIndex].GetParallelism()) <= 1 ||
+		!started.GetIsKeyed() && !started.GetIsStateful() {
 		return nil
 	}
 	statuses, err := s.collectStatuses(ctx, current, stageIndex)

@@ -69,9 +69,11 @@ func (p *processor) advanceProcessing() {
 	}
 	task := p.task
 	isOutdated := !p.instance.adoptCode(getCurrentCode(task.pipeline, task.id))
+	// Moved state may have keyed entries, and no code can run a task that has both those and a snapshot.
+	requiresInitialCheckpoint := p.backlog.lacksInitialState && !task.pipeline.IsPaused && !task.router.awaitsMovedState()
 	// New code starts from a snapshot, because it must not replay the steps of other code. It takes one itself
 	// even without a step, so that its successor gets the migrated state.
-	requiresCheckpoint := p.backlog.followsOtherCode || p.backlog.lacksInitialState && !task.pipeline.IsPaused ||
+	requiresCheckpoint := p.backlog.followsOtherCode || requiresInitialCheckpoint ||
 		p.backlog.stepCount > 0 && (isOutdated || task.getStage().CheckpointEveryStep ||
 			!p.backlog.isReplayable(task.pipeline.GetCodeRevision(task.id.StageIndex())))
 	if !isOutdated && !requiresCheckpoint && !task.checkpointer.hasUnsentChunks() {
