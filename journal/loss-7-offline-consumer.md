@@ -16,3 +16,9 @@
   waits, until the reports have committed. An older streaming client with `--stage` is inherited by added final stages too.
 - **Test:** `TestOfflineConsumerIsInheritedAcrossUpdates`, `TestStageThatGainsDeadLettersInheritsTheirConsumers`,
   `TestStageAddedBesideAnotherInheritsOnlyConsumersOfAllStages`.
+
+**Gap.** An independent model tester of this fix removed a stage and added it again: an offline consumer got 0 of 3 new dead letters,
+or results with `--stage`. Only the stages of the previous definition were origins. Now an undeleted stage that once had the output is
+one too, if it has the same name or if there is no other. Its deletion removes it as an origin, because its release may already be under
+way. A consumer that was registered only at a deleted stage is still not inherited.
+Tests: `TestDeadLetterConsumersAreInheritedFromARemovedStage`, `TestReaddedStageInheritsFromTheRemovedStage`.

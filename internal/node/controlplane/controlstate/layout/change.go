@@ -176,6 +176,7 @@ func (g Graph) ReleaseTask(id ident.TaskID, resultCount, deadLetterCount uint64,
 			HadDeadLetters: released.HadDeadLetters || stages[index].DeadLetter && protocolVersion >= InheritanceProtocolVersion,
 		}
 		stages[index] = &furrowv1.StageSpec{Name: stages[index].Name}
+		removeOrigin(history, index)
 	}
 	return stages, history
 }

@@ -45,6 +45,21 @@ func (g Graph) listOutputStages(isDeadLetters bool) (indexes []int) {
 	return indexes
 }
 
+// listFormerOutputStages returns the stages that are no longer in listOutputStages, but whose tasks may still have consumers.
+func (g Graph) listFormerOutputStages(isDeadLetters bool) (indexes []int) {
+	current := g.listOutputStages(isDeadLetters)
+	for index, stage := range g.Stages {
+		hasOutput := stage.HasResults
+		if isDeadLetters {
+			hasOutput = g.HasDeadLetters(index)
+		}
+		if hasOutput && !stage.IsDeleted && !slices.Contains(current, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 // selectByName returns the candidate with the name of the stage at stageIndex, or all if there is none.
 func (g Graph) selectByName(candidates []int, stageIndex int) (selected []int, found bool) {
 	if index := slices.IndexFunc(candidates, func(candidate int) bool { return g.haveSameName(candidate, stageIndex) }); index >= 0 {
@@ -63,8 +78,9 @@ func (c *change) recordOutputs(previous Graph) {
 	updated := NewGraph(previous.id, c.spec, c.history)
 	for _, isDeadLetters := range []bool{false, true} {
 		before, after := previous.listOutputStages(isDeadLetters), updated.listOutputStages(isDeadLetters)
+		former := previous.listFormerOutputStages(isDeadLetters)
 		for _, index := range after {
-			if len(before) == 0 || slices.Contains(before, index) {
+			if len(before)+len(former) == 0 || slices.Contains(before, index) {
 				continue
 			}
 			inheritance := &controlstatepb.Inheritance{Version: c.version, IsDeadLetters: isDeadLetters}
@@ -72,6 +88,12 @@ func (c *change) recordOutputs(previous Graph) {
 			for _, origin := range origins {
 				_, isKept := updated.selectByName(after, origin)
 				c.addOrigin(previous, inheritance, origin, isRescaled || !isKept)
+			}
+			for _, origin := range former {
+				// Any stage of before has the consumers that name no stage, and one with the same name has all.
+				if hasSameName := updated.haveSameName(origin, index); origin != index && !isRescaled && (hasSameName || len(before) == 0) {
+					c.addOrigin(previous, inheritance, origin, hasSameName)
+				}
 			}
 			c.history.Stages[index].Inheritances, c.history.Version = append(c.history.Stages[index].Inheritances, inheritance), c.version
 		}
@@ -103,6 +125,17 @@ func (c *change) addOrigin(previous Graph, inheritance *controlstatepb.Inheritan
 			if !slices.ContainsFunc(inheritance.Origins, func(other *controlstatepb.Inheritance_Origin) bool { return proto.Equal(other, indirect) }) {
 				inheritance.Origins = append(inheritance.Origins, indirect)
 			}
+		}
+	}
+}
+
+// removeOrigin follows the deletion of a stage. An update can make it an origin after its tasks have submitted their release.
+func removeOrigin(history *controlstatepb.Layout, stageIndex int) {
+	for _, stage := range history.Stages {
+		for _, inheritance := range stage.Inheritances {
+			inheritance.Origins = slices.DeleteFunc(inheritance.Origins, func(origin *controlstatepb.Inheritance_Origin) bool {
+				return int(origin.StageIndex) == stageIndex
+			})
 		}
 	}
 }
