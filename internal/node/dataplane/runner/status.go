@@ -75,6 +75,9 @@ func (t *ownedTask) getStatus() TaskStatus {
 		StatefulRevision:  t.supervisor.statefulRevision,
 	}
 	status.State, status.Reason = t.describeState(log)
+	if t.router.hasEnded() { // A takeover leaves the inbox at the last checkpoint, because an ended task replays no step.
+		status.BacklogCount = 0
+	}
 	if t.writer != nil {
 		status.InputCount, status.OutputCount = t.writer.State().InputCount(), t.writer.State().OutputCount()
 		status.DeadLetterCount, status.Consumers = t.writer.State().Output(steplog.DeadLetterEdge).Sequence, t.listConsumers()
