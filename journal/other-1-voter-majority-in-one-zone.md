@@ -7,9 +7,19 @@ large zone four of seven voters, and its loss ended the quorum.
 zones with 5, 2 and 2 voted.
 
 **Fix.** A node that would give its zone the majority ranks below a flapping one. The cluster has fewer voters, but at least
-five, and nine in a fleet of more than 32 nodes, if only that avoids a zone's majority. The label `voter: preferred` still ranks first. The lower count needs
+five, if only that avoids a zone's majority. The label `voter: preferred` still ranks first. The lower count needs
 protocol 3: a tester of this fix saw old and new nodes alternate between seven and five voters.
 
-**Cost.** Such a cluster tolerates fewer unrelated node failures.
+**Failed attempt.** The first fix kept nine voters or more in a fleet of more than 32 nodes, and narrowed the manual's promise to match.
+An independent checker showed that zones of 2, 2 and 29 nodes had 7 of 11 voters in one zone. That fix also counted on the vote of
+a degraded node, which then went to the large zone.
 
-**Test.** `TestNoZoneGetsTheMajorityOfVoters`.
+**Cost.** Such a cluster tolerates fewer unrelated node failures: two voters at once with three nodes outside the large zone, and
+three with four, whatever the size of the fleet.
+
+**What remains.** With two nodes outside a zone, only three voters would avoid its majority, and they do not tolerate two unrelated
+losses. The label `voter: preferred` can give a zone the majority; ranking it lower would end the quorum of a fleet whose other zones
+are off at night. Both cases are expected failures in `scheduler/zone_majority_test.go`.
+
+**Tests.** `TestNoZoneGetsTheMajorityOfVoters`, `TestUnequalZonesGetTheMostVotersThatSurviveAZoneLoss` and
+`TestReplacementOfADegradedVoterGivesNoZoneTheMajority`.

@@ -77,22 +77,27 @@ func IsRetainedVoter(state *controlstate.State, voter ident.Member) bool {
 func fitVotersToZones(state *controlstate.State, nodes []*controlstate.Node, maxCount int) (count, zoneLimit int) {
 	minCount := maxCount
 	if state.ProtocolVersion() >= zoneFitProtocolVersion {
-		if minCount = epaxos.TolerantVoterCount; maxCount > smallClusterVoterCount {
-			minCount = smallClusterVoterCount // A large fleet often loses several unrelated nodes at once.
-		}
+		minCount = epaxos.TolerantVoterCount
 	}
+	upNodes := slices.DeleteFunc(slices.Clone(nodes), func(node *controlstate.Node) bool { return node.Status != controlstate.NodeUp })
 	for count = maxCount; count >= max(minCount, epaxos.TolerantVoterCount); count -= 2 {
-		usableCount, zoneCounts := 0, map[string]int{}
-		for _, node := range nodes {
-			if zoneCounts[node.Zone]++; zoneCounts[node.Zone] <= count/2 {
-				usableCount++
-			}
-		}
-		if usableCount >= count {
+		// Degraded nodes vote only if all of upNodes do, so those must fit by themselves.
+		if countWithinZoneLimit(nodes, count/2) >= count && countWithinZoneLimit(upNodes, count/2) >= min(count, len(upNodes)) {
 			return count, count / 2
 		}
 	}
 	return maxCount, maxCount
+}
+
+// countWithinZoneLimit counts nodes, but at most zoneLimit in each zone.
+func countWithinZoneLimit(nodes []*controlstate.Node, zoneLimit int) (count int) {
+	zoneCounts := map[string]int{}
+	for _, node := range nodes {
+		if zoneCounts[node.Zone]++; zoneCounts[node.Zone] <= zoneLimit {
+			count++
+		}
+	}
+	return count
 }
 
 // voterTier groups the candidates for a vote. A tier is used only when all lower ones are exhausted.
