@@ -25,6 +25,7 @@ type testInstance struct {
 	task        EndpointID
 	node        string
 	id, epoch   uint64
+	ballot      uint64
 	position    Position
 	outputCount uint64
 }
@@ -50,7 +51,7 @@ func (h *testHistory) drawUnique() uint64 {
 }
 
 func (h *testHistory) startInstance(task EndpointID, node string, epoch uint64) *testInstance {
-	return &testInstance{history: h, task: task, node: node, id: h.drawUnique(), epoch: epoch}
+	return &testInstance{history: h, task: task, node: node, id: h.drawUnique(), epoch: epoch, ballot: epoch}
 }
 
 func (h *testHistory) publishUnacknowledged(isSampled bool) Message {
@@ -75,7 +76,7 @@ func (h *testHistory) forward(published Message) Message {
 }
 
 func (i *testInstance) runStep(input Message, isReplay, hasOutput bool) (output Message) {
-	stepped := &Stepped{Task: i.task, Instance: i.id, Epoch: i.epoch, IsReplay: isReplay, Input: input, PreviousChain: i.position.Chain}
+	stepped := &Stepped{Task: i.task, Instance: i.id, Epoch: i.epoch, Ballot: i.ballot, IsReplay: isReplay, Input: input, PreviousChain: i.position.Chain}
 	i.position = Position{Step: i.position.Step + 1, Chain: i.position.Chain*1_000_003 + input.Digest}
 	stepped.Position = i.position
 	if hasOutput {

@@ -44,7 +44,8 @@ type taskInstances struct {
 	newestSince time.Duration
 	// newestEpoch is the latest epoch of that instance, which can grow while it runs.
 	newestEpoch uint64
-	newestNode  string
+	// newestBallot is its latest ballot. A restart keeps the ballot and increases the epoch.
+	newestBallot uint64
 	// checkpointStep is the step of the newest checkpoint that is known to have committed. A commit cannot be seen
 	// from outside, but an instance has one checkpoint in progress at a time, so its next snapshot implies it.
 	checkpointStep uint64
@@ -93,6 +94,7 @@ func (t *instanceTable) observeStep(node string, event *Stepped) instanceRank {
 	}
 	if task := &t.tasks[event.Task]; !event.IsReplay && current.rank == task.newest {
 		task.newestEpoch = max(task.newestEpoch, event.Epoch)
+		task.newestBallot = event.Ballot
 	}
 	return current.rank
 }
@@ -104,18 +106,17 @@ func (t *instanceTable) activate(node string, current *instance, event *Stepped)
 	if current.rank.isBefore(task.newest) {
 		return // A fenced instance. Its outputs must not be accepted.
 	}
-	// The next instance of one owner has the next epoch.
-	isRestart := event.Epoch == task.newest.epoch || event.Epoch == task.newestEpoch || node == task.newestNode && event.Epoch == task.newestEpoch+1
+	isRestart := event.Epoch == task.newest.epoch || event.Epoch == task.newestEpoch || event.Ballot != 0 && event.Ballot == task.newestBallot
 	if task.activeCount > 1 && isRestart && t.lastFaultTime[node] <= task.newestSince {
-		t.report(LocalRecovery, "%v was restarted on node %s within epoch %d, without a fault on that node",
-			event.Task, node, event.Epoch)
+		t.report(LocalRecovery, "%v was restarted on node %s with epoch %d and ballot %d, without a fault on that node",
+			event.Task, node, event.Epoch, event.Ballot)
 	}
 	if current.resumedAt < current.checkpointAtResume {
 		t.reportLoss(t.topology.Endpoints[event.Task].Pipeline, LocalRecovery,
 			"%v on node %s recovered from step %d: its last checkpoint is at step %d or later",
 			event.Task, node, current.resumedAt, current.checkpointAtResume)
 	}
-	task.newest, task.newestSince, task.newestNode = current.rank, t.now, node
+	task.newest, task.newestSince = current.rank, t.now
 }
 
 func (t *instanceTable) observeSnapshot(node string, event *Snapshotted) {

@@ -82,9 +82,12 @@ func (c *stepContext) Epoch() uint64  { return c.step.Epoch }
 func (c *stepContext) IsReplay() bool { return c.step.IsReplay }
 
 // GetBallot returns the Step.Ballot of an in-process handler's context. With it, a checker tells a restart from a failover.
+// It returns 0 for any other ctx.
 func GetBallot(ctx task.Context) uint64 {
-	context, _ := ctx.(*stepContext)
-	return context.step.Ballot
+	if context, isStepContext := ctx.(*stepContext); isStepContext {
+		return context.step.Ballot
+	}
+	return 0
 }
 
 func (c *stepContext) Rand() *rand.Rand {

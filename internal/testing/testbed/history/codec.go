@@ -124,7 +124,7 @@ func (c *coder) codeEvent(event any) {
 
 func (c *coder) codeStep(event *checker.Stepped) {
 	codeIntegers(c, &event.Task)
-	codeIntegers(c, &event.Instance, &event.Epoch, &event.Position.Step, &event.Position.Chain, &event.PreviousChain)
+	codeIntegers(c, &event.Instance, &event.Epoch, &event.Ballot, &event.Position.Step, &event.Position.Chain, &event.PreviousChain)
 	codeIntegers(c, &event.Entry.ID, &event.Entry.ReadVersion, &event.Entry.WrittenVersion)
 	codeIntegers(c, &event.Elapsed)
 	c.codeFlags(&event.IsReplay)

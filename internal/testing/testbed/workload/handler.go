@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"furrow.example/furrow/checker"
+	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/testing/testbed/scenario"
 	"furrow.example/furrow/task"
 )
@@ -81,7 +82,7 @@ func (t *stageTask) runStep(ctx task.Context, message task.Message, updateState 
 	receivedAt := time.Now()
 	inputHeader, input := decodePayload(message.Key, message.Payload)
 	stepped := checker.Stepped{
-		Task: t.id, Instance: t.instance, Epoch: ctx.Epoch(), IsReplay: ctx.IsReplay(),
+		Task: t.id, Instance: t.instance, Epoch: ctx.Epoch(), Ballot: executor.GetBallot(ctx), IsReplay: ctx.IsReplay(),
 		Input: input, PreviousChain: t.progress.Position.Chain,
 	}
 	t.progress.Position.Step++

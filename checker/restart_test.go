@@ -1,0 +1,42 @@
+package checker
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRestartIsDetectedByItsBallot(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The first instance starts with ballot 1, and ends with previousBallot.
+		previousBallot, ballot, epoch uint64
+		faultedNode                   string
+		isViolationExpected           bool
+	}{
+		"next epoch":                    {1, 1, 2, "b", true},
+		"skipped epoch":                 {1, 1, 3, "b", true},
+		"ballot grew before restart":    {2, 2, 4, "b", true},
+		"fault on the same node":        {1, 1, 3, "a", false},
+		"reassignment to the same node": {1, 2, 2, "b", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTestHistory()
+			first := h.forward(h.publish())
+			h.source.epoch, h.source.ballot = test.previousBallot, test.previousBallot
+			second := h.forward(h.publish())
+			h.record(test.faultedNode, &Faulted{})
+			h.source = h.startInstance(sourceTask, "a", test.epoch)
+			h.source.ballot = test.ballot
+			h.source.replay(first)
+			h.source.replay(second)
+			h.forward(h.publish())
+			if !test.isViolationExpected {
+				require.Empty(t, h.Violations())
+				return
+			}
+			require.Len(t, h.Violations(), 1)
+			require.Equal(t, LocalRecovery, h.Violations()[0].Promise)
+			require.Contains(t, h.Violations()[0].Detail, "was restarted")
+		})
+	}
+}
