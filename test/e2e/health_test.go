@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,14 +29,27 @@ func TestHealth(t *testing.T) {
 		"consumers":        testConsumerList,
 	})
 
-	expectedHealth, expectedLag := "unknown", "-"
-	if slices.ContainsFunc(c.listTasks("counted"), func(task taskStatus) bool { return task.Node == "node1" }) {
-		expectedHealth, expectedLag = "stalled", "0s" // Both followers of that task are silent.
-	}
+	hasSurvivingTask := slices.ContainsFunc(c.listTasks("counted"), func(task taskStatus) bool { return task.Node == "node1" })
 	c.signalNodes(syscall.SIGKILL, "node2", "node3")
 	require.Regexp(t, `Nodes: +1 live of 3\n +silent: node2,node3\n`, c.runCommand("", "cluster", "status"))
-	expectedRow := regexp.MustCompile(`(?m)^counted +1 +no +3 +3 +` + expectedHealth + ` +` + expectedLag + `$`)
-	c.waitUntil("the pipeline is "+expectedHealth, func() bool { return expectedRow.MatchString(c.runCommand("", "pipeline", "list")) })
+	const unknownRow = `(?m)^counted +1 +no +3 +3 +unknown +-$`
+	if hasSurvivingTask {
+		// That task is stalled after the timeout of its followers. Until then, the only valid health is unknown.
+		const stallTimeout = 10 * time.Second
+		stalledRow, deadline := regexp.MustCompile(`(?m)^counted +1 +no +3 +3 +stalled +0s$`), time.Now().Add(stallTimeout)
+		c.waitUntil("the pipeline is stalled", func() bool {
+			isOverdue := time.Now().After(deadline) // The duration of a slow command does not count.
+			output := c.runCommand("", "pipeline", "list")
+			if stalledRow.MatchString(output) {
+				return true
+			}
+			require.Regexp(t, unknownRow, output)
+			require.False(t, isOverdue, "the pipeline is not stalled after %v:\n%s", stallTimeout, output)
+			return false
+		})
+	} else {
+		require.Regexp(t, unknownRow, c.runCommand("", "pipeline", "list"))
+	}
 	require.Regexp(t, `unreachable +- +- +- +- +owner "node\d" did not answer`, c.runCommand("", "pipeline", "status", "counted"))
 	require.Contains(t, c.runCommand("", "pipeline", "status", "counted", "--json"), `"backlog_count": null`)
 	c.requireFailure("the list lacks the cursors of the tasks", "", "consumer", "list", "counted")

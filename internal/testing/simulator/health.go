@@ -25,7 +25,7 @@ func (c *Cluster) checkHealth() error {
 		}
 	}
 	voters := listExpectedVoters(state)
-	if minimum := min(9, scheduler.CountTargetVoters(state)); len(voters) < minimum {
+	if minimum := min(9, scheduler.CountVoters(len(active))); len(voters) < minimum {
 		return fmt.Errorf("voters are %v; expected at least %d", voters, minimum)
 	}
 	for _, voter := range voters {
