@@ -12,3 +12,9 @@
 - **Remains:** On a file system that another program has filled, a step above its share of the reserve (half a segment) still waits for space.
 - **Tests:** `TestBacklogDrainsAfterTheCapacityFellBelowIt`, `TestLoweredLimitLeavesSpaceUntilTheBacklogHasDrained`,
   `TestReservationLeavesHeadroomAboveTheLiveBytes`, `TestArchiveLeavesTheHeadroomOfWorkingSets`.
+
+An independent reviewer of this fix found a regression and a gap. After a restart, a stage could not unpack the artifact that it had been running, because a
+spool had since filled the headroom. A reservation now needs only 1/32 of the capacity above records that date from the previous run, and none while a lowered limit yields.
+Also, a slightly lowered limit did not yield, although large records left no free file. It now yields whenever less than 1/32 would be free. A threshold of 1/16 was rejected,
+because keyed state reaches it under an unchanged limit. The first attempt still yielded there, because each start took a file: with fewer than five free files, a start now continues the last segment.
+The cost is that a new artifact can also take that headroom after a restart, so publishers may wait until the backlog is read. The tests are in `internal/platform/wal/restart_capacity_test.go`.

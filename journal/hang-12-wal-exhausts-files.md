@@ -12,3 +12,7 @@
 - **Remains:** A directory that an earlier release has exhausted needs a few free segments on its file system once.
 - **Tests:** `TestLargeWritesWaitForCompactionOnAFullFileSystem`, `TestRepeatedCrashesDuringCompactionExhaustNoFiles`,
   `TestStartWithoutSpareFilesRevivesNoTornWrite`.
+
+One trigger remains open, found by an independent reviewer in 2 of 6 runs. If another program fills the file system during large publishes, admitted writes can exceed the
+three spare files, because the free space is measured once a second. The only writer then waits for a file, and so do cursors and trims. One failed run logged no such wait, so
+there may be a second cause. A fix must allocate files before admission, and was not attempted. `TestAdmittedWritesCommitAfterAnotherProgramFillsTheFileSystem` is the expected failure.

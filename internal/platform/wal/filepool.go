@@ -67,8 +67,8 @@ type filePool struct {
 	limitBytes, reservedBytes int64
 	// availableBytes is the size of the pool's files plus the free space of the file system. totalBytes is its size, or 0.
 	availableBytes, totalBytes int64
-	// liveBytes is that of the store at its last commit.
-	liveBytes int64
+	// liveBytes is that of the store at its last commit, and minLiveBytes its minimum since the store was opened.
+	liveBytes, minLiveBytes int64
 	// These replace a lowered limit while they are higher, and only fall. drainingBytes leaves the live records the space
 	// that their consumers need. shrinkingBytes lets writes continue until compaction has met the limit.
 	drainingBytes, shrinkingBytes int64

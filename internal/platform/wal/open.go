@@ -118,9 +118,15 @@ func recoverStore(options Options, content *directoryContent) (*Store, error) {
 			store.segments, store.fileBytes = append(store.segments, found), store.fileBytes+found.header.FileBytes
 		}
 	}
-	pool.yieldLimit(store.index.liveBytes, store.fileBytes)
+	var garbageBytes int64
+	if len(store.segments) > 0 {
+		garbageBytes = store.countCollectableBytes()
+	}
+	pool.yieldLimit(store.index.liveBytes, store.fileBytes, garbageBytes)
 	canContinue := last.header.Version == formatVersion && last.header.Disk == store.disk && !last.isDamaged
-	if !canContinue || store.countFreeSegments() > compactionSegments {
+	// A new segment would take the headroom that yieldLimit has counted. One of another size must end, to be compacted.
+	needsFreeFiles := store.countFreeSegments() < workingSegments && last.header.FileBytes == pool.segmentBytes
+	if !canContinue || store.countFreeSegments() > compactionSegments && !needsFreeFiles {
 		store.startSegment(last)
 	} else if err := store.continueSegment(last); err != nil {
 		return nil, fmt.Errorf("erase the end of %s: %w", last.file.path, err)

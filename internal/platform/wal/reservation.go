@@ -13,6 +13,9 @@ const (
 	smallReservationBytes = 64 << 10
 	// workingSegments is the number of free files with which writes and compaction both continue.
 	workingSegments = reserveSegments + compactionSegments
+	// 1/minHeadroomDivisor of the capacity lets a backlog drain. Admission leaves twice as much, so a store that was filled
+	// under its current limit has that headroom.
+	minHeadroomDivisor = 32
 	// A reservation fails if compaction has released no file for shrinkTimeout.
 	shrinkTimeout      = 10 * time.Second
 	shrinkPollInterval = 10 * time.Millisecond
@@ -50,7 +53,7 @@ func (p *filePool) addReservation(byteCount int64) (mustShrink bool, err error) 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	isSmall, previousBytes := byteCount <= smallReservationBytes, p.getMaxBytes()
-	if !isSmall && !p.leavesHeadroom(byteCount) {
+	if !isSmall && !p.leavesHeadroom(byteCount) && !p.fitsAfterDraining(byteCount) {
 		return false, errcode.New(errcode.Backpressure, "%d bytes of the disk limit are needed, but %d bytes of its capacity of %d are in use",
 			byteCount, p.liveBytes, computeCapacity(p.targetBytes.Load()))
 	}
@@ -66,8 +69,18 @@ func (p *filePool) addReservation(byteCount int64) (mustShrink bool, err error) 
 func (p *filePool) leavesHeadroom(byteCount int64) bool {
 	remainingBytes := p.targetBytes.Load() - byteCount
 	capacityBytes, lostBytes := computeCapacity(remainingBytes), computeCapacity(byteCount)
-	return p.liveBytes+workingSegments*p.segmentBytes <= remainingBytes &&
-		capacityBytes-p.liveBytes >= min(capacityBytes/4, capacityBytes/16+lostBytes/2, 3*lostBytes)
+	headroomBytes := min(capacityBytes/4, capacityBytes/16+lostBytes/2, 3*lostBytes)
+	// The records of the previous run may have been admitted beside the same reservation, whose task must consume them.
+	if p.liveBytes <= p.minLiveBytes+capacityBytes/4 {
+		headroomBytes = min(headroomBytes, capacityBytes/minHeadroomDivisor)
+	}
+	return p.liveBytes+workingSegments*p.segmentBytes <= remainingBytes && capacityBytes-p.liveBytes >= headroomBytes
+}
+
+// fitsAfterDraining admits a reservation while drainingBytes replaces the limit, because it then takes no capacity.
+func (p *filePool) fitsAfterDraining(byteCount int64) bool {
+	return p.drainingBytes > 0 && p.getTargetBytes()+byteCount <= p.availableBytes &&
+		byteCount+workingSegments*p.segmentBytes <= p.getFileLimitBytes()
 }
 
 func (p *filePool) removeReservation(byteCount int64) {
@@ -94,23 +107,31 @@ func (p *filePool) waitUntilShrunk() bool {
 	return false
 }
 
-// yieldLimit lets a store that has just been opened exceed a limit that was lowered below its content.
-func (p *filePool) yieldLimit(liveBytes, fileBytes int64) {
-	if fileBytes > p.limitBytes || liveBytes > computeCapacity(p.limitBytes)+p.segmentBytes {
+// yieldLimit lets a store that has just been opened exceed a limit that was lowered too far for its content to drain.
+func (p *filePool) yieldLimit(liveBytes, fileBytes, garbageBytes int64) {
+	p.minLiveBytes = liveBytes
+	if fileBytes > p.limitBytes || !p.hasMinHeadroom(liveBytes, fileBytes-garbageBytes) {
 		p.logger.Warn("the disk limit is exceeded until enough records have been released", "limit_bytes", p.limitBytes, "live_bytes", liveBytes)
 		p.drainingBytes, p.shrinkingBytes = math.MaxInt64, math.MaxInt64
 	}
 	p.recordUsage(liveBytes, fileBytes)
 }
 
+// hasMinHeadroom reports whether the limit lets a backlog of liveBytes drain, in files of fileBytes.
+func (p *filePool) hasMinHeadroom(liveBytes, fileBytes int64) bool {
+	capacityBytes := computeCapacity(p.getFileLimitBytes())
+	unreservedBytes := computeCapacity(p.getFileLimitBytes() - fileBytes - compactionSegments*p.segmentBytes)
+	return min(capacityBytes-liveBytes, unreservedBytes) >= capacityBytes/minHeadroomDivisor
+}
+
 // recordUsage follows each commit. fileBytes is the size of the files that the store needs.
 func (p *filePool) recordUsage(liveBytes, fileBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.liveBytes = liveBytes
+	p.liveBytes, p.minLiveBytes = liveBytes, min(p.minLiveBytes, liveBytes)
 	// About 1/16 of the capacity stays free. That admits no backlog, but the steps that consume one.
 	p.drainingBytes = min(p.drainingBytes, liveBytes*16/15*100/capacityPercent+workingSegments*p.segmentBytes)
-	if p.drainingBytes <= p.limitBytes-p.segmentBytes {
+	if p.drainingBytes <= p.getFileLimitBytes() {
 		p.drainingBytes = 0
 	}
 	if p.shrinkingBytes = min(p.shrinkingBytes, fileBytes+workingSegments*p.segmentBytes); p.meetsLimit(fileBytes) {
@@ -119,12 +140,14 @@ func (p *filePool) recordUsage(liveBytes, fileBytes int64) {
 	p.publishLimits()
 }
 
-// getTargetBytes requires the mutex, like the next four functions. One segment of the limit is for directories, the
+// getFileLimitBytes requires the mutex, like the next five functions. One segment of the limit is for directories, the
 // node's small files and the first reservations.
-func (p *filePool) getTargetBytes() int64 {
+func (p *filePool) getFileLimitBytes() int64 {
 	fileCount := (p.limitBytes-max(0, p.reservedBytes-p.segmentBytes/2))/p.segmentBytes - 1
-	return max(fileCount*p.segmentBytes, p.drainingBytes)
+	return fileCount * p.segmentBytes
 }
+
+func (p *filePool) getTargetBytes() int64 { return max(p.getFileLimitBytes(), p.drainingBytes) }
 
 func (p *filePool) getMaxBytes() int64 { return max(p.getTargetBytes(), p.shrinkingBytes) }
 
