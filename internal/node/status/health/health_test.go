@@ -104,9 +104,10 @@ func TestForgottenConsumerIsNamedAndRaisesTheDiskAlertBeforeItBlocks(t *testing.
 	require.Greater(t, alertingCount*messageBytes, capacityBytes/10, "bytes published between the alert and the block")
 	f.publish(100, messageBytes, 100*time.Millisecond)
 	require.Equal(t, runner.StateBlocked, f.GetTaskStatus(f.ingest).State)
-	forgotten.Close() // A running consumer resubscribes every 2 s, which can create its cursor again after the deletion.
 	f.requireHealth(40*time.Second, "blocked", `^detect/0: the disk .* consumer "it's a typo" has not acknowledged \d+ results$`, remedy)
 
+	forgotten.Close() // A running consumer resubscribes every 2 s, which can create its cursor again after the deletion.
+	f.World.RunFor(time.Second)
 	require.NoError(t, f.Await(func(done func(error)) {
 		f.DrawActiveNode().Gateway.DeleteConsumer(f.detect, gateway.OutputResults, "it's a typo", 0, done)
 	}))
