@@ -35,6 +35,8 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - `TestOwnerIsReplacedForEachGrayFault/slow_cpu` fails on 2 of 8 other seeds, and `TestNothingMovesWhenAllNodesAreEquallySlow` on 1 of 24.
 - The simulator's `checkHealth` ignores zones, and can demand seven voters where five are correct.
 - The testbed's checker misses a restart after a ballot increase without a step, and accepts a ballot of 0.
+- `TestSpoolUnderRandomFaults` fails on seed 30259, alone among 2,000. The producer gets `SPOOL_LOST` for a damaged batch and
+  starts a new run. The disk is lost 18 ms after its start, before the upload has told the operator, and the checker counts only that report.
 - No tester has run anything against the fixes of SECURITY-1 to 3, LOSS-17, LOSS-23 to 25, LOSS-35, HANG-1 to 4, HANG-36, HANG-38,
   WRONG-24 to 27, OTHER-9 and OTHER-10. Many others were only read, and so were the repairs of regressions.
 

@@ -1,6 +1,6 @@
 # OTHER-21: a node was degraded although all links were equally slow
 
-**Found by** the lead, who ran `TestNothingMovesWhenAllNodesAreEquallySlow` with other seeds: 5 of 16 failed on the last release.
+**Found by** a model developer, who ran `TestNothingMovesWhenAllNodesAreEquallySlow` with other seeds: 5 of 16 failed on the last release.
 
 **Cause.** Slow upstream links starved the later stages, whose nodes then lagged far less. They voted against the busy nodes,
 citing the rates that they had reached before the fault.
