@@ -12,3 +12,5 @@
   now takes an assignment without an earlier read as an initial value.
 - **Cost:** the backlog waits for the state of the slowest old task. A start step now sees the moved state, and its writes last.
 - **Test:** `TestNewTaskRunsNoTimerBeforeAllMovedState`, `TestStateOfStartStepsSurvivesImportAndRescale`.
+- **Refuted lead:** a Go start step cannot reset moved entries. Only a `task.KeyedFunc` reaches entries, and that type has no `Start`
+  method. Other code stops when entries arrive, before its start step.

@@ -20,5 +20,12 @@
 **Gap.** An independent model tester of this fix removed a stage and added it again: an offline consumer got 0 of 3 new dead letters,
 or results with `--stage`. Only the stages of the previous definition were origins. Now an undeleted stage that once had the output is
 one too, if it has the same name or if there is no other. Its deletion removes it as an origin, because its release may already be under
-way. A consumer that was registered only at a deleted stage is still not inherited.
+way.
 Tests: `TestDeadLetterConsumersAreInheritedFromARemovedStage`, `TestReaddedStageInheritsFromTheRemovedStage`.
+
+**Second gap.** A consumer whose only cursors were in a removed stage was deleted with it. Before its release, a task now copies such
+orphaned consumers to the pipeline's record, and later their deletion too. The next stage with that output inherits them.
+
+- **Rejected:** keeping the tasks until then. They would block later updates, and running consumers would not learn of the removal.
+- **Cost:** orphans stay listed until `consumer delete`, which needs the quorum for them.
+- **Test:** `TestDeadLetterConsumersAreInheritedFromADeletedStage`, `TestConsumersOfADeletedStageAreKeptUntilTheirDeletion`.

@@ -10,3 +10,7 @@
 - **Cost:** such a consumer retries until its node has the update.
 - **Test:** `TestOfflineConsumerIsInheritedAcrossUpdates`, `TestNodeThatMissedAnUpdateRegistersNoNewConsumer`,
   `TestConsumerThatStopsAtTheEndSubscribesToTheGroupsOfAnEarlierUpdate`.
+
+**Gap.** A developer followed the lead that a node with the old layout can still subscribe. The refusal used the owner's view, so a removed
+task's standby that had missed the update and took over without a quorum accepted the consumer after the report. The task's log now has the
+version of its last report (`TestOwnerThatMissedAnUpdateRegistersNoNewConsumer`).

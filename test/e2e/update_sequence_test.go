@@ -56,3 +56,22 @@ func TestStageAddedBesideAnotherInheritsOnlyConsumersOfAllStages(t *testing.T) {
 	r.updateStages(stages)
 	r.waitForTasks("ingest", "first") // No consumer retains the result of the second stage.
 }
+
+func TestConsumersOfADeletedStageAreKeptUntilTheirDeletion(t *testing.T) {
+	const stages = "{name: ingest, handler: identity}, {name: first, inputs: [ingest], handler: identity}"
+	const second = ", {name: second, inputs: [ingest], handler: identity, on_failure: dead_letter}"
+	r := startRescaleRun(t, stages+second)
+	r.runCommand("", "consume", "live", "--consumer", "offline", "--stage", "second")
+	r.runCommand("", "consume", "live", "--consumer", "obsolete", "--dead-letters")
+	r.updateStages(stages)
+	r.waitForTasks("ingest", "first")
+	require.Contains(t, r.runCommand("", "consumer", "list", "live"), "obsolete")
+	r.runCommand("", "consumer", "delete", "live", "obsolete", "--dead-letters")
+
+	r.updateStages(stages + second)
+	r.runCommand("tile\n", "publish", "live")
+	r.runCommand("", "consume", "live", "--consumer", "online", "--count", "2")
+	r.runCommand("", "consumer", "delete", "live", "online") // It waits for the inheritance.
+	require.Equal(t, "tile\n", r.runCommand("", "consume", "live", "--consumer", "offline", "--stage", "second"))
+	require.NotContains(t, r.runCommand("", "consumer", "list", "live"), "obsolete")
+}

@@ -57,6 +57,7 @@ func (s *server) DeleteConsumer(
 	}
 	if request.Msg.GetIsPreparation() {
 		scope, err := readDeletionScope(ctx, tasks, s.readAvailableIndex)
+		addOrphanScope(scope, pipeline, request.Msg)
 		return buildResponse(&furrowv1.DeleteConsumerResponse{Scope: scope}, err)
 	}
 	err = runForEachTask(ctx, tasks, func(ctx context.Context, task ident.TaskID) error {
@@ -68,6 +69,9 @@ func (s *server) DeleteConsumer(
 			return s.node.Gateway.DeleteConsumer(task, selectOutput(deadLetters), consumer, maxStartIndex, done)
 		})
 	})
+	if err == nil {
+		err = s.deleteOrphanedConsumer(ctx, pipeline.ID, request.Msg)
+	}
 	return buildResponse(&furrowv1.DeleteConsumerResponse{}, cmp.Or(err, checkScopeComplete(request.Msg.GetScope())))
 }
 

@@ -49,6 +49,11 @@ func (s *server) ListConsumers(
 	response := &furrowv1.ListConsumersResponse{}
 	// The outer key is Consumer.DeadLetters.
 	sums := map[bool]map[string]*furrowv1.Consumer{false: {}, true: {}}
+	for _, stage := range pipeline.Layout.GetStages() {
+		for _, orphan := range stage.GetOrphanedConsumers() {
+			sums[orphan.GetIsDeadLetters()][orphan.GetName()] = &furrowv1.Consumer{Name: orphan.GetName(), DeadLetters: orphan.GetIsDeadLetters()}
+		}
+	}
 	for _, row := range table.rows[pipeline.ID] {
 		if !row.HasConsumers {
 			response.UnknownTasks = append(response.UnknownTasks, fmt.Sprintf("%s/%d", row.GetStage(), row.GetPartition()))

@@ -48,3 +48,41 @@ func decodeReportConsumers(encoded *controlstatepb.ReportConsumers) ReportConsum
 		Inheritance: layout.InheritanceID{StageIndex: encoded.GetStageIndex(), Version: encoded.GetVersion(), IsDeadLetters: encoded.GetIsDeadLetters()},
 	}
 }
+
+// SetOrphanedConsumer adds Consumer to the orphaned consumers of the retired stage of Task, or deletes it there.
+type SetOrphanedConsumer struct {
+	Task      ident.TaskID
+	Consumer  *controlstatepb.InheritedConsumer
+	IsDeleted bool
+}
+
+func (o SetOrphanedConsumer) String() string {
+	return fmt.Sprintf("set deleted=%t on the orphaned consumer %q of task %s", o.IsDeleted, o.Consumer.GetName(), o.Task)
+}
+
+func (o SetOrphanedConsumer) addKeys(keys *ConflictKeys) {
+	keys.addWrite(hashPipeline(o.Task.Pipeline()))
+}
+
+func (o SetOrphanedConsumer) apply(state *State) verdict {
+	pipeline, found := state.Pipeline(o.Task.Pipeline())
+	switch {
+	case !found:
+		return pipelineNotFound
+	case o.Consumer == nil || o.Task.StageIndex() >= len(pipeline.Layout.GetStages()):
+		return invalidArgument
+	}
+	updated := *pipeline
+	updated.Layout = pipeline.GetGraph().SetOrphanedConsumer(o.Task.StageIndex(), o.Consumer, o.IsDeleted)
+	state.storePipeline(updated)
+	return succeeded
+}
+
+func (o SetOrphanedConsumer) encode() *controlstatepb.Operation {
+	encoded := &controlstatepb.SetOrphanedConsumer{Task: uint64(o.Task), Consumer: o.Consumer, IsDeleted: o.IsDeleted}
+	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_SetOrphanedConsumer{SetOrphanedConsumer: encoded}}
+}
+
+func decodeSetOrphanedConsumer(encoded *controlstatepb.SetOrphanedConsumer) SetOrphanedConsumer {
+	return SetOrphanedConsumer{Task: ident.TaskID(encoded.GetTask()), Consumer: encoded.GetConsumer(), IsDeleted: encoded.GetIsDeleted()}
+}

@@ -18,8 +18,8 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	state := task.writer.State()
 	acknowledged, end := state.Acknowledged(edge), state.Output(edge)
 	cursor, isRegistered := state.Cursor(edge, request.Consumer)
-	// The task may have reported its consumers to stages that the gateway does not know.
-	if revision := layout.GetRevision(task.router.graph.Version); !isRegistered && request.Revision != 0 && request.Revision < revision {
+	// The task may have reported its consumers to stages that the gateway, or even this owner, does not know.
+	if revision := layout.GetRevision(max(task.router.graph.Version, state.GetReportedVersion())); !isRegistered && request.Revision != 0 && request.Revision < revision {
 		c.fail(errcode.New(errcode.Unavailable, "the new consumer %q needs a node that has revision %d of the pipeline, but its node has revision %d",
 			request.Consumer, revision, request.Revision))
 		return
@@ -69,6 +69,9 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 	case request.IsDeleted:
 		if cursor.StartIndex <= getMaxStartIndex(task, c) {
 			appendCursor(task, request)
+			if isRegistered {
+				task.router.reportIfOrphaned(cursor, true)
+			}
 		}
 	case !isRegistered:
 		c.failIfOwner(errcode.New(errcode.NotFound, "consumer %q has not subscribed to the %s of task %s", request.Consumer, edge, task.id))
@@ -103,6 +106,7 @@ func registerConsumer(task *ownedTask, cursor *steplogpb.Cursor) {
 	if !isRegistered || cursor.Scope > existing.Scope {
 		cursor.Position = existing.Encode()
 		appendCursor(task, cursor)
+		task.router.reportIfOrphaned(steplog.Cursor{Edge: edge, Consumer: cursor.Consumer, Scope: cursor.Scope}, false)
 	}
 }
 

@@ -93,11 +93,26 @@ func (r *router) lacksLog(stageIndex int) bool {
 func (r *router) reportConsumers(target layout.InheritanceID) {
 	report := controlstate.ReportConsumers{Task: r.task.id, Inheritance: target}
 	for _, cursor := range listConsumerCursors(r.task.writer.State()) {
-		report.Consumers = append(report.Consumers,
-			&controlstatepb.InheritedConsumer{Name: cursor.Consumer, IsDeadLetters: cursor.Edge == steplog.DeadLetterEdge, Scope: cursor.Scope})
+		report.Consumers = append(report.Consumers, encodeConsumer(cursor))
 	}
 	r.reported = append(r.reported, target)
-	r.task.writer.ConfirmOwnership(func() { r.task.releaser.queueOperation(report) })
+	r.task.writer.Append(&steplogpb.Record{ReportedVersion: target.Version})
+	r.task.writer.AfterCommit(func() { r.task.releaser.queueOperation(report) })
+}
+
+func encodeConsumer(cursor steplog.Cursor) *controlstatepb.InheritedConsumer {
+	return &controlstatepb.InheritedConsumer{Name: cursor.Consumer, IsDeadLetters: cursor.Edge == steplog.DeadLetterEdge, Scope: cursor.Scope}
+}
+
+// reportIfOrphaned copies a cursor of a released task, or its deletion, to the pipeline's record.
+func (r *router) reportIfOrphaned(cursor steplog.Cursor, isDeleted bool) {
+	task := r.task
+	if !r.isReleased || task.control.State().ProtocolVersion() < layout.InheritanceProtocolVersion {
+		return
+	}
+	if consumer := encodeConsumer(cursor); r.graph.IsOrphaned(task.id.StageIndex(), consumer) {
+		task.releaser.queueOperation(controlstate.SetOrphanedConsumer{Task: task.id, Consumer: consumer, IsDeleted: isDeleted})
+	}
 }
 
 // countDeletedMessages returns the messages of deleted tasks that a consumer without a cursor has missed.

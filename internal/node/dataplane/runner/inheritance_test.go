@@ -2,6 +2,7 @@ package runner_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/platform"
@@ -122,23 +124,48 @@ func TestUnplacedStageDelaysNoOtherInheritance(t *testing.T) {
 	}
 }
 
-func TestNodeThatMissedAnUpdateRegistersNoNewConsumer(t *testing.T) {
-	f := startChain(t, 1, "handler: number")
+// updateWithoutStandby updates the pipeline, and returns the sink's standby, which receives no control messages.
+func (f *fixture) updateWithoutStandby(revision uint64, pipelineFile string) *node.Node {
+	t := f.t
 	owner := f.Node(f.GetTask(f.sink).Owner.Name)
 	stale := f.Node(f.GetTask(f.sink).Standby)
 	f.World.Intercept = func(packet sim.Packet) bool {
 		isControl := packet.Service == platform.ServiceConsensus || packet.Service == platform.ServiceControl || packet.Service == platform.ServiceRelay
 		return packet.To != stale.Env.Self.Name || !isControl
 	}
-	file, err := spec.Parse([]byte(formatChain("handler: number") + "\n- {name: last, inputs: [sink], handler: identity}"))
+	file, err := spec.Parse([]byte(pipelineFile))
 	require.NoError(t, err)
-	require.NoError(t, f.Execute(owner, controlstate.UpdatePipeline{ID: f.pipeline.ID, Revision: 1, Spec: file.Pipeline}))
+	require.NoError(t, f.Execute(owner, controlstate.UpdatePipeline{ID: f.pipeline.ID, Revision: revision, Spec: file.Pipeline}))
 	f.World.RunFor(3 * time.Second)
-	subscribe := func(consumer string) error {
-		return f.Await(func(done func(error)) {
-			stale.Gateway.Consume(f.sink, gateway.OutputResults, consumer, nil, func(_ []gateway.Result, _ uint64, err error) { done(err) })
-		})
+	return stale
+}
+
+func (f *fixture) subscribeOnNode(target *node.Node, consumer string) error {
+	return f.Await(func(done func(error)) {
+		target.Gateway.Consume(f.sink, gateway.OutputResults, consumer, nil, func(_ []gateway.Result, _ uint64, err error) { done(err) })
+	})
+}
+
+func TestNodeThatMissedAnUpdateRegistersNoNewConsumer(t *testing.T) {
+	f := startChain(t, 1, "handler: number")
+	stale := f.updateWithoutStandby(1, formatChain("handler: number")+"\n- {name: last, inputs: [sink], handler: identity}")
+	require.NoError(t, f.subscribeOnNode(stale, "consumer"))
+	require.ErrorContains(t, f.subscribeOnNode(stale, "new"), "needs a node that has revision 2")
+}
+
+func TestOwnerThatMissedAnUpdateRegistersNoNewConsumer(t *testing.T) {
+	f := startChainWithoutConsumer(t, 1, "handler: number")
+	f.registerConsumer(f.sink, gateway.OutputResults, "consumer")
+	f.publish(1, 0)
+	f.World.RunFor(time.Second)
+	f.updatePipeline(strings.ReplaceAll(formatChain("handler: number"), "sink", "other"))
+	f.World.RunFor(10 * time.Second)
+	stale := f.updateWithoutStandby(2, formatChain("handler: number"))
+	f.World.Intercept = func(packet sim.Packet) bool { // Without a quorum, the standby takes over by itself.
+		return packet.Service != platform.ServiceConsensus && packet.Service != platform.ServiceControl && packet.Service != platform.ServiceRelay
 	}
-	require.NoError(t, subscribe("consumer"))
-	require.ErrorContains(t, subscribe("new"), "needs a node that has revision 2")
+	f.getOwner(f.sink).Crash()
+	f.World.RunFor(20 * time.Second)
+	require.NoError(t, f.subscribeOnNode(stale, "consumer"))
+	require.ErrorContains(t, f.subscribeOnNode(stale, "new"), "needs a node that has revision 3")
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/dataplane/gateway"
-	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/task"
 )
 
@@ -40,5 +39,7 @@ func TestDeadLetterConsumersAreInheritedFromARemovedStage(t *testing.T) {
 }
 
 func TestDeadLetterConsumersAreInheritedFromADeletedStage(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-7", countMissedDeadLetters(t, 0, "middle") == 0)
+	for _, stageName := range []string{"middle", "renamed"} {
+		require.Zero(t, countMissedDeadLetters(t, 0, stageName), stageName)
+	}
 }

@@ -149,7 +149,8 @@ func (c *call) fail(err error) { c.complete(&proxypb.Reply{Error: proxy.EncodeEr
 // failIfOwner reports an error that follows from the content of the log, unless a later owner has a longer one.
 func (c *call) failIfOwner(err error) { c.server.task.confirmOwnership(func() { c.fail(err) }) }
 
-// confirmOwnership is steplog.Writer.ConfirmOwnership without a record, so that reading takes no disk space.
+// confirmOwnership runs callback once the log has committed, and its followers have confirmed after this call that the
+// owner was not replaced. It appends no record, so that reading takes no disk space.
 func (t *ownedTask) confirmOwnership(callback func()) {
 	pendingCount := 2
 	finishPart := func() {

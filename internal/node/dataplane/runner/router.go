@@ -29,6 +29,7 @@ type router struct {
 	hasMarkedStateEnd bool
 	// isCheckingRelease means that a check for the release of the task waits for a commit, or has succeeded.
 	isCheckingRelease bool
+	isReleased        bool
 	releaseAlarm      *platform.Alarm
 	// isInheritanceComplete means that graph leaves the task no consumers to register or to report.
 	isInheritanceComplete bool
@@ -192,6 +193,10 @@ func (r *router) checkRelease() {
 			r.isCheckingRelease = false
 			r.releaseAlarm.FireWithin(blockedInterval)
 		} else if r.isCheckingRelease = isConsumed; isConsumed {
+			r.isReleased = true
+			for _, cursor := range listConsumerCursors(task.writer.State()) {
+				r.reportIfOrphaned(cursor, false)
+			}
 			task.releaser.releaseTask(task)
 		}
 	})

@@ -31,9 +31,9 @@ type State struct {
 	tokenIncrement, tokenIndex uint64
 	stableBallot               uint64
 
-	layoutVersion uint64
-	minRevision   uint64
-	importPhase   steplogpb.ImportPhase
+	layoutVersion, reportedVersion uint64
+	minRevision                    uint64
+	importPhase                    steplogpb.ImportPhase
 	// endVersions holds the version of the last end marker of each upstream task that has sent one.
 	endVersions map[ident.TaskID]uint64
 }
@@ -87,6 +87,9 @@ func (s *State) KeyedStartIndex() uint64 { return s.keyedStartIndex }
 // LayoutVersion returns the version of the pipeline's layout by which the task routes its outputs.
 func (s *State) LayoutVersion() uint64 { return s.layoutVersion }
 
+// GetReportedVersion returns the highest layout version for which the task has reported its consumers.
+func (s *State) GetReportedVersion() uint64 { return s.reportedVersion }
+
 // ImportPhase returns the progress of the last import of the task's state.
 func (s *State) ImportPhase() steplogpb.ImportPhase { return s.importPhase }
 
@@ -104,6 +107,7 @@ func (s *State) apply(record Record) {
 		s.tokenIncrement, s.tokenIndex = record.TokenIncrement, record.Index
 	}
 	s.stableBallot = max(s.stableBallot, record.StableBallot)
+	s.reportedVersion = max(s.reportedVersion, record.ReportedVersion)
 	if s.keyedStartIndex = max(s.keyedStartIndex, record.KeyedStartIndex); s.keyedStartIndex == 0 && len(record.KeyedWrites) > 0 {
 		s.keyedStartIndex = record.Index
 	}

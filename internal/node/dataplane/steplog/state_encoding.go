@@ -31,6 +31,7 @@ func (s *State) encode() *steplogpb.State {
 		TokenIncrement:        s.tokenIncrement,
 		TokenIndex:            s.tokenIndex,
 		StableBallot:          s.stableBallot,
+		ReportedVersion:       s.reportedVersion,
 	}
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
 		encoded.Inputs = append(encoded.Inputs,
@@ -69,6 +70,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		tokenIncrement:  encoded.GetTokenIncrement(),
 		tokenIndex:      encoded.GetTokenIndex(),
 		stableBallot:    encoded.GetStableBallot(),
+		reportedVersion: encoded.GetReportedVersion(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}
 	for _, input := range encoded.GetInputs() {

@@ -125,13 +125,6 @@ func (w *Writer) AfterCommit(callback func()) {
 	w.waiters = append(w.waiters, waiter{index: w.lastIndex, callback: callback})
 }
 
-// ConfirmOwnership runs callback after a commit that began after this call. An owner that has been replaced without
-// noticing commits nothing, so an answer that callback gives from the State is not stale.
-func (w *Writer) ConfirmOwnership(callback func()) {
-	w.Append(&steplogpb.Record{})
-	w.AfterCommit(callback)
-}
-
 // Commit reports that the log has completed its failover, and has committed all entries up to commitIndex.
 func (w *Writer) Commit(commitIndex uint64) {
 	for uint64(len(w.uncommittedSizes)) > w.log.LastIndex()-commitIndex {

@@ -153,6 +153,7 @@ type Operation struct {
 	//	*Operation_ReportConsumers
 	//	*Operation_SetImport
 	//	*Operation_EndTask
+	//	*Operation_SetOrphanedConsumer
 	//	*Operation_SetMinRevision
 	//	*Operation_SetDegraded
 	//	*Operation_SetRecovery
@@ -373,6 +374,15 @@ func (x *Operation) GetEndTask() uint64 {
 	return 0
 }
 
+func (x *Operation) GetSetOrphanedConsumer() *SetOrphanedConsumer {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetOrphanedConsumer); ok {
+			return x.SetOrphanedConsumer
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetSetMinRevision() *SetMinRevision {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetMinRevision); ok {
@@ -503,6 +513,10 @@ type Operation_EndTask struct {
 	EndTask uint64 `protobuf:"fixed64,65,opt,name=end_task,json=endTask,proto3,oneof"`
 }
 
+type Operation_SetOrphanedConsumer struct {
+	SetOrphanedConsumer *SetOrphanedConsumer `protobuf:"bytes,66,opt,name=set_orphaned_consumer,json=setOrphanedConsumer,proto3,oneof"`
+}
+
 type Operation_SetMinRevision struct {
 	SetMinRevision *SetMinRevision `protobuf:"bytes,20,opt,name=set_min_revision,json=setMinRevision,proto3,oneof"`
 }
@@ -556,6 +570,8 @@ func (*Operation_ReportConsumers) isOperation_Kind() {}
 func (*Operation_SetImport) isOperation_Kind() {}
 
 func (*Operation_EndTask) isOperation_Kind() {}
+
+func (*Operation_SetOrphanedConsumer) isOperation_Kind() {}
 
 func (*Operation_SetMinRevision) isOperation_Kind() {}
 
@@ -642,6 +658,67 @@ func (x *ReportConsumers) GetIsDeadLetters() bool {
 	return false
 }
 
+// SetOrphanedConsumer holds the arguments of controlstate.SetOrphanedConsumer.
+type SetOrphanedConsumer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
+	Consumer      *InheritedConsumer     `protobuf:"bytes,2,opt,name=consumer,proto3" json:"consumer,omitempty"`
+	IsDeleted     bool                   `protobuf:"varint,3,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetOrphanedConsumer) Reset() {
+	*x = SetOrphanedConsumer{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetOrphanedConsumer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetOrphanedConsumer) ProtoMessage() {}
+
+func (x *SetOrphanedConsumer) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetOrphanedConsumer.ProtoReflect.Descriptor instead.
+func (*SetOrphanedConsumer) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SetOrphanedConsumer) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *SetOrphanedConsumer) GetConsumer() *InheritedConsumer {
+	if x != nil {
+		return x.Consumer
+	}
+	return nil
+}
+
+func (x *SetOrphanedConsumer) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
 // StateImport is the last import of state into a task.
 type StateImport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -656,7 +733,7 @@ type StateImport struct {
 
 func (x *StateImport) Reset() {
 	*x = StateImport{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +745,7 @@ func (x *StateImport) String() string {
 func (*StateImport) ProtoMessage() {}
 
 func (x *StateImport) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +758,7 @@ func (x *StateImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateImport.ProtoReflect.Descriptor instead.
 func (*StateImport) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{4}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StateImport) GetTask() uint64 {
@@ -723,7 +800,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +812,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +825,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Admission) GetMember() *identpb.Member {
@@ -783,7 +860,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +872,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +885,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Assignment) GetTask() uint64 {
@@ -880,7 +957,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +969,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +982,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recovery) GetNeedsHotStandby() bool {
@@ -948,7 +1025,7 @@ type SetRecovery struct {
 
 func (x *SetRecovery) Reset() {
 	*x = SetRecovery{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1037,7 @@ func (x *SetRecovery) String() string {
 func (*SetRecovery) ProtoMessage() {}
 
 func (x *SetRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1050,7 @@ func (x *SetRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecovery.ProtoReflect.Descriptor instead.
 func (*SetRecovery) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetRecovery) GetTask() uint64 {
@@ -1010,7 +1087,7 @@ type SetDegraded struct {
 
 func (x *SetDegraded) Reset() {
 	*x = SetDegraded{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1099,7 @@ func (x *SetDegraded) String() string {
 func (*SetDegraded) ProtoMessage() {}
 
 func (x *SetDegraded) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1112,7 @@ func (x *SetDegraded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDegraded.ProtoReflect.Descriptor instead.
 func (*SetDegraded) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetDegraded) GetMember() *identpb.Member {
@@ -1078,7 +1155,7 @@ type SetLoad struct {
 
 func (x *SetLoad) Reset() {
 	*x = SetLoad{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1167,7 @@ func (x *SetLoad) String() string {
 func (*SetLoad) ProtoMessage() {}
 
 func (x *SetLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1180,7 @@ func (x *SetLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLoad.ProtoReflect.Descriptor instead.
 func (*SetLoad) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetLoad) GetTask() uint64 {
@@ -1139,7 +1216,7 @@ type SetMinRevision struct {
 
 func (x *SetMinRevision) Reset() {
 	*x = SetMinRevision{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1228,7 @@ func (x *SetMinRevision) String() string {
 func (*SetMinRevision) ProtoMessage() {}
 
 func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1241,7 @@ func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinRevision.ProtoReflect.Descriptor instead.
 func (*SetMinRevision) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetMinRevision) GetTask() uint64 {
@@ -1199,7 +1276,7 @@ type SetWitnesses struct {
 
 func (x *SetWitnesses) Reset() {
 	*x = SetWitnesses{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1288,7 @@ func (x *SetWitnesses) String() string {
 func (*SetWitnesses) ProtoMessage() {}
 
 func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1301,7 @@ func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses.ProtoReflect.Descriptor instead.
 func (*SetWitnesses) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetWitnesses) GetTasks() []*SetWitnesses_Change {
@@ -1265,7 +1342,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1354,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1367,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Node) GetMember() *identpb.Member {
@@ -1413,7 +1490,7 @@ type Pipeline struct {
 
 func (x *Pipeline) Reset() {
 	*x = Pipeline{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1502,7 @@ func (x *Pipeline) String() string {
 func (*Pipeline) ProtoMessage() {}
 
 func (x *Pipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1515,7 @@ func (x *Pipeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
 func (*Pipeline) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pipeline) GetId() uint64 {
@@ -1531,7 +1608,7 @@ type StageCode struct {
 
 func (x *StageCode) Reset() {
 	*x = StageCode{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1620,7 @@ func (x *StageCode) String() string {
 func (*StageCode) ProtoMessage() {}
 
 func (x *StageCode) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1633,7 @@ func (x *StageCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageCode.ProtoReflect.Descriptor instead.
 func (*StageCode) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{15}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StageCode) GetStageIndex() uint32 {
@@ -1599,7 +1676,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1688,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1701,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TaskList) GetMembers() []*identpb.Member {
@@ -1660,7 +1737,7 @@ type ExecutedRequests struct {
 
 func (x *ExecutedRequests) Reset() {
 	*x = ExecutedRequests{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1749,7 @@ func (x *ExecutedRequests) String() string {
 func (*ExecutedRequests) ProtoMessage() {}
 
 func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1762,7 @@ func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedRequests.ProtoReflect.Descriptor instead.
 func (*ExecutedRequests) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExecutedRequests) GetIds() []uint64 {
@@ -1730,7 +1807,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1819,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1832,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Snapshot) GetClusterId() uint64 {
@@ -1874,7 +1951,7 @@ type SetWitnesses_Change struct {
 
 func (x *SetWitnesses_Change) Reset() {
 	*x = SetWitnesses_Change{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1963,7 @@ func (x *SetWitnesses_Change) String() string {
 func (*SetWitnesses_Change) ProtoMessage() {}
 
 func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +1976,7 @@ func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses_Change.ProtoReflect.Descriptor instead.
 func (*SetWitnesses_Change) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *SetWitnesses_Change) GetTask() uint64 {
@@ -1932,7 +2009,7 @@ type TaskList_WitnessSet struct {
 
 func (x *TaskList_WitnessSet) Reset() {
 	*x = TaskList_WitnessSet{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2021,7 @@ func (x *TaskList_WitnessSet) String() string {
 func (*TaskList_WitnessSet) ProtoMessage() {}
 
 func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2034,7 @@ func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_WitnessSet.ProtoReflect.Descriptor instead.
 func (*TaskList_WitnessSet) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *TaskList_WitnessSet) GetMemberIndexes() []uint32 {
@@ -1990,7 +2067,7 @@ type TaskList_Task struct {
 
 func (x *TaskList_Task) Reset() {
 	*x = TaskList_Task{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +2079,7 @@ func (x *TaskList_Task) String() string {
 func (*TaskList_Task) ProtoMessage() {}
 
 func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +2092,7 @@ func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_Task.ProtoReflect.Descriptor instead.
 func (*TaskList_Task) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16, 1}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17, 1}
 }
 
 func (x *TaskList_Task) GetId() uint64 {
@@ -2135,7 +2212,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\xc8\v\n" +
+	"operations\"\xab\f\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2159,7 +2236,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x10report_consumers\x18= \x01(\v2'.furrow.controlstate.v1.ReportConsumersH\x00R\x0freportConsumers\x12D\n" +
 	"\n" +
 	"set_import\x18> \x01(\v2#.furrow.controlstate.v1.StateImportH\x00R\tsetImport\x12\x1b\n" +
-	"\bend_task\x18A \x01(\x06H\x00R\aendTask\x12R\n" +
+	"\bend_task\x18A \x01(\x06H\x00R\aendTask\x12a\n" +
+	"\x15set_orphaned_consumer\x18B \x01(\v2+.furrow.controlstate.v1.SetOrphanedConsumerH\x00R\x13setOrphanedConsumer\x12R\n" +
 	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevision\x12H\n" +
 	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegraded\x12H\n" +
 	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecovery\x12<\n" +
@@ -2173,7 +2251,12 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\tconsumers\x18\x03 \x03(\v2).furrow.controlstate.v1.InheritedConsumerR\tconsumers\x12\x1f\n" +
 	"\vstage_index\x18\x04 \x01(\rR\n" +
 	"stageIndex\x12&\n" +
-	"\x0fis_dead_letters\x18\x05 \x01(\bR\risDeadLetters\"\x7f\n" +
+	"\x0fis_dead_letters\x18\x05 \x01(\bR\risDeadLetters\"\x8f\x01\n" +
+	"\x13SetOrphanedConsumer\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x06R\x04task\x12E\n" +
+	"\bconsumer\x18\x02 \x01(\v2).furrow.controlstate.v1.InheritedConsumerR\bconsumer\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x7f\n" +
 	"\vStateImport\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -2331,90 +2414,93 @@ func file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_controlstate_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: furrow.controlstate.v1.Batch
 	(*Request)(nil),             // 1: furrow.controlstate.v1.Request
 	(*Operation)(nil),           // 2: furrow.controlstate.v1.Operation
 	(*ReportConsumers)(nil),     // 3: furrow.controlstate.v1.ReportConsumers
-	(*StateImport)(nil),         // 4: furrow.controlstate.v1.StateImport
-	(*Admission)(nil),           // 5: furrow.controlstate.v1.Admission
-	(*Assignment)(nil),          // 6: furrow.controlstate.v1.Assignment
-	(*Recovery)(nil),            // 7: furrow.controlstate.v1.Recovery
-	(*SetRecovery)(nil),         // 8: furrow.controlstate.v1.SetRecovery
-	(*SetDegraded)(nil),         // 9: furrow.controlstate.v1.SetDegraded
-	(*SetLoad)(nil),             // 10: furrow.controlstate.v1.SetLoad
-	(*SetMinRevision)(nil),      // 11: furrow.controlstate.v1.SetMinRevision
-	(*SetWitnesses)(nil),        // 12: furrow.controlstate.v1.SetWitnesses
-	(*Node)(nil),                // 13: furrow.controlstate.v1.Node
-	(*Pipeline)(nil),            // 14: furrow.controlstate.v1.Pipeline
-	(*StageCode)(nil),           // 15: furrow.controlstate.v1.StageCode
-	(*TaskList)(nil),            // 16: furrow.controlstate.v1.TaskList
-	(*ExecutedRequests)(nil),    // 17: furrow.controlstate.v1.ExecutedRequests
-	(*Snapshot)(nil),            // 18: furrow.controlstate.v1.Snapshot
-	(*SetWitnesses_Change)(nil), // 19: furrow.controlstate.v1.SetWitnesses.Change
-	nil,                         // 20: furrow.controlstate.v1.Node.LabelsEntry
-	(*TaskList_WitnessSet)(nil), // 21: furrow.controlstate.v1.TaskList.WitnessSet
-	(*TaskList_Task)(nil),       // 22: furrow.controlstate.v1.TaskList.Task
-	(*identpb.Member)(nil),      // 23: furrow.ident.v1.Member
-	(*InheritedConsumer)(nil),   // 24: furrow.controlstate.v1.InheritedConsumer
-	(*v1.PipelineSpec)(nil),     // 25: furrow.v1.PipelineSpec
-	(*Layout)(nil),              // 26: furrow.controlstate.v1.Layout
-	(*Consumers)(nil),           // 27: furrow.controlstate.v1.Consumers
-	(*v1.StageSpec)(nil),        // 28: furrow.v1.StageSpec
+	(*SetOrphanedConsumer)(nil), // 4: furrow.controlstate.v1.SetOrphanedConsumer
+	(*StateImport)(nil),         // 5: furrow.controlstate.v1.StateImport
+	(*Admission)(nil),           // 6: furrow.controlstate.v1.Admission
+	(*Assignment)(nil),          // 7: furrow.controlstate.v1.Assignment
+	(*Recovery)(nil),            // 8: furrow.controlstate.v1.Recovery
+	(*SetRecovery)(nil),         // 9: furrow.controlstate.v1.SetRecovery
+	(*SetDegraded)(nil),         // 10: furrow.controlstate.v1.SetDegraded
+	(*SetLoad)(nil),             // 11: furrow.controlstate.v1.SetLoad
+	(*SetMinRevision)(nil),      // 12: furrow.controlstate.v1.SetMinRevision
+	(*SetWitnesses)(nil),        // 13: furrow.controlstate.v1.SetWitnesses
+	(*Node)(nil),                // 14: furrow.controlstate.v1.Node
+	(*Pipeline)(nil),            // 15: furrow.controlstate.v1.Pipeline
+	(*StageCode)(nil),           // 16: furrow.controlstate.v1.StageCode
+	(*TaskList)(nil),            // 17: furrow.controlstate.v1.TaskList
+	(*ExecutedRequests)(nil),    // 18: furrow.controlstate.v1.ExecutedRequests
+	(*Snapshot)(nil),            // 19: furrow.controlstate.v1.Snapshot
+	(*SetWitnesses_Change)(nil), // 20: furrow.controlstate.v1.SetWitnesses.Change
+	nil,                         // 21: furrow.controlstate.v1.Node.LabelsEntry
+	(*TaskList_WitnessSet)(nil), // 22: furrow.controlstate.v1.TaskList.WitnessSet
+	(*TaskList_Task)(nil),       // 23: furrow.controlstate.v1.TaskList.Task
+	(*identpb.Member)(nil),      // 24: furrow.ident.v1.Member
+	(*InheritedConsumer)(nil),   // 25: furrow.controlstate.v1.InheritedConsumer
+	(*v1.PipelineSpec)(nil),     // 26: furrow.v1.PipelineSpec
+	(*Layout)(nil),              // 27: furrow.controlstate.v1.Layout
+	(*Consumers)(nil),           // 28: furrow.controlstate.v1.Consumers
+	(*v1.StageSpec)(nil),        // 29: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
 	2,  // 1: furrow.controlstate.v1.Request.operations:type_name -> furrow.controlstate.v1.Operation
-	13, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
-	5,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
-	23, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
-	5,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
-	14, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	14, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	14, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
-	6,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
-	10, // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
-	6,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
-	12, // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
+	14, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
+	6,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
+	24, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
+	6,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
+	15, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	15, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	15, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
+	7,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
+	11, // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
+	7,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
+	13, // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
 	3,  // 13: furrow.controlstate.v1.Operation.report_consumers:type_name -> furrow.controlstate.v1.ReportConsumers
-	4,  // 14: furrow.controlstate.v1.Operation.set_import:type_name -> furrow.controlstate.v1.StateImport
-	11, // 15: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
-	9,  // 16: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
-	8,  // 17: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
-	23, // 18: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
-	24, // 19: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
-	23, // 20: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	23, // 21: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	23, // 22: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
-	23, // 23: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
-	7,  // 24: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
-	23, // 25: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
-	19, // 26: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	23, // 27: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	23, // 28: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	20, // 29: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	25, // 30: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	15, // 31: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	26, // 32: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
-	27, // 33: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
-	4,  // 34: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
-	28, // 35: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	23, // 36: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	21, // 37: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	22, // 38: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	23, // 39: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	13, // 40: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	14, // 41: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	16, // 42: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	17, // 43: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	17, // 44: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	7,  // 45: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	5,  // 14: furrow.controlstate.v1.Operation.set_import:type_name -> furrow.controlstate.v1.StateImport
+	4,  // 15: furrow.controlstate.v1.Operation.set_orphaned_consumer:type_name -> furrow.controlstate.v1.SetOrphanedConsumer
+	12, // 16: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
+	10, // 17: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
+	9,  // 18: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
+	24, // 19: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
+	25, // 20: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	25, // 21: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
+	24, // 22: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	24, // 23: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	24, // 24: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
+	24, // 25: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
+	8,  // 26: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
+	24, // 27: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	20, // 28: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	24, // 29: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	24, // 30: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	21, // 31: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	26, // 32: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	16, // 33: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	27, // 34: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
+	28, // 35: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
+	5,  // 36: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
+	29, // 37: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	24, // 38: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	22, // 39: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	23, // 40: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	24, // 41: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	14, // 42: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	15, // 43: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	17, // 44: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	18, // 45: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	18, // 46: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	8,  // 47: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -2443,6 +2529,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_ReportConsumers)(nil),
 		(*Operation_SetImport)(nil),
 		(*Operation_EndTask)(nil),
+		(*Operation_SetOrphanedConsumer)(nil),
 		(*Operation_SetMinRevision)(nil),
 		(*Operation_SetDegraded)(nil),
 		(*Operation_SetRecovery)(nil),
@@ -2454,7 +2541,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_controlstate_proto_rawDesc), len(file_furrow_controlstate_v1_controlstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

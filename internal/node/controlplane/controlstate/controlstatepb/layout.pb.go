@@ -109,8 +109,10 @@ type StageLayout struct {
 	DeadLetterCount uint64 `protobuf:"varint,11,opt,name=dead_letter_count,json=deadLetterCount,proto3" json:"dead_letter_count,omitempty"`
 	// The partitions of a removed stage that need no code and no resources any more.
 	EndedPartitions []uint32 `protobuf:"varint,12,rep,packed,name=ended_partitions,json=endedPartitions,proto3" json:"ended_partitions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The consumers of released tasks that no stage of the definition has. They outlast the deletion of the stage.
+	OrphanedConsumers []*InheritedConsumer `protobuf:"bytes,13,rep,name=orphaned_consumers,json=orphanedConsumers,proto3" json:"orphaned_consumers,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StageLayout) Reset() {
@@ -223,6 +225,13 @@ func (x *StageLayout) GetDeadLetterCount() uint64 {
 func (x *StageLayout) GetEndedPartitions() []uint32 {
 	if x != nil {
 		return x.EndedPartitions
+	}
+	return nil
+}
+
+func (x *StageLayout) GetOrphanedConsumers() []*InheritedConsumer {
+	if x != nil {
+		return x.OrphanedConsumers
 	}
 	return nil
 }
@@ -551,7 +560,7 @@ const file_furrow_controlstate_v1_layout_proto_rawDesc = "" +
 	"\x06Layout\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12;\n" +
 	"\x06stages\x18\x02 \x03(\v2#.furrow.controlstate.v1.StageLayoutR\x06stages\x12D\n" +
-	"\vconnections\x18\x03 \x03(\v2\".furrow.controlstate.v1.ConnectionR\vconnections\"\xa5\x04\n" +
+	"\vconnections\x18\x03 \x03(\v2\".furrow.controlstate.v1.ConnectionR\vconnections\"\xff\x04\n" +
 	"\vStageLayout\x12)\n" +
 	"\x10handover_version\x18\x01 \x01(\x04R\x0fhandoverVersion\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +
@@ -568,7 +577,8 @@ const file_furrow_controlstate_v1_layout_proto_rawDesc = "" +
 	"\fresult_count\x18\n" +
 	" \x01(\x04R\vresultCount\x12*\n" +
 	"\x11dead_letter_count\x18\v \x01(\x04R\x0fdeadLetterCount\x12)\n" +
-	"\x10ended_partitions\x18\f \x03(\rR\x0fendedPartitions\"\xdb\x02\n" +
+	"\x10ended_partitions\x18\f \x03(\rR\x0fendedPartitions\x12X\n" +
+	"\x12orphaned_consumers\x18\r \x03(\v2).furrow.controlstate.v1.InheritedConsumerR\x11orphanedConsumers\"\xdb\x02\n" +
 	"\vInheritance\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x0fis_dead_letters\x18\x02 \x01(\bR\risDeadLetters\x12D\n" +
@@ -622,14 +632,15 @@ var file_furrow_controlstate_v1_layout_proto_depIdxs = []int32{
 	5, // 1: furrow.controlstate.v1.Layout.connections:type_name -> furrow.controlstate.v1.Connection
 	4, // 2: furrow.controlstate.v1.StageLayout.consumers:type_name -> furrow.controlstate.v1.Consumers
 	2, // 3: furrow.controlstate.v1.StageLayout.inheritances:type_name -> furrow.controlstate.v1.Inheritance
-	6, // 4: furrow.controlstate.v1.Inheritance.origins:type_name -> furrow.controlstate.v1.Inheritance.Origin
-	3, // 5: furrow.controlstate.v1.Inheritance.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
-	7, // 6: furrow.controlstate.v1.InheritedConsumer.scope:type_name -> furrow.v1.ConsumerScope
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 4: furrow.controlstate.v1.StageLayout.orphaned_consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	6, // 5: furrow.controlstate.v1.Inheritance.origins:type_name -> furrow.controlstate.v1.Inheritance.Origin
+	3, // 6: furrow.controlstate.v1.Inheritance.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	7, // 7: furrow.controlstate.v1.InheritedConsumer.scope:type_name -> furrow.v1.ConsumerScope
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_layout_proto_init() }

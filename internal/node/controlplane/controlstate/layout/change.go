@@ -173,10 +173,12 @@ func (g Graph) ReleaseTask(id ident.TaskID, resultCount, deadLetterCount uint64,
 	if len(released.ReleasedPartitions) == len(g.ListTasks(index)) {
 		history.Stages[index] = &controlstatepb.StageLayout{
 			EndVersion: released.EndVersion, IsDeleted: true, ResultCount: released.ResultCount, DeadLetterCount: released.DeadLetterCount,
-			HadDeadLetters: released.HadDeadLetters || stages[index].DeadLetter && protocolVersion >= InheritanceProtocolVersion,
+			HadDeadLetters:    released.HadDeadLetters || stages[index].DeadLetter && protocolVersion >= InheritanceProtocolVersion,
+			OrphanedConsumers: released.OrphanedConsumers,
 		}
 		stages[index] = &furrowv1.StageSpec{Name: stages[index].Name}
 		removeOrigin(history, index)
+		Graph{Layout: history, id: g.id, stages: stages}.pruneOrphanedConsumers()
 	}
 	return stages, history
 }

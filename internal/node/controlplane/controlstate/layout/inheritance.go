@@ -80,10 +80,13 @@ func (c *change) recordOutputs(previous Graph) {
 		before, after := previous.listOutputStages(isDeadLetters), updated.listOutputStages(isDeadLetters)
 		former := previous.listFormerOutputStages(isDeadLetters)
 		for _, index := range after {
-			if len(before)+len(former) == 0 || slices.Contains(before, index) {
+			if slices.Contains(before, index) {
 				continue
 			}
 			inheritance := &controlstatepb.Inheritance{Version: c.version, IsDeadLetters: isDeadLetters}
+			if updated.addOrphanedConsumers(index, inheritance); len(before)+len(former)+len(inheritance.Consumers) == 0 {
+				continue
+			}
 			origins, isRescaled := updated.selectByName(before, index)
 			for _, origin := range origins {
 				_, isKept := updated.selectByName(after, origin)
@@ -98,6 +101,7 @@ func (c *change) recordOutputs(previous Graph) {
 			c.history.Stages[index].Inheritances, c.history.Version = append(c.history.Stages[index].Inheritances, inheritance), c.version
 		}
 	}
+	updated.pruneOrphanedConsumers()
 }
 
 // addOrigin requires no report from a task that never had an owner. It has no consumers but those that it inherits.
@@ -133,6 +137,11 @@ func (c *change) addOrigin(previous Graph, inheritance *controlstatepb.Inheritan
 func removeOrigin(history *controlstatepb.Layout, stageIndex int) {
 	for _, stage := range history.Stages {
 		for _, inheritance := range stage.Inheritances {
+			for _, origin := range inheritance.Origins {
+				if int(origin.StageIndex) == stageIndex {
+					addConsumers(inheritance, origin, history.Stages[stageIndex].OrphanedConsumers)
+				}
+			}
 			inheritance.Origins = slices.DeleteFunc(inheritance.Origins, func(origin *controlstatepb.Inheritance_Origin) bool {
 				return int(origin.StageIndex) == stageIndex
 			})

@@ -259,9 +259,11 @@ type Record struct {
 	// If not 0, the new State.token_increment. It needs protocol version 3.
 	TokenIncrement uint64 `protobuf:"varint,90,opt,name=token_increment,json=tokenIncrement,proto3" json:"token_increment,omitempty"`
 	// If not 0, the new State.stable_ballot.
-	StableBallot  uint64 `protobuf:"varint,92,opt,name=stable_ballot,json=stableBallot,proto3" json:"stable_ballot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StableBallot uint64 `protobuf:"varint,92,opt,name=stable_ballot,json=stableBallot,proto3" json:"stable_ballot,omitempty"`
+	// If not 0, the new State.reported_version.
+	ReportedVersion uint64 `protobuf:"varint,110,opt,name=reported_version,json=reportedVersion,proto3" json:"reported_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -409,6 +411,13 @@ func (x *Record) GetTokenIncrement() uint64 {
 func (x *Record) GetStableBallot() uint64 {
 	if x != nil {
 		return x.StableBallot
+	}
+	return 0
+}
+
+func (x *Record) GetReportedVersion() uint64 {
+	if x != nil {
+		return x.ReportedVersion
 	}
 	return 0
 }
@@ -1898,9 +1907,11 @@ type State struct {
 	TokenIncrement uint64 `protobuf:"varint,90,opt,name=token_increment,json=tokenIncrement,proto3" json:"token_increment,omitempty"`
 	TokenIndex     uint64 `protobuf:"varint,91,opt,name=token_index,json=tokenIndex,proto3" json:"token_index,omitempty"`
 	// The ballot of the last owner whose node has outlived the first steps of an in-process handler.
-	StableBallot  uint64 `protobuf:"varint,92,opt,name=stable_ballot,json=stableBallot,proto3" json:"stable_ballot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StableBallot uint64 `protobuf:"varint,92,opt,name=stable_ballot,json=stableBallot,proto3" json:"stable_ballot,omitempty"`
+	// The highest layout version for which the task has reported its consumers.
+	ReportedVersion uint64 `protobuf:"varint,110,opt,name=reported_version,json=reportedVersion,proto3" json:"reported_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -2087,6 +2098,13 @@ func (x *State) GetStableBallot() uint64 {
 	return 0
 }
 
+func (x *State) GetReportedVersion() uint64 {
+	if x != nil {
+		return x.ReportedVersion
+	}
+	return 0
+}
+
 var File_furrow_steplog_v1_steplog_proto protoreflect.FileDescriptor
 
 const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
@@ -2100,7 +2118,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xeb\x06\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x96\a\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -2121,7 +2139,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12!\n" +
 	"\fmin_revision\x18> \x01(\x04R\vminRevision\x12'\n" +
 	"\x0ftoken_increment\x18Z \x01(\x04R\x0etokenIncrement\x12#\n" +
-	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot\"g\n" +
+	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot\x12)\n" +
+	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion\"g\n" +
 	"\n" +
 	"KeyedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -2249,7 +2268,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xca\b\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xf5\b\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2276,7 +2295,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0ftoken_increment\x18Z \x01(\x04R\x0etokenIncrement\x12\x1f\n" +
 	"\vtoken_index\x18[ \x01(\x04R\n" +
 	"tokenIndex\x12#\n" +
-	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot*`\n" +
+	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot\x12)\n" +
+	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion*`\n" +
 	"\vImportPhase\x12\x1c\n" +
 	"\x18IMPORT_PHASE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14IMPORT_PHASE_STARTED\x10\x01\x12\x19\n" +

@@ -190,6 +190,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedVersion))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.StableBallot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StableBallot))
 		i--
@@ -1677,6 +1684,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReportedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedVersion))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.StableBallot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StableBallot))
 		i--
@@ -2018,6 +2032,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.StableBallot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StableBallot))
+	}
+	if m.ReportedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2646,6 +2663,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.StableBallot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StableBallot))
+	}
+	if m.ReportedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3418,6 +3438,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StableBallot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedVersion", wireType)
+			}
+			m.ReportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7165,6 +7204,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StableBallot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedVersion", wireType)
+			}
+			m.ReportedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
