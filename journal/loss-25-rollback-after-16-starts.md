@@ -4,15 +4,16 @@
 
 **Symptom.** A node with 17 restarts returned with a copy from before its last start. After two other losses, the task restarted empty.
 
-**Cause.** A disk lists its last 16 incarnations. Once that list was full, a missing incarnation was always taken as displaced by later ones.
+**Cause.** A disk and its observers listed only its last 16 incarnations. A missing incarnation was taken as displaced by later ones, and
+16 starts after a rollback displaced its evidence. An intact voter or replica could not be confirmed after 16 starts either.
 
-**Fix.** Marks number the starts of a disk. An incarnation was displaced only if its number precedes the oldest listed one. For marks of
-earlier releases, which have no number, the observers' order decides.
+**Fix.** A displaced mark moves to an archive, on the disk and on its observers. An audit asks for the archive from the incarnation in question on.
+For marks of earlier releases, which have no start number, the observers' order decides.
 
-**Remains.** Marks say nothing about a run that 16 later starts have displaced, so a replica that restarts that often before any
-failover reads it is accepted unverified if the other two are lost. Refusing it would let two losses destroy an intact log.
+**First attempt.** Numbering the starts told a lost incarnation from a displaced one, but not whether a displaced one had lost writes.
 
-**Cost.** One field in marks, which older nodes ignore.
+**Rejected.** Refusing a displaced incarnation would let two losses destroy an intact log. One flag per disk cannot tell whether the rollback preceded that incarnation.
 
-**Tests.** `TestRollbackIsDetectedWithAFullHistory`, `TestRollbackWithAFullHistoryIsDetectedWithoutStartCounts` and
-`TestDisplacedIncarnationIsNoRollback` in `diskmark`.
+**Cost.** About 20 bytes per start, on the node and on each observer, which are never deleted. An audit that needs the archive starts again once.
+
+**Tests.** `TestRollbackIsDetected…`, `TestIntactDiskIsConfirmedAfterAnyNumberOfStarts` and `TestDuplicateAgentsThatFillTheHistoryAreNoRollback` in `diskmark`.

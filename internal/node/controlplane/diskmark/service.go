@@ -7,20 +7,11 @@
 package diskmark
 
 import (
-	"fmt"
-	"slices"
-
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/diskmark/diskmarkpb"
 	"furrow.example/furrow/internal/platform"
 )
-
-// maxHistoryLength bounds the incarnations of one history.
-const maxHistoryLength = 16
-
-// historyStream holds one History per disk, this node's own included, indexed by the disk id.
-var historyStream = platform.Stream{Space: platform.SpaceDiskMark}
 
 // Service records this node's marks, stores those of other nodes, and verifies restarted nodes.
 type Service struct {
@@ -47,7 +38,7 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *diskmarkpb.Envelop
 	case *diskmarkpb.Envelope_Stored:
 		s.handleStored(from, body.Stored)
 	case *diskmarkpb.Envelope_Query:
-		report := &diskmarkpb.Report{Query: body.Query, History: loadHistory(s.env.Store, body.Query.GetDisk())}
+		report := &diskmarkpb.Report{Query: body.Query, History: loadQueriedHistory(s.env, body.Query)}
 		envelope := &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Report{Report: report}}
 		s.env.Network.Send(from.Name, platform.ServiceDiskMark, platform.ClassUrgent, envelope)
 	case *diskmarkpb.Envelope_Report:
@@ -58,30 +49,4 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *diskmarkpb.Envelop
 // sendEnvelope sends a single datagram. Its receiver or its sender repeats the exchange after a loss.
 func sendEnvelope(env platform.Env, to string, envelope *diskmarkpb.Envelope) {
 	env.Network.Send(to, platform.ServiceDiskMark, platform.ClassHeartbeat, envelope)
-}
-
-func loadHistory(store platform.Store, disk uint64) *diskmarkpb.History {
-	encoded, _ := store.Get(historyStream, disk)
-	history := &diskmarkpb.History{}
-	if err := history.UnmarshalVT(encoded); err != nil {
-		panic(fmt.Errorf("decode the marks of disk %x: %w", disk, err))
-	}
-	return history
-}
-
-// storeMark adds mark to the history of disk, unless that holds a higher counter of the same incarnation. A new
-// counter moves its incarnation to the end, and thus behind a duplicate agent that it has outlived.
-func storeMark(store platform.Store, disk uint64, mark *diskmarkpb.Mark) {
-	marks := loadHistory(store, disk).Marks
-	switch index := findIncarnation(marks, mark.Incarnation); {
-	case index < 0:
-		marks = append(marks[max(0, len(marks)+1-maxHistoryLength):], mark)
-	case marks[index].Counter < mark.Counter:
-		marks = append(slices.Delete(marks, index, index+1), mark)
-	}
-	store.Put(historyStream, disk, platform.Encode(&diskmarkpb.History{Marks: marks}))
-}
-
-func findIncarnation(marks []*diskmarkpb.Mark, incarnation uint64) int {
-	return slices.IndexFunc(marks, func(mark *diskmarkpb.Mark) bool { return mark.GetIncarnation() == incarnation })
 }

@@ -53,6 +53,8 @@ type audit struct {
 	id        uint64
 	subject   ident.Member
 	queryTime time.Duration
+	// archivedIncarnations lists those that callers have asked about and that the subject's recent history lacks.
+	archivedIncarnations []uint64
 	// histories is indexed by the disk id of the reporting node.
 	histories map[uint64][]*diskmarkpb.Mark
 	// silentObservers holds the nodes that may have marks and have not reported. They have been asked roundCount times
@@ -77,12 +79,13 @@ func (v *verifier) VerifyDisk(earlier, current ident.Member) Verdict {
 func (v *verifier) VerifyDiskWithout(earlier, current ident.Member, isAbsent func(observer ident.Member) bool) Verdict {
 	now := v.env.Clock.Now()
 	running := v.audits[current.Disk]
-	if running == nil || running.subject != current {
+	switch {
+	case running == nil || running.subject != current:
 		maps.DeleteFunc(v.audits, func(_ uint64, other *audit) bool { return now-other.queryTime > auditLifetime })
-		running = &audit{id: v.env.Random.Uint64(), subject: current, histories: map[uint64][]*diskmarkpb.Mark{}}
-		v.audits[current.Disk] = running
-		v.sendQueries(running)
-	} else if now-running.queryTime >= queryInterval {
+		running = v.startAudit(current, nil)
+	case running.needsArchive(earlier.Incarnation):
+		running = v.startAudit(current, append(running.archivedIncarnations, earlier.Incarnation))
+	case now-running.queryTime >= queryInterval:
 		v.sendQueries(running)
 	}
 	verdict := running.computeVerdict(earlier.Incarnation, isAbsent)
@@ -94,6 +97,19 @@ func (v *verifier) VerifyDiskWithout(earlier, current ident.Member, isAbsent fun
 		return Unknown
 	}
 	return verdict
+}
+
+func (v *verifier) startAudit(subject ident.Member, archivedIncarnations []uint64) *audit {
+	started := &audit{id: v.env.Random.Uint64(), subject: subject, archivedIncarnations: archivedIncarnations, histories: map[uint64][]*diskmarkpb.Mark{}}
+	v.audits[subject.Disk] = started
+	v.sendQueries(started)
+	return started
+}
+
+// needsArchive reports whether the reports may lack incarnation only because the queries have not named it.
+func (a *audit) needsArchive(incarnation uint64) bool {
+	own := a.histories[a.subject.Disk]
+	return len(own) >= maxHistoryLength && findIncarnation(own, incarnation) < 0 && !slices.Contains(a.archivedIncarnations, incarnation)
 }
 
 // IsAuditComplete reports whether VerifyDisk has had the time to hear every observer of current. Only then does Unknown
@@ -116,12 +132,15 @@ func (v *verifier) hasWaited(a *audit, timeout time.Duration) bool {
 func (v *verifier) sendQueries(a *audit) {
 	a.queryTime = v.env.Clock.Now()
 	receivers := []ident.Member{a.subject}
-	if _, hasReported := a.histories[a.subject.Disk]; hasReported {
+	query := &diskmarkpb.Query{Id: a.id, Disk: a.subject.Disk, Incarnations: a.archivedIncarnations}
+	if own, hasReported := a.histories[a.subject.Disk]; hasReported {
 		receivers, a.roundCount = a.silentObservers, a.roundCount+1
+		if len(own) > 0 {
+			query.OmittedStartCount = max(own[0].GetStartCount(), 1) - 1
+		}
 	}
-	query := &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Query{Query: &diskmarkpb.Query{Id: a.id, Disk: a.subject.Disk}}}
 	for _, receiver := range receivers {
-		sendEnvelope(v.env, receiver.Name, query)
+		sendEnvelope(v.env, receiver.Name, &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_Query{Query: query}})
 	}
 }
 
@@ -152,6 +171,7 @@ func (v *verifier) handleReport(from ident.Member, report *diskmarkpb.Report) {
 	a.histories[from.Disk] = report.GetHistory().GetMarks()
 	a.silentObservers = slices.DeleteFunc(a.silentObservers, func(observer ident.Member) bool { return observer.Name == from.Name })
 	if from == a.subject && !isDuplicate {
+		restoreOmittedObservers(a.histories[from.Disk])
 		a.silentObservers, a.reportTime = v.listObservers(from, a.histories[from.Disk]), v.env.Clock.Now()
 		v.sendQueries(a)
 	}
@@ -195,16 +215,14 @@ func (a *audit) computeVerdict(firstIncarnation uint64, isAbsent func(ident.Memb
 }
 
 // hasLostIncarnation reports whether observed shows that a rollback has removed incarnation from own. One is also
-// missing there if it ended before its first fsync, or if later ones have displaced it.
+// missing there if it ended before its first fsync, or if a release without archives has displaced it.
 func hasLostIncarnation(observed, own []*diskmarkpb.Mark, incarnation uint64) bool {
 	index := findIncarnation(observed, incarnation)
 	switch {
 	case index < 0:
 		return false
-	case len(own) < maxHistoryLength:
+	case len(own) < maxHistoryLength, observed[index].GetStartCount() > 0:
 		return true
-	case observed[index].GetStartCount() > 0:
-		return observed[index].GetStartCount() >= own[0].GetStartCount()
 	default:
 		return slices.ContainsFunc(observed[:index], func(mark *diskmarkpb.Mark) bool { return findIncarnation(own, mark.GetIncarnation()) >= 0 })
 	}
@@ -213,9 +231,16 @@ func hasLostIncarnation(observed, own []*diskmarkpb.Mark, incarnation uint64) bo
 // hasLaterMark reports whether observed has a mark that own lacks. It starts at the first mark of an incarnation in
 // own[start:], because an earlier rollback has removed nothing that those wrote.
 func (a *audit) hasLaterMark(observed, own []*diskmarkpb.Mark, start int) bool {
+	indexes := make(map[uint64]int, len(own))
+	for index, mark := range own {
+		indexes[mark.GetIncarnation()] = index
+	}
 	var previous *diskmarkpb.Mark
 	for _, mark := range observed {
-		index := findIncarnation(own, mark.GetIncarnation())
+		index, found := indexes[mark.GetIncarnation()]
+		if !found {
+			index = -1
+		}
 		hasEnded := index < len(own)-1 // The running incarnation may have written marks since it reported.
 		isMissing := index < 0 && previous != nil && !a.hasOutlived(previous, mark)
 		if isMissing || index >= start && hasEnded && mark.GetCounter() > own[index].GetCounter() {
@@ -231,7 +256,7 @@ func (a *audit) hasLaterMark(observed, own []*diskmarkpb.Mark, start int) bool {
 // hasOutlived reports whether some observer has received a mark of original after the last one of duplicate.
 func (a *audit) hasOutlived(original, duplicate *diskmarkpb.Mark) bool {
 	for _, observed := range a.histories {
-		if index := findIncarnation(observed, duplicate.GetIncarnation()); index >= 0 && index < findIncarnation(observed, original.GetIncarnation()) {
+		if index := findIncarnation(observed, duplicate.GetIncarnation()); index >= 0 && findIncarnation(observed[index:], original.GetIncarnation()) > 0 {
 			return true
 		}
 	}

@@ -13,7 +13,6 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/diskmark/diskmarkpb"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
-	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 func (c *cluster) restartSubject(restartCount int) {
@@ -58,7 +57,7 @@ func TestDisplacedIncarnationIsNoRollback(t *testing.T) {
 	c.restartSubject(maxHistoryLength + 1)
 	c.Heal()
 	c.write()
-	require.Equal(t, Unknown, c.verifySubject(first))
+	require.Equal(t, Intact, c.verifySubject(first))
 }
 
 func TestRollbackWithAFullHistoryIsDetectedWithoutStartCounts(t *testing.T) {
@@ -110,10 +109,55 @@ func TestObserversThatTheOldDiskDoesNotNameAreAsked(t *testing.T) {
 }
 
 func TestRollbackIsDetectedAfterLaterStartsHaveFilledTheHistory(t *testing.T) {
+	for _, restartCount := range []int{maxHistoryLength, 3 * maxArchivePageLength} {
+		for _, lostStartCount := range []int{0, 1, 2 * maxHistoryLength} {
+			c := startCluster()
+			first, image := c.subject.Env().Self, c.subject.CopyDisk()
+			if c.restartSubject(lostStartCount); lostStartCount == 0 {
+				c.write()
+			}
+			lost := c.subject.Env().Self
+			c.subject.RestoreDisk(image)
+			c.restartSubject(1)
+			restored := c.subject.Env().Self
+			c.restartSubject(restartCount - 1)
+			description := fmt.Sprintf("restartCount=%d lostStartCount=%d", restartCount, lostStartCount)
+			require.Equal(t, Intact, c.verifySubject(restored), description)
+			require.Equal(t, RolledBack, c.verifySubject(lost), description)
+			require.Equal(t, RolledBack, c.verifySubject(first), description)
+			require.Equal(t, Intact, c.verifySubject(restored), description)
+		}
+	}
+}
+
+func TestIntactDiskIsConfirmedAfterAnyNumberOfStarts(t *testing.T) {
 	c := startCluster()
-	first, image := c.subject.Env().Self, c.subject.CopyDisk()
+	c.restartSubject(3)
+	earlier := c.subject.Env().Self
+	c.restartSubject(3 * maxArchivePageLength)
+	require.Equal(t, Intact, c.verifySubject(earlier))
+	require.Less(t, c.subject.Env().Store.Usage().LiveBytes, int64(8<<10))
+}
+
+func TestReportsAboutARecentIncarnationOmitTheArchive(t *testing.T) {
+	c := startCluster()
+	c.restartSubject(maxArchivePageLength)
+	earlier := c.subject.Env().Self
+	c.restartSubject(1)
+	require.Equal(t, Intact, c.verifySubject(earlier))
+	for _, reported := range c.services["n1"].audits[earlier.Disk].histories {
+		require.Len(t, reported, maxHistoryLength)
+	}
+}
+
+func TestDuplicateAgentsThatFillTheHistoryAreNoRollback(t *testing.T) {
+	c := startCluster()
+	original, duplicate := c.subject.Env().Self, c.subject.Env().Self
+	for range 2 * maxHistoryLength {
+		duplicate.Incarnation++
+		c.services["n2"].handleEnvelope(duplicate, &diskmarkpb.Envelope{Body: &diskmarkpb.Envelope_StoreCounter{StoreCounter: 1}, StartCount: 2})
+	}
 	c.write()
-	c.subject.RestoreDisk(image)
-	c.restartSubject(maxHistoryLength)
-	knownbug.ExpectFailure(t, "LOSS-25", c.verifySubject(first) == RolledBack)
+	c.restartAll()
+	require.Equal(t, Intact, c.verifySubject(original))
 }

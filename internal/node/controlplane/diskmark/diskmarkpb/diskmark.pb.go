@@ -153,7 +153,8 @@ type Mark struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Counter     uint64                 `protobuf:"varint,2,opt,name=counter,proto3" json:"counter,omitempty"`
-	// The nodes that are asked to store the mark. It is set only in the history that a disk holds of itself.
+	// The nodes that are asked to store the mark. It is set only in the history that a disk holds of itself. An archived
+	// mark omits them if they equal those of the mark before it.
 	Observers []*identpb.Member `protobuf:"bytes,3,rep,name=observers,proto3" json:"observers,omitempty"`
 	// One more than that of the previous incarnation on the disk. It is 0 if a node of protocol version 2 wrote or stored the mark.
 	StartCount    uint64 `protobuf:"varint,4,opt,name=start_count,json=startCount,proto3" json:"start_count,omitempty"`
@@ -219,7 +220,7 @@ func (x *Mark) GetStartCount() uint64 {
 	return 0
 }
 
-// History holds the last known mark of each recent incarnation of one disk, in the order of those marks.
+// History holds the last known mark of consecutive incarnations of one disk, in the order of those marks.
 type History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Marks         []*Mark                `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
@@ -266,11 +267,15 @@ func (x *History) GetMarks() []*Mark {
 
 // Query asks for the receiver's history of a disk.
 type Query struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Disk          uint64                 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Disk  uint64                 `protobuf:"fixed64,2,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The report includes the archived marks from the first of these incarnations on.
+	Incarnations []uint64 `protobuf:"fixed64,3,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// An observer's report also includes those from the first one with a higher Mark.start_count on, or all if this is 0.
+	OmittedStartCount uint64 `protobuf:"varint,4,opt,name=omitted_start_count,json=omittedStartCount,proto3" json:"omitted_start_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -313,6 +318,20 @@ func (x *Query) GetId() uint64 {
 func (x *Query) GetDisk() uint64 {
 	if x != nil {
 		return x.Disk
+	}
+	return 0
+}
+
+func (x *Query) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
+func (x *Query) GetOmittedStartCount() uint64 {
+	if x != nil {
+		return x.OmittedStartCount
 	}
 	return 0
 }
@@ -390,10 +409,12 @@ const file_furrow_diskmark_v1_diskmark_proto_rawDesc = "" +
 	"\vstart_count\x18\x04 \x01(\x04R\n" +
 	"startCount\"9\n" +
 	"\aHistory\x12.\n" +
-	"\x05marks\x18\x01 \x03(\v2\x18.furrow.diskmark.v1.MarkR\x05marks\"+\n" +
+	"\x05marks\x18\x01 \x03(\v2\x18.furrow.diskmark.v1.MarkR\x05marks\"\x7f\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
-	"\x04disk\x18\x02 \x01(\x06R\x04disk\"p\n" +
+	"\x04disk\x18\x02 \x01(\x06R\x04disk\x12\"\n" +
+	"\fincarnations\x18\x03 \x03(\x06R\fincarnations\x12.\n" +
+	"\x13omitted_start_count\x18\x04 \x01(\x04R\x11omittedStartCount\"p\n" +
 	"\x06Report\x12/\n" +
 	"\x05query\x18\x01 \x01(\v2\x19.furrow.diskmark.v1.QueryR\x05query\x125\n" +
 	"\ahistory\x18\x02 \x01(\v2\x1b.furrow.diskmark.v1.HistoryR\ahistoryBFZDfurrow.example/furrow/internal/node/controlplane/diskmark/diskmarkpbb\x06proto3"
