@@ -18,7 +18,14 @@ failover of a log of a later generation replaces them, and its manifest deletes 
 **Rejected.** Resetting at every write of a later generation: a salvage wrote to candidates before it had read their bounds, and would
 then have adopted a trimmed log as an empty one.
 
-**Cost.** One field in the replica record and two in messages, which older nodes ignore. A salvage takes one more round trip. The
-bug remains while the returning node or the owner runs an earlier release.
+**Cost.** One field in the replica record and two in messages, which older nodes ignore. A salvage takes one more round trip.
 
-**Tests.** `TestReturningNodesDiscardTheLogsOfTheirGeneration` and `TestDiscardedTaskDoesNotStopItsRecoveredUpstreamTask` in `internal/testing/simulator`.
+**Earlier releases.** Such a node applies its discarded bounds itself, and as an owner publishes them in a valid manifest, so no replica can refuse them.
+A forced recovery is therefore refused while a reachable node runs an earlier release. A missing one gets the view, which stops its tasks, but cannot join
+before its upgrade. Raising the protocol version at once was rejected: a returning majority could not read the view, and would continue as a second cluster.
+
+After a recovery that an earlier release has run, an upgraded replica replaces its bounds at an old owner's manifest, or once its view shows that the salvage has ended.
+No new code takes part when such a cluster admits a node of an earlier release.
+
+**Tests.** `TestReturningNodesDiscardTheLogsOfTheirGeneration` and `TestDiscardedTaskDoesNotStopItsRecoveredUpstreamTask` in `internal/testing/simulator`;
+`recovery_release_test.go` in `control`; `TestOwnerOfProtocolVersion2ReplacesTheBoundsOfADiscardedGeneration` in `replog`.

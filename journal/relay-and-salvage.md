@@ -16,5 +16,4 @@ A wrong guess: a cut from consumer to producer did not stop five small messages,
 
 A forced recovery left tasks without a witness majority unavailable forever. A flag in the task record would need a command to
 clear it. Instead, witness generations carry the cluster generation: an older set means "salvage", and committing the next set
-ends that atomically. Surviving witnesses may all have missed the last manifest, so replicas are asked for theirs too. Replicas
-keep manifests only in memory, so that does not help after they restart.
+ends that atomically. Surviving witnesses may all have missed the last manifest, so replicas are asked for theirs too.

@@ -74,7 +74,7 @@ func (f *peerFilter) acceptsMessage(from ident.Member, origin *controlpb.Origin,
 	case f.state.ClusterID() == 0: // The control service selects the cluster.
 		return isControl
 	case origin == nil: // Control envelopes have their own cluster id and protocol version.
-		return isControl || f.state.ProtocolVersion() < originProtocolVersion && f.isKnownPeer(from)
+		return isControl || f.state.ProtocolVersion() < originProtocolVersion && f.state.GenerationFounder() == "" && f.isKnownPeer(from)
 	case origin.GetClusterHash() == 0:
 		return isControl
 	}

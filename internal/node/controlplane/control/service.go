@@ -153,7 +153,10 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *controlpb.Envelope
 		}
 		return
 	}
-	if version := max(envelope.GetProtocolVersion(), controlstate.FirstProtocolVersion); version < s.state.ProtocolVersion() {
+	version := max(envelope.GetProtocolVersion(), controlstate.FirstProtocolVersion)
+	// A node of an earlier release would apply the trims of a discarded generation. It gets the view, which stops its tasks, but cannot join.
+	isExcluded := version < originProtocolVersion && s.state.GenerationFounder() != "" && envelope.GetForward() != nil
+	if version < s.state.ProtocolVersion() || isExcluded {
 		if !s.outdatedNodes[from.Name] {
 			s.outdatedNodes[from.Name] = true
 			s.env.Logger.Warn("ignoring a node until it is upgraded", "node", from.Name,
@@ -189,7 +192,7 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *controlpb.Envelope
 	case *controlpb.Envelope_Probe:
 		s.prober.handleProbe(from.Name, body.Probe)
 	case *controlpb.Envelope_ProbeReply:
-		s.prober.handleProbeReply(from, body.ProbeReply)
+		s.prober.handleProbeReply(from, version, body.ProbeReply)
 	}
 }
 

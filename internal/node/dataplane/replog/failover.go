@@ -92,7 +92,7 @@ func (l *Log) finishFencing() {
 	l.phase = phaseAdopting
 	l.local.ReplaceEarlierBounds(highest.WriterEpoch(), highest.FirstIndex, highest.CommitIndex)
 	holdings := l.local.ReportToFailover(l.epoch)
-	l.assumeManifest(highest, holdings.CommitIndex)
+	l.assumeManifest(highest, l.limitSalvagedCommitIndex(highest, holdings))
 	for _, segment := range highest.Segments {
 		for _, member := range segment.Replicas {
 			l.addHolder(member.Name)
@@ -105,7 +105,7 @@ func (l *Log) finishFencing() {
 
 func (l *Log) handleFenceReplicaReply(from ident.Member, reply *replogpb.Holdings) {
 	if holdings, isValid := manifest.DecodeHoldings(reply); isValid && l.phase == phaseAdopting {
-		l.raiseBounds(holdings.FirstIndex, holdings.CommitIndex)
+		l.raiseBounds(holdings.FirstIndex, l.limitSalvagedCommitIndex(l.layout, holdings))
 		l.recordFencedReplica(from, holdings)
 	}
 }

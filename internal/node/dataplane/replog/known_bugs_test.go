@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/testing/knownbug"
 )
 
@@ -25,17 +24,4 @@ func TestPartitionDuringAnOptionalFollowerChangeStopsNoCommit(t *testing.T) {
 	owner.appendEntries(1, 100)
 	c.RunFor(30 * time.Second)
 	knownbug.ExpectFailure(t, "HANG-21", owner.commitIndex == owner.log.LastIndex())
-}
-
-func TestOwnerOfProtocolVersion2ReplacesTheBoundsOfADiscardedGeneration(t *testing.T) {
-	const recoveredEpoch = 1<<32 + 1
-	c, owner := startLog(t, 3, 10)
-	owner.trim(11)
-	c.RunFor(time.Second)
-
-	follower := c.nodes["n1"]
-	entries := &replogpb.Entries{Epoch: recoveredEpoch, FirstIndex: 1, Data: [][]byte{{1}}}
-	write := &replogpb.Write{Incarnation: follower.env.Self.Incarnation, FirstIndex: 1, Entries: entries}
-	follower.service.server.serveWrite(request{from: "n2", task: owner.history.task, epoch: recoveredEpoch}, write)
-	knownbug.ExpectFailure(t, "LOSS-17", c.countEntries("n1") == 1)
 }

@@ -20,6 +20,23 @@ func isSalvage(task *controlstate.Task) bool {
 	return generation > 0 && controlstate.GenerationOf(generation) < controlstate.GenerationOf(task.Epoch)
 }
 
+// isSalvaged reports whether state shows that the log of origin has been adopted in the cluster generation of origin.
+func isSalvaged(state *controlstate.State, origin request) bool {
+	task, found := state.Task(origin.task)
+	return found && controlstate.GenerationOf(task.Witnesses.Generation) >= controlstate.GenerationOf(origin.epoch)
+}
+
+// limitSalvagedCommitIndex returns the part of holdings.CommitIndex that applies to layout. A replica with entries of a
+// later epoch may have its commit index from an owner whose manifest no survivor knows.
+func (s *session) limitSalvagedCommitIndex(layout *manifest.Manifest, holdings manifest.Holdings) uint64 {
+	missingIndex := layout.FindMissing(holdings.Extents, max(layout.CommitIndex+1, holdings.FirstIndex))
+	hasUnknownRun := slices.ContainsFunc(holdings.Extents, func(extent manifest.Extent) bool { return extent.Epoch > layout.WriterEpoch() })
+	if s.isSalvaging && hasUnknownRun && missingIndex > max(layout.FirstIndex, holdings.FirstIndex) {
+		return min(holdings.CommitIndex, missingIndex-1)
+	}
+	return holdings.CommitIndex
+}
+
 // precedesGeneration reports whether layout was written before the cluster generation of epoch. The salvaged log may lack
 // entries that it describes as committed.
 func precedesGeneration(layout *manifest.Manifest, epoch uint64) bool {

@@ -23,6 +23,7 @@ type server struct {
 	followedBacklogs flowcontrol.BacklogShares
 
 	env       platform.Env
+	state     *controlstate.State
 	outbox    *outbox
 	replicas  *replica.Store
 	disk      *localDisk
@@ -90,10 +91,13 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	if !write.IsPreparation {
 		target.Fence(origin.epoch)
 	}
-	if write.ReplacesEarlierBounds {
+	// An owner of protocol version 2 may write before it has read the bounds of the log that it salvages.
+	switch {
+	case !target.HasEarlierBounds(origin.epoch):
+	case write.ReplacesEarlierBounds || write.Manifest != nil || isSalvaged(s.state, origin):
 		target.ReplaceEarlierBounds(origin.epoch, write.FirstIndex, write.CommitIndex)
-	} else { // An owner of protocol version 2 may write before it has read the bounds of the log that it salvages.
-		target.ReplaceEarlierBounds(origin.epoch, target.Holdings().FirstIndex, target.Holdings().CommitIndex)
+	case s.state.Generation() < controlstate.GenerationOf(origin.epoch):
+		return // The reply could report the first index of a discarded log.
 	}
 	target.Accept(manifest.Version{Epoch: origin.resolveBallot(write.Ballot), Counter: write.Counter})
 
@@ -193,8 +197,8 @@ func (s *server) serveFenceWitness(origin request, request *replogpb.FenceWitnes
 		return
 	}
 	if local, found := s.replicas.Find(origin.task); found && request.GetIsSalvage() {
-		if known, _ := local.KnownManifest(); known != nil && known.Version.IsAfter(manifest.DecodeVersion(stored.GetVersion())) {
-			stored = known.Encode()
+		if recorded := local.GetRecordedManifest(); manifest.DecodeVersion(recorded.GetVersion()).IsAfter(manifest.DecodeVersion(stored.GetVersion())) {
+			stored = recorded
 		}
 	}
 	reply := &replogpb.Message_FenceWitnessReply{FenceWitnessReply: &replogpb.FenceWitnessReply{Ballot: request.GetBallot(), Manifest: stored}}

@@ -86,6 +86,7 @@ func New(env platform.Env, control Control, detector Detector, placement Placeme
 	witnesses := witness.Load(env.Store)
 	s.server = &server{
 		env:       env,
+		state:     control.State(),
 		outbox:    s.outbox,
 		replicas:  s.replicas,
 		disk:      s.disk,

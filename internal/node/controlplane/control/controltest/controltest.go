@@ -55,6 +55,11 @@ func (a *Authority) SetVoters(voters []ident.Member) {
 	a.execute(func(state *controlstate.State) { state.Reconfigure(voters) })
 }
 
+// StartGeneration executes a forced recovery on survivor at once.
+func (a *Authority) StartGeneration(survivor controlstate.Node) {
+	a.execute(func(state *controlstate.State) { state.StartGeneration(state.Generation()+1, survivor) })
+}
+
 // NewService returns the view of the node that runs in env. It starts with the authority's current state.
 func (a *Authority) NewService(env platform.Env) *Service {
 	service := &Service{authority: a, env: env, state: controlstate.NewState(), isConnected: true}

@@ -34,6 +34,8 @@ type Replica struct {
 	// from the same epoch. holdings.CommitIndex may come from a later epoch, whose run known lacks.
 	known            *manifest.Manifest
 	knownCommitIndex uint64
+	// recordedManifest is the newest manifest that an owner has sent to any incarnation since the last Release.
+	recordedManifest *replogpb.Manifest
 }
 
 // Fence raises the fence epoch to epoch. It returns false if the fence epoch is higher.
@@ -109,6 +111,9 @@ func (r *Replica) KnownManifest() (known *manifest.Manifest, commitIndex uint64)
 	return r.known, r.knownCommitIndex
 }
 
+// GetRecordedManifest returns the newest manifest that the replica was sent, also before a restart, or nil.
+func (r *Replica) GetRecordedManifest() *replogpb.Manifest { return r.recordedManifest }
+
 // NoteManifest records a manifest that an owner has sent to its witnesses.
 func (r *Replica) NoteManifest(sent *manifest.Manifest) {
 	if r.known != nil && !sent.Version.IsAfter(r.known.Version) {
@@ -118,6 +123,10 @@ func (r *Replica) NoteManifest(sent *manifest.Manifest) {
 		r.knownCommitIndex = 0
 	}
 	r.known = sent
+	if sent.Version.IsAfter(manifest.DecodeVersion(r.recordedManifest.GetVersion())) {
+		r.recordedManifest = sent.Encode()
+		r.storeRecord()
+	}
 	r.deleteDiscardedEntries()
 	r.NoteCommit(sent.WriterEpoch(), sent.CommitIndex)
 }
@@ -151,6 +160,10 @@ func (r *Replica) Release(durable manifest.Version) {
 	if durable.IsAfter(r.accepted) {
 		r.deleteEntries(manifest.MaxIndex)
 		r.known = nil
+		if r.recordedManifest != nil {
+			r.recordedManifest = nil
+			r.storeRecord()
+		}
 	}
 }
 
@@ -178,5 +191,6 @@ func (r *Replica) storeRecord() {
 		FirstIndex:  r.holdings.FirstIndex,
 		CommitIndex: r.holdings.CommitIndex,
 		Generation:  &r.generation,
+		Manifest:    r.recordedManifest,
 	}))
 }

@@ -1863,7 +1863,9 @@ type ReplicaRecord struct {
 	FirstIndex  uint64   `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	CommitIndex uint64   `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The cluster generation of first_index and commit_index. If it is absent, that is the generation of accepted.
-	Generation    *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	Generation *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	// The newest manifest that the replica was sent. Only a salvage reads it.
+	Manifest      *Manifest `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1931,6 +1933,13 @@ func (x *ReplicaRecord) GetGeneration() uint64 {
 		return *x.Generation
 	}
 	return 0
+}
+
+func (x *ReplicaRecord) GetManifest() *Manifest {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
 }
 
 // WitnessRecord is what a witness stores for one log.
@@ -2268,7 +2277,7 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\aSegment\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x123\n" +
-	"\breplicas\x18\x02 \x03(\v2\x17.furrow.ident.v1.MemberR\breplicas\"\xdf\x01\n" +
+	"\breplicas\x18\x02 \x03(\v2\x17.furrow.ident.v1.MemberR\breplicas\"\x97\x02\n" +
 	"\rReplicaRecord\x12\x1f\n" +
 	"\vfence_epoch\x18\x01 \x01(\x04R\n" +
 	"fenceEpoch\x125\n" +
@@ -2278,7 +2287,8 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04H\x00R\n" +
-	"generation\x88\x01\x01B\r\n" +
+	"generation\x88\x01\x01\x126\n" +
+	"\bmanifest\x18\x06 \x01(\v2\x1a.furrow.replog.v1.ManifestR\bmanifestB\r\n" +
 	"\v_generation\"\xa4\x01\n" +
 	"\rWitnessRecord\x12\x1f\n" +
 	"\vfence_epoch\x18\x01 \x01(\x04R\n" +
@@ -2366,13 +2376,14 @@ var file_furrow_replog_v1_replog_proto_depIdxs = []int32{
 	26, // 29: furrow.replog.v1.Manifest.runs:type_name -> furrow.replog.v1.Manifest.Run
 	27, // 30: furrow.replog.v1.Manifest.segments:type_name -> furrow.replog.v1.Manifest.Segment
 	22, // 31: furrow.replog.v1.ReplicaRecord.accepted:type_name -> furrow.replog.v1.Version
-	23, // 32: furrow.replog.v1.WitnessRecord.manifest:type_name -> furrow.replog.v1.Manifest
-	28, // 33: furrow.replog.v1.Manifest.Segment.replicas:type_name -> furrow.ident.v1.Member
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	23, // 32: furrow.replog.v1.ReplicaRecord.manifest:type_name -> furrow.replog.v1.Manifest
+	23, // 33: furrow.replog.v1.WitnessRecord.manifest:type_name -> furrow.replog.v1.Manifest
+	28, // 34: furrow.replog.v1.Manifest.Segment.replicas:type_name -> furrow.ident.v1.Member
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_furrow_replog_v1_replog_proto_init() }
