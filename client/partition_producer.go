@@ -63,7 +63,13 @@ func (q *partitionProducer) enqueueMessage(message Message, done func(error)) er
 	}
 	if q.last.sequence > q.stored.sequence {
 		q.pending = append(q.pending, pendingMessage{message, previous.hash, done, q.enqueuedBytes, p.enqueuedCount})
-		p.enqueuedCount++
+		if p.enqueuedCount++; p.enqueuedCount == 1 && p.awaitsRepetition() {
+			time.AfterFunc(repetitionTimeout, func() {
+				p.mutex.Lock()
+				defer p.mutex.Unlock()
+				p.releaseNewMessages()
+			})
+		}
 		q.enqueuedBytes += int64(message.getSize())
 		p.pendingBytes += message.getSize()
 		q.sendable.broadcast()
@@ -73,6 +79,9 @@ func (q *partitionProducer) enqueueMessage(message Message, done func(error)) er
 		if err := q.verifyRepetition(); err != nil {
 			p.recordFailure(err)
 			return err
+		}
+		if p.repeatingCount--; p.repeatingCount == 0 {
+			p.wakePartitions()
 		}
 		q.repeatedBytes = messageOverheadBytes
 		p.pendingBytes += q.repeatedBytes
@@ -168,7 +177,7 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, sentSequence uint6
 			allowed = allowed[:min(1, len(allowed))]
 		}
 		unsent = allowed[min(sentSequence-q.stored.sequence, uint64(len(allowed))):]
-		return len(unsent) > 0 && q.isWithinWindow(unsent[0]) && !q.wouldLeaveGap(sentSequence)
+		return len(unsent) > 0 && !q.producer.awaitsRepetition() && q.isWithinWindow(unsent[0]) && !q.wouldLeaveGap(sentSequence)
 	}
 	if !q.sendable.waitUntil(ctx, &q.producer.mutex, hasUnsent) {
 		return nil
@@ -231,9 +240,7 @@ func (q *partitionProducer) removeAcknowledged(sequence uint64) (callbacks []fun
 	q.window.recordAcknowledgement(windowBytes, time.Now(), responseTime)
 	q.sendable.broadcast()
 	if q.producer.acknowledgedCount += uint64(len(acknowledged)); !q.producer.config.AllowGaps {
-		for _, partition := range q.producer.partitions {
-			partition.sendable.broadcast()
-		}
+		q.producer.wakePartitions()
 	}
 	return callbacks, windowBytes
 }

@@ -22,6 +22,8 @@ const (
 	forgetTimeout        = time.Second
 	// closeConfirmTimeout allows for one node without a quorum, and then for the search among the others.
 	closeConfirmTimeout = 2 * maxSilenceTimeout
+	// repetitionTimeout is how long new messages wait for the repetition of other partitions. See awaitsRepetition.
+	repetitionTimeout = 5 * time.Second
 	// firstRunID precedes all ids that GetProducer returns. A producer with a new, random name uses it without that call.
 	firstRunID = 1
 )
@@ -86,6 +88,8 @@ type Producer struct {
 	enqueuedCount, acknowledgedCount uint64
 	// waiters has one element for each call of Publish that waits for the window, in order.
 	waiters list.List
+	// repeatingCount is the number of partitions whose repetition new messages wait for. See awaitsRepetition.
+	repeatingCount int
 }
 
 // NewProducer returns a Producer. ctx bounds only this call.
@@ -142,6 +146,8 @@ func (p *Producer) startRun(ctx context.Context) error {
 		partition.stored, partition.runID = start.position, cmp.Or(start.run.GetId(), firstRunID)
 		if p.config.Append {
 			partition.last = partition.stored
+		} else if partition.stored.sequence > 0 {
+			p.repeatingCount++
 		}
 	}
 	return err
@@ -174,6 +180,7 @@ func (p *Producer) waitForCapacity(ctx context.Context, messageBytes int) error 
 	if p.waiters.Len() == 0 && hasCapacity() {
 		return p.failure
 	}
+	p.releaseNewMessages()
 	waiter := p.waiters.PushBack(nil)
 	defer p.progress.broadcast()
 	defer p.waiters.Remove(waiter)
@@ -185,6 +192,9 @@ func (p *Producer) waitForCapacity(ctx context.Context, messageBytes int) error 
 func (p *Producer) Flush(ctx context.Context) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.awaitsRepetition() {
+		return cmp.Or(p.failure, p.verifyRepetitions())
+	}
 	endOffsets := make([]int64, len(p.partitions))
 	for index, partition := range p.partitions {
 		endOffsets[index] = partition.enqueuedBytes
@@ -194,15 +204,7 @@ func (p *Producer) Flush(ctx context.Context) error {
 			return err
 		}
 	}
-	if !slices.ContainsFunc(p.partitions, func(partition *partitionProducer) bool { return partition.isStarted }) {
-		return nil
-	}
-	for _, partition := range p.partitions {
-		if err := partition.verifyRepetition(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return p.verifyRepetitions()
 }
 
 // IsRepeating reports whether the Producer still expects messages that an earlier run has stored.

@@ -1,6 +1,9 @@
 package client
 
 import (
+	"fmt"
+	"slices"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/producerhash"
 )
@@ -29,16 +32,54 @@ func (q *partitionProducer) isForeign(position producerPosition) bool {
 	return position.sequence > q.last.sequence || position.sequence > q.stored.sequence && position != q.getPendingPosition(position.sequence)
 }
 
+// awaitsRepetition reports whether new messages are withheld, so that a run with other input fails before it stores any.
+// It requires the mutex.
+func (p *Producer) awaitsRepetition() bool { return p.repeatingCount > 0 }
+
+// releaseNewMessages ends awaitsRepetition, because the caller may be unable to continue otherwise. It requires the mutex.
+func (p *Producer) releaseNewMessages() {
+	if p.awaitsRepetition() && p.failure == nil {
+		p.repeatingCount = 0
+		p.wakePartitions()
+	}
+}
+
+func (p *Producer) wakePartitions() {
+	for _, partition := range p.partitions {
+		partition.sendable.broadcast()
+	}
+}
+
+// verifyRepetitions checks all partitions, unless the run has no message. It requires the mutex.
+func (p *Producer) verifyRepetitions() error {
+	if !slices.ContainsFunc(p.partitions, func(partition *partitionProducer) bool { return partition.isStarted }) {
+		return nil
+	}
+	for _, partition := range p.partitions {
+		if err := partition.verifyRepetition(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Producer) formatMismatchRemedy() string {
+	if p.awaitsRepetition() || p.enqueuedCount == 0 {
+		return mismatchRemedy
+	}
+	return fmt.Sprintf("%s; this run may have stored %d messages, which appending would store again", mismatchRemedy, p.enqueuedCount)
+}
+
 // verifyRepetition checks that the published messages begin with the stored ones. It requires Producer.mutex.
 func (q *partitionProducer) verifyRepetition() error {
 	name, partition := q.producer.config.Name, q.task.GetPartition()
 	switch {
 	case q.last.sequence < q.stored.sequence:
 		return errcode.New(errcode.ProducerMismatch, "producer %q has %d messages stored in partition %d, so the %d of "+
-			"this run cannot be verified; %s", name, q.stored.sequence, partition, q.last.sequence, mismatchRemedy)
+			"this run cannot be verified; %s", name, q.stored.sequence, partition, q.last.sequence, q.producer.formatMismatchRemedy())
 	case q.last.sequence == q.stored.sequence && q.last.hash != q.stored.hash:
 		return errcode.New(errcode.ProducerMismatch, "messages 1 to %d of producer %q differ from those stored in partition %d; %s",
-			q.stored.sequence, name, partition, mismatchRemedy)
+			q.stored.sequence, name, partition, q.producer.formatMismatchRemedy())
 	}
 	return nil
 }

@@ -33,6 +33,7 @@ func TestClients(t *testing.T) {
 		{"replaced run is refused", identity, testReplacedRun, nil},
 		{"producer ends with its pipeline", identity, testProducerOfDeletedPipeline, nil},
 		{"repetition that omits a partition is refused", identity, testRepetitionWithoutPartition, []string{"JSON"}},
+		{"refused repetition stores nothing", identity, testAppendAfterRefusedRepetition, []string{"JSON"}},
 		{"deleted producer cannot use another partition", identity, testDeletedProducerIsRefused, []string{"JSON"}},
 		{"appending run refuses late requests", identity, testLateRequestIsRefused, []string{"JSON"}},
 		{"producer ends with its source stage", identity, testProducerOfReplacedSource, []string{"JSON"}},

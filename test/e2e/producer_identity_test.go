@@ -13,6 +13,13 @@ func testRepetitionWithoutPartition(t *testing.T, f *clientFixture) {
 	require.ErrorContains(t, f.publishMessages(repeatMode, newFrames(1, 2, 0)), "PRODUCER_MISMATCH")
 }
 
+func testAppendAfterRefusedRepetition(t *testing.T, f *clientFixture) {
+	require.NoError(t, f.publishMessages(repeatMode, newFrames(1, 2, 0)))
+	require.ErrorContains(t, f.publishMessages(repeatMode, newFrames(1, 2, 1)), "PRODUCER_MISMATCH")
+	require.NoError(t, f.publishMessages(appendMode, newFrames(1, 2, 1)))
+	f.requireMessages(newFrames(1, 2, 0, 1))
+}
+
 func testDeletedProducerIsRefused(t *testing.T, f *clientFixture) {
 	producer := f.startProducer(repeatMode, newFrames(1, 1, 0), 1)
 	f.runOnFirstNode("", "producer", "delete", f.config.Pipeline, repeatMode.name)

@@ -20,7 +20,7 @@ from typing import Any, cast
 from furrow._revocations import RevocationList
 
 _SERVER_NAME = "furrow.internal"
-_RETRYABLE_CODES = {
+RETRYABLE_CODES = {
     "BACKPRESSURE",
     "DATA_UNAVAILABLE",
     "INSUFFICIENT_REPLICAS",
@@ -129,7 +129,7 @@ class Connection:
                 unanswered_count += 1
                 should_search = unanswered_count > 1 and len(self._addresses) > 2
             except FurrowError as error:
-                if error.code not in _RETRYABLE_CODES:
+                if error.code not in RETRYABLE_CODES:
                     raise
                 last_error = error
             self.close()

@@ -47,18 +47,37 @@ def encode_messages(messages: Iterable[tuple[str, bytes | str]]) -> Iterator[Mes
     """Validate and copy a collection at once. Any other iterable may be endless, and is read on demand."""
     if isinstance(messages, Collection):
         return iter([encode_message(key, payload) for key, payload in messages])
-    return _encode_lazily(messages)
+    return _MessageEncoder(iter(messages))
 
 
-def _encode_lazily(messages: Iterable[tuple[str, bytes | str]]) -> Iterator[Message]:
-    for index, (key, payload) in enumerate(messages):
+class _MessageEncoder(Iterator[Message]):
+    """Reads source on demand. A generator that has raised looks exhausted, so the next read reports that."""
+
+    def __init__(self, source: Iterator[tuple[str, bytes | str]]) -> None:
+        self._source, self._message_count = source, 0
+        self._source_error: FurrowError | None = None
+
+    def __next__(self) -> Message:
+        if self._source_error is not None:
+            raise FurrowError(
+                "CONFLICT",
+                f"the failed call ends with its first {self._message_count} messages, which flush sends, "
+                f"because its iterator raised {self._source_error}; pass the others to a new call",
+            )
+        try:
+            key, payload = next(self._source)
+        except FurrowError as error:
+            self._source_error = error
+            raise
         try:
             message = encode_message(key, payload)
         except FurrowError as error:
             raise FurrowError(
-                error.code, f"{error.message}; the call ends with the {index} messages before it, which flush sends"
+                error.code,
+                f"{error.message}; the call ends with the {self._message_count} messages before it, which flush sends",
             ) from None
-        yield message
+        self._message_count += 1
+        return message
 
 
 def format_messages(messages: list[Message]) -> list[dict[str, str]]:

@@ -10,7 +10,7 @@ from itertools import accumulate, groupby
 from operator import itemgetter
 from typing import NamedTuple
 
-from furrow._connection import Connection, FurrowError
+from furrow._connection import RETRYABLE_CODES, Connection, FurrowError
 from furrow._messages import (
     MESSAGE_OVERHEAD_BYTES,
     PENDING_CALL_MESSAGE,
@@ -136,11 +136,15 @@ class Producer:
                 self._send_pending()
             for message in remainder:
                 self._add_message(message)
+            self._check_repetition()
             self._send_pending()
-        except FurrowError:
-            if self._has_failed_send:
+        except FurrowError as error:
+            if self._has_failed_send or error.code in RETRYABLE_CODES:
                 self._remainder = remainder
             raise
+        self._check_repetition()  # A late commit of an earlier run may have extended it.
+
+    def _check_repetition(self) -> None:
         for partition in self._partitions:
             if partition.repeated is not None and self._has_messages:
                 raise self._create_mismatch(
@@ -153,11 +157,13 @@ class Producer:
             raise self._create_mismatch(partition, "those of this run differ")
 
     def _create_mismatch(self, partition: _Partition, reason: str) -> FurrowError:
+        remedy = "or open the producer with append=True for new messages"
+        if any(item.has_acknowledgement for item in self._partitions):
+            remedy += "; this run has stored some messages in other partitions, which that would store again"
         return FurrowError(
             "PRODUCER_MISMATCH",
             f"producer {self._name!r} has {partition.stored.sequence} messages stored in partition {partition.index}, "
-            f"and {reason}; repeat the complete input with enqueue or one publish_all, "
-            "or open the producer with append=True for new messages",
+            f"and {reason}; repeat the complete input with enqueue or one publish_all, {remedy}",
         )
 
     def _send_pending(self) -> None:

@@ -4,7 +4,7 @@ import secrets
 from collections.abc import Iterable, Iterator
 from typing import Any
 
-from furrow._connection import Connection, FurrowError
+from furrow._connection import RETRYABLE_CODES, Connection, FurrowError
 from furrow._messages import (
     MESSAGE_OVERHEAD_BYTES,
     PENDING_CALL_MESSAGE,
@@ -99,8 +99,8 @@ class SpoolProducer:
             for message in remainder:
                 self._add_message(message)
             self._send_pending()
-        except FurrowError:
-            if self._is_outcome_unknown:
+        except FurrowError as error:
+            if self._is_outcome_unknown or error.code in RETRYABLE_CODES:
                 self._remainder = remainder
             raise
         if self._repeated is not None and self._repeated.sequence:

@@ -15,7 +15,7 @@ class FakeConnection:
     """Stores published and spooled payloads. Requests with messages fail once request_budget is used up."""
 
     def __init__(self, partition_count: int = 1) -> None:
-        self.partition_count = partition_count
+        self.positions: list[dict[str, str]] = [{}] * partition_count
         self.payloads: list[bytes] = []
         self.request_budget = float("inf")
         self.error_code = "UNAVAILABLE"
@@ -25,7 +25,7 @@ class FakeConnection:
 
     def call_procedure(self, procedure: str, request: dict[str, Any]) -> Any:
         if procedure == "GetProducer":
-            return {"positions": [{}] * self.partition_count}
+            return {"positions": self.positions}
         if messages := request["messages"]:
             if self.request_budget <= 0:
                 raise FurrowError(self.error_code, "request_budget is 0")
@@ -104,3 +104,29 @@ class ProducerTest(unittest.TestCase):
             with self.subTest(call=send_all.__name__):
                 send_all(generate_messages(producer))
                 self.assertEqual([0, 1, 2], list(map(int, connection.payloads)))
+
+    def test_flush_reports_iterator_that_a_timeout_has_ended(self) -> None:
+        def generate_messages(call_cluster: Any) -> Iterator[tuple[str, bytes]]:
+            for message in create_messages(3, 0):
+                yield message
+                call_cluster()
+
+        fetch = mock.Mock(side_effect=FurrowError("UNAVAILABLE", "no node answered"))
+        for is_own_flush in (True, False):
+            for connection, producer, send_all in open_producers():
+                with self.subTest(call=send_all.__name__, is_own_flush=is_own_flush):
+                    connection.request_budget = 0
+                    messages = generate_messages(producer.flush if is_own_flush else fetch)
+                    self.assertRaisesRegex(FurrowError, "^UNAVAILABLE", send_all, messages)
+                    connection.request_budget = float("inf")
+                    self.assertRaisesRegex(FurrowError, "^CONFLICT.* first 1 messages", producer.flush)
+                    send_all([("", "99")])
+                    self.assertEqual([0, 99], list(map(int, connection.payloads)))
+
+    def test_incomplete_repetition_stores_nothing(self) -> None:
+        connection = FakeConnection(partition_count=8)
+        connection.positions[0] = {"sequence": "1000"}
+        producer = Producer(connection, "survey", "", "camera", False)
+        self.assertRaisesRegex(FurrowError, "PRODUCER_MISMATCH", producer.publish_all, create_messages(100, 0))
+        self.assertEqual([], connection.payloads)
+        self.assertRaisesRegex(FurrowError, "has stored", producer.publish_all, create_messages(100, 10_000))
