@@ -117,7 +117,8 @@ func (c *Client) NewConsumer(ctx context.Context, config ConsumerConfig) (*Consu
 	return consumer, nil
 }
 
-// DeleteConsumer deletes the durable cursors that config names, so that they retain no results.
+// DeleteConsumer deletes the durable cursors that config names, so that they retain no results. A Consumer that still
+// uses them fails at its next acknowledgement or reconnection.
 func (c *Client) DeleteConsumer(ctx context.Context, config ConsumerConfig) error {
 	pipeline, err := c.GetPipeline(ctx, config.Pipeline)
 	if err != nil {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"furrow.example/furrow/errcode"
@@ -22,6 +23,8 @@ type partitionConsumer struct {
 	sendable          condition
 	// isRegistered means that the task has committed the consumer's cursor.
 	isRegistered bool
+	// cursorIndex keeps later streams from recreating that cursor after a deletion, or from moving its successor.
+	cursorIndex uint64
 	// hasStopped follows the end of ConsumerConfig.StopAtEnd, and hasEnded the last result of a retired task.
 	hasStopped, hasEnded bool
 	hasCaughtUp          bool
@@ -75,7 +78,7 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 	c.mutex.Lock()
 	first := stream.buildRequest()
 	first.Task, first.Consumer, first.DeadLetters = q.task, c.config.Name, c.config.DeadLetters
-	first.Scope = wire.SelectScope(c.config.Stage)
+	first.Scope, first.CursorIndex = wire.SelectScope(c.config.Stage), q.cursorIndex
 	if q.receivedSequence > 0 {
 		first.AfterSequence, stream.streamSequence = new(q.receivedSequence), q.receivedSequence
 	}
@@ -144,6 +147,7 @@ func (s *consumeStream) handleResponse(response *furrowv1.ConsumeStreamResponse)
 		s.hasReportedMissed = true
 		c.config.OnMissed(s.task.GetStage(), int(s.task.GetPartition()), response.GetMissedCount())
 	}
+	s.cursorIndex = cmp.Or(s.cursorIndex, response.GetCursorIndex())
 	s.durableSequence = max(s.durableSequence, response.GetAcknowledgedSequence())
 	for _, result := range response.GetResults() {
 		if err := s.enqueueResult(result); err != nil {

@@ -143,3 +143,24 @@ func testDeletionWithUnplacedStage(t *testing.T, f *clientFixture) {
 		return !hasCursor()
 	})
 }
+
+func (f *clientFixture) receiveBeforeConsumerDeletion() (consumerDriver, []testResult) {
+	require.NoError(f.t, f.publishMessages(anonymousMode, newFrames(1, 3, 0)))
+	consumer, results := f.receiveResults(3, false)
+	f.runOnFirstNode("", "consumer", "delete", f.config.Pipeline, "reader")
+	return consumer, results
+}
+
+func testAcknowledgementOfDeletedConsumer(t *testing.T, f *clientFixture) {
+	deleted, results := f.receiveBeforeConsumerDeletion()
+	f.runOnFirstNode("", "consume", f.config.Pipeline, "--consumer", "reader", "--count", "0")
+	require.ErrorContains(t, deleted.acknowledgeResults(results), "its cursor was deleted")
+	f.requireMessages(newFrames(1, 3, 0))
+}
+
+func testFetchOfDeletedConsumer(t *testing.T, f *clientFixture) {
+	deleted, _ := f.receiveBeforeConsumerDeletion()
+	_, err := deleted.receiveResults(1)
+	require.ErrorContains(t, err, "its cursor was deleted")
+	require.NotContains(t, f.runOnFirstNode("", "consumer", "list", f.config.Pipeline), "reader")
+}

@@ -26,16 +26,18 @@ func (s *server) Acknowledge(
 	if err != nil {
 		return nil, err
 	}
-	sequences := map[ident.TaskID]uint64{}
+	cursors := map[ident.TaskID]*furrowv1.Cursor{}
 	for _, cursor := range request.Msg.GetCursors() {
 		task, err := findCursorTask(pipeline, cursor, deadLetters)
 		if err != nil {
 			return nil, err
 		}
-		sequences[task] = max(sequences[task], cursor.GetSequence())
+		if cursor.GetSequence() >= cursors[task].GetSequence() {
+			cursors[task] = cursor
+		}
 	}
-	err = s.awaitTasks(ctx, slices.Collect(maps.Keys(sequences)), func(task ident.TaskID, done func(error)) func() {
-		return s.node.Gateway.Acknowledge(task, selectOutput(deadLetters), consumer, sequences[task], done)
+	err = s.awaitTasks(ctx, slices.Collect(maps.Keys(cursors)), func(task ident.TaskID, done func(error)) func() {
+		return s.node.Gateway.AcknowledgeCursor(task, selectOutput(deadLetters), consumer, cursors[task].GetCursorIndex(), cursors[task].GetSequence(), done)
 	})
 	return buildResponse(&furrowv1.AcknowledgeResponse{}, err)
 }

@@ -69,7 +69,7 @@ func (s *server) ConsumeStream(
 		afterSequence: first.AfterSequence,
 	}
 	windowBytes := stageWindowBytes / max(1, int(pipeline.Spec.GetStages()[task.StageIndex()].GetParallelism()))
-	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), first.AfterSequence, windowBytes, c.changed, c.fail)
+	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), first.GetCursorIndex(), first.AfterSequence, windowBytes, c.changed, c.fail)
 	defer c.results.unsubscribe()
 	go c.commitCursor()
 	return serveStream(c.session, stream, c, first)
@@ -97,7 +97,7 @@ func (c *consumeSession) commitCursor() {
 		}
 		sequence := c.requestedSequence.Load()
 		err := c.awaitCompletion(c.ctx, func(done func(error)) func() {
-			return c.node.Gateway.Acknowledge(c.task, c.output, c.consumer, sequence, done)
+			return c.node.Gateway.AcknowledgeCursor(c.task, c.output, c.consumer, c.results.getCursorIndex(), sequence, done)
 		})
 		if err != nil {
 			c.fail(err)
@@ -117,7 +117,7 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 		c.changed.notify() // More results may be queued.
 	}
 	if !c.hasSentRegistered && c.results.isRegistered() {
-		response.IsRegistered, c.hasSentRegistered = true, true
+		response.IsRegistered, response.CursorIndex, c.hasSentRegistered = true, c.results.getCursorIndex(), true
 	}
 	if !c.hasSentCaughtUp && c.results.hasCaughtUp() {
 		response.HasCaughtUp, c.hasSentCaughtUp = true, true

@@ -14,6 +14,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -32,6 +33,7 @@ const (
 type fetchedPartition struct {
 	queue        *resultQueue
 	cursor       *furrowv1.Cursor
+	idPrefix     string
 	stageIndex   int
 	hasLiveOwner bool
 	taken        *fetchShare
@@ -82,20 +84,24 @@ func (s *server) Fetch(
 	defer fail(nil)
 	changed := newSignal()
 	f := &fetch{
-		response:       &furrowv1.FetchResponse{},
+		response:       &furrowv1.FetchResponse{CursorIndexes: map[string]uint64{}},
 		remainingCount: int(min(cmp.Or(request.Msg.GetMaxCount(), defaultFetchCount), maxRequestMessageCount)),
 		remainingBytes: maxFetchBytes,
 	}
 	windowBytes := max(1, min(f.remainingCount*readAheadBytesPerResult, maxFetchBytes)/max(1, len(tasks)))
+	output, scope := selectOutput(request.Msg.GetDeadLetters()), wire.SelectScope(request.Msg.GetStage())
 	for _, task := range tasks {
-		queue := s.subscribe(task, selectOutput(request.Msg.GetDeadLetters()), consumer, wire.SelectScope(request.Msg.GetStage()), nil, windowBytes, changed, fail)
+		idPrefix := gateway.FormatResultIDPrefix(task, output)
+		queue := s.subscribe(task, output, consumer, scope, request.Msg.GetCursorIndexes()[idPrefix], nil, windowBytes, changed, fail)
 		context.AfterFunc(ctx, queue.suspendSubscription)
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
-		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, task.StageIndex(), hasLiveOwner[task], &fetchShare{}})
+		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, idPrefix, task.StageIndex(), hasLiveOwner[task], &fetchShare{}})
 	}
 	err = f.waitForResults(ctx, changed, wait)
 	for _, partition := range f.partitions {
 		f.response.MissedCount += partition.queue.takeMissedCount()
+		partition.cursor.CursorIndex = partition.queue.getCursorIndex()
+		f.response.CursorIndexes[partition.idPrefix] = partition.cursor.GetCursorIndex()
 	}
 	return buildResponse(f.response, cmp.Or(err, f.checkRegistration(consumer)))
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -30,16 +31,17 @@ type resultQueue struct {
 	// isOpen means that the consumer's cursor has committed, and hasAcknowledged that the consumer has moved it before.
 	isOpen, hasAcknowledged bool
 	startSequence           uint64
+	cursorIndex             uint64
 }
 
 // subscribe returns a queue that notifies changed at each delivery. The caller must call unsubscribe.
 func (s *server) subscribe(
-	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, afterSequence *uint64,
+	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, cursorIndex uint64, afterSequence *uint64,
 	maxWindowBytes int, changed signal, fail func(error),
 ) *resultQueue {
-	q := &resultQueue{loop: s.loop}
+	q := &resultQueue{loop: s.loop, cursorIndex: cursorIndex}
 	s.loop.Post(func() {
-		q.subscription = s.node.Gateway.ConsumeWithScope(task, output, consumer, scope, afterSequence,
+		q.subscription = s.node.Gateway.ConsumeWithScope(task, output, consumer, scope, cursorIndex, afterSequence,
 			func(results []gateway.Result, endSequence uint64, err error) {
 				if err != nil {
 					fail(err)
@@ -63,6 +65,7 @@ func (q *resultQueue) recordOpening(startSequence uint64) {
 	defer q.mutex.Unlock()
 	q.startSequence, q.missedCount = startSequence, q.subscription.MissedCount()
 	q.isOpen, q.hasAcknowledged = true, startSequence > q.missedCount
+	q.cursorIndex = cmp.Or(q.cursorIndex, q.subscription.CursorIndex())
 }
 
 func (q *resultQueue) recordProgress() {
@@ -92,6 +95,13 @@ func (q *resultQueue) getStartSequence() uint64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.startSequence
+}
+
+// getCursorIndex returns the index that the client passed, or else that of the open cursor, or else 0.
+func (q *resultQueue) getCursorIndex() uint64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.cursorIndex
 }
 
 func (q *resultQueue) hasEarlierAcknowledgement() bool {

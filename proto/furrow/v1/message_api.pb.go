@@ -777,7 +777,9 @@ type FetchRequest struct {
 	// How long to wait for a result if there is none; at most 60,000.
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// As in PublishRequest.
-	PipelineId    uint64 `protobuf:"varint,7,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	PipelineId uint64 `protobuf:"varint,7,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
+	// Those of the previous response. The request then fails with CONFLICT instead of recreating a deleted cursor.
+	CursorIndexes map[string]uint64 `protobuf:"bytes,8,rep,name=cursor_indexes,json=cursorIndexes,proto3" json:"cursor_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +863,13 @@ func (x *FetchRequest) GetPipelineId() uint64 {
 	return 0
 }
 
+func (x *FetchRequest) GetCursorIndexes() map[string]uint64 {
+	if x != nil {
+		return x.CursorIndexes
+	}
+	return nil
+}
+
 type FetchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -868,7 +877,9 @@ type FetchResponse struct {
 	Cursors []*Cursor `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	// The results that this consumer never receives, because the others had acknowledged them before it first
 	// subscribed. A partition counts until the consumer's first acknowledgement there.
-	MissedCount   uint64 `protobuf:"varint,3,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	MissedCount uint64 `protobuf:"varint,3,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	// The Cursor.cursor_index of each partition, by the id of its results without their sequence number.
+	CursorIndexes map[string]uint64 `protobuf:"bytes,4,rep,name=cursor_indexes,json=cursorIndexes,proto3" json:"cursor_indexes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -924,6 +935,13 @@ func (x *FetchResponse) GetMissedCount() uint64 {
 	return 0
 }
 
+func (x *FetchResponse) GetCursorIndexes() map[string]uint64 {
+	if x != nil {
+		return x.CursorIndexes
+	}
+	return nil
+}
+
 // Cursor covers the results of one partition up to and including sequence.
 type Cursor struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -932,7 +950,10 @@ type Cursor struct {
 	Sequence  uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// If set, the id of the result at sequence. Acknowledge fails with CONFLICT if that result has another id, as it does
 	// in a pipeline that was recreated. It is required once the stage has been rescaled.
-	ResultId      string `protobuf:"bytes,4,opt,name=result_id,json=resultId,proto3" json:"result_id,omitempty"`
+	ResultId string `protobuf:"bytes,4,opt,name=result_id,json=resultId,proto3" json:"result_id,omitempty"`
+	// If not zero, a log index at which the consumer's cursor existed. Acknowledge fails if that cursor has been deleted, even
+	// if the name is in use again.
+	CursorIndex   uint64 `protobuf:"varint,5,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +1014,13 @@ func (x *Cursor) GetResultId() string {
 		return x.ResultId
 	}
 	return ""
+}
+
+func (x *Cursor) GetCursorIndex() uint64 {
+	if x != nil {
+		return x.CursorIndex
+	}
+	return 0
 }
 
 type AcknowledgeRequest struct {
@@ -1595,6 +1623,8 @@ type ConsumeStreamRequest struct {
 	CreditBytes uint32 `protobuf:"varint,5,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
 	// If not zero, advances the durable cursor.
 	AcknowledgeSequence uint64 `protobuf:"varint,6,opt,name=acknowledge_sequence,json=acknowledgeSequence,proto3" json:"acknowledge_sequence,omitempty"`
+	// Set in the first request only: that of an earlier stream. The stream fails with CONFLICT once that cursor is deleted.
+	CursorIndex uint64 `protobuf:"varint,7,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
 	// Set in the first request only.
 	Scope         ConsumerScope `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1673,6 +1703,13 @@ func (x *ConsumeStreamRequest) GetAcknowledgeSequence() uint64 {
 	return 0
 }
 
+func (x *ConsumeStreamRequest) GetCursorIndex() uint64 {
+	if x != nil {
+		return x.CursorIndex
+	}
+	return 0
+}
+
 func (x *ConsumeStreamRequest) GetScope() ConsumerScope {
 	if x != nil {
 		return x.Scope
@@ -1693,6 +1730,8 @@ type ConsumeStreamResponse struct {
 	MissedCount uint64 `protobuf:"varint,5,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
 	// Set once: the consumer's cursor is durable, so the task retains its results for it.
 	IsRegistered bool `protobuf:"varint,6,opt,name=is_registered,json=isRegistered,proto3" json:"is_registered,omitempty"`
+	// Set with is_registered, as in Cursor.
+	CursorIndex uint64 `protobuf:"varint,7,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
 	// Set once the pipeline has been updated, at first and at each change. The client opens the streams of new groups.
 	Layout *PipelineLayout `protobuf:"bytes,60,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Set once: the stream has carried the last result that the task will ever have.
@@ -1771,6 +1810,13 @@ func (x *ConsumeStreamResponse) GetIsRegistered() bool {
 		return x.IsRegistered
 	}
 	return false
+}
+
+func (x *ConsumeStreamResponse) GetCursorIndex() uint64 {
+	if x != nil {
+		return x.CursorIndex
+	}
+	return 0
 }
 
 func (x *ConsumeStreamResponse) GetLayout() *PipelineLayout {
@@ -1862,7 +1908,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\vgroup_index\x18\x06 \x01(\rH\x00R\n" +
 	"groupIndex\x88\x01\x01B\x0e\n" +
 	"\f_group_index\"\x18\n" +
-	"\x16ForgetProducerResponse\"\xd6\x01\n" +
+	"\x16ForgetProducerResponse\"\xeb\x02\n" +
 	"\fFetchRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12\x14\n" +
@@ -1871,16 +1917,25 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\tmax_count\x18\x05 \x01(\rR\bmaxCount\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\x1f\n" +
 	"\vpipeline_id\x18\a \x01(\x04R\n" +
-	"pipelineId\"\x8c\x01\n" +
+	"pipelineId\x12Q\n" +
+	"\x0ecursor_indexes\x18\b \x03(\v2*.furrow.v1.FetchRequest.CursorIndexesEntryR\rcursorIndexes\x1a@\n" +
+	"\x12CursorIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa2\x02\n" +
 	"\rFetchResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.furrow.v1.ResultR\aresults\x12+\n" +
 	"\acursors\x18\x02 \x03(\v2\x11.furrow.v1.CursorR\acursors\x12!\n" +
-	"\fmissed_count\x18\x03 \x01(\x04R\vmissedCount\"u\n" +
+	"\fmissed_count\x18\x03 \x01(\x04R\vmissedCount\x12R\n" +
+	"\x0ecursor_indexes\x18\x04 \x03(\v2+.furrow.v1.FetchResponse.CursorIndexesEntryR\rcursorIndexes\x1a@\n" +
+	"\x12CursorIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x01\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1b\n" +
-	"\tresult_id\x18\x04 \x01(\tR\bresultId\"\xbd\x01\n" +
+	"\tresult_id\x18\x04 \x01(\tR\bresultId\x12!\n" +
+	"\fcursor_index\x18\x05 \x01(\x04R\vcursorIndex\"\xbd\x01\n" +
 	"\x12AcknowledgeRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12+\n" +
@@ -1929,23 +1984,25 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x15PublishStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x123\n" +
-	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\xc8\x02\n" +
+	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\xeb\x02\n" +
 	"\x14ConsumeStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
 	"\fdead_letters\x18\x03 \x01(\bR\vdeadLetters\x12*\n" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12!\n" +
 	"\fcredit_bytes\x18\x05 \x01(\rR\vcreditBytes\x121\n" +
-	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequence\x12.\n" +
+	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequence\x12!\n" +
+	"\fcursor_index\x18\a \x01(\x04R\vcursorIndex\x12.\n" +
 	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scopeB\x11\n" +
-	"\x0f_after_sequence\"\xdd\x02\n" +
+	"\x0f_after_sequence\"\x80\x03\n" +
 	"\x15ConsumeStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x12+\n" +
 	"\aresults\x18\x02 \x03(\v2\x11.furrow.v1.ResultR\aresults\x123\n" +
 	"\x15acknowledged_sequence\x18\x03 \x01(\x04R\x14acknowledgedSequence\x12\"\n" +
 	"\rhas_caught_up\x18\x04 \x01(\bR\vhasCaughtUp\x12!\n" +
 	"\fmissed_count\x18\x05 \x01(\x04R\vmissedCount\x12#\n" +
-	"\ris_registered\x18\x06 \x01(\bR\fisRegistered\x121\n" +
+	"\ris_registered\x18\x06 \x01(\bR\fisRegistered\x12!\n" +
+	"\fcursor_index\x18\a \x01(\x04R\vcursorIndex\x121\n" +
 	"\x06layout\x18< \x01(\v2\x19.furrow.v1.PipelineLayoutR\x06layout\x12\x1b\n" +
 	"\thas_ended\x18= \x01(\bR\bhasEndedB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
@@ -1961,7 +2018,7 @@ func file_furrow_v1_message_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_message_api_proto_rawDescData
 }
 
-var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_furrow_v1_message_api_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*Message)(nil),                // 0: furrow.v1.Message
 	(*Result)(nil),                 // 1: furrow.v1.Result
@@ -1987,36 +2044,40 @@ var file_furrow_v1_message_api_proto_goTypes = []any{
 	(*PublishStreamResponse)(nil),  // 21: furrow.v1.PublishStreamResponse
 	(*ConsumeStreamRequest)(nil),   // 22: furrow.v1.ConsumeStreamRequest
 	(*ConsumeStreamResponse)(nil),  // 23: furrow.v1.ConsumeStreamResponse
-	nil,                            // 24: furrow.v1.DeletionScope.LogIndexesEntry
-	(ConsumerScope)(0),             // 25: furrow.v1.ConsumerScope
-	(*PipelineLayout)(nil),         // 26: furrow.v1.PipelineLayout
+	nil,                            // 24: furrow.v1.FetchRequest.CursorIndexesEntry
+	nil,                            // 25: furrow.v1.FetchResponse.CursorIndexesEntry
+	nil,                            // 26: furrow.v1.DeletionScope.LogIndexesEntry
+	(ConsumerScope)(0),             // 27: furrow.v1.ConsumerScope
+	(*PipelineLayout)(nil),         // 28: furrow.v1.PipelineLayout
 }
 var file_furrow_v1_message_api_proto_depIdxs = []int32{
 	0,  // 0: furrow.v1.PublishRequest.messages:type_name -> furrow.v1.Message
 	7,  // 1: furrow.v1.PublishResponse.position:type_name -> furrow.v1.ProducerPosition
 	7,  // 2: furrow.v1.GetProducerResponse.positions:type_name -> furrow.v1.ProducerPosition
 	6,  // 3: furrow.v1.GetProducerResponse.runs:type_name -> furrow.v1.ProducerRun
-	1,  // 4: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
-	12, // 5: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
-	12, // 6: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
-	17, // 7: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
-	17, // 8: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
-	24, // 9: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
-	19, // 10: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
-	7,  // 11: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
-	0,  // 12: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
-	18, // 13: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
-	7,  // 14: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
-	19, // 15: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
-	25, // 16: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
-	18, // 17: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
-	1,  // 18: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
-	26, // 19: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	24, // 4: furrow.v1.FetchRequest.cursor_indexes:type_name -> furrow.v1.FetchRequest.CursorIndexesEntry
+	1,  // 5: furrow.v1.FetchResponse.results:type_name -> furrow.v1.Result
+	12, // 6: furrow.v1.FetchResponse.cursors:type_name -> furrow.v1.Cursor
+	25, // 7: furrow.v1.FetchResponse.cursor_indexes:type_name -> furrow.v1.FetchResponse.CursorIndexesEntry
+	12, // 8: furrow.v1.AcknowledgeRequest.cursors:type_name -> furrow.v1.Cursor
+	17, // 9: furrow.v1.DeleteConsumerRequest.scope:type_name -> furrow.v1.DeletionScope
+	17, // 10: furrow.v1.DeleteConsumerResponse.scope:type_name -> furrow.v1.DeletionScope
+	26, // 11: furrow.v1.DeletionScope.log_indexes:type_name -> furrow.v1.DeletionScope.LogIndexesEntry
+	19, // 12: furrow.v1.PublishStreamRequest.task:type_name -> furrow.v1.TaskReference
+	7,  // 13: furrow.v1.PublishStreamRequest.previous:type_name -> furrow.v1.ProducerPosition
+	0,  // 14: furrow.v1.PublishStreamRequest.messages:type_name -> furrow.v1.Message
+	18, // 15: furrow.v1.PublishStreamResponse.route:type_name -> furrow.v1.Route
+	7,  // 16: furrow.v1.PublishStreamResponse.stored:type_name -> furrow.v1.ProducerPosition
+	19, // 17: furrow.v1.ConsumeStreamRequest.task:type_name -> furrow.v1.TaskReference
+	27, // 18: furrow.v1.ConsumeStreamRequest.scope:type_name -> furrow.v1.ConsumerScope
+	18, // 19: furrow.v1.ConsumeStreamResponse.route:type_name -> furrow.v1.Route
+	1,  // 20: furrow.v1.ConsumeStreamResponse.results:type_name -> furrow.v1.Result
+	28, // 21: furrow.v1.ConsumeStreamResponse.layout:type_name -> furrow.v1.PipelineLayout
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_message_api_proto_init() }
@@ -2038,7 +2099,7 @@ func file_furrow_v1_message_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_message_api_proto_rawDesc), len(file_furrow_v1_message_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,6 +36,8 @@ class Consumer:
         self._connection = connection
         self._pipeline, self._stage = pipeline, stage
         self._cursor_name = {"consumer": name, "deadLetters": dead_letters}
+        # They keep a late request from recreating a deleted cursor, or from moving its successor.
+        self._cursor_indexes: dict[str, str] = {}
         self.missed_count = 0
         """The results that the other consumers had acknowledged before this one first subscribed."""
 
@@ -52,7 +54,8 @@ class Consumer:
             # Short polls tell a failed node from one that has no results.
             wait_ms = round(1000 * min(1, max(0, deadline - time.monotonic())))
             request = {**self._target, "stage": self._stage, "maxCount": max_count, "waitMs": wait_ms}
-            response = self._connection.call_procedure("Fetch", request)
+            response = self._connection.call_procedure("Fetch", {**request, "cursorIndexes": self._cursor_indexes})
+            self._cursor_indexes.update(response.get("cursorIndexes", {}))
             if (missed_count := int(response.get("missedCount", 0))) > self.missed_count:
                 self.missed_count = missed_count
                 warnings.warn(
@@ -67,7 +70,13 @@ class Consumer:
     def acknowledge(self, results: Iterable[Result]) -> None:
         """Durably move the cursors past results, and past all earlier results of their partitions."""
         cursors = [
-            {"stage": item.stage, "partition": item.partition, "sequence": item.sequence, "resultId": item.id}
+            {
+                "stage": item.stage,
+                "partition": item.partition,
+                "sequence": item.sequence,
+                "resultId": item.id,
+                "cursorIndex": self._cursor_indexes.get(item.id.rpartition("/")[0] + "/", "0"),
+            }
             for item in results
         ]
         self._connection.call_procedure("Acknowledge", {**self._target, "cursors": cursors})

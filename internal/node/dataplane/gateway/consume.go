@@ -35,6 +35,11 @@ type Result struct {
 // Size returns the credit that the result uses until it is passed to Subscription.Release.
 func (r Result) Size() int { return steplog.Message{Key: r.Key, Payload: r.Payload}.Size() }
 
+// FormatResultIDPrefix returns the ID of a task's results without their sequence number.
+func FormatResultIDPrefix(task ident.TaskID, output Output) string {
+	return string(steplog.NewMessageIDPrefix(task, steplog.Edge(output)))
+}
+
 // FormatResultID returns the ID of the result with the given sequence number.
 func FormatResultID(task ident.TaskID, output Output, sequence uint64) string {
 	return steplog.NewMessageIDPrefix(task, steplog.Edge(output)).FormatID(sequence)
@@ -55,6 +60,7 @@ type Subscription struct {
 	deliver     func(results []Result, endSequence uint64, err error)
 	endSequence uint64
 	missedCount uint64
+	cursorIndex uint64
 	cancelOpen  func()
 	hasEnded    bool
 	// transfer is nil until the consumer's cursor is open, and after the subscription has ended.
@@ -68,12 +74,14 @@ type Subscription struct {
 // endSequence is the last result that is known to be committed. results is empty only with an error, which ends the
 // subscription, in the first call if no result is waiting, and when HasEnded becomes true.
 func (g *Gateway) Consume(task ident.TaskID, output Output, consumer string, afterSequence *uint64, deliver func(results []Result, endSequence uint64, err error)) *Subscription {
-	return g.ConsumeWithScope(task, output, consumer, furrowv1.ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED, afterSequence, deliver)
+	return g.ConsumeWithScope(task, output, consumer, furrowv1.ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED, 0, afterSequence, deliver)
 }
 
-// ConsumeWithScope is Consume for a consumer whose scope is known.
+// ConsumeWithScope is Consume for a consumer whose scope is known. cursorIndex, if not 0, is the CursorIndex of an earlier
+// subscription, and the call fails with CONFLICT if that cursor has been deleted.
 func (g *Gateway) ConsumeWithScope(
-	task ident.TaskID, output Output, consumer string, scope furrowv1.ConsumerScope, afterSequence *uint64, deliver func([]Result, uint64, error),
+	task ident.TaskID, output Output, consumer string, scope furrowv1.ConsumerScope, cursorIndex uint64, afterSequence *uint64,
+	deliver func([]Result, uint64, error),
 ) *Subscription {
 	edge := steplog.Edge(output)
 	s := &Subscription{control: g.control, task: task, idPrefix: steplog.NewMessageIDPrefix(task, edge), deliver: deliver, WindowBytes: subscriptionBytes}
@@ -88,14 +96,14 @@ func (g *Gateway) ConsumeWithScope(
 	if afterSequence != nil {
 		open.AfterSequence = new(*afterSequence)
 	}
-	content := &proxypb.Request{Operation: &proxypb.Request_OpenCursor{OpenCursor: open}}
+	content := &proxypb.Request{MaxStartIndex: cursorIndex, Operation: &proxypb.Request_OpenCursor{OpenCursor: open}}
 	s.cancelOpen = g.sendRequest(task, content, func(reply *proxypb.Reply, err error) {
 		if err != nil {
 			s.fail(err)
 			return
 		}
 		start := steplog.DecodePosition(reply.Position)
-		s.endSequence, s.missedCount = reply.EndSequence, reply.MissedCount
+		s.endSequence, s.missedCount, s.cursorIndex = reply.EndSequence, reply.MissedCount, reply.CursorIndex
 		s.transfer = g.openTransfer(task, edge, start, s)
 		received := s.transfer.messages
 		if s.OnOpen != nil {
@@ -113,6 +121,9 @@ func (g *Gateway) ConsumeWithScope(
 // MissedCount returns how many results were released before the consumer first subscribed, or 0 if it has acknowledged
 // one since. It is valid from the first delivery.
 func (s *Subscription) MissedCount() uint64 { return s.missedCount }
+
+// CursorIndex returns a log index at which the consumer's cursor existed, or 0 before protocol version 3. It is valid from OnOpen.
+func (s *Subscription) CursorIndex() uint64 { return s.cursorIndex }
 
 // HasEnded reports whether the last result of a retired task has been delivered.
 func (s *Subscription) HasEnded() bool { return s.hasEnded }
@@ -173,8 +184,13 @@ func (s *Subscription) fail(err error) {
 
 // Acknowledge moves a consumer's cursor forward to sequence. done(nil) means that the cursor has committed.
 func (g *Gateway) Acknowledge(task ident.TaskID, output Output, consumer string, sequence uint64, done func(error)) (cancel func()) {
+	return g.AcknowledgeCursor(task, output, consumer, 0, sequence, done)
+}
+
+// AcknowledgeCursor is Acknowledge with a cursorIndex as in ConsumeWithScope.
+func (g *Gateway) AcknowledgeCursor(task ident.TaskID, output Output, consumer string, cursorIndex, sequence uint64, done func(error)) (cancel func()) {
 	position := &steplogpb.Position{Sequence: sequence}
-	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, Position: position}, 0, done)
+	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, Position: position}, cursorIndex, done)
 }
 
 // DeleteConsumer removes a consumer's cursor, so that it retains no results while other consumers exist. maxStartIndex,

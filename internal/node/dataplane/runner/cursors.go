@@ -18,6 +18,10 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	state := task.writer.State()
 	acknowledged, end := state.Acknowledged(edge), state.Output(edge)
 	cursor, isRegistered := state.Cursor(edge, request.Consumer)
+	if c.request.MaxStartIndex != 0 && (!isRegistered || cursor.StartIndex > c.request.MaxStartIndex) {
+		c.failIfOwner(newDeletedCursorError(task, edge, request.Consumer))
+		return
+	}
 	// The task may have reported its consumers to stages that the gateway, or even this owner, does not know.
 	if revision := layout.GetRevision(max(task.router.graph.Version, state.GetReportedVersion())); !isRegistered && request.Revision != 0 && request.Revision < revision {
 		c.fail(errcode.New(errcode.Unavailable, "the new consumer %q needs a node that has revision %d of the pipeline, but its node has revision %d",
@@ -47,7 +51,7 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	}
 
 	registerConsumer(task, &steplogpb.Cursor{Edge: request.Edge, Consumer: request.Consumer, Scope: request.Scope, DeletedCount: cursor.DeletedCount})
-	reply := &proxypb.Reply{Position: start.Encode(), EndSequence: end.Sequence}
+	reply := &proxypb.Reply{Position: start.Encode(), EndSequence: end.Sequence, CursorIndex: task.writer.GetNextIndex() - 1}
 	if cursor.Sequence == cursor.MissedCount { // Until it acknowledges, the consumer may not have received an earlier reply.
 		reply.MissedCount = cursor.MissedCount + cursor.DeletedCount
 	}
@@ -76,6 +80,9 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 	case !isRegistered:
 		c.failIfOwner(errcode.New(errcode.NotFound, "consumer %q has not subscribed to the %s of task %s", request.Consumer, edge, task.id))
 		return
+	case cursor.StartIndex > getMaxStartIndex(task, c):
+		c.failIfOwner(newDeletedCursorError(task, edge, request.Consumer))
+		return
 	case sequence > end.Sequence:
 		c.failIfOwner(errcode.New(errcode.InvalidArgument, "consumer %q acknowledged sequence %d, but the %s of task %s end at %d",
 			request.Consumer, sequence, edge, task.id, end.Sequence))
@@ -85,6 +92,10 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 		appendCursor(task, request)
 	}
 	c.completeAfterCommit()
+}
+
+func newDeletedCursorError(task *ownedTask, edge steplog.Edge, consumer string) error {
+	return errcode.New(errcode.Conflict, "consumer %q cannot continue to read the %s of task %s; its cursor was deleted", consumer, edge, task.id)
 }
 
 // checkConsumer reports whether a request names a consumer of a client edge. If not, it answers c.

@@ -950,6 +950,7 @@ type Request struct {
 	// With get_producer: the task first refuses the producer's runs with lower ids.
 	MinRunId uint64 `protobuf:"varint,22,opt,name=min_run_id,json=minRunId,proto3" json:"min_run_id,omitempty"`
 	// With a deletion of producers or of a cursor: if not 0, a Reply.next_index. What was created later is not deleted.
+	// With open_cursor or an acknowledgement: if not 0, a Reply.cursor_index. The request fails once that cursor is deleted.
 	MaxStartIndex uint64 `protobuf:"varint,23,opt,name=max_start_index,json=maxStartIndex,proto3" json:"max_start_index,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
@@ -1528,7 +1529,9 @@ type Reply struct {
 	Position    *steplogpb.Position    `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
 	EndSequence uint64                 `protobuf:"varint,6,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// Answers OpenCursor until the first acknowledgement: the messages that were released before the cursor existed.
-	MissedCount uint64                `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	MissedCount uint64 `protobuf:"varint,50,opt,name=missed_count,json=missedCount,proto3" json:"missed_count,omitempty"`
+	// Answers OpenCursor from protocol version 3: the index of a committed entry at which the cursor existed.
+	CursorIndex uint64                `protobuf:"varint,51,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
 	Producers   []*steplogpb.Producer `protobuf:"bytes,20,rep,name=producers,proto3" json:"producers,omitempty"`
 	// These answer get_producer from protocol version 3: the index that follows a committed record, and the producer's
 	// ProducerFence.max_deleted_run_id.
@@ -1614,6 +1617,13 @@ func (x *Reply) GetEndSequence() uint64 {
 func (x *Reply) GetMissedCount() uint64 {
 	if x != nil {
 		return x.MissedCount
+	}
+	return 0
+}
+
+func (x *Reply) GetCursorIndex() uint64 {
+	if x != nil {
+		return x.CursorIndex
 	}
 	return 0
 }
@@ -1765,7 +1775,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12.\n" +
 	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12\x1a\n" +
 	"\brevision\x18= \x01(\x04R\brevisionB\x11\n" +
-	"\x0f_after_sequence\"\xed\x03\n" +
+	"\x0f_after_sequence\"\x90\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x18.furrow.proxy.v1.OutcomeR\aoutcome\x12,\n" +
@@ -1773,7 +1783,8 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\bproducer\x18\x04 \x01(\v2\x1b.furrow.steplog.v1.ProducerR\bproducer\x127\n" +
 	"\bposition\x18\x05 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12!\n" +
 	"\fend_sequence\x18\x06 \x01(\x04R\vendSequence\x12!\n" +
-	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x129\n" +
+	"\fmissed_count\x182 \x01(\x04R\vmissedCount\x12!\n" +
+	"\fcursor_index\x183 \x01(\x04R\vcursorIndex\x129\n" +
 	"\tproducers\x18\x14 \x03(\v2\x1b.furrow.steplog.v1.ProducerR\tproducers\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x15 \x01(\x04R\tnextIndex\x12+\n" +

@@ -1412,6 +1412,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.CursorIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CursorIndex))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.MissedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissedCount))
 		i--
@@ -2212,6 +2219,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.MissedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissedCount))
+	}
+	if m.CursorIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CursorIndex))
 	}
 	if m.StatePage != nil {
 		if size, ok := interface{}(m.StatePage).(interface {
@@ -5440,6 +5450,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MissedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CursorIndex", wireType)
+			}
+			m.CursorIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CursorIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
