@@ -20,3 +20,12 @@
   (`TestReplayRepeatsThePartialChecksumOfAnEarlierRelease`, `TestPartialChecksumOfPythonIgnoresPickleMethods`).
 - **Test:** `TestLargeStateThatDependsOnItsNodeStopsTheTask`, `TestOtherEffectsAfterTheLastChecksumNeedEvidenceOfNondeterminism`,
   `TestChecksumOfProtocolVersion2IsCompared`.
+
+**Narrowed.** Under load, the 2% left most batches of any state without a checksum. Up to 1 MiB, each batch of messages with effects now
+has one (`TestEveryBatchOfMessagesWithOutputsHasAChecksumUnlessTheStateIsLarge`).
+
+- **Cost:** one checksum per batch on the owner and on a hot standby: in Python 2.3 ms for 10,000 strings, and 16 ms at 1 MiB. That
+  time does not count toward the batch size, which would otherwise fall to one message.
+- **Remains:** larger states, bursts of timers, and a batch of which a failover keeps only the first steps. There, a correct task
+  with a timestamp and a diverged one leave equal logs and equal replays, so no rule can stop only the second. Only a checksum before
+  every output could: 1.5 s per step for a million strings.

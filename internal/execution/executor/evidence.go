@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// An instance spends 1/checksumTimeDivisor of its time on state checksums at most, averaged over checksumWindow.
+// An instance spends 1/checksumTimeDivisor of its time on optional state checksums at most, averaged over checksumWindow.
 const (
 	checksumTimeDivisor = 50
 	checksumWindow      = 5 * time.Second
@@ -42,6 +42,8 @@ type Evidence struct {
 	IsChecksumPartial bool
 	// HasAddressOrder is that of the Inspection, if StateChecksum needed one. It is not logged.
 	HasAddressOrder bool
+	// ChecksumDuration is the time that StateChecksum took. It is not logged.
+	ChecksumDuration time.Duration
 }
 
 // evidenceBackend adds Evidence to the results of a stateful task.
@@ -60,6 +62,8 @@ type evidenceBackend struct {
 	// A checksum follows the first outputs of each instance and after each snapshot, whatever it costs. It shows a replay
 	// whether other payloads, such as those with a host name, come from another state.
 	hasUncoveredOutputs, hasCoveredOutputs bool
+	// hasUncoveredEffects means that a message has had effects since the last checksum.
+	hasUncoveredEffects bool
 	// isUnconfirmed means that a replayed step has had other effects or recorded values since the last matching checksum.
 	isUnconfirmed bool
 }
@@ -129,6 +133,7 @@ func (b *evidenceBackend) processRange(steps []Step, needsChecksum bool, report 
 		step := &steps[len(steps)-remainingCount]
 		if !step.IsReplay {
 			b.hasUncoveredOutputs = b.hasUncoveredOutputs || len(result.Outputs) > 0
+			b.hasUncoveredEffects = b.hasUncoveredEffects || step.Message.Timer == "" && countEffects(result) > 0
 		} else if len(step.Records) > 0 || result.Evidence.EffectsChecksum != step.Logged.EffectsChecksum {
 			b.isUnconfirmed = true
 		}
@@ -141,9 +146,14 @@ func (b *evidenceBackend) processRange(steps []Step, needsChecksum bool, report 
 	})
 }
 
+// isChecksumRequired exempts timers, because each of them is a batch.
+func (b *evidenceBackend) isChecksumRequired() bool {
+	return b.hasUncoveredEffects && !b.isLarge && b.lastChecksumDuration <= maxInspectionDelay
+}
+
 func (b *evidenceBackend) isChecksumDue() bool {
 	isSlow := b.isLarge && b.lastChecksumDuration > maxInspectionDelay
-	return b.hasUncoveredOutputs && !b.hasCoveredOutputs || !isSlow && !b.now().Before(b.nextChecksumTime)
+	return b.isChecksumRequired() || b.hasUncoveredOutputs && !b.hasCoveredOutputs || !isSlow && !b.now().Before(b.nextChecksumTime)
 }
 
 // addStateChecksum completes the evidence of step. A replay inspects a large state only if its effects do not confirm it.
@@ -152,7 +162,7 @@ func (b *evidenceBackend) addStateChecksum(step *Step, evidence *Evidence) (err 
 		evidence.StateChecksum, err = b.ComputePartialChecksum()
 		return err
 	}
-	defer b.chargeChecksumTime(b.now())
+	startTime, isRequired := b.now(), b.isChecksumRequired()
 	evidence.StateChecksum, err = b.ComputeChecksum()
 	b.isLarge = err == nil && evidence.StateChecksum == 0 && b.traits.Runtime != ""
 	if b.isLarge && (!step.IsReplay || b.isUnconfirmed) {
@@ -162,19 +172,21 @@ func (b *evidenceBackend) addStateChecksum(step *Step, evidence *Evidence) (err 
 		evidence.StateChecksum, evidence.HasAddressOrder = inspection.Checksum, inspection.HasAddressOrder
 	}
 	b.hasCoveredOutputs = b.hasCoveredOutputs || b.hasUncoveredOutputs
-	b.hasUncoveredOutputs = false
+	b.hasUncoveredOutputs, b.hasUncoveredEffects = false, false
+	if evidence.ChecksumDuration = b.now().Sub(startTime); !isRequired {
+		b.chargeChecksumTime(startTime, evidence.ChecksumDuration)
+	}
+	b.lastChecksumDuration = evidence.ChecksumDuration
 	b.isUnconfirmed = b.isUnconfirmed && evidence.StateChecksum != step.Logged.StateChecksum
 	return err
 }
 
 // chargeChecksumTime charges the shorter of the last two durations, so that one pause of the process suspends nothing.
-func (b *evidenceBackend) chargeChecksumTime(startTime time.Time) {
+func (b *evidenceBackend) chargeChecksumTime(startTime time.Time, duration time.Duration) {
 	if windowStart := startTime.Add(-checksumWindow); b.nextChecksumTime.Before(windowStart) {
 		b.nextChecksumTime = windowStart
 	}
-	duration := b.now().Sub(startTime)
 	b.nextChecksumTime = b.nextChecksumTime.Add(checksumTimeDivisor * min(duration, b.lastChecksumDuration))
-	b.lastChecksumDuration = duration
 }
 
 func computeEffectsChecksum(result Result) uint32 {

@@ -143,8 +143,10 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 			return
 		}
 		task.scheduleAdvance()
-		p.inputs.addHandlerTime(batch[0].step, task.env.Clock.Now()-p.callStartTime)
+		handlerTime := task.env.Clock.Now() - p.callStartTime
+		p.inputs.addHandlerTime(batch[0].step, handlerTime)
 		for index, result := range results {
+			handlerTime -= result.Evidence.ChecksumDuration // A smaller batch would not reduce it.
 			p.encoder.encodeResult(batch[index].step, steps[index], result)
 			task.cancelTimersOfOtherKind(batch[index].step)
 			task.assignTimerIDs(batch[index].step, steps[index].Message.ID)
@@ -157,7 +159,6 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 			})
 			return
 		}
-		handlerTime := task.env.Clock.Now() - p.callStartTime
 		p.appendWhenAdmitted(batch[:len(results)], 0, func() {
 			p.appendBatch(batch[:len(results)], handlerTime)
 			if errors.Is(err, executor.ErrBatchTooLarge) {
