@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,4 +34,24 @@ func TestRescaleAfterASourceThatWasNeverPlacedIsRefused(t *testing.T) {
 	c.runCommand("tile\n", "publish", "live", "--stage", "mast")
 	c.runCommand("", "consume", "live", "--consumer", "test", "--count", "1")
 	c.requireFailure(`"drone".*no owner has the log of partition 0`, fmt.Sprintf(pipelineFile, 2), "pipeline", "update", "-")
+}
+
+func TestChangeOfTheCodeKindByWayOfStatelessCodeIsRefused(t *testing.T) {
+	const keyed = "{name: count, parallelism: 2, KEYED}"
+	r := startRescaleRun(t, keyed)
+	r.runCommand("tile\n", "publish", "live", "--key", "plot")
+	formatStage := func(decorator string) string {
+		script := r.writeFile("other.py", "import furrow\nfurrow."+decorator+"(lambda *arguments: None).run()\n")
+		return fmt.Sprintf("{name: count, parallelism: 2, command: [python3, other.py], artifact: %s}", script)
+	}
+	r.waitUntil("the message is processed", func() bool { return r.runCommand("", "consume", "live", "--consumer", "test") != "" })
+	r.runCommand(r.formatPipeline(formatStage("stateless")), "pipeline", "update", "-")
+	r.waitUntil("the partition with state has stopped", func() bool {
+		output, _ := r.tryCommand("", "pipeline", "status", "live", "--json")
+		return strings.Contains(output, "has keyed state")
+	})
+	r.requireFailure("would change from keyed to stateful", r.formatPipeline(formatStage("stateful(dict)")), "pipeline", "update", "-")
+	r.updateStages(keyed)
+	r.runCommand("tile\n", "publish", "live", "--key", "plot")
+	require.Equal(t, "2 tile\n", r.runCommand("", "consume", "live", "--consumer", "test", "--count", "1"))
 }

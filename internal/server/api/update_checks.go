@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"furrow.example/furrow/errcode"
@@ -105,18 +106,19 @@ func (s *server) checkCodeKind(ctx context.Context, current *controlstate.Pipeli
 		return nil
 	}
 	statuses, err := s.collectStatuses(ctx, current, stageIndex)
-	// A stopped partition may have state of the new kind, because the update reverts an earlier one.
-	if err != nil || slices.ContainsFunc(statuses, func(status *querypb.TaskStatus) bool {
-		return isFailed(status.GetState()) && max(status.GetKeyedRevision(), status.GetStatefulRevision()) < current.GetCodeRevision(stageIndex)
-	}) {
+	if err != nil {
 		return err
 	}
+	// A stopped partition may have state of the new kind, because the update reverts an earlier one.
+	mayRevert := slices.ContainsFunc(statuses, func(status *querypb.TaskStatus) bool {
+		return isFailed(status.GetState()) && max(status.GetKeyedRevision(), status.GetStatefulRevision()) < current.GetCodeRevision(stageIndex)
+	})
 	for partition, status := range statuses {
-		change, revision := "keyed to stateful", status.GetKeyedRevision()
+		change, revision, stateReason := "keyed to stateful", status.GetKeyedRevision(), runner.KeyedStateReason
 		if started.GetIsKeyed() {
-			change, revision = "stateful to keyed", status.GetStatefulRevision()
+			change, revision, stateReason = "stateful to keyed", status.GetStatefulRevision(), runner.SnapshotStateReason
 		}
-		if revision >= current.GetCodeRevision(stageIndex) {
+		if !mayRevert && revision >= current.GetCodeRevision(stageIndex) || strings.Contains(status.GetReason(), stateReason) {
 			return errcode.New(errcode.InvalidSpec, "stage %q: the code of partition %d would change from %s, which cannot use its state; to run without "+
 				"that state, give the stage another name and pass --discard-state %[1]s", stage.GetName(), partition, change)
 		}

@@ -76,7 +76,11 @@ func (p *processor) moveEntries() {
 		step := &steplogpb.Step{Outputs: p.divideState(&steplogpb.MovedState{Entries: live})}
 		p.appendWhenAdmitted([]*pendingStep{{step: step}}, 0, func() {
 			isLast := nextIndex >= p.handover.scanEndIndex
-			task.writer.Append(&steplogpb.Record{Step: step, KeyedStartIndex: nextIndex, ClearsKeyedState: isLast})
+			record := &steplogpb.Record{Step: step, KeyedStartIndex: nextIndex, ClearsKeyedState: isLast}
+			if len(live) > 0 {
+				record.CodeKind = steplogpb.CodeKind_CODE_KIND_KEYED
+			}
+			task.writer.Append(record)
 			if isLast {
 				task.keyed.Close()
 				task.logEvent("entries handed over")
@@ -155,6 +159,9 @@ func (p *processor) consumeControl(pending *pendingStep) {
 	switch state := pending.control.GetState(); {
 	case pending.control.GetEndVersion() != 0:
 		pending.step.GetUpstream().EndVersion = pending.control.GetEndVersion()
+		if kind := pending.control.GetCodeKind(); kind == steplogpb.CodeKind_CODE_KIND_KEYED && kind != p.task.writer.State().GetCodeKind() {
+			p.task.writer.Append(&steplogpb.Record{CodeKind: kind})
+		}
 	case state == nil:
 		p.task.reportDataLoss(errcode.New(errcode.DataUnavailable, "control message %s cannot be decoded", pending.message.ID))
 		return

@@ -69,6 +69,9 @@ func (p *processor) advanceProcessing() {
 	}
 	task := p.task
 	isOutdated := !p.instance.adoptCode(getCurrentCode(task.pipeline, task.id))
+	if !isOutdated && !p.checkCodeKind() {
+		return
+	}
 	// Moved state may have keyed entries, and no code can run a task that has both those and a snapshot.
 	requiresInitialCheckpoint := p.backlog.lacksInitialState && !task.pipeline.IsPaused && !task.router.awaitsMovedState()
 	// New code starts from a snapshot, because it must not replay the steps of other code. It takes one itself

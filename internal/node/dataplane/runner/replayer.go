@@ -273,8 +273,8 @@ func (r *replayer) reportStatelessCode() {
 		kind = "keyed"
 	}
 	r.host.haltTask(StateFailed, fmt.Sprintf(
-		"the code of revision %d is %s, but the task has state from earlier code; the state is kept: "+
-			"update the pipeline with stateful code to resume, or submit a new pipeline to run without it", r.instance.revision, kind))
+		"the code of revision %d is %s, %s; the state is kept: "+
+			"update the pipeline with stateful code to resume, or submit a new pipeline to run without it", r.instance.revision, kind, SnapshotStateReason))
 }
 
 func (r *replayer) reportDivergence(record steplog.Record, difference string) {

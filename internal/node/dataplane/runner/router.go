@@ -171,7 +171,11 @@ func (r *router) switchVersion(version uint64) {
 
 // newMarker returns an end marker for all tasks of the stage at receiverIndex.
 func (r *router) newMarker(receiverIndex int, version uint64) *steplogpb.Output {
-	marker := newControlOutput(&steplogpb.Control{Kind: &steplogpb.Control_EndVersion{EndVersion: version}})
+	control := &steplogpb.Control{Kind: &steplogpb.Control_EndVersion{EndVersion: version}}
+	if version == r.getHistory().HandoverVersion && spec.GetDefinedName(r.task.pipeline.Spec.Stages[receiverIndex]) == spec.GetDefinedName(r.task.getStage()) {
+		control.CodeKind = r.task.writer.State().GetCodeKind()
+	}
+	marker := newControlOutput(control)
 	for _, receiver := range r.graph.ListTasks(receiverIndex) {
 		marker.Routes = append(marker.Routes, &steplogpb.Route{Edge: uint32(steplog.EdgeTo(receiver))})
 	}

@@ -185,8 +185,8 @@ func (s *supervisor) advanceInstance() {
 		s.handleInstanceError("start the task", errKeyedProtocolVersion)
 	case !s.instance.traits.IsKeyed && task.keyed != nil && task.keyed.CountLiveBytes() > 0 && !task.router.isForwarding():
 		s.statelessRevision, s.statefulRevision = 0, 0 // Moved entries can arrive after the code has started.
-		s.haltTask(StateFailed, fmt.Sprintf("the code of revision %d is not keyed, but the task has keyed state; the state is kept: "+
-			"update the pipeline with keyed code to resume, or submit a new pipeline to run without it", s.instance.revision))
+		s.haltTask(StateFailed, fmt.Sprintf("the code of revision %d is not keyed, %s; the state is kept: "+
+			"update the pipeline with keyed code to resume, or submit a new pipeline to run without it", s.instance.revision, KeyedStateReason))
 	case s.processor != nil:
 		s.processor.advanceProcessing()
 	case s.replayer.advanceReplay():

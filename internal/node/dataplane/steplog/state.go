@@ -34,6 +34,7 @@ type State struct {
 	layoutVersion, reportedVersion uint64
 	minRevision                    uint64
 	importPhase                    steplogpb.ImportPhase
+	codeKind                       steplogpb.CodeKind
 	// endVersions holds the version of the last end marker of each upstream task that has sent one.
 	endVersions map[ident.TaskID]uint64
 }
@@ -90,6 +91,9 @@ func (s *State) LayoutVersion() uint64 { return s.layoutVersion }
 // GetReportedVersion returns the highest layout version for which the task has reported its consumers.
 func (s *State) GetReportedVersion() uint64 { return s.reportedVersion }
 
+// GetCodeKind returns the last logged kind of the task's code. An import resets it.
+func (s *State) GetCodeKind() steplogpb.CodeKind { return s.codeKind }
+
 // ImportPhase returns the progress of the last import of the task's state.
 func (s *State) ImportPhase() steplogpb.ImportPhase { return s.importPhase }
 
@@ -113,6 +117,9 @@ func (s *State) apply(record Record) {
 	}
 	if record.ClearsKeyedState {
 		s.keyedStartIndex = 0
+	}
+	if s.codeKind = cmp.Or(record.CodeKind, s.codeKind); record.ImportPhase != steplogpb.ImportPhase_IMPORT_PHASE_UNSPECIFIED {
+		s.codeKind = steplogpb.CodeKind_CODE_KIND_UNSPECIFIED
 	}
 	s.importPhase = cmp.Or(record.ImportPhase, s.importPhase)
 	s.minRevision = max(s.minRevision, record.MinRevision)

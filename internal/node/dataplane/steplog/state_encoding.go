@@ -31,6 +31,7 @@ func (s *State) encode() *steplogpb.State {
 		TokenIncrement:        s.tokenIncrement,
 		TokenIndex:            s.tokenIndex,
 		StableBallot:          s.stableBallot,
+		CodeKind:              s.codeKind,
 		ReportedVersion:       s.reportedVersion,
 	}
 	for _, upstream := range slices.Sorted(maps.Keys(s.inputs)) {
@@ -70,6 +71,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		tokenIncrement:  encoded.GetTokenIncrement(),
 		tokenIndex:      encoded.GetTokenIndex(),
 		stableBallot:    encoded.GetStableBallot(),
+		codeKind:        encoded.GetCodeKind(),
 		reportedVersion: encoded.GetReportedVersion(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}

@@ -29,7 +29,9 @@ type Control struct {
 	//	*Control_EndVersion
 	//	*Control_State
 	//	*Control_Forwarded
-	Kind          isControl_Kind `protobuf_oneof:"kind"`
+	Kind isControl_Kind `protobuf_oneof:"kind"`
+	// In the marker that follows moved state, State.code_kind of the sender.
+	CodeKind      CodeKind `protobuf:"varint,4,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +98,13 @@ func (x *Control) GetForwarded() *Forwarded {
 		}
 	}
 	return nil
+}
+
+func (x *Control) GetCodeKind() CodeKind {
+	if x != nil {
+		return x.CodeKind
+	}
+	return CodeKind_CODE_KIND_UNSPECIFIED
 }
 
 type isControl_Kind interface {
@@ -240,12 +249,13 @@ var File_furrow_steplog_v1_control_proto protoreflect.FileDescriptor
 
 const file_furrow_steplog_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffurrow/steplog/v1/control.proto\x12\x11furrow.steplog.v1\x1a\x1ffurrow/steplog/v1/steplog.proto\"\xa9\x01\n" +
+	"\x1ffurrow/steplog/v1/control.proto\x12\x11furrow.steplog.v1\x1a\x1ffurrow/steplog/v1/steplog.proto\"\xe3\x01\n" +
 	"\aControl\x12!\n" +
 	"\vend_version\x18\x01 \x01(\x04H\x00R\n" +
 	"endVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\v2\x1d.furrow.steplog.v1.MovedStateH\x00R\x05state\x12<\n" +
-	"\tforwarded\x18\x03 \x01(\v2\x1c.furrow.steplog.v1.ForwardedH\x00R\tforwardedB\x06\n" +
+	"\tforwarded\x18\x03 \x01(\v2\x1c.furrow.steplog.v1.ForwardedH\x00R\tforwarded\x128\n" +
+	"\tcode_kind\x18\x04 \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKindB\x06\n" +
 	"\x04kind\"}\n" +
 	"\n" +
 	"MovedState\x127\n" +
@@ -273,19 +283,21 @@ var file_furrow_steplog_v1_control_proto_goTypes = []any{
 	(*Control)(nil),     // 0: furrow.steplog.v1.Control
 	(*MovedState)(nil),  // 1: furrow.steplog.v1.MovedState
 	(*Forwarded)(nil),   // 2: furrow.steplog.v1.Forwarded
-	(*KeyedWrite)(nil),  // 3: furrow.steplog.v1.KeyedWrite
-	(*TimerChange)(nil), // 4: furrow.steplog.v1.TimerChange
+	(CodeKind)(0),       // 3: furrow.steplog.v1.CodeKind
+	(*KeyedWrite)(nil),  // 4: furrow.steplog.v1.KeyedWrite
+	(*TimerChange)(nil), // 5: furrow.steplog.v1.TimerChange
 }
 var file_furrow_steplog_v1_control_proto_depIdxs = []int32{
 	1, // 0: furrow.steplog.v1.Control.state:type_name -> furrow.steplog.v1.MovedState
 	2, // 1: furrow.steplog.v1.Control.forwarded:type_name -> furrow.steplog.v1.Forwarded
-	3, // 2: furrow.steplog.v1.MovedState.entries:type_name -> furrow.steplog.v1.KeyedWrite
-	4, // 3: furrow.steplog.v1.MovedState.timers:type_name -> furrow.steplog.v1.TimerChange
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 2: furrow.steplog.v1.Control.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	4, // 3: furrow.steplog.v1.MovedState.entries:type_name -> furrow.steplog.v1.KeyedWrite
+	5, // 4: furrow.steplog.v1.MovedState.timers:type_name -> furrow.steplog.v1.TimerChange
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_control_proto_init() }

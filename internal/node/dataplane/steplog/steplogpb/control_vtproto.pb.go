@@ -57,6 +57,11 @@ func (m *Control) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.CodeKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CodeKind))
+		i--
+		dAtA[i] = 0x20
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -229,6 +234,9 @@ func (m *Control) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.CodeKind != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CodeKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -442,6 +450,25 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Control_Forwarded{Forwarded: v}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CodeKind", wireType)
+			}
+			m.CodeKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CodeKind |= CodeKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -22,6 +22,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// CodeKind says which state a task's code uses.
+type CodeKind int32
+
+const (
+	CodeKind_CODE_KIND_UNSPECIFIED CodeKind = 0
+	CodeKind_CODE_KIND_STATELESS   CodeKind = 1
+	CodeKind_CODE_KIND_KEYED       CodeKind = 2
+	CodeKind_CODE_KIND_STATEFUL    CodeKind = 3
+)
+
+// Enum value maps for CodeKind.
+var (
+	CodeKind_name = map[int32]string{
+		0: "CODE_KIND_UNSPECIFIED",
+		1: "CODE_KIND_STATELESS",
+		2: "CODE_KIND_KEYED",
+		3: "CODE_KIND_STATEFUL",
+	}
+	CodeKind_value = map[string]int32{
+		"CODE_KIND_UNSPECIFIED": 0,
+		"CODE_KIND_STATELESS":   1,
+		"CODE_KIND_KEYED":       2,
+		"CODE_KIND_STATEFUL":    3,
+	}
+)
+
+func (x CodeKind) Enum() *CodeKind {
+	p := new(CodeKind)
+	*p = x
+	return p
+}
+
+func (x CodeKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CodeKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_furrow_steplog_v1_steplog_proto_enumTypes[0].Descriptor()
+}
+
+func (CodeKind) Type() protoreflect.EnumType {
+	return &file_furrow_steplog_v1_steplog_proto_enumTypes[0]
+}
+
+func (x CodeKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CodeKind.Descriptor instead.
+func (CodeKind) EnumDescriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{0}
+}
+
 // ImportPhase is the progress of an import of a task's state.
 type ImportPhase int32
 
@@ -56,11 +109,11 @@ func (x ImportPhase) String() string {
 }
 
 func (ImportPhase) Descriptor() protoreflect.EnumDescriptor {
-	return file_furrow_steplog_v1_steplog_proto_enumTypes[0].Descriptor()
+	return file_furrow_steplog_v1_steplog_proto_enumTypes[1].Descriptor()
 }
 
 func (ImportPhase) Type() protoreflect.EnumType {
-	return &file_furrow_steplog_v1_steplog_proto_enumTypes[0]
+	return &file_furrow_steplog_v1_steplog_proto_enumTypes[1]
 }
 
 func (x ImportPhase) Number() protoreflect.EnumNumber {
@@ -69,7 +122,7 @@ func (x ImportPhase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportPhase.Descriptor instead.
 func (ImportPhase) EnumDescriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{0}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{1}
 }
 
 // Entry is the data of one entry of a task's replicated log.
@@ -262,8 +315,10 @@ type Record struct {
 	StableBallot uint64 `protobuf:"varint,92,opt,name=stable_ballot,json=stableBallot,proto3" json:"stable_ballot,omitempty"`
 	// If not 0, the new State.reported_version.
 	ReportedVersion uint64 `protobuf:"varint,110,opt,name=reported_version,json=reportedVersion,proto3" json:"reported_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the new State.code_kind.
+	CodeKind      CodeKind `protobuf:"varint,111,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -420,6 +475,13 @@ func (x *Record) GetReportedVersion() uint64 {
 		return x.ReportedVersion
 	}
 	return 0
+}
+
+func (x *Record) GetCodeKind() CodeKind {
+	if x != nil {
+		return x.CodeKind
+	}
+	return CodeKind_CODE_KIND_UNSPECIFIED
 }
 
 // KeyedWrite sets or deletes an entry of keyed state.
@@ -1910,8 +1972,10 @@ type State struct {
 	StableBallot uint64 `protobuf:"varint,92,opt,name=stable_ballot,json=stableBallot,proto3" json:"stable_ballot,omitempty"`
 	// The highest layout version for which the task has reported its consumers.
 	ReportedVersion uint64 `protobuf:"varint,110,opt,name=reported_version,json=reportedVersion,proto3" json:"reported_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The kind of the last code that ran the task or its predecessors. It may be unspecified if the stage has one partition.
+	CodeKind      CodeKind `protobuf:"varint,111,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -2105,6 +2169,13 @@ func (x *State) GetReportedVersion() uint64 {
 	return 0
 }
 
+func (x *State) GetCodeKind() CodeKind {
+	if x != nil {
+		return x.CodeKind
+	}
+	return CodeKind_CODE_KIND_UNSPECIFIED
+}
+
 var File_furrow_steplog_v1_steplog_proto protoreflect.FileDescriptor
 
 const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
@@ -2118,7 +2189,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x96\a\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xd0\a\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -2140,7 +2211,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\fmin_revision\x18> \x01(\x04R\vminRevision\x12'\n" +
 	"\x0ftoken_increment\x18Z \x01(\x04R\x0etokenIncrement\x12#\n" +
 	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot\x12)\n" +
-	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion\"g\n" +
+	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion\x128\n" +
+	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKind\"g\n" +
 	"\n" +
 	"KeyedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -2268,7 +2340,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xf5\b\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xaf\t\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2296,7 +2368,13 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\vtoken_index\x18[ \x01(\x04R\n" +
 	"tokenIndex\x12#\n" +
 	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot\x12)\n" +
-	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion*`\n" +
+	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion\x128\n" +
+	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKind*k\n" +
+	"\bCodeKind\x12\x19\n" +
+	"\x15CODE_KIND_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13CODE_KIND_STATELESS\x10\x01\x12\x13\n" +
+	"\x0fCODE_KIND_KEYED\x10\x02\x12\x16\n" +
+	"\x12CODE_KIND_STATEFUL\x10\x03*`\n" +
 	"\vImportPhase\x12\x1c\n" +
 	"\x18IMPORT_PHASE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14IMPORT_PHASE_STARTED\x10\x01\x12\x19\n" +
@@ -2314,75 +2392,78 @@ func file_furrow_steplog_v1_steplog_proto_rawDescGZIP() []byte {
 	return file_furrow_steplog_v1_steplog_proto_rawDescData
 }
 
-var file_furrow_steplog_v1_steplog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_furrow_steplog_v1_steplog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
-	(ImportPhase)(0),      // 0: furrow.steplog.v1.ImportPhase
-	(*Entry)(nil),         // 1: furrow.steplog.v1.Entry
-	(*Fragment)(nil),      // 2: furrow.steplog.v1.Fragment
-	(*Record)(nil),        // 3: furrow.steplog.v1.Record
-	(*KeyedWrite)(nil),    // 4: furrow.steplog.v1.KeyedWrite
-	(*Position)(nil),      // 5: furrow.steplog.v1.Position
-	(*Step)(nil),          // 6: furrow.steplog.v1.Step
-	(*Input)(nil),         // 7: furrow.steplog.v1.Input
-	(*Producer)(nil),      // 8: furrow.steplog.v1.Producer
-	(*ProducerFence)(nil), // 9: furrow.steplog.v1.ProducerFence
-	(*Published)(nil),     // 10: furrow.steplog.v1.Published
-	(*RecordedValue)(nil), // 11: furrow.steplog.v1.RecordedValue
-	(*Output)(nil),        // 12: furrow.steplog.v1.Output
-	(*Route)(nil),         // 13: furrow.steplog.v1.Route
-	(*TimerChange)(nil),   // 14: furrow.steplog.v1.TimerChange
-	(*Timer)(nil),         // 15: furrow.steplog.v1.Timer
-	(*Cursor)(nil),        // 16: furrow.steplog.v1.Cursor
-	(*Failure)(nil),       // 17: furrow.steplog.v1.Failure
-	(*Checkpoint)(nil),    // 18: furrow.steplog.v1.Checkpoint
-	(*SnapshotChunk)(nil), // 19: furrow.steplog.v1.SnapshotChunk
-	(*EdgePosition)(nil),  // 20: furrow.steplog.v1.EdgePosition
-	(*DeadLetter)(nil),    // 21: furrow.steplog.v1.DeadLetter
-	(*State)(nil),         // 22: furrow.steplog.v1.State
-	(v1.ConsumerScope)(0), // 23: furrow.v1.ConsumerScope
+	(CodeKind)(0),         // 0: furrow.steplog.v1.CodeKind
+	(ImportPhase)(0),      // 1: furrow.steplog.v1.ImportPhase
+	(*Entry)(nil),         // 2: furrow.steplog.v1.Entry
+	(*Fragment)(nil),      // 3: furrow.steplog.v1.Fragment
+	(*Record)(nil),        // 4: furrow.steplog.v1.Record
+	(*KeyedWrite)(nil),    // 5: furrow.steplog.v1.KeyedWrite
+	(*Position)(nil),      // 6: furrow.steplog.v1.Position
+	(*Step)(nil),          // 7: furrow.steplog.v1.Step
+	(*Input)(nil),         // 8: furrow.steplog.v1.Input
+	(*Producer)(nil),      // 9: furrow.steplog.v1.Producer
+	(*ProducerFence)(nil), // 10: furrow.steplog.v1.ProducerFence
+	(*Published)(nil),     // 11: furrow.steplog.v1.Published
+	(*RecordedValue)(nil), // 12: furrow.steplog.v1.RecordedValue
+	(*Output)(nil),        // 13: furrow.steplog.v1.Output
+	(*Route)(nil),         // 14: furrow.steplog.v1.Route
+	(*TimerChange)(nil),   // 15: furrow.steplog.v1.TimerChange
+	(*Timer)(nil),         // 16: furrow.steplog.v1.Timer
+	(*Cursor)(nil),        // 17: furrow.steplog.v1.Cursor
+	(*Failure)(nil),       // 18: furrow.steplog.v1.Failure
+	(*Checkpoint)(nil),    // 19: furrow.steplog.v1.Checkpoint
+	(*SnapshotChunk)(nil), // 20: furrow.steplog.v1.SnapshotChunk
+	(*EdgePosition)(nil),  // 21: furrow.steplog.v1.EdgePosition
+	(*DeadLetter)(nil),    // 22: furrow.steplog.v1.DeadLetter
+	(*State)(nil),         // 23: furrow.steplog.v1.State
+	(v1.ConsumerScope)(0), // 24: furrow.v1.ConsumerScope
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
-	3,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
-	2,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
-	6,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
-	18, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
-	19, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
-	16, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
-	17, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
-	9,  // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	4,  // 8: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
-	0,  // 9: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	7,  // 10: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
-	10, // 11: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
-	15, // 12: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
-	11, // 13: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
-	12, // 14: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
-	14, // 15: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
-	5,  // 16: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
-	8,  // 17: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
-	8,  // 18: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	13, // 19: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	5,  // 20: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	23, // 21: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
-	22, // 22: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	5,  // 23: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	5,  // 24: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	7,  // 25: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	20, // 26: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	8,  // 27: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	15, // 28: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	16, // 29: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	20, // 30: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	17, // 31: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	9,  // 32: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	21, // 33: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	0,  // 34: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	4,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
+	3,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
+	7,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
+	19, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
+	20, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
+	17, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
+	18, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
+	10, // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	5,  // 8: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
+	1,  // 9: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	0,  // 10: furrow.steplog.v1.Record.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	8,  // 11: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
+	11, // 12: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
+	16, // 13: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
+	12, // 14: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
+	13, // 15: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
+	15, // 16: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
+	6,  // 17: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
+	9,  // 18: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
+	9,  // 19: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	14, // 20: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	6,  // 21: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	24, // 22: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
+	23, // 23: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	6,  // 24: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	6,  // 25: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	8,  // 26: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	21, // 27: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	9,  // 28: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	16, // 29: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	17, // 30: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	21, // 31: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	18, // 32: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	10, // 33: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	22, // 34: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	1,  // 35: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	0,  // 36: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -2404,7 +2485,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_steplog_v1_steplog_proto_rawDesc), len(file_furrow_steplog_v1_steplog_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,

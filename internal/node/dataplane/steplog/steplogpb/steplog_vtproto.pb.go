@@ -190,6 +190,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CodeKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CodeKind))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.ReportedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedVersion))
 		i--
@@ -1684,6 +1691,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CodeKind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CodeKind))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.ReportedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedVersion))
 		i--
@@ -2035,6 +2049,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.ReportedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedVersion))
+	}
+	if m.CodeKind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CodeKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2666,6 +2683,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.ReportedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReportedVersion))
+	}
+	if m.CodeKind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CodeKind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3457,6 +3477,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CodeKind", wireType)
+			}
+			m.CodeKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CodeKind |= CodeKind(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7223,6 +7262,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReportedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 111:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CodeKind", wireType)
+			}
+			m.CodeKind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CodeKind |= CodeKind(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
