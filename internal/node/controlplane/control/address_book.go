@@ -45,7 +45,7 @@ func (b *addressBook) applyChange(change controlstate.Change) {
 		}
 	}
 	for _, name := range voters {
-		if change.Voters || slices.Contains(change.Nodes, name) && !b.isDown(name) {
+		if change.Voters || slices.Contains(change.Nodes, name) && !b.state.IsDown(name) {
 			b.env.Network.ScheduleHandshake(name)
 		}
 	}

@@ -53,12 +53,6 @@ func (l local) listOtherVoters() []string {
 	return names
 }
 
-// isDown reports whether the named node is Down or has no record.
-func (l local) isDown(name string) bool {
-	node, found := l.state.Node(name)
-	return !found || node.Status == controlstate.NodeDown
-}
-
 // rotation visits the elements of a changing list in turn. A random initial value spreads nodes over the list.
 type rotation uint32
 

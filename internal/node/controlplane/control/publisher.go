@@ -87,7 +87,7 @@ func (p *publisher) renewChild(name string) {
 func (p *publisher) listChildren() []string {
 	now := p.env.Clock.Now()
 	maps.DeleteFunc(p.children, func(name string, child *subscription) bool {
-		return now >= child.deadline || child.protocolVersion < p.state.ProtocolVersion() && p.isDown(name)
+		return now >= child.deadline || child.protocolVersion < p.state.ProtocolVersion() && p.state.IsDown(name)
 	})
 	return slices.Sorted(maps.Keys(p.children))
 }

@@ -55,7 +55,7 @@ func TestForceRecoveryKeepsWhatAnySurvivorStored(t *testing.T) {
 	c.waitForConvergence()
 	task, _ := c.services["n4"].state.Task(id)
 	require.Equal(t, report.Generation, controlstate.GenerationOf(task.Epoch))
-	require.True(t, c.services["n4"].isDown("n0"))
+	require.True(t, c.services["n4"].state.IsDown("n0"))
 	c.setVoters("n3", "n4", "n5")
 	c.requireSuccess(c.submit("n4", 0, newCreation(2)))
 }

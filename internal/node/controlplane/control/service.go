@@ -234,7 +234,7 @@ type voterMarks struct {
 }
 
 func (m voterMarks) VerifyDisk(earlier, current ident.Member) diskmark.Verdict {
-	return m.VerifyDiskWithout(earlier, current, func(observer ident.Member) bool { return m.local.isDown(observer.Name) })
+	return m.VerifyDiskWithout(earlier, current, func(observer ident.Member) bool { return m.local.state.IsDown(observer.Name) })
 }
 
 // application connects the view to consensus.
@@ -262,7 +262,7 @@ func (a application) Abandon(command epaxos.Command) { a.batcher.finishCommand(c
 
 func (a application) CanResume(epoch uint64) bool { return !a.founder.isSuspended(epoch) }
 
-func (a application) IsDown(name string) bool { return a.isDown(name) }
+func (a application) IsDown(name string) bool { return a.state.IsDown(name) }
 
 // CanAdopt leaves a forced recovery to the view, which peerFilter protects.
 func (a application) CanAdopt(epoch uint64) bool {

@@ -67,6 +67,12 @@ func (s *State) IsLive(member ident.Member) bool {
 	return found && node.Member == member && node.Status != NodeDown
 }
 
+// IsDown reports whether the named node is Down or has no record.
+func (s *State) IsDown(name string) bool {
+	node, found := s.Node(name)
+	return !found || node.Status == NodeDown
+}
+
 // IsRevoked reports whether the name is locked out of the cluster.
 func (s *State) IsRevoked(name string) bool {
 	_, found := s.revokedNames.get(name)
