@@ -114,9 +114,9 @@ func checkBootstrapEvidence(statuses map[string]*furrowv1.ClusterStatus, founder
 		isConfirmed = len(answeringNodes) >= minEmptyNodeCount && len(answeringNodes) > len(silentAddresses)
 	}
 	if !isConfirmed {
-		return errcode.New(errcode.AlreadyExists, "bootstrap: this authority has already founded a cluster, which may still be running: "+
+		return errcode.New(errcode.AlreadyExists, "bootstrap: this authority may have already founded a cluster that is still running: "+
 			"%d of its nodes answered, and the addresses %v did not. Give the node a --join address of that cluster. "+
-			"Use --force only if that cluster is gone for good, or never had three nodes", len(answeringNodes), silentAddresses)
+			"Use --force only if that cluster never existed, is gone for good, or never had three nodes", len(answeringNodes), silentAddresses)
 	}
 	return nil
 }

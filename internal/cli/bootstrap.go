@@ -22,7 +22,8 @@ import (
 // bootstrapRecordFile is beside the authority's key. No node's disk can show that a cluster exists once it is wiped.
 const bootstrapRecordFile = "bootstrap.json"
 
-// bootstrapRecord maps the fingerprint of an authority to the API addresses that were configured at its bootstrap.
+// bootstrapRecord maps the fingerprint of an authority to the API addresses that were configured at its bootstrap. An empty
+// list, which `furrow init` writes, is the only evidence that it has founded no cluster.
 type bootstrapRecord map[string][]string
 
 // authorityFlag locates the authority's key for a command that also has a client configuration.
@@ -62,15 +63,25 @@ func bootstrapCluster(ctx context.Context, in *invocation, location *authorityFl
 		return err
 	}
 	in.client.AddAddresses(config.Addresses...) // --address selects only the founder.
-	err = in.client.BootstrapWithOptions(ctx, address, authority.Encode(), client.BootstrapOptions{EarlierAddresses: record[fingerprint], IsForced: isForced})
-	if err == nil || errcode.Of(err) == errcode.AlreadyExists && record[fingerprint] == nil {
-		record[fingerprint] = append([]string{address}, config.Addresses...)
-		encoded, _ := json.Marshal(record) // Strings always have an encoding.
-		if err := renameio.WriteFile(path, append(encoded, '\n'), 0o644); err != nil {
-			in.PrintErrln("furrow: warning: the bootstrap is not recorded, so a repetition may found a second cluster:", err)
+	addresses := append([]string{address}, config.Addresses...)
+	earlierAddresses, isRecorded := record[fingerprint]
+	// An earlier bootstrap may have been unable to replace the empty list.
+	if !isRecorded || len(earlierAddresses) == 0 && saveBootstrapRecord(path, record) != nil {
+		earlierAddresses = addresses
+	}
+	err = in.client.BootstrapWithOptions(ctx, address, authority.Encode(), client.BootstrapOptions{EarlierAddresses: earlierAddresses, IsForced: isForced})
+	if err == nil || errcode.Of(err) == errcode.AlreadyExists && len(record[fingerprint]) == 0 {
+		record[fingerprint] = addresses
+		if err := saveBootstrapRecord(path, record); err != nil {
+			in.PrintErrln("furrow: warning: the bootstrap is not recorded:", err)
 		}
 	}
 	return in.printOnSuccess(err, "Founded the cluster on the node at %s.", address)
+}
+
+func saveBootstrapRecord(path string, record bootstrapRecord) error {
+	encoded, _ := json.Marshal(record) // Strings always have an encoding.
+	return renameio.WriteFile(path, append(encoded, '\n'), 0o644)
 }
 
 func loadBootstrapRecord(path string) (bootstrapRecord, error) {

@@ -32,6 +32,7 @@ func newInitCommand() *cobra.Command {
 			command.Printf("  %-14s issues node credentials and tokens; keep it off the nodes\n", devcluster.AuthorityFile)
 			command.Printf("  %-14s client configuration with an admin token, for %s\n", devcluster.ClientConfigFile, configVariable)
 			command.Printf("  %-14s public certificate, for curl --cacert\n", devcluster.TrustFile)
+			command.Printf("  %-14s guards against a second cluster; keep it beside %s\n", bootstrapRecordFile, devcluster.AuthorityFile)
 			command.Println("Next: `furrow node enroll NAME` and `furrow agent` for each node, then `furrow cluster bootstrap` once.")
 			return nil
 		},
@@ -63,6 +64,15 @@ func createCredentials(directory string, addresses []string) error {
 		return err
 	}
 	if err := pki.CreatePrivateFile(filepath.Join(directory, devcluster.ClientConfigFile), config); err != nil {
+		return err
+	}
+	recordPath := filepath.Join(directory, bootstrapRecordFile)
+	record, err := loadBootstrapRecord(recordPath)
+	if err != nil {
+		return err
+	}
+	record[authority.Trust().ClusterID()] = []string{}
+	if err := saveBootstrapRecord(recordPath, record); err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(directory, devcluster.TrustFile), authority.Trust().Encode(), 0o644)

@@ -77,7 +77,7 @@ func (c *devCluster) recreateOnSwitch() {
 	}
 	c.startNodes(c.Nodes)
 	c.admin = c.newClient(c.config)
-	c.runProgram("%s --config %s/client.yaml --address %s --timeout %s cluster bootstrap", furrowPath, c.directory, c.Nodes[0].APIAddress, waitTimeout)
+	c.runProgram("%s --config %s/client.yaml --address %s --timeout %s cluster bootstrap --force", furrowPath, c.directory, c.Nodes[0].APIAddress, waitTimeout)
 	c.waitUntilHealthy()
 }
 

@@ -23,7 +23,7 @@ func (c *devCluster) recreateBehindRelays() {
 		require.NoError(c.t, os.RemoveAll(member.DataDirectory))
 	}
 	c.startNodes(c.Nodes)
-	require.NoError(c.t, c.runCommand("cluster", "bootstrap"))
+	require.NoError(c.t, c.runCommand("cluster", "bootstrap", "--force"))
 	c.waitUntilHealthy()
 }
 

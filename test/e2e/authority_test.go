@@ -3,6 +3,7 @@ package e2e
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -24,5 +25,8 @@ func TestForcedRecoveryAndSecondBootstrapAreGuarded(t *testing.T) {
 	c.startProcess("wiped", founder.Argv[1:]...)
 	c.waitForAddresses("wiped")
 	c.requireFailure("already founded a cluster", "", "cluster", "bootstrap")
+	directory := t.TempDir() // As that of an earlier release, it has no record.
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "authority.pem"), []byte(c.readFile("authority.pem")), 0o600))
+	c.requireFailure("already founded a cluster", "", "cluster", "bootstrap", "--dir", directory)
 	c.runCommand("", "cluster", "bootstrap", "--force")
 }

@@ -36,7 +36,7 @@ func startPartitionableCluster(t *testing.T, nodeCount int) *partitionableCluste
 	for index, node := range c.nodes {
 		c.startProcess(node.Name, c.network.RewriteArgv(c.listenAddresses[index], node.Argv[1:])...)
 	}
-	c.runCommand("", "cluster", "bootstrap")
+	c.runCommand("", "cluster", "bootstrap", "--force")
 	c.waitUntil("all nodes vote", func() bool { return len(c.getClusterStatus().Voters) == nodeCount })
 	return c
 }
