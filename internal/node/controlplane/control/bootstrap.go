@@ -48,7 +48,14 @@ func (s *Service) Bootstrap(done func(error)) {
 }
 
 func (s *Service) checkOwnBootstrap() error {
+	if adoption := &s.uplink.adoption; adoption.isPending() {
+		return newExistingClusterError(adoption.firstPeer)
+	}
 	return s.checkBootstrapReply(surveyReply{member: s.env.Self, position: s.view.Position(), founder: s.prober.reserveFounder(s.env.Self.Name)})
+}
+
+func newExistingClusterError(name string) error {
+	return errcode.New(errcode.AlreadyExists, "bootstrap: node %q already belongs to a cluster", name)
 }
 
 func (s *Service) checkJoinPeers(replies map[string]surveyReply) error {
@@ -70,7 +77,7 @@ func (s *Service) checkJoinPeers(replies map[string]surveyReply) error {
 func (s *Service) checkBootstrapReply(reply surveyReply) error {
 	switch {
 	case reply.position.Epoch() > s.state.ConfigEpoch() || s.view.HasCluster() && !s.founder.isWaiting():
-		return errcode.New(errcode.AlreadyExists, "bootstrap: node %q already belongs to a cluster", reply.member.Name)
+		return newExistingClusterError(reply.member.Name)
 	case reply.founder != s.env.Self.Name:
 		return errcode.New(errcode.Conflict, "bootstrap: node %q is founding a cluster", reply.founder)
 	}

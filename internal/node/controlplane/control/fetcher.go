@@ -61,7 +61,9 @@ func (f *fetcher) sendFetch(peer string) {
 
 func (f *fetcher) handleEntries(from string, message *controlpb.Entries) {
 	if base := view.DecodePosition(message.GetBase()); !f.view.Position().Covers(base) {
-		f.fetchIfBehind(from, base)
+		if f.view.HasCluster() { // Otherwise the sender is the parent of an earlier incarnation.
+			f.fetchIfBehind(from, base)
+		}
 		return
 	}
 	for _, entry := range message.GetEntries() {

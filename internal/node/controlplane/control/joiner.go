@@ -101,7 +101,7 @@ func (j *joiner) proposeJoin(predecessor controlstate.Node) {
 	j.pendingJoinCount, j.predecessor = joinCount, predecessor
 	join := controlstate.Join{Node: j.node}
 	join.Node.JoinCount = joinCount
-	j.requester.startRequest(controlstate.Request{Operations: []controlstate.Operation{join}}, joinTimeout, func([]error, error) {
+	j.requester.startRequest(controlstate.Request{Operations: []controlstate.Operation{join}}, false, joinTimeout, func([]error, error) {
 		// The delay keeps an immediate refusal from becoming a busy loop.
 		j.env.Clock.AfterFunc(j.getReplyTimeout(), func() {
 			if j.pendingJoinCount == joinCount {

@@ -174,3 +174,16 @@ func TestVoterWithoutQuorumDropsObsoleteProposals(t *testing.T) {
 	c.RunFor(10 * time.Second)
 	require.Len(t, c.services["n1"].state.Pipelines(), 1, "only the command that revealed the stall")
 }
+
+func TestSubmissionsWithoutAnIDDoNotEvictThoseOfUsers(t *testing.T) {
+	c := startCluster(t, 1, 3, 3)
+	c.requireSuccess(c.submit("n0", 1, newCreation(1)))
+	c.setVoters("n1", "n0", "n2")
+	var last *outcome
+	for range controlstate.RetainedRequestCount {
+		last = c.startSubmit("n0", 0, controlstate.ReadPipeline{ID: 1})
+	}
+	c.requireSuccess(c.waitForOutcome(last))
+	c.setVoters("n0", "n1", "n2")
+	require.True(t, c.services["n0"].state.HasExecuted(1))
+}

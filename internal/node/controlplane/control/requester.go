@@ -37,9 +37,11 @@ const (
 // call is one invocation of Propose or Submit.
 type call struct {
 	proposal
-	phase    callPhase
-	deadline time.Duration
-	done     func([]error, error)
+	// needsCopies is set for Submit.
+	needsCopies bool
+	phase       callPhase
+	deadline    time.Duration
+	done        func([]error, error)
 	// voter is the last receiver of the request.
 	voter         string
 	voterRotation rotation
@@ -71,11 +73,13 @@ func newRequester(shared local, group *epaxos.Group, batcher *batcher, prober *p
 	return r
 }
 
-func (r *requester) startRequest(request controlstate.Request, timeout time.Duration, done func([]error, error)) {
+func (r *requester) startRequest(request controlstate.Request, needsCopies bool, timeout time.Duration, done func([]error, error)) {
 	for request.ID == 0 {
 		request.ID = r.env.Random.Uint64()
 	}
-	started := &call{proposal: newProposal(request), deadline: r.env.Clock.Now() + timeout, maxResendInterval: timeout / 6, done: done}
+	started := &call{
+		proposal: newProposal(request), needsCopies: needsCopies, deadline: r.env.Clock.Now() + timeout, maxResendInterval: timeout / 6, done: done,
+	}
 	started.voterRotation = rotation(r.env.Random.Uint32())
 	started.alarm = platform.NewAlarm(r.env.Clock, func() { r.sendRequest(started) })
 	r.env.Clock.AfterFunc(0, func() {
@@ -95,7 +99,7 @@ func (r *requester) admitRequest(c *call, checkTimeout time.Duration) {
 		r.refuseRequest(c, errcode.New(errcode.Backpressure, "node %q has more than %d bytes of pending requests", r.env.Self.Name, maxQueueBytes))
 	case !r.view.HasCluster():
 		r.refuseRequest(c, errcode.New(errcode.NoQuorum, "%s", r.explainMissingCluster()))
-	case c.IsSubmission:
+	case c.needsCopies:
 		nodeCount := max(len(r.listMembers(requiredCopyCount)), len(r.group.Config().Voters))
 		r.group.CountResponders(min(nodeCount, requiredCopyCount), checkTimeout, func(responderCount int, hasQuorum bool) {
 			r.admitSubmission(c, responderCount, hasQuorum, checkTimeout)
@@ -221,7 +225,7 @@ func (r *requester) completeExecutedCalls() {
 // a forced recovery can continue.
 func (r *requester) completeRequest(c *call) {
 	results, _ := r.state.FindResults(c.Request)
-	if !c.IsSubmission {
+	if !c.needsCopies {
 		r.finishRequest(c, results, nil)
 		return
 	}

@@ -74,10 +74,10 @@ func New(env platform.Env, config Config) *Service {
 	s.addresses = newAddressBook(s.local, config)
 	s.fetcher = newFetcher(s.local)
 	s.publisher = newPublisher(s.local)
-	s.uplink = newUplink(s.local, s.addresses, s.fetcher, s.publisher)
+	s.prober = newProber(s.local, s.addresses)
+	s.uplink = newUplink(s.local, s.addresses, s.fetcher, s.publisher, s.prober)
 	s.pusher = newPusher(s.local)
 	s.batcher = newBatcher(s.local, s.group, s.pusher)
-	s.prober = newProber(s.local, s.addresses)
 	s.founder = &founderCheck{local: s.local}
 	s.requester = newRequester(s.local, s.group, s.batcher, s.prober)
 	s.joiner = newJoiner(s.local, config.Node, s.requester)
@@ -121,14 +121,15 @@ func (s *Service) IsConnected() bool { return s.IsMember() && s.uplink.isConnect
 // nil, runs when the view reflects them, with the result of each. Otherwise err is OUTCOME_UNKNOWN if they may still
 // take effect; any other code means that this node has never sent a request with this id.
 func (s *Service) Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error)) {
-	s.requester.startRequest(controlstate.Request{ID: requestID, Operations: slices.Clone(operations)}, timeout, done)
+	s.requester.startRequest(controlstate.Request{ID: requestID, Operations: slices.Clone(operations)}, false, timeout, done)
 }
 
 // Submit is Propose for a user's request. It first confirms a quorum and three members, so that their absence is a
 // definite NO_QUORUM or INSUFFICIENT_REPLICAS, and it reports results only when three nodes have fsynced them.
+// With requestID 0, no caller can repeat the request, so it evicts no id from the history of submissions.
 func (s *Service) Submit(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error)) {
-	request := controlstate.Request{ID: requestID, IsSubmission: true, Operations: slices.Clone(operations)}
-	s.requester.startRequest(request, timeout, done)
+	request := controlstate.Request{ID: requestID, IsSubmission: requestID != 0, Operations: slices.Clone(operations)}
+	s.requester.startRequest(request, true, timeout, done)
 }
 
 // CheckQuorum reports whether a quorum of voters answers within two seconds.

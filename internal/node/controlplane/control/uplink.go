@@ -46,6 +46,8 @@ type uplink struct {
 	addresses *addressBook
 	fetcher   *fetcher
 	publisher *publisher
+	prober    *prober
+	adoption  adoptionCheck
 	tickAlarm *platform.Alarm
 
 	// tickCount is the number of the running tick, or between ticks that of the next one.
@@ -59,12 +61,13 @@ type uplink struct {
 	idealRotation, voterRotation, joinRotation, memberRotation, fencedRotation rotation
 }
 
-func newUplink(shared local, addresses *addressBook, fetcher *fetcher, publisher *publisher) *uplink {
+func newUplink(shared local, addresses *addressBook, fetcher *fetcher, publisher *publisher, prober *prober) *uplink {
 	offset := rotation(shared.env.Random.Uint32())
 	u := &uplink{
-		local: shared, addresses: addresses, fetcher: fetcher, publisher: publisher, voterTicks: map[ident.Member]int{},
+		local: shared, addresses: addresses, fetcher: fetcher, publisher: publisher, prober: prober, voterTicks: map[ident.Member]int{},
 		idealRotation: offset, voterRotation: offset + 1, joinRotation: offset, memberRotation: offset,
 	}
+	u.adoption = adoptionCheck{local: shared, pollCandidates: u.pollCandidates}
 	u.tickAlarm = platform.NewAlarm(shared.env.Clock, u.handleTick)
 	return u
 }
@@ -178,7 +181,13 @@ func (u *uplink) handlePoll(from ident.Member, poll *controlpb.Poll) {
 		return
 	}
 	u.addresses.recordAddress(from.Name, poll.GetAddress())
-	u.fetcher.notePosition(from.Name, view.DecodePosition(poll.GetPosition()))
+	switch position := view.DecodePosition(poll.GetPosition()); {
+	case position.Epoch() == 0:
+	case u.adoption.acceptsPeer(from.Name, from.Name == u.prober.founder):
+		u.fetcher.notePosition(from.Name, position)
+	case len(u.addresses.joinAddresses) == 0:
+		u.pollCandidates([]string{from.Name}) // The reply shows whether its cluster has a quorum.
+	}
 	if !u.view.HasCluster() {
 		return
 	}
@@ -197,6 +206,10 @@ func (u *uplink) handlePoll(from ident.Member, poll *controlpb.Poll) {
 }
 
 func (u *uplink) handlePollReply(from ident.Member, reply *controlpb.PollReply) {
+	// Without a cluster, this node polls only its join addresses, if it has any.
+	if !u.adoption.acceptsPeer(from.Name, reply.GetIsConnected() || len(u.addresses.joinAddresses) == 1) {
+		return
+	}
 	wasConnected := u.getQuality() >= linkConnected
 	if !wasConnected {
 		u.addresses.adoptMovedVoters(reply.GetMovedVoters())

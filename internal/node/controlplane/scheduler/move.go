@@ -119,7 +119,7 @@ func (m *mover) validateMove(planned move) (*controlstate.Task, *controlstate.No
 }
 
 func (m *mover) submitOperation(operation controlstate.Operation, done func(error)) {
-	m.control.Submit(m.env.Random.Uint64(), []controlstate.Operation{operation}, proposalTimeout, func(results []error, err error) {
+	m.control.Submit(0, []controlstate.Operation{operation}, proposalTimeout, func(results []error, err error) {
 		if err == nil {
 			err = results[0]
 		}
