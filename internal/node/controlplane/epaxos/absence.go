@@ -42,7 +42,7 @@ type absenceCheck struct {
 // start is called while instances stay uncommitted, or a restarted voter finds no quorum.
 func (c *absenceCheck) start() {
 	q := c.replica.quorums
-	mayNeedPair := q.regular > q.majority || IsSpareVoterDown(c.replica.config.Voters, c.group.application.IsDown)
+	mayNeedPair := q.pair == 0 && (q.regular > q.majority || IsSpareVoterDown(c.replica.config.Voters, c.group.application.IsDown))
 	if (mayNeedPair || c.hasRestartedVoter) && !c.isProbing {
 		c.isProbing = true
 		c.group.probeAllVoters(c.replica.config, absenceProbeTimeout, c.handleProbeResult)
