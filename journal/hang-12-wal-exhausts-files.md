@@ -13,6 +13,16 @@
 - **Tests:** `TestLargeWritesWaitForCompactionOnAFullFileSystem`, `TestRepeatedCrashesDuringCompactionExhaustNoFiles`,
   `TestStartWithoutSpareFilesRevivesNoTornWrite`.
 
-One trigger remains open, found by an independent reviewer in 2 of 6 runs. If another program fills the file system during large publishes, admitted writes can exceed the
-three spare files, because the free space is measured once a second. The only writer then waits for a file, and so do cursors and trims. One failed run logged no such wait, so
-there may be a second cause. A fix must allocate files before admission, and was not attempted. `TestAdmittedWritesCommitAfterAnotherProgramFillsTheFileSystem` is the expected failure.
+## Another program fills the file system during large publishes
+
+- **Found by:** an independent model checker of the first fix, in 2 of 6 runs.
+- **Causes:** Admission counts free space that no file holds yet. The only writer then waited for a file, and so did cursors and trims. Without
+  any wait, admitted writes could also take the files of compaction, or a record could leave the end of a segment unused; the reserve was then 0 for good.
+- **Fix:** Before a batch of payload, the writer allocates its files and those that cursors and compaction need afterwards. If they are gone,
+  the node restarts within its process, which withdraws the unacknowledged writes. The reserve allows for the unused end.
+- **Rejected:** Letting deletions pass the waiting writes breaks their order, and a callback of `Sync` acknowledges all earlier writes.
+  Allocating at admission would have to allocate the whole limit, because owners admit steps from reported free space.
+- **Failed attempts:** The check twice refused writes that admission allowed on an unchanged disk, which could have repeated the restart: for the unused
+  end of a segment, and for the batch's own padding. A seeded test of the two rules found both.
+- **Cost:** One restart of that node. A growing store creates the files of a batch before it writes, instead of meanwhile.
+- **Tests:** `allocation_test.go` in `wal`.

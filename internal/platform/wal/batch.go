@@ -16,6 +16,11 @@ type batch struct {
 	extents []extent
 	// callbacks run when the batch is durable. Only the event loop uses them.
 	callbacks []func()
+	// payloadBytes counts the new values in repairable spaces, until it exceeds maxUncheckedPayloadBytes.
+	// followsCompactableGarbage is Store.isWorthCompacting at that time.
+	payloadBytes              int
+	followsCompactableGarbage bool
+	requiredSpareCount        int
 }
 
 // extent is the part of a batch's data that belongs in one segment. It ends where the next one starts.
@@ -51,6 +56,9 @@ func (b *batch) copyRecord(buffer []byte, source location) bool {
 
 // write makes the batch durable. Each segment is synced before the header of the next one is written.
 func (b *batch) write(ctx context.Context, pool *filePool) (err error) {
+	if err = pool.allocateSpares(b.requiredSpareCount); err != nil {
+		return err
+	}
 	for extentIndex, current := range b.extents {
 		if current.fileOffset == 0 {
 			if current.segment.file, err = pool.takeFile(ctx); err != nil {

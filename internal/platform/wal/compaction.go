@@ -25,7 +25,10 @@ func (s *Store) Usage() platform.DiskUsage {
 		MaxCapacityBytes: computeCapacity(s.pool.maxTargetBytes.Load()),
 	}
 	maxLiveBytes := s.index.liveBytes + s.countRoomBytes() + garbageBytes - compactionSegments*segmentBytes
-	usage.ReserveBytes = min(segmentBytes, max(0, maxLiveBytes-max(usage.LiveBytes, usage.CapacityBytes)))
+	reserveBytes, last := maxLiveBytes-max(usage.LiveBytes, usage.CapacityBytes), s.segments[len(s.segments)-1]
+	// A record that exceeds the end of the last segment leaves it unused, and must not take what remains for cursors.
+	endBytes := min(last.header.FileBytes-last.usedBytes, maxRecordBytes)
+	usage.ReserveBytes = min(segmentBytes, max(0, reserveBytes-endBytes, min(reserveBytes, endBytes)))
 	return usage
 }
 

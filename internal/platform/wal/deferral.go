@@ -92,6 +92,7 @@ func (s *Store) writeRecord(written record) {
 
 func (s *Store) applyRecord(applied record) {
 	if applied.kind == kindPut {
+		s.countPayload(applied)
 		s.index.put(applied.stream, s.appendRecord(applied))
 	} else if s.index.deleteRange(applied.stream, applied.index, byteOrder.Uint64(applied.value)) {
 		s.appendRecord(applied)

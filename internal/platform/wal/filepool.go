@@ -54,6 +54,8 @@ type filePool struct {
 	wakeup      chan struct{}
 	hasSpare    chan struct{}
 	isStopped   atomic.Bool
+	// adjustmentMutex serializes adjustFilesTo, which the writer also calls.
+	adjustmentMutex sync.Mutex
 
 	mutex     sync.Mutex
 	spares    []*segmentFile
@@ -67,6 +69,8 @@ type filePool struct {
 	limitBytes, reservedBytes int64
 	// availableBytes is the size of the pool's files plus the free space of the file system. totalBytes is its size, or 0.
 	availableBytes, totalBytes int64
+	// maxAvailableBytes is the maximum of availableBytes since the store was opened.
+	maxAvailableBytes int64
 	// liveBytes is that of the store at its last commit, and minLiveBytes its minimum since the store was opened.
 	liveBytes, minLiveBytes int64
 	// These replace a lowered limit while they are higher, and only fall. drainingBytes leaves the live records the space
@@ -116,6 +120,7 @@ func (p *filePool) measureFileSystem(fileBytes int64) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.availableBytes, p.totalBytes = fileBytes+freeBytes, totalBytes
+	p.maxAvailableBytes = max(p.maxAvailableBytes, p.availableBytes)
 	p.publishLimits()
 	return nil
 }
@@ -209,16 +214,23 @@ func (p *filePool) run(ctx context.Context) error {
 
 // adjustFiles removes the obsolete files, and creates one spare if the reserve is short.
 func (p *filePool) adjustFiles() error {
+	_, err := p.adjustFilesTo(reserveSegments)
+	return err
+}
+
+func (p *filePool) adjustFilesTo(targetSpareCount int) (isCreated bool, err error) {
+	p.adjustmentMutex.Lock()
+	defer p.adjustmentMutex.Unlock()
 	p.mutex.Lock()
 	obsolete := p.takeExcessFiles()
 	spareCount, fileBytes := len(p.spares), p.countFileBytes()
 	p.mutex.Unlock()
 	if err := errors.Join(p.removeFiles(obsolete), p.measureFileSystem(fileBytes)); err != nil {
-		return err
+		return false, err
 	}
 	// Without any spare, the limit yields: a store that was opened with a lower limit must compact to get below it.
-	if spareCount >= reserveSegments || fileBytes+p.segmentBytes > p.usableBytes.Load() && spareCount > 0 {
-		return nil
+	if spareCount >= targetSpareCount || fileBytes+p.segmentBytes > p.usableBytes.Load() && spareCount > 0 {
+		return false, nil
 	}
 
 	file, err := p.createFile()
@@ -227,17 +239,17 @@ func (p *filePool) adjustFiles() error {
 		defer p.mutex.Unlock()
 		p.availableBytes = fileBytes
 		p.publishLimits()
-		return nil
+		return false, nil
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	p.mutex.Lock()
 	p.spares = append(p.spares, file)
 	p.mutex.Unlock()
 	sendSignal(p.hasSpare)
 	sendSignal(p.wakeup)
-	return nil
+	return true, nil
 }
 
 func (p *filePool) createFile() (*segmentFile, error) {

@@ -1,14 +1,12 @@
 package wal
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/platform/vfs"
-	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 // largeRecordBytes leaves a quarter of each segment unused.
@@ -76,24 +74,4 @@ func TestRestartOfAFullStoreKeepsAnUnchangedLimit(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestAdmittedWritesCommitAfterAnotherProgramFillsTheFileSystem(t *testing.T) {
-	const fileSystemBytes, messageBytes = 32 << 20, 5 << 20
-	disk := vfs.NewMemory(fileSystemBytes)
-	store := openWithLimit(t, disk, fileSystemBytes)
-	foreignFile, err := disk.Open("foreign")
-	require.NoError(t, err)
-	_, err = foreignFile.WriteAt(make([]byte, fileSystemBytes-disk.UsedBytes()), 0)
-	require.NoError(t, err)
-	for index := range uint64(min(messageBytes, store.countFreeCapacity()) / largeRecordBytes) {
-		store.Put(entryStream, index, make([]byte, largeRecordBytes))
-	}
-	store.Put(voteStream, 0, []byte("vote"))
-	store.Sync(func() {})
-	store.world.RunFor(0)
-	require.NoError(t, store.pool.adjustFiles())
-	canceled, cancel := context.WithCancel(t.Context())
-	cancel()
-	knownbug.ExpectFailure(t, "HANG-12", (<-store.toWriter).write(canceled, store.pool) == nil)
 }

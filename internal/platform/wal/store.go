@@ -213,6 +213,7 @@ func (s *Store) startCommit() {
 		return
 	}
 	s.writing.padToPage()
+	s.writing.requiredSpareCount = s.countRequiredSpares(s.writing)
 	s.stats.CommitCount++
 	s.stats.WrittenBytes += int64(len(s.writing.data))
 	s.recentBytes.Add(int64(len(s.writing.data)), s.options.Clock.Now())

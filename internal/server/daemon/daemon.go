@@ -63,14 +63,14 @@ type Daemon struct {
 }
 
 // Run runs a node until its disk fails, or until ctx has ended and the node has handed over its tasks.
-// It restarts a node that has lost votes or fences, which then rejoins as a new member.
+// It restarts a node that has lost votes or fences, which then rejoins as a new member, and one whose pending writes no longer fit.
 func Run(ctx context.Context, config Config) error {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
 	for {
 		err := wal.RunUntilDamaged(func() error { return runIncarnation(ctx, config) })
-		if !errors.Is(err, wal.ErrStateDamaged) || ctx.Err() != nil {
+		if !errors.Is(err, wal.ErrStateDamaged) && !errors.Is(err, wal.ErrSpaceLost) || ctx.Err() != nil {
 			return err
 		}
 		config.Logger.Error("node restarts", "error", err)
