@@ -118,7 +118,8 @@ func (r *router) reportIfOrphaned(cursor steplog.Cursor, isDeleted bool) {
 // countDeletedMessages returns the messages of deleted tasks that a consumer without a cursor has missed.
 func (r *router) countDeletedMessages(edge steplog.Edge, consumer string, scope furrowv1.ConsumerScope) uint64 {
 	for _, inheritance := range r.listPendingInheritances() {
-		if slices.ContainsFunc(inheritance.Consumers, func(inherited *controlstatepb.InheritedConsumer) bool { return inherited.Name == consumer }) {
+		mayBeReported := len(inheritance.Origins) > 0 && inheritance.IsDeadLetters == (edge == steplog.DeadLetterEdge)
+		if mayBeReported || slices.ContainsFunc(inheritance.Consumers, func(inherited *controlstatepb.InheritedConsumer) bool { return inherited.Name == consumer }) {
 			return 0
 		}
 	}

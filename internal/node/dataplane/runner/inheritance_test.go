@@ -169,3 +169,15 @@ func TestOwnerThatMissedAnUpdateRegistersNoNewConsumer(t *testing.T) {
 	require.NoError(t, f.subscribeOnNode(stale, "consumer"))
 	require.ErrorContains(t, f.subscribeOnNode(stale, "new"), "needs a node that has revision 3")
 }
+
+func TestConsumerThatSubscribesBeforeItsInheritanceHasMissedNothing(t *testing.T) {
+	f := startChain(t, 1, "handler: number")
+	f.publish(10, 0)
+	f.requireResults()
+	chain := formatChain("handler: number")
+	f.updatePipeline(chain[:len(chain)-1] + ", parallelism: 2}")
+	f.waitUntil("the old task is deleted", func() bool { return f.GetTask(f.sink) == nil })
+	f.updatePipeline(chain)
+	f.World.RunFor(300 * time.Millisecond)
+	require.Zero(t, f.registerConsumer(f.findTask("sink"), gateway.OutputResults, "consumer"))
+}
