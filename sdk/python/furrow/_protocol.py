@@ -3,6 +3,7 @@
 import io
 import os
 import pickle
+import signal
 import socket
 import struct
 import sys
@@ -140,6 +141,7 @@ class _Server:
         self._writer = open(connection.fileno(), "wb", closefd=False)  # noqa: SIM115
         self._later_steps: deque[Step] = deque()
         self._prefetched_values: dict[str, bytes | None] = {}
+        self._is_request_incomplete = False
 
     def _read_header(self) -> tuple[bytes, int]:
         header = self._reader.read(_HEADER.size)
@@ -158,10 +160,28 @@ class _Server:
         self._writer.writelines(body_parts)  # Joining them would double the memory of a large step.
         self._writer.flush()
 
+    def _check_requests_complete(self) -> None:
+        if self._is_request_incomplete:
+            raise RuntimeError("an exception interrupted a read of keyed state, so the step cannot continue")
+
+    def _send_request(self, frame_type: bytes, *body_parts: bytes) -> _Decoder:
+        """Return the reply. It has no id, so an interrupted request fails the step, and SIGALRM is deferred."""
+        self._check_requests_complete()
+        blocked_signals = signal.pthread_sigmask(signal.SIG_BLOCK, ())
+        try:
+            signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGALRM,))
+            self._is_request_incomplete = True
+            self.write_frame(frame_type, *body_parts)
+            reply = self._read_body()
+            self._is_request_incomplete = False
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, blocked_signals)
+        return reply
+
     def _request_values(self, keys: list[str], name: str) -> dict[str, bytes | None]:
         encoded_name = _encode_string(name)
-        self.write_frame(b"g", _UINT32.pack(len(keys)), encoded_name.join(map(_encode_string, keys)), encoded_name)
-        reply = self._read_body()
+        encoded_keys = encoded_name.join(map(_encode_string, keys))
+        reply = self._send_request(b"g", _UINT32.pack(len(keys)), encoded_keys, encoded_name)
         return {key: reply.read_entry_value() for key in keys[: reply.read_uint32()]}
 
     def read_value(self, key: str, name: str) -> bytes | None:
@@ -174,8 +194,7 @@ class _Server:
         return self._prefetched_values[key]
 
     def list_names(self, key: str) -> list[str]:
-        self.write_frame(b"l", _encode_string(key))
-        reply = self._read_body()
+        reply = self._send_request(b"l", _encode_string(key))
         return [reply.read_string() for _ in range(reply.read_uint32())]
 
     def _run_batch(self, instance: Instance, request: _Decoder) -> None:
@@ -183,6 +202,7 @@ class _Server:
         while self._later_steps:
             step = self._later_steps.popleft()
             effects = instance.run_step(step)
+            self._check_requests_complete()
             if VALUE_NAME in effects.writes:
                 self._prefetched_values[step.message.key] = effects.writes[VALUE_NAME]
             self._step_count += 1
