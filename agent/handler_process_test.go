@@ -24,6 +24,12 @@ var testHandlers = task.Registry{
 		workers.Wait()
 		return nil
 	}),
+	"fatal": func(task.Config) (task.Task, error) {
+		if isChildProcess {
+			os.Exit(1)
+		}
+		return nil, errors.New("the factory has run in the node")
+	},
 	"exclusive": func(task.Config) (task.Task, error) {
 		if isChildProcess {
 			return nil, errors.New("the device is busy")
@@ -39,10 +45,15 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func startIsolatedHandler(t *testing.T, name string) executor.Backend {
+func createIsolatedHandler(t *testing.T, name string) executor.Backend {
 	pipeline := &furrowv1.PipelineSpec{Stages: []*furrowv1.StageSpec{{Handler: name}}}
 	backend := subprocess.NewHandlerFactory(subprocess.Config{}, executor.NewInProcessFactory(testHandlers))(0, pipeline)
 	t.Cleanup(backend.Close)
+	return backend
+}
+
+func startIsolatedHandler(t *testing.T, name string) executor.Backend {
+	backend := createIsolatedHandler(t, name)
 	_, err := backend.Start()
 	require.NoError(t, err)
 	return backend
@@ -56,6 +67,11 @@ func TestFatalErrorOfAnIsolatedHandlerFailsItsStep(t *testing.T) {
 	})
 	require.ErrorContains(t, err, "index out of range")
 	require.Equal(t, 1, resultCount)
+}
+
+func TestFatalErrorOfAFactoryDoesNotFallBackToTheNode(t *testing.T) {
+	_, err := createIsolatedHandler(t, "fatal").Start()
+	require.ErrorIs(t, err, executor.ErrFatalStart)
 }
 
 func TestHandlerThatCannotStartInAChildRunsInProcess(t *testing.T) {

@@ -14,3 +14,16 @@
 - **Cost:** the code before `agent.Main` may run twice. Two takeovers within 10 s cost a process start and a second replay.
 - **Test:** `TestMessageThatEndsItsNodeBecomesADeadLetter`, `TestHandlerIsIsolatedOnlyForAWhileAfterAShortLivedOwner`,
   `TestFatalErrorOfAnIsolatedHandlerFailsItsStep`.
+
+**Gap.** An independent model tester of connectors put the fatal error in a replay, and in a factory: five of nine nodes ended in 4 s.
+
+- **Cause:** the isolation was decided only after the launch and the replay. A child that ended in its factory fell back to the node,
+  and standbys ran the handler regardless.
+- **Fix:** the launch waits for the decision. Such a child is a failed start, which does not move the task. A standby launches nothing
+  until its replica shows a stable owner.
+- **Cost:** from a task's third owner on, a custom handler that was not running on the standby is launched only after the log has been
+  read. A factory that exits because the node holds its port keeps an isolated task `failed`.
+- **Remains:** the standbys of the first two owners, and the start check of an update, run the handler in their nodes. Isolating every
+  launch would end the purpose of in-process handlers.
+- **Test:** `TestFatalFactoryEndsNoNodeFromTheThirdOwnerOn`, `TestFatalErrorOfAFactoryDoesNotFallBackToTheNode`. `TestHandlerRunsInProcessIfItsProgramBlocks` refutes the lead that a
+  program which blocks before `agent.Main` never falls back.

@@ -117,3 +117,6 @@ type Record struct {
 	// Error is the text of the returned error, or "" if there was none.
 	Error string
 }
+
+// ErrFatalStart means that the factory of an isolated handler has ended its process, and so would end a node.
+var ErrFatalStart = errors.New("the handler's factory had a fatal error")

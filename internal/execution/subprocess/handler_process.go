@@ -2,6 +2,7 @@ package subprocess
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -51,7 +52,8 @@ func ServeHandlerIfChild(handlers task.Registry) (isChild bool, err error) {
 func ListServedHandlers() []string { return servedHandlers }
 
 // NewHandlerFactory returns a factory that runs the handler of a stage in a second process of this program, with the same
-// arguments, environment, directory and access. If the handler does not start there, inProcess runs it.
+// arguments, environment, directory and access. If the handler does not start there, inProcess runs it, unless its
+// factory has ended that process.
 func NewHandlerFactory(config Config, inProcess executor.BackendFactory) executor.BackendFactory {
 	return func(id ident.TaskID, pipeline *furrowv1.PipelineSpec) executor.Backend {
 		child := &backend{config: config, id: id, stage: pipeline.Stages[id.StageIndex()], taskConfig: executor.NewTaskConfig(id, pipeline)}
@@ -69,7 +71,7 @@ type handlerBackend struct {
 
 func (b *handlerBackend) Start() (executor.Traits, error) {
 	traits, err := b.startChild()
-	if err == nil || b.child.ctx.Err() != nil {
+	if err == nil || b.child.ctx.Err() != nil || errors.Is(err, executor.ErrFatalStart) {
 		return traits, err
 	}
 	b.child.Close()
@@ -86,7 +88,11 @@ func (b *handlerBackend) startChild() (executor.Traits, error) {
 	if timer.Stop(); err != nil {
 		return executor.Traits{}, err
 	}
-	return b.child.requestStart()
+	traits, err := b.child.requestStart()
+	if err != nil && b.child.process.isExitError(err) {
+		err = fmt.Errorf("%w: %w", executor.ErrFatalStart, err)
+	}
+	return traits, err
 }
 
 // Interrupt may run concurrently with Start. It has no effect on an in-process backend.

@@ -106,6 +106,16 @@ func (p *process) explainDisconnection() error {
 	return p.exitError
 }
 
+// isExitError reports whether err is the result of explainDisconnection.
+func (p *process) isExitError(err error) bool {
+	select {
+	case <-p.exited:
+		return errors.Is(err, p.exitError)
+	default:
+		return false
+	}
+}
+
 func openSocketPair() (nodeSocket net.Conn, taskSocket *os.File, err error) {
 	syscall.ForkLock.RLock() // macOS has no SOCK_CLOEXEC.
 	pair, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)

@@ -20,6 +20,8 @@ type instance struct {
 	onLaunch func()
 	// isIsolated means that an in-process handler runs in a child process.
 	isIsolated bool
+	// isDeferred marks a placeholder that never becomes ready. See handlerIsolation.launchCode.
+	isDeferred bool
 }
 
 func launchInstance(launcher executor.Launcher, id ident.TaskID, pipeline *controlstate.Pipeline, code stageCode) *instance {

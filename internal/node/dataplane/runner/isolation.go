@@ -6,6 +6,7 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
@@ -14,7 +15,7 @@ const (
 	isolationProtocolVersion = 3
 	// An owner is stable once its node has outlived an in-process handler for stableDuration.
 	stableDuration = 10 * time.Second
-	// isolationDuration is how long a handler stays isolated if no message fails.
+	// isolationDuration is how long a handler stays isolated if nothing fails.
 	isolationDuration = time.Minute
 )
 
@@ -25,22 +26,40 @@ type handlerIsolation struct {
 	isDecided, isIsolated bool
 	// hasFailed keeps the handler isolated for the rest of the epoch.
 	hasFailed bool
-	// deadline ends the isolation, or else makes the owner stable.
+	// deadline ends the isolation, or else makes the owner stable. It is 0 until the end of the first replay.
 	deadline time.Duration
 }
 
 // findIsolatedLauncher returns nil if the node cannot isolate handler.
-func (h *handlerIsolation) findIsolatedLauncher(handler string) executor.Launcher {
-	if launcher, ok := h.task.launcher.(executor.IsolatingLauncher); ok && slices.Contains(launcher.Handlers, handler) {
+func (d *dependencies) findIsolatedLauncher(handler string) executor.Launcher {
+	if launcher, ok := d.launcher.(executor.IsolatingLauncher); ok && slices.Contains(launcher.Handlers, handler) {
 		return launcher.Isolated
 	}
 	return nil
 }
 
+// needsIsolation reports whether the owner of previousBallot had taken over, and never became stable.
+func (d *dependencies) needsIsolation(previousBallot, stableBallot uint64) bool {
+	return uint32(previousBallot) > controlstate.BallotRange && stableBallot < previousBallot && d.control.State().ProtocolVersion() >= isolationProtocolVersion
+}
+
+// followHistory decides on the isolation as soon as a history allows that.
+func (h *handlerIsolation) followHistory(history *steplog.History, isFinal bool) {
+	if isNeeded := h.task.needsIsolation(h.task.previousBallot, history.State.StableBallot()); !h.isDecided && (isFinal || !isNeeded) {
+		h.isDecided, h.isIsolated = true, isNeeded
+	}
+}
+
+// launchCode defers the launch until the isolation is decided, because a factory or a replay can end the node too.
 func (h *handlerIsolation) launchCode(code stageCode) *instance {
-	launcher := h.findIsolatedLauncher(code.stage.Handler)
+	launcher := h.task.findIsolatedLauncher(code.stage.Handler)
+	if launcher != nil && !h.isDecided && h.task.needsIsolation(h.task.previousBallot, 0) {
+		return &instance{Instance: codelessInstance{}, stageCode: code, isDeferred: true}
+	}
 	isIsolated := h.isIsolated && launcher != nil
-	if !isIsolated {
+	if isIsolated {
+		h.task.logEvent("handler isolated")
+	} else {
 		launcher = h.task.launcher
 	}
 	launched := launchInstance(launcher, h.task.id, h.task.pipeline, code)
@@ -50,15 +69,14 @@ func (h *handlerIsolation) launchCode(code stageCode) *instance {
 
 // needsOtherInstance is called between two batches of current.
 func (h *handlerIsolation) needsOtherInstance(current *instance) bool {
-	if h.findIsolatedLauncher(current.stage.Handler) == nil {
+	if h.task.findIsolatedLauncher(current.stage.Handler) == nil {
 		return false
 	}
 	task := h.task
 	stableBallot := task.writer.State().StableBallot()
 	switch {
-	case !h.isDecided:
-		isRepeatedTakeover := uint32(task.previousBallot) > controlstate.BallotRange
-		h.setIsolated(isRepeatedTakeover && stableBallot < task.previousBallot && task.control.State().ProtocolVersion() >= isolationProtocolVersion)
+	case h.deadline == 0:
+		h.setIsolated(h.isIsolated)
 	case task.env.Clock.Now() < h.deadline || h.hasFailed:
 	case h.isIsolated:
 		h.setIsolated(false)
@@ -75,9 +93,8 @@ func (h *handlerIsolation) setIsolated(isIsolated bool) {
 	duration := stableDuration
 	if isIsolated {
 		duration = isolationDuration
-		h.task.logEvent("handler isolated")
 	}
-	h.isDecided, h.isIsolated, h.deadline = true, isIsolated, h.task.env.Clock.Now()+duration
+	h.isIsolated, h.deadline = isIsolated, h.task.env.Clock.Now()+duration
 }
 
 func (h *handlerIsolation) noteFailure() { h.hasFailed = h.isIsolated }

@@ -9,8 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
 
@@ -80,4 +84,44 @@ func TestHandlerIsIsolatedOnlyForAWhileAfterAShortLivedOwner(t *testing.T) {
 	require.False(t, isIsolated())
 	f.failOver(f.middle)
 	require.False(t, isIsolated())
+}
+
+// launchObserver calls onLaunch for each launch of the middle stage.
+type launchObserver struct {
+	executor.Launcher
+	onLaunch func()
+}
+
+func (l launchObserver) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(executor.Traits, error)) executor.Instance {
+	if id.StageIndex() == 1 {
+		l.onLaunch()
+	}
+	return l.Launcher.Launch(id, pipeline, ready)
+}
+
+func TestFatalFactoryEndsNoNodeFromTheThirdOwnerOn(t *testing.T) {
+	for _, settings := range []string{"handler: number", "handler: number, standby: true"} {
+		var f *fixture
+		var crashEpochs []uint64
+		hostCount := 0
+		options := simulator.Options{Seed: 1, NodeCount: 15, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
+			hostIndex := hostCount
+			hostCount++
+			crashing := launchObserver{launcher, func() {
+				if f != nil {
+					crashEpochs = append(crashEpochs, f.GetTask(f.middle).Epoch)
+					clock.AfterFunc(0, f.World.Hosts()[hostIndex].Crash)
+				}
+			}}
+			return executor.IsolatingLauncher{Launcher: crashing, Isolated: launcher, Handlers: []string{"number"}}
+		}}
+		f = startFixture(t, options, settings)
+		f.updateChain(1, settings+", config: {interval: zero}")
+		f.World.RunFor(50 * time.Second)
+		require.Less(t, slices.Max(crashEpochs), uint64(3*controlstate.BallotRange), settings)
+		if !f.pipeline.Spec.Stages[1].Standby {
+			require.Len(t, crashEpochs, 2)
+		}
+		require.Equal(t, runner.StateRunning, f.GetTaskStatus(f.middle).State, settings)
+	}
 }

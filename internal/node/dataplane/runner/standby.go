@@ -39,6 +39,10 @@ type standby struct {
 	// A candidate is no standby in the task's record. It prepares to succeed the owner of candidateEpoch, until candidateDeadline.
 	candidateEpoch    uint64
 	candidateDeadline time.Duration
+	// stableBallot is that of the local replica when it was last read. awaitsStability means that it has prevented a launch.
+	stableBallot                      uint64
+	awaitsStability, hasReadStability bool
+	nextStabilityReadTime             time.Duration
 	// hasEnded means that this node has become the owner, or that another one is the standby.
 	hasEnded bool
 }
@@ -78,7 +82,7 @@ func (s *standby) keepInstanceLaunched(pipeline *controlstate.Pipeline) {
 	if s.instance != nil && (!needsInstance || !s.instance.adoptCode(code) || s.instance.err != nil) {
 		s.closeInstance()
 	}
-	if s.instance == nil && needsInstance {
+	if s.instance == nil && needsInstance && s.mayRunHandler() {
 		s.instance = launchInstance(s.launcher, s.id, pipeline, code)
 	}
 }
@@ -131,7 +135,7 @@ func (s *standby) followCheckpoints(mayStart bool) (needsStart bool) {
 			s.smallCheckpointIndex = index
 		}
 	}
-	if needsStart && mayStart {
+	if needsStart = needsStart && s.mayRunHandler(); needsStart && mayStart {
 		s.minStartIndex, s.hot = index+1, startHotReplay(s)
 	}
 	return needsStart
@@ -164,7 +168,7 @@ func (s *standby) isReady() bool {
 		return false
 	}
 	needsStart := s.followCheckpoints(false)
-	return !needsStart && !s.isCatchingUp()
+	return !needsStart && !s.isCatchingUp() && (!s.awaitsStability || s.mayRunHandler() || s.hasReadStability)
 }
 
 func (s *standby) isCatchingUp() bool { return s.hot != nil && !s.hot.hasCaughtUp }

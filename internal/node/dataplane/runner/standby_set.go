@@ -165,7 +165,7 @@ func (s *standbySet) handleTick() {
 		if needsStart := existing.followCheckpoints(false); needsStart {
 			s.downlink.queueCatchUp(existing)
 		}
-		if s.tickCount%ticksPerRenewal == 0 {
+		if s.tickCount%ticksPerRenewal == 0 || existing.awaitsStability {
 			s.renew(existing)
 		}
 	}

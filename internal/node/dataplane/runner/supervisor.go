@@ -2,10 +2,12 @@ package runner
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
 	"furrow.example/furrow/internal/base/backoff"
+	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -148,7 +150,20 @@ func (s *supervisor) provideHistory(history *steplog.History, isFinal bool) {
 	if isFinal {
 		s.haltIfAttemptsExhausted()
 	}
+	s.applyIsolation(history, isFinal)
 	if s.replayer != nil && !s.replayer.setHistory(history, isFinal) {
+		s.stop()
+	}
+}
+
+// applyIsolation replaces a deferred instance, and one of a standby that must not replay in this process.
+func (s *supervisor) applyIsolation(history *steplog.History, isFinal bool) {
+	isolation := s.task.isolation
+	switch isolation.followHistory(history, isFinal); {
+	case s.instance == nil || !isolation.isDecided:
+	case s.instance.isDeferred:
+		s.launchCode(s.instance.stageCode)
+	case isolation.isIsolated && !s.instance.isIsolated && s.task.findIsolatedLauncher(s.instance.stage.Handler) != nil:
 		s.stop()
 	}
 }
@@ -176,7 +191,8 @@ func (s *supervisor) advanceInstance() {
 		}
 	case s.replayer != nil && !s.prepareReplayCode():
 	case s.instance.err != nil:
-		if describeRetiredCode(s.instance, getCurrentCode(task.pipeline, task.id)) == "" { // Other nodes try only the current code.
+		// Other nodes try only the current code, and without isolation.
+		if describeRetiredCode(s.instance, getCurrentCode(task.pipeline, task.id)) == "" && !errors.Is(s.instance.err, executor.ErrFatalStart) {
 			task.onLaunchFailure(task.id)
 		}
 		s.handleInstanceError("start the task", s.instance.err)
@@ -251,6 +267,7 @@ func (s *supervisor) handleMessageFailure(failure *steplogpb.Failure) {
 // handleInstanceError handles a failure that no new message has caused. Such failures are retried without a limit.
 func (s *supervisor) handleInstanceError(operation string, err error) {
 	s.errorCount++
+	s.task.isolation.noteFailure()
 	reason := fmt.Sprintf("attempt %d to %s failed, and will be repeated%s", s.errorCount, operation,
 		describeRetiredCode(s.instance, getCurrentCode(s.task.pipeline, s.task.id)))
 	s.stopAndBackOff(s.errorCount, StateFailed, appendTaskError(reason, err.Error()))
