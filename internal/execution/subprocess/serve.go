@@ -93,7 +93,7 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		return s.replyUnlessFailed(frameInspection, binary.LittleEndian.AppendUint32(reply, inspection.Checksum), err)
 	case frameChecksum:
 		compute := s.backend.ComputeChecksum
-		if len(body) > 0 {
+		if len(body) > 0 || s.version < numberedVersion {
 			compute = s.backend.ComputePartialChecksum
 		}
 		checksum, err := compute()

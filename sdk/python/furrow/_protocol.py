@@ -239,9 +239,8 @@ class _Server:
             elif frame_type == b"O":
                 self.write_frame(b"o", struct.pack("<?I", *instance.inspect_state()))
             elif frame_type == b"H":
-                checksum = (
-                    instance.compute_partial_checksum() if self._reader.read(size) else instance.compute_checksum()
-                )
+                is_partial = self._reader.read(size) or self._version == _UNNUMBERED_VERSION
+                checksum = instance.compute_partial_checksum() if is_partial else instance.compute_checksum()
                 self.write_frame(b"h", _UINT32.pack(checksum))
             else:
                 raise ValueError(f"unknown frame type {frame_type!r}")
