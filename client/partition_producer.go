@@ -118,7 +118,7 @@ func (q *partitionProducer) sendMessages() error {
 	for retries := (retrySchedule{client: p.client}); q.confirmRepetition(); {
 		supervisor := streamSupervisor{client: p.client, runAttempt: q.runAttempt, onRetry: q.recordRetry, hasBackup: true}
 		mismatch := supervisor.run(p.lifetime)
-		if errcode.Of(mismatch) != errcode.ProducerMismatch || p.isAnonymous {
+		if errcode.Of(mismatch) != errcode.ProducerMismatch {
 			return mismatch
 		}
 		if err := retries.waitForRetry(p.lifetime, mismatch); err != nil {

@@ -24,8 +24,6 @@ const (
 	closeConfirmTimeout = 2 * maxSilenceTimeout
 	// repetitionTimeout is how long new messages wait for the repetition of other partitions. See awaitsRepetition.
 	repetitionTimeout = 5 * time.Second
-	// firstRunID precedes all ids that GetProducer returns. A producer with a new, random name uses it without that call.
-	firstRunID = 1
 )
 
 // Message is one input of a pipeline.
@@ -119,7 +117,7 @@ func (c *Client) NewProducer(ctx context.Context, config ProducerConfig) (*Produ
 	p.groupIndex = new(uint32(groupIndex))
 	for partition := range source.GetParallelism() {
 		reference := &furrowv1.TaskReference{PipelineId: pipeline.GetId(), Stage: source.GetStage(), Partition: partition, GroupIndex: p.groupIndex}
-		p.partitions = append(p.partitions, &partitionProducer{producer: p, task: reference, runID: firstRunID})
+		p.partitions = append(p.partitions, &partitionProducer{producer: p, task: reference, runID: wire.FirstRunID})
 	}
 	if !p.isAnonymous {
 		if err := p.startRun(ctx); err != nil {
@@ -133,17 +131,17 @@ func (c *Client) NewProducer(ctx context.Context, config ProducerConfig) (*Produ
 // startRun reads the stored positions. An appending run then ends the earlier runs and reads again, so that no message
 // that they left in flight can be stored after the positions.
 func (p *Producer) startRun(ctx context.Context) error {
-	starts, err := p.getStoredPositions(ctx, nil)
+	starts, err := p.getStoredPositions(ctx, nil, nil)
 	if err == nil && p.config.Append {
 		var minRunIDs []uint64
 		for _, start := range starts {
 			minRunIDs = append(minRunIDs, start.run.GetId())
 		}
-		starts, err = p.getStoredPositions(ctx, minRunIDs)
+		starts, err = p.getStoredPositions(ctx, nil, minRunIDs)
 	}
 	for index, start := range starts {
 		partition := p.partitions[index]
-		partition.stored, partition.runID = start.position, cmp.Or(start.run.GetId(), firstRunID)
+		partition.stored, partition.runID = start.position, cmp.Or(start.run.GetId(), wire.FirstRunID)
 		if p.config.Append {
 			partition.last = partition.stored
 		} else if partition.stored.sequence > 0 {
@@ -302,9 +300,11 @@ type runStart struct {
 	run      *furrowv1.ProducerRun
 }
 
-func (p *Producer) getStoredPositions(ctx context.Context, minRunIDs []uint64) ([]runStart, error) {
+// getStoredPositions is indexed by partition. If partition is not nil, only that element is valid.
+func (p *Producer) getStoredPositions(ctx context.Context, partition *uint32, minRunIDs []uint64) ([]runStart, error) {
 	request := &furrowv1.GetProducerRequest{
-		Pipeline: p.config.Pipeline, PipelineId: p.pipelineID, Stage: p.config.Stage, GroupIndex: p.groupIndex, Producer: p.config.Name, MinRunIds: minRunIDs,
+		Pipeline: p.config.Pipeline, PipelineId: p.pipelineID, Stage: p.config.Stage, GroupIndex: p.groupIndex, Producer: p.config.Name,
+		Partition: partition, MinRunIds: minRunIDs,
 	}
 	response, err := callIdempotent(ctx, p.client, p.client.rpc.GetProducer, request)
 	if err != nil {

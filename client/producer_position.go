@@ -102,10 +102,10 @@ func (q *partitionProducer) confirmRepetition() bool {
 }
 
 // resolveMismatch lets the partition continue if messages that an earlier run had in flight have committed since
-// NewProducer read the position. Otherwise it returns mismatch. No stream may be open.
+// NewProducer read the position, or if the run id has expired. Otherwise it returns mismatch. No stream may be open.
 func (q *partitionProducer) resolveMismatch(mismatch error) error {
 	p := q.producer
-	positions, err := p.getStoredPositions(p.lifetime, nil)
+	positions, err := p.getStoredPositions(p.lifetime, new(q.task.GetPartition()), nil)
 	if err != nil {
 		return err
 	}

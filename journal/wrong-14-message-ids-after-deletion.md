@@ -16,3 +16,19 @@
 ids.
 
 **Test.** `TestMessageIDsDifferAfterDeletion`.
+
+## A late first message after an eviction
+
+**Symptom.** Once 1,024 other producers had finished, a late copy of a finished producer's first request was stored again.
+
+**Fix.** The task keeps the log index at which its newest evicted producer had finished, and refuses the first message of an unknown producer whose run id is
+not above it. A producer that has not finished cannot have been evicted, so it reads a new id and repeats the request. A late copy has no one to repeat it.
+
+**Rejected.** The index of the eviction itself: on a busy task, every id would have expired before its use.
+
+**Cost.** On a task that has evicted a producer, each unnamed run, and each `Publish` without a producer, takes a refusal and one more commit for each partition.
+
+**What remains, and why.** A request without `runId`, as from an earlier release. It equals the first request of a new producer in everything but its name, so
+only an unbounded set of names could tell them apart, and a refusal of both would stop every released client.
+
+**Test.** `TestLateMessageOfEvictedProducerIsNotStoredAgain`, `TestCheckpointKeepsEvictedRunIDs`, and "producers continue after an eviction" in `TestClients`.

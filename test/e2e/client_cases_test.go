@@ -34,6 +34,7 @@ func TestClients(t *testing.T) {
 		{"producer ends with its pipeline", identity, testProducerOfDeletedPipeline, nil},
 		{"repetition that omits a partition is refused", identity, testRepetitionWithoutPartition, []string{"JSON"}},
 		{"refused repetition stores nothing", identity, testAppendAfterRefusedRepetition, []string{"JSON"}},
+		{"producers continue after an eviction", identity, testPublishAfterEviction, []string{"Go", "Python", "CLI"}},
 		{"deleted producer cannot use another partition", identity, testDeletedProducerIsRefused, []string{"JSON"}},
 		{"appending run refuses late requests", identity, testLateRequestIsRefused, []string{"JSON"}},
 		{"producer ends with its source stage", identity, testProducerOfReplacedSource, []string{"JSON"}},

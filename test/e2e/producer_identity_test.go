@@ -5,7 +5,12 @@ import (
 	"regexp"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
 
 func testRepetitionWithoutPartition(t *testing.T, f *clientFixture) {
@@ -18,6 +23,35 @@ func testAppendAfterRefusedRepetition(t *testing.T, f *clientFixture) {
 	require.ErrorContains(t, f.publishMessages(repeatMode, newFrames(1, 2, 1)), "PRODUCER_MISMATCH")
 	require.NoError(t, f.publishMessages(appendMode, newFrames(1, 2, 1)))
 	f.requireMessages(newFrames(1, 2, 0, 1))
+}
+
+func testPublishAfterEviction(t *testing.T, f *clientFixture) {
+	const workerCount, requestCount = 35, 30
+	var idleProducers []producerDriver
+	for _, using := range clientInterfaces {
+		producer, err := using.openProducer(f.cluster, f.config)
+		require.NoError(t, err)
+		idleProducers = append(idleProducers, producer)
+	}
+	api := furrowv1connect.NewFurrowServiceClient(f.newHTTPClient(), "https://"+f.config.Addresses[0])
+	publish := func(content *furrowv1.PublishRequest) error {
+		content.Pipeline, content.Messages = f.config.Pipeline, []*furrowv1.Message{{Key: string(newFrames(1, 1, 0)[0].Key)}}
+		request := connect.NewRequest(content)
+		request.Header().Set("Authorization", "Bearer "+f.config.Token)
+		_, err := api.Publish(t.Context(), request)
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(workerCount)
+	for range workerCount * requestCount {
+		group.Go(func() error { return publish(&furrowv1.PublishRequest{}) })
+	}
+	require.NoError(t, group.Wait())
+	for _, producer := range idleProducers {
+		require.NoError(t, producer.publishMessages(newFrames(1, 1, 0), true))
+	}
+	require.ErrorContains(t, publish(&furrowv1.PublishRequest{Producer: "finished", FirstSequence: 1, RunId: 1}), "evicted")
+	require.Len(t, f.receiveAllResults(), workerCount*requestCount+len(idleProducers))
 }
 
 func testDeletedProducerIsRefused(t *testing.T, f *clientFixture) {

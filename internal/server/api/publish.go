@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"math"
@@ -61,16 +62,31 @@ func (s *server) Publish(
 	var group errgroup.Group
 	for id, batch := range batches {
 		group.Go(func() error {
-			position, err := s.publishBatch(ctx, id, producer, request.Msg.GetRunId(), firstSequence, request.Msg.PreviousHash, batch)
 			if isAnonymous {
-				s.loop.Post(func() { s.node.Gateway.ForgetProducer(id, producer) })
-			} else {
-				response.Position = encodePosition(position)
+				return s.publishAnonymously(ctx, id, producer, batch)
 			}
+			position, err := s.publishBatch(ctx, id, producer, request.Msg.GetRunId(), firstSequence, request.Msg.PreviousHash, batch)
+			response.Position = encodePosition(position)
 			return err
 		})
 	}
 	return buildResponse(response, group.Wait())
+}
+
+// publishAnonymously is the only run of producer, whose name is random.
+func (s *server) publishAnonymously(ctx context.Context, id ident.TaskID, producer string, batch []gateway.Message) error {
+	defer s.loop.Post(func() { s.node.Gateway.ForgetProducer(id, producer) })
+	for runID := uint64(wire.FirstRunID); ; {
+		_, refusal := s.publishBatch(ctx, id, producer, runID, 1, nil, batch)
+		if errcode.Of(refusal) != errcode.ProducerMismatch {
+			return refusal
+		}
+		run, err := s.getProducerRun(ctx, id, producer, 0)
+		if err != nil || runID <= run.MaxDeletedID {
+			return cmp.Or(err, refusal)
+		}
+		runID = run.ID
+	}
 }
 
 // publishBatch succeeds only if the stored messages of producer end with batch.
@@ -133,6 +149,12 @@ func (s *server) findRequestStart(ctx context.Context, id ident.TaskID, producer
 func (s *server) getProducerPosition(ctx context.Context, id ident.TaskID, producer string) (gateway.ProducerPosition, error) {
 	return awaitResult(ctx, s, func(done func(gateway.ProducerPosition, error)) func() {
 		return s.node.Gateway.GetProducerPosition(id, producer, done)
+	})
+}
+
+func (s *server) getProducerRun(ctx context.Context, id ident.TaskID, producer string, minRunID uint64) (gateway.ProducerRun, error) {
+	return awaitResult(ctx, s, func(done func(gateway.ProducerRun, error)) func() {
+		return s.node.Gateway.GetProducerRun(id, producer, minRunID, done)
 	})
 }
 
@@ -243,10 +265,11 @@ func (s *server) GetProducer(
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for partition, id := range tasks {
-		group.Go(func() error {
-			run, err := awaitResult(ctx, s, func(done func(gateway.ProducerRun, error)) func() {
-				return s.node.Gateway.GetProducerRun(id, producer, minRunIDs[partition], done)
-			})
+		group.Go(func() (err error) {
+			var run gateway.ProducerRun
+			if request.Msg.Partition == nil || request.Msg.GetPartition() == uint32(partition) {
+				run, err = s.getProducerRun(ctx, id, producer, minRunIDs[partition])
+			}
 			response.Positions[partition] = encodePosition(run.Position)
 			response.Runs[partition] = &furrowv1.ProducerRun{Id: run.ID, MaxDeletedId: run.MaxDeletedID}
 			return err

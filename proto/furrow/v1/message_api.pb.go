@@ -199,7 +199,8 @@ type PublishRequest struct {
 	// even if another has its name.
 	GroupIndex *uint32 `protobuf:"varint,8,opt,name=group_index,json=groupIndex,proto3,oneof" json:"group_index,omitempty"`
 	// If not zero, the partition's ProducerRun.id. The request then fails with PRODUCER_MISMATCH if the producer has since
-	// been deleted, or the id is below the partition's min_run_ids.
+	// been deleted, or the id is below the partition's min_run_ids. So does a first message if the partition has since evicted
+	// a producer that finished later, because it may be a late copy. Repeat that with a new id.
 	RunId         uint64 `protobuf:"varint,9,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -378,7 +379,9 @@ type GetProducerRequest struct {
 	GroupIndex *uint32 `protobuf:"varint,5,opt,name=group_index,json=groupIndex,proto3,oneof" json:"group_index,omitempty"`
 	// If set, each partition's ProducerRun.id from an earlier response. The partitions first refuse the requests of lower
 	// ids, so that none of those can change the returned positions later.
-	MinRunIds     []uint64 `protobuf:"varint,6,rep,packed,name=min_run_ids,json=minRunIds,proto3" json:"min_run_ids,omitempty"`
+	MinRunIds []uint64 `protobuf:"varint,6,rep,packed,name=min_run_ids,json=minRunIds,proto3" json:"min_run_ids,omitempty"`
+	// If set, only this partition is asked. The values of the others are then meaningless.
+	Partition     *uint32 `protobuf:"varint,7,opt,name=partition,proto3,oneof" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,6 +456,13 @@ func (x *GetProducerRequest) GetMinRunIds() []uint64 {
 		return x.MinRunIds
 	}
 	return nil
+}
+
+func (x *GetProducerRequest) GetPartition() uint32 {
+	if x != nil && x.Partition != nil {
+		return *x.Partition
+	}
+	return 0
 }
 
 type GetProducerResponse struct {
@@ -1870,7 +1880,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.v1.ProducerPositionR\bposition\x12\x1f\n" +
 	"\vpipeline_id\x18\x03 \x01(\x04R\n" +
 	"pipelineId\x12%\n" +
-	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"\xd9\x01\n" +
+	"\x0eis_unconfirmed\x18\x04 \x01(\bR\risUnconfirmed\"\x8a\x02\n" +
 	"\x12GetProducerRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12\x1a\n" +
@@ -1879,8 +1889,11 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"pipelineId\x12$\n" +
 	"\vgroup_index\x18\x05 \x01(\rH\x00R\n" +
 	"groupIndex\x88\x01\x01\x12\x1e\n" +
-	"\vmin_run_ids\x18\x06 \x03(\x04R\tminRunIdsB\x0e\n" +
-	"\f_group_index\"\xe9\x01\n" +
+	"\vmin_run_ids\x18\x06 \x03(\x04R\tminRunIds\x12!\n" +
+	"\tpartition\x18\a \x01(\rH\x01R\tpartition\x88\x01\x01B\x0e\n" +
+	"\f_group_indexB\f\n" +
+	"\n" +
+	"_partition\"\xe9\x01\n" +
 	"\x13GetProducerResponse\x129\n" +
 	"\tpositions\x18\x01 \x03(\v2\x1b.furrow.v1.ProducerPositionR\tpositions\x12\x1f\n" +
 	"\vpipeline_id\x18\x02 \x01(\x04R\n" +

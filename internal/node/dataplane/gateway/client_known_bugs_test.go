@@ -1,7 +1,6 @@
 package gateway_test
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -12,20 +11,13 @@ import (
 	"furrow.example/furrow/internal/testing/knownbug"
 )
 
-func TestLateMessageOfEvictedProducerIsNotStoredAgain(t *testing.T) {
-	const otherCount = 1100
+func TestLateMessageWithoutRunIDIsNotStoredAgain(t *testing.T) {
 	f := startFixture(t, 3)
 	require.NoError(t, f.publish(1, nil, "a"))
-	f.gateway.ForgetProducer(f.task, "producer")
-	f.World.RunFor(time.Second)
-	for index := range otherCount {
-		name := fmt.Sprint(index)
-		f.gateway.Publish(f.task, name, 1, nil, []gateway.Message{{}}, func(gateway.ProducerPosition, error) { f.gateway.ForgetProducer(f.task, name) })
-	}
-	f.World.RunFor(10 * time.Second)
-	require.EqualValues(t, otherCount+1, f.GetTaskStatus(f.task).InputCount)
+	f.evictProducer(t)
+	inputCount := f.GetTaskStatus(f.task).InputCount
 	_ = f.publish(1, nil, "a") // A refusal would keep the promise too.
-	knownbug.ExpectFailure(t, "WRONG-14", f.GetTaskStatus(f.task).InputCount == otherCount+1)
+	knownbug.ExpectFailure(t, "WRONG-14", f.GetTaskStatus(f.task).InputCount == inputCount)
 }
 
 func TestSmallWindowDoesNotPullLargeResult(t *testing.T) {

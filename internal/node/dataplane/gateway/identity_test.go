@@ -118,8 +118,18 @@ func TestMessageIDsDifferAfterDeletion(t *testing.T) {
 func TestReuseOfEvictedNameIsNoDataLoss(t *testing.T) {
 	f := startFixture(t, 3)
 	firstGateway, otherGateway := f.gateway, f.Node("n3").Gateway
-	require.NoError(t, f.publishInRun("producer", gateway.ProducerRun{ID: 1}, []byte("a")))
+	require.NoError(t, f.publishInRun("producer", gateway.ProducerRun{}, []byte("a")))
 	require.NoError(t, f.publish(2, nil, "b", "c"))
+	f.evictProducer(t)
+
+	f.gateway = otherGateway
+	require.NoError(t, f.publishInRun("producer", gateway.ProducerRun{}, []byte("x")))
+	f.gateway = firstGateway
+	require.NoError(t, f.publish(2, nil, "y"))
+}
+
+func (f *fixture) evictProducer(t *testing.T) {
+	otherGateway := f.Node("n3").Gateway
 	f.gateway.ForgetProducer(f.task, "producer")
 	f.World.RunFor(time.Second)
 	for index := range 1100 {
@@ -128,9 +138,14 @@ func TestReuseOfEvictedNameIsNoDataLoss(t *testing.T) {
 	}
 	f.World.RunFor(10 * time.Second)
 	require.Zero(t, f.getRun(t, 0).Position.Sequence)
+}
 
-	f.gateway = otherGateway
-	require.NoError(t, f.publishInRun("producer", gateway.ProducerRun{ID: 1}, []byte("x")))
-	f.gateway = firstGateway
-	require.NoError(t, f.publish(2, nil, "y"))
+func TestLateMessageOfEvictedProducerIsNotStoredAgain(t *testing.T) {
+	f := startFixture(t, 5)
+	finishedRun := f.getRun(t, 0)
+	require.NoError(t, f.publishInRun("producer", finishedRun, []byte("a")))
+	f.evictProducer(t)
+	f.crashOwner()
+	require.Equal(t, errcode.ProducerMismatch, errcode.Of(f.publishInRun("producer", finishedRun, []byte("a"))))
+	require.NoError(t, f.publishInRun("other", f.getRun(t, 0), []byte("b")))
 }

@@ -78,8 +78,20 @@ func checkProducerFence(task *ownedTask, publish *proxypb.Publish) error {
 	case publish.RunId < fence.GetMinRunId():
 		return errcode.New(errcode.ProducerMismatch, "producer %q sent run id %d to task %s, and a later run has started with id %d",
 			publish.Producer, publish.RunId, task.id, fence.GetMinRunId())
+	case mayBeEvicted(task, publish): // Only a producer that has not finished repeats the request with a new id.
+		return errcode.New(errcode.ProducerMismatch, "producer %q sent run id %d to task %s, which has since evicted finished producers; "+
+			"repeat the request with a run id from GetProducer", publish.Producer, publish.RunId, task.id)
 	}
 	return nil
+}
+
+// mayBeEvicted reports whether publish may be a late copy of the first request of a producer that the task has evicted.
+func mayBeEvicted(task *ownedTask, publish *proxypb.Publish) bool {
+	if publish.FirstSequence > 1 || publish.RunId > task.writer.State().GetMaxEvictedRunID() || !canFenceProducers(task) {
+		return false
+	}
+	last, _ := task.requests.publishes.findLastAccepted(publish.Producer)
+	return last == nil
 }
 
 func newDeletedProducerError(name string) error {

@@ -1,6 +1,7 @@
 package steplog
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,4 +26,15 @@ func TestCheckpointKeepsIdentitiesOfProducersAndCursors(t *testing.T) {
 	require.EqualValues(t, 5, state.Producer("camera").Incarnation)
 	require.EqualValues(t, 5, state.GetNextIncarnation("camera"))
 	require.EqualValues(t, 3, state.GetNextIncarnation("other"))
+}
+
+func TestCheckpointKeepsEvictedRunIDs(t *testing.T) {
+	state := decodeState(nil)
+	for index := range uint64(maxForgottenProducers + 5) {
+		state.producers.applyMessage(&steplogpb.Producer{Name: fmt.Sprint(index), Sequence: 1, IsForgotten: true}, 0, index+1)
+		if index >= maxForgottenProducers {
+			state = decodeState(state.encode())
+		}
+	}
+	require.EqualValues(t, 5, state.GetMaxEvictedRunID())
 }

@@ -20,12 +20,16 @@ type producerTable struct {
 	forgotten  []string
 	hasDeleted bool
 	fences     fenceTable
+	// maxEvictedRunID bounds the ids of all runs of the evicted producers.
+	maxEvictedRunID uint64
 }
 
 type producerEntry struct {
 	last        *steplogpb.Producer
 	unixSeconds int64
 	startIndex  uint64
+	// forgottenIndex is the index of the record that last forgot the producer, or 0 if that is unknown.
+	forgottenIndex uint64
 }
 
 func (e producerEntry) isActive() bool { return e.last != nil && !e.last.IsForgotten }
@@ -34,7 +38,7 @@ func (e producerEntry) encode() *steplogpb.Producer {
 	last := e.last
 	return &steplogpb.Producer{
 		Name: last.Name, Sequence: last.Sequence, Hash: last.Hash, IsForgotten: last.IsForgotten, RequestStart: last.RequestStart, UnixSeconds: e.unixSeconds,
-		StartIndex: e.startIndex, Incarnation: last.Incarnation, FirstRunId: last.FirstRunId,
+		StartIndex: e.startIndex, Incarnation: last.Incarnation, FirstRunId: last.FirstRunId, ForgottenIndex: e.forgottenIndex,
 	}
 }
 
@@ -44,6 +48,7 @@ func decodeProducers(encoded *steplogpb.State) producerTable {
 		table.storeProducer(producer, producer.UnixSeconds)
 	}
 	table.fences = fenceTable{indexValues(encoded.GetProducerFences(), (*steplogpb.ProducerFence).GetName), encoded.GetMaxEvictedIncarnation()}
+	table.maxEvictedRunID = encoded.GetMaxEvictedRunId()
 	return table
 }
 
@@ -54,12 +59,12 @@ func (t *producerTable) listAll() (producers []*steplogpb.Producer) {
 	return producers
 }
 
-func (t *producerTable) applyMessage(last *steplogpb.Producer, unixSeconds int64) {
+func (t *producerTable) applyMessage(last *steplogpb.Producer, unixSeconds int64, index uint64) {
 	if last.IsDeleted {
 		return
 	}
 	if t.storeProducer(last, unixSeconds); last.IsForgotten {
-		t.scheduleEviction(last.Name)
+		t.scheduleEviction(last.Name, index)
 	}
 }
 
@@ -68,26 +73,30 @@ func (t *producerTable) storeProducer(last *steplogpb.Producer, unixSeconds int6
 		t.activeCount--
 	}
 	startIndex := cmp.Or(last.StartIndex, t.entries[last.Name].startIndex)
-	if t.entries[last.Name] = (producerEntry{last, unixSeconds, startIndex}); !last.IsForgotten {
+	if t.entries[last.Name] = (producerEntry{last, unixSeconds, startIndex, last.ForgottenIndex}); !last.IsForgotten {
 		t.activeCount++
 	}
 }
 
-func (t *producerTable) forgetProducer(name string) {
+func (t *producerTable) forgetProducer(name string, index uint64) {
 	entry := t.entries[name]
 	if !entry.isActive() {
 		return
 	}
 	t.storeProducer(&steplogpb.Producer{Name: name, Sequence: entry.last.Sequence, Hash: entry.last.Hash, Incarnation: entry.last.Incarnation, IsForgotten: true}, 0)
-	t.scheduleEviction(name)
+	t.scheduleEviction(name, index)
 }
 
-func (t *producerTable) scheduleEviction(name string) {
+func (t *producerTable) scheduleEviction(name string, index uint64) {
+	entry := t.entries[name]
+	entry.forgottenIndex = index
+	t.entries[name] = entry
 	t.forgotten = append(t.forgotten, name)
 	if len(t.forgotten) > maxForgottenProducers {
 		oldest := t.forgotten[0]
 		t.forgotten = t.forgotten[1:]
 		if !t.entries[oldest].isActive() { // A producer that has published again stays.
+			t.maxEvictedRunID = max(t.maxEvictedRunID, t.entries[oldest].forgottenIndex, 1)
 			delete(t.entries, oldest)
 		}
 	}
@@ -127,6 +136,11 @@ func (s *State) ListActiveProducers(afterName string, maxCount int) (producers [
 // MayHaveEvictedProducers reports whether an unknown producer may have been forgotten.
 func (s *State) MayHaveEvictedProducers() bool {
 	return len(s.producers.forgotten) >= maxForgottenProducers
+}
+
+// GetMaxEvictedRunID returns the highest run id that an evicted position or fence may have covered.
+func (s *State) GetMaxEvictedRunID() uint64 {
+	return max(s.producers.maxEvictedRunID, s.producers.fences.maxEvictedIncarnation)
 }
 
 // HasDeletedProducers reports whether any producer may have had a higher sequence number before its deletion.

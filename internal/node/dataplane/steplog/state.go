@@ -134,7 +134,7 @@ func (s *State) apply(record Record) {
 		maps.DeleteFunc(s.failures, func(_ string, f *steplogpb.Failure) bool { return f.Revision != record.Failure.Revision })
 		s.failures[record.Failure.MessageId] = record.Failure
 	case record.ForgottenProducer != "":
-		s.producers.forgetProducer(record.ForgottenProducer)
+		s.producers.forgetProducer(record.ForgottenProducer, record.Index)
 	case len(record.DeletedProducers) > 0:
 		s.producers.deleteProducers(record.DeletedProducers)
 	}
@@ -154,7 +154,7 @@ func (s *State) applyStep(record Record) {
 	case *steplogpb.Step_Published:
 		s.inputCount++
 		if producer := input.Published.Producer; producer != nil {
-			s.producers.applyMessage(producer, step.UnixNanoseconds/int64(time.Second))
+			s.producers.applyMessage(producer, step.UnixNanoseconds/int64(time.Second), record.Index)
 		}
 	case *steplogpb.Step_Timer:
 		s.timers.removeTimer(input.Timer.Name)

@@ -18,6 +18,7 @@ func (s *State) encode() *steplogpb.State {
 		HasDeletedProducers:   s.producers.hasDeleted,
 		ProducerFences:        platform.ListSortedValues(s.producers.fences.byName),
 		MaxEvictedIncarnation: s.producers.fences.maxEvictedIncarnation,
+		MaxEvictedRunId:       s.producers.maxEvictedRunID,
 		Timers:                s.ListTimers(),
 		Acknowledged:          encodeEdgePositions(s.acknowledged),
 		Failures:              platform.ListSortedValues(s.failures),

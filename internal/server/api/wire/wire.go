@@ -114,3 +114,6 @@ func NewForeignResultError(resultID, pipeline string) error {
 	return errcode.New(errcode.Conflict, "result %.200q is not in the output that this consumer reads: "+
 		"it belongs to another stage or output, or to a deleted pipeline of the name %q", resultID, pipeline)
 }
+
+// FirstRunID precedes all ids that GetProducer returns. A producer with a new, random name uses it until it is refused.
+const FirstRunID = 1

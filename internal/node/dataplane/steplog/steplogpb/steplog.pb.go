@@ -932,9 +932,11 @@ type Producer struct {
 	// Distinguishes the ids of the messages from those before a deletion of the producer.
 	Incarnation uint64 `protobuf:"varint,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Only in a step: the producer was deleted while the message was queued, so the step stores no position.
-	IsDeleted     bool `protobuf:"varint,9,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDeleted bool `protobuf:"varint,9,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// Only in a State: the index of the record that set is_forgotten, or 0 if unknown.
+	ForgottenIndex uint64 `protobuf:"varint,11,opt,name=forgotten_index,json=forgottenIndex,proto3" json:"forgotten_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Producer) Reset() {
@@ -1035,6 +1037,13 @@ func (x *Producer) GetIsDeleted() bool {
 		return x.IsDeleted
 	}
 	return false
+}
+
+func (x *Producer) GetForgottenIndex() uint64 {
+	if x != nil {
+		return x.ForgottenIndex
+	}
+	return 0
 }
 
 // ProducerFence refuses the late messages of a producer's earlier runs. A run's id is the next log index at its start.
@@ -1957,10 +1966,12 @@ type State struct {
 	HasDeletedProducers bool                   `protobuf:"varint,40,opt,name=has_deleted_producers,json=hasDeletedProducers,proto3" json:"has_deleted_producers,omitempty"`
 	ProducerFences      []*ProducerFence       `protobuf:"bytes,41,rep,name=producer_fences,json=producerFences,proto3" json:"producer_fences,omitempty"`
 	// The highest max_deleted_run_id of the evicted fences.
-	MaxEvictedIncarnation uint64        `protobuf:"varint,42,opt,name=max_evicted_incarnation,json=maxEvictedIncarnation,proto3" json:"max_evicted_incarnation,omitempty"`
-	DeadLetters           []*DeadLetter `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
-	LayoutVersion         uint64        `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
-	ImportPhase           ImportPhase   `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
+	MaxEvictedIncarnation uint64 `protobuf:"varint,42,opt,name=max_evicted_incarnation,json=maxEvictedIncarnation,proto3" json:"max_evicted_incarnation,omitempty"`
+	// The highest forgotten_index of the evicted producers.
+	MaxEvictedRunId uint64        `protobuf:"varint,43,opt,name=max_evicted_run_id,json=maxEvictedRunId,proto3" json:"max_evicted_run_id,omitempty"`
+	DeadLetters     []*DeadLetter `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	LayoutVersion   uint64        `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	ImportPhase     ImportPhase   `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
 	// The task has released the code of earlier revisions, which must not run another step.
 	MinRevision uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
@@ -2102,6 +2113,13 @@ func (x *State) GetProducerFences() []*ProducerFence {
 func (x *State) GetMaxEvictedIncarnation() uint64 {
 	if x != nil {
 		return x.MaxEvictedIncarnation
+	}
+	return 0
+}
+
+func (x *State) GetMaxEvictedRunId() uint64 {
+	if x != nil {
+		return x.MaxEvictedRunId
 	}
 	return 0
 }
@@ -2250,7 +2268,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1f\n" +
 	"\vend_version\x18\x03 \x01(\x04R\n" +
-	"endVersion\"\xda\x02\n" +
+	"endVersion\"\x83\x03\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -2265,7 +2283,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"firstRunId\x12 \n" +
 	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\t \x01(\bR\tisDeleted\"n\n" +
+	"is_deleted\x18\t \x01(\bR\tisDeleted\x12'\n" +
+	"\x0fforgotten_index\x18\v \x01(\x04R\x0eforgottenIndex\"n\n" +
 	"\rProducerFence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\n" +
@@ -2340,7 +2359,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xaf\t\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xdc\t\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2358,7 +2377,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x13forgotten_producers\x18\v \x03(\tR\x12forgottenProducers\x122\n" +
 	"\x15has_deleted_producers\x18( \x01(\bR\x13hasDeletedProducers\x12I\n" +
 	"\x0fproducer_fences\x18) \x03(\v2 .furrow.steplog.v1.ProducerFenceR\x0eproducerFences\x126\n" +
-	"\x17max_evicted_incarnation\x18* \x01(\x04R\x15maxEvictedIncarnation\x12@\n" +
+	"\x17max_evicted_incarnation\x18* \x01(\x04R\x15maxEvictedIncarnation\x12+\n" +
+	"\x12max_evicted_run_id\x18+ \x01(\x04R\x0fmaxEvictedRunId\x12@\n" +
 	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12%\n" +
 	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12A\n" +
 	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12!\n" +

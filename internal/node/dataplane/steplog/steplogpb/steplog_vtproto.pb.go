@@ -795,6 +795,11 @@ func (m *Producer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForgottenIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenIndex))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.FirstRunId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstRunId))
 		i--
@@ -1747,6 +1752,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.MaxEvictedRunId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEvictedRunId))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.MaxEvictedIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEvictedIncarnation))
 		i--
@@ -2266,6 +2278,9 @@ func (m *Producer) SizeVT() (n int) {
 	if m.FirstRunId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstRunId))
 	}
+	if m.ForgottenIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForgottenIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2662,6 +2677,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.MaxEvictedIncarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxEvictedIncarnation))
+	}
+	if m.MaxEvictedRunId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxEvictedRunId))
 	}
 	if m.LayoutVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LayoutVersion))
@@ -4641,6 +4659,25 @@ func (m *Producer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstRunId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenIndex", wireType)
+			}
+			m.ForgottenIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7129,6 +7166,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxEvictedIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEvictedRunId", wireType)
+			}
+			m.MaxEvictedRunId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxEvictedRunId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
