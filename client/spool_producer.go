@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"net"
 	"slices"
 
@@ -39,6 +40,7 @@ type SpoolProducer struct {
 	config      SpoolConfig
 	isAnonymous bool
 	pipelineID  uint64
+	runID       uint64
 
 	spooled producerPosition
 	// repeated is how far this run has repeated the spooled messages, while isRepeating.
@@ -62,6 +64,9 @@ func (c *Client) NewSpoolProducer(ctx context.Context, config SpoolConfig) (*Spo
 	}
 	if p.isAnonymous && config.MinSpooledCount > 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "a minimum spooled count of %d needs a producer name", config.MinSpooledCount)
+	}
+	if !p.isAnonymous {
+		p.runID = mathrand.Uint64()
 	}
 	if err := p.sendMessages(ctx, nil); err != nil {
 		return nil, err
@@ -177,7 +182,12 @@ func (p *SpoolProducer) Close(ctx context.Context) error {
 	if err := p.Flush(ctx); err != nil {
 		return err
 	}
-	_, err := p.sendRequest(ctx, &furrowv1.SpoolRequest{IsFinal: p.isAnonymous})
+	_, err := p.sendRequest(ctx, &furrowv1.SpoolRequest{})
+	if err == nil && p.isAnonymous { // After an error the caller may repeat the run, so the node must keep the name.
+		finalCtx, cancel := context.WithTimeout(ctx, forgetTimeout)
+		defer cancel()
+		_, _ = p.sendRequest(finalCtx, &furrowv1.SpoolRequest{IsFinal: true})
+	}
 	return err
 }
 
@@ -187,7 +197,14 @@ func (p *SpoolProducer) newMismatchError() error {
 }
 
 func (p *SpoolProducer) sendMessages(ctx context.Context, messages []*furrowv1.Message) error {
-	response, err := p.sendRequest(ctx, &furrowv1.SpoolRequest{Messages: messages, FirstSequence: p.spooled.sequence + 1, PreviousHash: new(p.spooled.hash)})
+	request := &furrowv1.SpoolRequest{Messages: messages, FirstSequence: p.spooled.sequence + 1, PreviousHash: new(p.spooled.hash)}
+	response, err := p.sendRequest(ctx, request)
+	for errcode.Of(err) == errcode.Conflict && len(messages) > 0 { // Another run may only have read the count.
+		if _, err = p.sendRequest(ctx, &furrowv1.SpoolRequest{}); err != nil {
+			return err
+		}
+		response, err = p.sendRequest(ctx, request)
+	}
 	if err == nil {
 		p.pipelineID, p.config.Stage = response.GetPipelineId(), response.GetStage()
 		p.spooled = producerPosition{response.GetSpooledCount(), response.GetHash()}
@@ -198,7 +215,7 @@ func (p *SpoolProducer) sendMessages(ctx context.Context, messages []*furrowv1.M
 func (p *SpoolProducer) sendRequest(ctx context.Context, request *furrowv1.SpoolRequest) (*furrowv1.SpoolResponse, error) {
 	request.Pipeline, request.PipelineId, request.Stage, request.Producer = p.config.Pipeline, p.pipelineID, p.config.Stage, p.config.Name
 	request.MinSpooledCount = max(p.config.MinSpooledCount, p.spooled.sequence)
-	request.MayRepeat = !p.isAnonymous && !p.config.Append
+	request.MayRepeat, request.RunId = !p.isAnonymous && !p.config.Append, p.runID
 	selectNode := func(context.Context) (string, error) { return p.config.Address, nil }
 	return callSelectedNode(ctx, p.client, selectNode, p.client.spoolRPC.Spool, request, wire.IsRetryable)
 }

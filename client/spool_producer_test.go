@@ -26,11 +26,16 @@ type fakeSpool struct {
 	maxCount int
 	// refusals are the codes of the next responses.
 	refusals []errcode.Code
+	// finalError, if set, is the response to a request with is_final.
+	finalError error
 }
 
 func (s *fakeSpool) Spool(_ context.Context, request *connect.Request[furrowv1.SpoolRequest]) (*connect.Response[furrowv1.SpoolResponse], error) {
 	s.cluster.mutex.Lock()
 	defer s.cluster.mutex.Unlock()
+	if request.Msg.GetIsFinal() && s.finalError != nil {
+		return nil, wire.EncodeError(s.finalError)
+	}
 	if len(s.refusals) > 0 {
 		code := s.refusals[0]
 		s.refusals = s.refusals[1:]
@@ -83,5 +88,13 @@ func TestSpoolFullIsReportedOnlyForDroppedMessages(t *testing.T) {
 		require.Equal(t, errcode.Conflict, errcode.Of(producer.Spool(cluster.ctx, client.Message{Key: "pending"})))
 		require.NoError(t, producer.Flush(cluster.ctx))
 		cluster.runLocked(func() { require.Equal(t, []string{"pending"}, spool.keys) })
+	})
+}
+
+func TestSpoolCloseDoesNotFailOnceTheNameMayBeForgotten(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		spool, producer := startFakeSpool(t, cluster)
+		cluster.runLocked(func() { spool.finalError = errcode.New(errcode.Unavailable, "the response was lost") })
+		require.NoError(t, producer.Close(cluster.ctx))
 	})
 }

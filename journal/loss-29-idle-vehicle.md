@@ -14,3 +14,19 @@ has any knowledge that distinguishes the copy from the original.
 **Cost.** For each mark, one small fsync on the node and on each of five observers.
 
 **Test.** `TestRollbackOfAVehicleThatWasIdleInRangeIsReported`.
+
+## Damage to the last write
+
+**Symptom.** A flipped bit in the newest spooled message removed it at the next start, without a report.
+
+**Cause.** A damaged last commit looks like a torn write, which was never confirmed.
+
+**Fix.** A call returns only after a second commit, so its messages are never in the last one (`TestDamageToTheLastSpooledMessageIsReported`).
+
+**Cost.** Two fsyncs and two pages for each call, instead of one.
+
+## What remains, and why
+
+A copy and its restore within one absence. Take two histories that differ only in whether messages were spooled between the two. After the restore, every disk
+and every process is the same in both, unless the producer has kept its count elsewhere. A report would therefore have to follow every restart. Damage that erases both
+commits is such a restore.

@@ -13,11 +13,22 @@ are held. The ranges of batches are stored, because each comparison must skip th
 without the new field would stop the appending clients of 005bf5f. Keeping client positions in the task would be exact, and was
 not built.
 
-**Cost.** Spool format 2. A repetition after the report was discarded, or by a client that does not set `mayRepeat`, can still add
-duplicates.
+**Cost.** Spool format 2.
 
 **Test.** `TestRepetitionAfterADiskFaultIsHeld`.
 
 **Regression.** An independent model tester of this fix found that one run could now fill a held spool's id again after its
 release. The task still had that producer, so messages were held again, deleted if equal, or uploaded without a release. The id
 now includes a count of releases (`TestMessagesThatAreHeldAfterAReleaseGetAnotherSpool`).
+
+## A repetition after the report was discarded
+
+**Fix.** At the discovery of the fault, each producer on the disk is marked. Its first repetition afterwards raises the report again, and so is held
+(`TestRepetitionAfterADiscardedReportAddsNoDuplicate`). That costs one more report, even if the producer had lost nothing.
+
+**What remains, and why.**
+
+- A name that only the lost disk knew, or a repetition that had been only partial at the discard. Neither the node nor the task has anything that tells
+  it from new input, so holding it means holding every new producer of that vehicle for ever. The task would need the position of every name that any
+  vehicle has used. That is unbounded, and at the limit of 10,000 producers it would stop uploads that work today.
+- A client without `mayRepeat`. Its requests equal those of an appending camera, which the manual promises to upload.

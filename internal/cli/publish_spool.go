@@ -92,6 +92,8 @@ func (s *spooler) spoolInput(ctx context.Context) error {
 	if producerError != nil {
 		return producerError
 	}
-	// The messages that precede an invalid one are still spooled.
-	return cmp.Or(inputError, s.callProducer(ctx, s.producer.Close))
+	if inputError != nil { // The messages that precede an invalid one are still spooled. Close would let the node forget the name.
+		return cmp.Or(inputError, s.callProducer(ctx, s.producer.Flush))
+	}
+	return s.callProducer(ctx, s.producer.Close)
 }

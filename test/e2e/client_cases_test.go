@@ -64,6 +64,7 @@ func TestClients(t *testing.T) {
 		{"spool skips repeated input", identity, throughSpool(testRepeatedPrefix), nil},
 		{"spool refuses other input under a used name", identity, throughSpool(testOtherInputIsRefused), nil},
 		{"spool appends after its position", identity, throughSpool(testAppend), nil},
+		{"spool continues after another run has read its count", identity, throughSpool(testRunOutlastsAReader), []string{"CLI", "JSON"}},
 		{"spool refuses a replaced run", identity, throughSpool(testReplacedRun), nil},
 		{"spool keeps unusual text", identity, throughSpool(testUnusualText), nil},
 		{"spool refuses a binary key", identity, throughSpool(testBinaryKeyIsRefused), []string{"JSON"}},

@@ -87,3 +87,11 @@ func testUnnamedAppendAdvice(t *testing.T, f *clientFixture) {
 	f.runCommand("a:1\na:2\n", append(arguments, "--producer", name)...)
 	require.Equal(t, "1\n2\n", f.runCommand("", "consume", f.config.Pipeline, "--consumer", "reader"))
 }
+
+func testRunOutlastsAReader(t *testing.T, f *clientFixture) {
+	producer := f.startProducer(appendMode, newFrames(1, 1, 0), 1)
+	_, err := f.openProducer(appendMode)
+	require.NoError(t, err)
+	require.NoError(t, producer.publishMessages(newFrames(2, 2, 0), true))
+	f.requireMessages(newFrames(1, 2, 0))
+}

@@ -3,12 +3,18 @@ package e2e
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
 
 func TestRevokedNodeRefusesToSpool(t *testing.T) {
@@ -51,4 +57,43 @@ func TestSpoolingCommandOutlastsAnAbsenceOfItsNode(t *testing.T) {
 
 	c.requireFailure(`Messages spooled: 1\. Repeating the input adds duplicates, unless the command has --producer \w+`, "a,1\nb\n",
 		"publish", "survey", "--spool", "--key-separator", ",", "--address", c.nodes[0].APIAddress)
+}
+
+func TestDamageToTheLastSpooledMessageIsReported(t *testing.T) {
+	t.Parallel()
+	d := &droneFixture{cluster: startCluster(t, 6)}
+	d.drone = &d.nodes[5]
+	d.submitCountingPipeline("survey")
+	d.runCommand("line-1\n", "publish", "survey", "--spool", "--address", d.drone.APIAddress)
+	d.requireResults("survey", 1, 1)
+	d.leaveRange()
+	d.rebootDrone(func(string) {}) // A node that has not joined writes nothing else.
+	d.runCommand("last-frame\n", "publish", "survey", "--spool", "--producer", "camera", "--address", d.drone.APIAddress)
+	d.rebootDrone(func(string) { require.Positive(t, d.flipBits(d.drone.Name, "last-frame")) })
+	d.signalOthers(syscall.SIGCONT)
+	d.waitUntil("the loss is reported", func() bool { return len(d.listSpools("loss")) > 0 })
+}
+
+func TestFailedSpoolingCommandKeepsItsProducer(t *testing.T) {
+	t.Parallel()
+	const finishedCount = 1030
+	c := startCluster(t, 3)
+	c.submitCountingPipeline("survey")
+	c.waitUntilHealthy("survey")
+	arguments := []string{"publish", "survey", "--spool", "--key-separator", ",", "--address", c.nodes[0].APIAddress}
+	c.requireFailure("--producer", "a,1\nb\n", arguments...)
+	advice := strings.Fields(regexp.MustCompile(`--producer \w+`).FindString(c.lastOutput))
+	api, token := furrowv1connect.NewSpoolServiceClient(c.newHTTPClient(), "https://"+c.nodes[0].APIAddress), c.createToken("publish")
+	var group errgroup.Group
+	group.SetLimit(32)
+	for range finishedCount {
+		group.Go(func() error {
+			request := connect.NewRequest(&furrowv1.SpoolRequest{Pipeline: "survey", Messages: []*furrowv1.Message{{}}})
+			request.Header().Set("Authorization", "Bearer "+token)
+			_, err := api.Spool(t.Context(), request)
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	require.Contains(t, c.runCommand("a,1\nb,2\n", append(arguments, advice...)...), "Messages spooled: 1 ")
 }

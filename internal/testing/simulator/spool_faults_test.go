@@ -238,3 +238,61 @@ func TestDiscardAfterARebootDeletesABurstThatWasNeverSent(t *testing.T) {
 	require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Discard, c.listSpools(spool.StateWaiting)[0]))
 	require.EqualValues(t, 1, c.listSpools(spool.StateWaiting)[0].MessageCount)
 }
+
+func (c *camera) discardReports() {
+	reports := c.listSpools(spool.StateLoss)
+	require.NotEmpty(c.t, reports)
+	for _, report := range reports {
+		require.NoError(c.t, c.runCommand(c.Node(c.drone.Name).Spool.Discard, report))
+	}
+}
+
+func TestRepetitionAfterADiscardedReportAddsNoDuplicate(t *testing.T) {
+	c := startCamera(t)
+	c.requireFrames(c.repeatInput(10))
+	image := c.drone.CopyDisk()
+	uploaded := c.repeatInput(20)
+	c.requireFrames(uploaded)
+	c.drone.RestoreDisk(image)
+	c.drone.Start()
+	c.World.RunFor(20 * time.Second)
+	c.discardReports()
+	c.reboot()
+	c.repeatInput(15)
+	c.repeatInput(20)
+	c.requireFrames(uploaded)
+	c.discardReports()
+	c.reboot()
+	c.requireFrames(c.repeatInput(25))
+}
+
+func TestCountOfADeletedPipelineDoesNotHideARollback(t *testing.T) {
+	c := startCamera(t)
+	c.requireFrames(c.repeatInput(5))
+	drone := c.Node(c.drone.Name)
+	require.NoError(t, c.Execute(drone, controlstate.DeletePipeline{ID: c.pipeline.ID}))
+	c.pipeline = &controlstate.Pipeline{ID: 7, Spec: c.pipeline.Spec}
+	require.NoError(t, c.Execute(drone, controlstate.CreatePipeline{ID: c.pipeline.ID, Spec: c.pipeline.Spec}))
+	c.World.RunFor(10 * time.Second)
+	c.World.Isolate(c.drone.Name)
+	image := c.drone.CopyDisk()
+	c.repeatInput(3)
+	c.drone.RestoreDisk(image)
+	c.drone.Start()
+	_, _, err := c.spoolNamed(spool.Request{MinSpooledCount: 3}, 1, 0)
+	require.ErrorContains(t, err, "has lost them")
+}
+
+func TestSpoolRefusesALateBatchOfAnEarlierRun(t *testing.T) {
+	c := startCamera(t)
+	earlier, later := spool.Request{RunID: 7}, spool.Request{RunID: 3}
+	for _, run := range []spool.Request{earlier, later} {
+		_, _, err := c.spoolNamed(run, 1, 0)
+		require.NoError(t, err)
+	}
+	_, _, refusal := c.spoolNamed(earlier, 1, 10)
+	frames, _, err := c.spoolNamed(later, 1, 5)
+	require.NoError(t, err)
+	require.Equal(t, errcode.Conflict, errcode.Of(refusal))
+	c.requireFrames(frames)
+}

@@ -4,26 +4,21 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/testing/knownbug"
 )
 
-func TestRepetitionAfterADiscardedReportAddsNoDuplicate(t *testing.T) {
+func TestRepetitionOfAnUnknownProducerAfterADiscardedReportAddsNoDuplicate(t *testing.T) {
 	c := startCamera(t)
-	c.requireFrames(c.repeatInput(10))
-	image := c.drone.CopyDisk()
-	c.requireFrames(c.repeatInput(20))
-	c.drone.RestoreDisk(image)
+	uploaded := c.repeatInput(20)
+	c.requireFrames(uploaded)
+	c.drone.WipeDisk()
 	c.drone.Start()
-	c.World.RunFor(20 * time.Second)
-	for _, report := range c.listSpools(spool.StateLoss) {
-		require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Discard, report))
-	}
+	c.requireFrames(uploaded, c.capture(1, 0))
+	c.discardReports()
 	c.repeatInput(20)
 	c.World.RunFor(10 * time.Second)
-	knownbug.ExpectFailure(t, "WRONG-11", len(c.consumer.Results)-c.earlierResultCount == 20)
+	knownbug.ExpectFailure(t, "WRONG-11", len(c.consumer.Results)-c.earlierResultCount == 21)
 }
 
 func TestRollbackWithinOneAbsenceIsReported(t *testing.T) {

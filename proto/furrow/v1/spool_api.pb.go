@@ -41,7 +41,10 @@ type SpoolRequest struct {
 	IsFinal bool `protobuf:"varint,9,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
 	// Each run of the producer starts with its first message, and skips spooled_count messages. If a disk fault may have lowered
 	// that count, the node holds the messages instead of uploading duplicates.
-	MayRepeat     bool `protobuf:"varint,10,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	MayRepeat bool `protobuf:"varint,10,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	// If not zero, a random id of this run of the producer. A request without messages makes the node refuse the messages of
+	// other ids with CONFLICT, so that no late request changes the count. A run that is still alive then does the same, and retries.
+	RunId         uint64 `protobuf:"fixed64,11,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +147,13 @@ func (x *SpoolRequest) GetMayRepeat() bool {
 		return x.MayRepeat
 	}
 	return false
+}
+
+func (x *SpoolRequest) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
 }
 
 type SpoolResponse struct {
@@ -629,7 +639,7 @@ var File_furrow_v1_spool_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\n" +
-	"\x19furrow/v1/spool_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\"\xf6\x02\n" +
+	"\x19furrow/v1/spool_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\"\x8d\x03\n" +
 	"\fSpoolRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12.\n" +
@@ -643,7 +653,8 @@ const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\bis_final\x18\t \x01(\bR\aisFinal\x12\x1d\n" +
 	"\n" +
 	"may_repeat\x18\n" +
-	" \x01(\bR\tmayRepeatB\x10\n" +
+	" \x01(\bR\tmayRepeat\x12\x15\n" +
+	"\x06run_id\x18\v \x01(\x06R\x05runIdB\x10\n" +
 	"\x0e_previous_hash\"\xae\x01\n" +
 	"\rSpoolResponse\x12#\n" +
 	"\rspooled_count\x18\x01 \x01(\x04R\fspooledCount\x12\x12\n" +

@@ -49,6 +49,12 @@ func (m *SpoolRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RunId))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.MayRepeat {
 		i--
 		if m.MayRepeat {
@@ -579,6 +585,9 @@ func (m *SpoolRequest) SizeVT() (n int) {
 	if m.MayRepeat {
 		n += 2
 	}
+	if m.RunId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1012,6 +1021,16 @@ func (m *SpoolRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayRepeat = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunId", wireType)
+			}
+			m.RunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

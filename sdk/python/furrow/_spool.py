@@ -33,6 +33,7 @@ class SpoolProducer:
             raise FurrowError("INVALID_ARGUMENT", f"min_spooled_count {min_spooled_count} needs a producer name")
         self._connection, self._is_named, self._min_spooled_count = connection, bool(name), min_spooled_count
         self._target = {"pipeline": pipeline, "stage": stage, "producer": name or secrets.token_hex(16)}
+        self._target["runId"] = str(secrets.randbits(64) if name else 0)
         self._may_repeat = bool(name) and not append
         self._spooled = Position()
         self._send_messages([])
@@ -131,13 +132,19 @@ class SpoolProducer:
         )
 
     def _send_messages(self, messages: list[Message]) -> None:
-        response = self._send_request(
-            {
-                "firstSequence": self._spooled.sequence + 1,
-                "previousHash": str(self._spooled.running_hash),
-                "messages": format_messages(messages),
-            }
-        )
+        request = {
+            "firstSequence": self._spooled.sequence + 1,
+            "previousHash": str(self._spooled.running_hash),
+            "messages": format_messages(messages),
+        }
+        while True:
+            try:
+                response = self._send_request(request)
+                break
+            except FurrowError as error:
+                if error.code != "CONFLICT" or not messages:
+                    raise
+            self._send_request({})  # Another run may only have read the count.
         self._target.update(pipelineId=response["pipelineId"], stage=response["stage"])
         self._spooled = Position(int(response.get("spooledCount", 0)), int(response.get("hash", 0)))
 

@@ -17,6 +17,7 @@ const (
 	maxBatchWeightBytes = flowcontrol.MinBackgroundWindowBytes
 	// maxFinishedProducers is how many finished producers a spool remembers, so that a delayed retry adds no duplicates.
 	maxFinishedProducers = 1024
+	maxCurrentRuns       = 1 << 16
 )
 
 // Request is one call of a client. Without messages, it reads the position of its producer.
@@ -38,6 +39,8 @@ type Request struct {
 	MayRepeat bool
 	// IsBound means that an earlier request of the same run has selected the pipeline.
 	IsBound bool
+	// RunID, if not 0, identifies the run of the producer. See checkRun.
+	RunID uint64
 }
 
 // Position describes the messages of one producer in a spool.
@@ -52,7 +55,31 @@ type Position struct {
 // none. done runs when the position that it reports is durable.
 func (s *Service) Append(request Request, done func(Position, error)) {
 	position, err := s.appendMessages(request)
-	s.env.Store.Sync(func() { done(position, err) })
+	s.env.Store.Sync(func() {
+		if err != nil || len(request.Messages) == 0 {
+			done(position, err)
+			return
+		}
+		// At a start, damage to the last commit looks like a torn write, so the messages must not be in that one.
+		s.env.Store.Put(nameStream(0, commitMarkerStream), 0, []byte{0})
+		s.env.Store.Sync(func() { done(position, nil) })
+	})
+}
+
+// checkRun refuses messages that another run of their producer has overtaken with its read of the position.
+func (s *Service) checkRun(request Request) error {
+	key := hashProducerPath(request.Pipeline, request.Stage, request.Producer)
+	switch current, found := s.currentRuns[key]; {
+	case request.RunID == 0:
+	case len(request.Messages) == 0:
+		if len(s.currentRuns) >= maxCurrentRuns {
+			clear(s.currentRuns)
+		}
+		s.currentRuns[key] = request.RunID
+	case found && current != request.RunID:
+		return errcode.New(errcode.Conflict, "another run of producer %q has read its position since run_id %d did", request.Producer, request.RunID)
+	}
+	return nil
 }
 
 func (s *Service) checkSpooledCount(request Request, spooledCount uint64) error {
@@ -71,6 +98,9 @@ func (r Request) getTarget() *spoolpb.Target {
 }
 
 func (s *Service) appendMessages(request Request) (_ Position, err error) {
+	if err := s.checkRun(request); err != nil {
+		return Position{}, err
+	}
 	var producer *spoolpb.Producer
 	open := s.findOpenSpool(request.PipelineID, request.Stage)
 	if open != nil {
@@ -207,8 +237,16 @@ func (s *Service) checkSpace(batches []*spoolpb.Batch) (err error) {
 // appendBatches returns the producer of batches.
 func (s *spool) appendBatches(batches []*spoolpb.Batch) *spoolpb.Producer {
 	producer := s.advanceProducer(batches[len(batches)-1].Producer)
+	if producer.IsPositionUncertain && batches[0].MayRepeat && !s.mayBeRepetition(s.nextBatch, batches[0]) {
+		s.reportLostPositions("repetition", s.nextBatch, "producer %q repeats its input for the first time since a fault of the disk of node %s",
+			producer.Name, s.env.Self.Name)
+	}
 	for _, batch := range batches {
 		s.writeBatch(s.nextBatch, batch)
+	}
+	if producer.IsPositionUncertain {
+		producer.IsPositionUncertain = false
+		s.writeProducer(producer)
 	}
 	s.control.DiskMarks().NoteWrite()
 	s.uploader.syncBatches()

@@ -105,7 +105,8 @@ func (c *comparison) resolveDifferences() {
 			c.adoptStoredPosition(partition)
 		}
 	}
-	c.spool.reportLostPositions("upload", "the stage has %d messages from the spool of node %s, and they are not those that "+
+	c.spool.markUncertainPositions()
+	c.spool.reportLostPositions("upload", c.firstUnsentBatch, "the stage has %d messages from the spool of node %s, and they are not those that "+
 		"its disk knows: the disk was probably lost, damaged or rolled back, and messages that were spooled after them may be lost",
 		storedCount, c.spool.env.Self.Name)
 }

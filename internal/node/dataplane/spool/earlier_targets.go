@@ -35,7 +35,7 @@ func (s *Service) findEarlierProducer(request Request) *spoolpb.Producer {
 }
 
 // continueEarlierProducer handles an unknown producer whose MinSpooledCount refers to an earlier pipeline or stage. A new
-// run that appends continues that count. It returns nil if there is no such count.
+// run that appends continues that count, if it is exact. It returns nil if there is no such count.
 func (s *Service) continueEarlierProducer(request Request) (*spoolpb.Producer, error) {
 	earlier := s.findEarlierProducer(request)
 	if request.MinSpooledCount > earlier.GetPosition().GetSequence() {
@@ -44,6 +44,11 @@ func (s *Service) continueEarlierProducer(request Request) (*spoolpb.Producer, e
 	if request.IsBound || request.MayRepeat {
 		return nil, errcode.New(errcode.NotFound, "producer %q has spooled its %d messages for an earlier stage %q of pipeline %q, which was deleted; "+
 			"start it again without a minimum spooled count", request.Producer, earlier.Position.Sequence, request.Stage, request.Pipeline)
+	}
+	if request.MinSpooledCount < earlier.Position.Sequence {
+		return nil, errcode.New(errcode.NotFound, "producer %q has spooled %d messages for a deleted stage %q of pipeline %q, and none for the current one; "+
+			"if the minimum spooled count %d refers to that, node %s has lost them; start it again without that count",
+			request.Producer, earlier.Position.Sequence, request.Stage, request.Pipeline, request.MinSpooledCount, s.env.Self.Name)
 	}
 	open := s.ensureOpenSpool(request)
 	producer := open.advanceProducer(earlier)

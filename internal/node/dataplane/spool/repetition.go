@@ -6,16 +6,31 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+	"furrow.example/furrow/internal/platform"
 )
 
 // reportLostPositions reports a loss after which the positions of producers may be too low. A producer that repeats its
-// input could then add duplicates, so its unsent messages are held until the operator has discarded the report.
-func (s *spool) reportLostPositions(kind, format string, arguments ...any) {
+// input could then add duplicates, so its messages from firstBatch are held until the operator has discarded the report.
+func (s *spool) reportLostPositions(kind string, firstBatch uint64, format string, arguments ...any) {
 	s.reportLoss(kind, s.state.Target, format+"; until this report is discarded, the messages of named producers without --append are held", arguments...)
 	s.state.RepetitionRanges = append(
 		slices.DeleteFunc(s.state.RepetitionRanges, func(r *spoolpb.BatchRange) bool { return r.End <= s.state.FirstBatch }),
-		&spoolpb.BatchRange{Start: s.uploader.firstUnsentBatch, End: math.MaxUint64})
+		&spoolpb.BatchRange{Start: firstBatch, End: math.MaxUint64})
 	s.writeState()
+}
+
+// markUncertainPositions lets the producers that have yet to repeat their input be held after the report has been discarded.
+func (s *spool) markUncertainPositions() {
+	hasSpooled := map[*spoolpb.Producer]bool{}
+	for _, batch := range s.batches {
+		hasSpooled[batch.producer] = batch.number >= s.uploader.firstUnsentBatch
+	}
+	for _, producer := range platform.ListSortedValues(s.producers) {
+		if !producer.IsFinished && !hasSpooled[producer] {
+			producer.IsPositionUncertain = true
+			s.writeProducer(producer)
+		}
+	}
 }
 
 // mayBeRepetition reports whether a task may have received the messages of batch from a disk that this one has replaced.

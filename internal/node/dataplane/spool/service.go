@@ -45,11 +45,14 @@ type Service struct {
 	// hasJoined means that this run has been a member. Without a quorum, it cannot become one again after an absence.
 	hasJoined bool
 	markAlarm *platform.Alarm
+	// currentRuns holds the Request.RunID that has last read a position, by hashProducerPath. No request outlives the process.
+	currentRuns map[uint64]uint64
 }
 
 // New loads the stored spools, which may hold limitBytes together, and resumes their upload.
 func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes int64) *Service {
 	s := &Service{env: env, control: control, gateway: gateway, spools: map[uint64]*spool{}, usage: Usage{LimitBytes: limitBytes}}
+	s.currentRuns = map[uint64]uint64{}
 	s.checkDisk(s.loadSpools())
 	s.markAlarm = platform.NewAlarm(env.Clock, s.markIdleDisk)
 	s.scheduleMark()

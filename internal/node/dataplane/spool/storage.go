@@ -32,6 +32,8 @@ const (
 	retiredProducerStream
 	// verifiedRunStream has one Member, at index 0: the last run that has found out whether the disk was rolled back.
 	verifiedRunStream
+	// commitMarkerStream has one record, at index 0. See Service.Append.
+	commitMarkerStream
 )
 
 const (
@@ -201,7 +203,7 @@ func (s *Service) handleDamage(stream platform.Stream, index uint64) {
 				return
 			}
 		}
-		damaged.reportLostPositions("producer", "the position of a producer was damaged")
+		damaged.reportLostPositions("producer", damaged.uploader.firstUnsentBatch, "the position of a producer was damaged")
 		s.env.Store.Delete(stream, index, index+1)
 	case batchStream:
 		if batchIndex, found := damaged.searchBatch(index >> chunkBits); found {

@@ -394,8 +394,10 @@ type Producer struct {
 	LostSequence uint64 `protobuf:"varint,7,opt,name=lost_sequence,json=lostSequence,proto3" json:"lost_sequence,omitempty"`
 	// A run that does not count on that message has started since.
 	IsLossAccepted bool `protobuf:"varint,8,opt,name=is_loss_accepted,json=isLossAccepted,proto3" json:"is_loss_accepted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A disk fault may have lowered position, and the producer has spooled nothing since.
+	IsPositionUncertain bool `protobuf:"varint,9,opt,name=is_position_uncertain,json=isPositionUncertain,proto3" json:"is_position_uncertain,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Producer) Reset() {
@@ -480,6 +482,13 @@ func (x *Producer) GetLostSequence() uint64 {
 func (x *Producer) GetIsLossAccepted() bool {
 	if x != nil {
 		return x.IsLossAccepted
+	}
+	return false
+}
+
+func (x *Producer) GetIsPositionUncertain() bool {
+	if x != nil {
+		return x.IsPositionUncertain
 	}
 	return false
 }
@@ -619,7 +628,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"r\n" +
 	"\tPartition\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.furrow.spool.v1.PositionR\bposition\x12.\n" +
-	"\x13first_certain_batch\x18\x02 \x01(\x04R\x11firstCertainBatch\"\xe0\x02\n" +
+	"\x13first_certain_batch\x18\x02 \x01(\x04R\x11firstCertainBatch\"\x94\x03\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.furrow.spool.v1.PositionR\bposition\x12>\n" +
@@ -629,7 +638,8 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\vis_finished\x18\x06 \x01(\bR\n" +
 	"isFinished\x12#\n" +
 	"\rlost_sequence\x18\a \x01(\x04R\flostSequence\x12(\n" +
-	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\"\xc9\x02\n" +
+	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\x122\n" +
+	"\x15is_position_uncertain\x18\t \x01(\bR\x13isPositionUncertain\"\xc9\x02\n" +
 	"\x05Batch\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +

@@ -372,6 +372,16 @@ func (m *Producer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPositionUncertain {
+		i--
+		if m.IsPositionUncertain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsLossAccepted {
 		i--
 		if m.IsLossAccepted {
@@ -699,6 +709,9 @@ func (m *Producer) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostSequence))
 	}
 	if m.IsLossAccepted {
+		n += 2
+	}
+	if m.IsPositionUncertain {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1715,6 +1728,26 @@ func (m *Producer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLossAccepted = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPositionUncertain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPositionUncertain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,17 @@
+# LOSS-40: the count of a deleted pipeline satisfied `--min-spooled` after a rollback
+
+**Found by** a model tester, by reading. A model developer reproduced it.
+
+**Symptom.** A producer had spooled five messages for a deleted pipeline, and three for its successor. A rollback lost the three, and `--min-spooled 3` succeeded.
+
+**Cause.** The fix of [WRONG-22](wrong-22-recreated-target.md) took any count up to the old one for the old one.
+
+**Fix.** Only the exact count continues. A lower one gets `NOT_FOUND`, with both explanations.
+
+**Rejected.** `SPOOL_LOST` would be false for a program whose stored count lags. Refusing the exact count too would stop every camera at each recreation.
+
+**Cost.** After a recreation, a program whose stored count lags must drop it once.
+
+**What remains.** If both counts are equal, the count proves nothing, and the rollback is that of [LOSS-29](loss-29-idle-vehicle.md).
+
+**Test.** `TestCountOfADeletedPipelineDoesNotHideARollback`.
