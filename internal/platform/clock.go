@@ -19,8 +19,11 @@ type Timer interface {
 	Stop()
 }
 
-// timeoutSampleInterval is how often Alarm.ResetTimeout recomputes a timeout during an overload.
-const timeoutSampleInterval = 250 * time.Millisecond
+// Alarm.ResetTimeout recomputes a timeout every timeoutSampleInterval during an overload, and otherwise every idleSampleInterval.
+const (
+	timeoutSampleInterval = 250 * time.Millisecond
+	idleSampleInterval    = time.Second
+)
 
 // Alarm is a reusable timer with a fixed callback and at most one pending deadline.
 type Alarm struct {
@@ -50,22 +53,33 @@ func (a *Alarm) Reset(delay time.Duration) {
 	a.timer = a.clock.AfterFunc(delay, a.expire)
 }
 
-// ResetTimeout is Reset for a timeout that follows the response time. An overload of this node raises that to seconds,
-// so until the overload ends, the deadline moves to each lower result of computeTimeout.
+// ResetTimeout is Reset for a timeout that follows the response time. An overload of this node, of a peer or of a link
+// raises that to seconds, so the deadline moves to each lower result of computeTimeout.
 func (a *Alarm) ResetTimeout(network Network, computeTimeout func() time.Duration) {
 	a.Reset(computeTimeout())
 	a.sampleTimeout(network, a.clock.Now(), computeTimeout)
 }
 
 func (a *Alarm) sampleTimeout(network Network, startTime time.Duration, computeTimeout func() time.Duration) {
-	if GetExcessQueueDelay(network) == 0 {
+	interval := idleSampleInterval
+	if GetExcessQueueDelay(network) > 0 {
+		interval = timeoutSampleInterval
+	}
+	if a.deadline-a.clock.Now() <= interval {
 		return
 	}
-	a.sampleTimer = a.clock.AfterFunc(timeoutSampleInterval, func() {
+	a.sampleTimer = a.clock.AfterFunc(interval, func() {
 		a.sampleTimer = nil
 		a.FireWithin(max(0, startTime+computeTimeout()-a.clock.Now()))
 		a.sampleTimeout(network, startTime, computeTimeout)
 	})
+}
+
+// RunAfterTimeout is Clock.AfterFunc with the timeout of Alarm.ResetTimeout.
+func RunAfterTimeout(env Env, computeTimeout func() time.Duration, callback func()) Timer {
+	alarm := NewAlarm(env.Clock, callback)
+	alarm.ResetTimeout(env.Network, computeTimeout)
+	return alarm
 }
 
 // FireWithin sets a deadline after delay, unless an earlier one is pending.

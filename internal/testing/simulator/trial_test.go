@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/simulator"
 )
 
@@ -81,14 +80,6 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 		}
 		require.Positive(t, totals["fault on keyed state: stale disk"]+totals["fault on keyed state: stale quorum"])
 	}
-}
-
-func TestVoterWithALostDiskIsReplacedAfterLongRoundTrips(t *testing.T) {
-	err := simulator.RunTrial(31744).Err
-	if err != nil {
-		require.ErrorContains(t, err, "does not vote")
-	}
-	knownbug.ExpectFailure(t, "HANG-60", err == nil)
 }
 
 func TestSpoolUnderRandomFaults(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
 )
 
 // joinTimeout bounds one attempt. Attempts repeat until one succeeds.
@@ -103,7 +104,7 @@ func (j *joiner) proposeJoin(predecessor controlstate.Node) {
 	join.Node.JoinCount = joinCount
 	j.requester.startRequest(controlstate.Request{Operations: []controlstate.Operation{join}}, false, joinTimeout, func([]error, error) {
 		// The delay keeps an immediate refusal from becoming a busy loop.
-		j.env.Clock.AfterFunc(j.getReplyTimeout(), func() {
+		platform.RunAfterTimeout(j.env, j.getReplyTimeout, func() {
 			if j.pendingJoinCount == joinCount {
 				j.pendingJoinCount = 0
 				j.reconcileMembership()

@@ -45,10 +45,10 @@ type call struct {
 	// voter is the last receiver of the request.
 	voter         string
 	voterRotation rotation
-	// resendInterval doubles up to maxResendInterval, which is in proportion to the timeout.
-	resendInterval, maxResendInterval time.Duration
-	sendCount                         int
-	hasSkippedBackoff                 bool
+	// The interval between resends doubles up to maxResendInterval, which is in proportion to the timeout.
+	maxResendInterval time.Duration
+	sendCount         int
+	hasSkippedBackoff bool
 	// alarm expires at the next resend or at deadline.
 	alarm *platform.Alarm
 }
@@ -169,8 +169,9 @@ func (r *requester) sendRequest(c *call) {
 	c.phase = phaseProposing
 	c.sendCount++
 	// Each voter that receives the request proposes it, so resends add to the load of slow voters.
-	c.resendInterval = backoff.DoubleDelay(c.resendInterval, 3*r.getReplyTimeout(), c.maxResendInterval)
-	c.alarm.Reset(min(remaining, c.resendInterval))
+	c.alarm.ResetTimeout(r.env.Network, func() time.Duration {
+		return min(remaining, backoff.ComputeDelay(3*r.getReplyTimeout(), c.maxResendInterval, c.sendCount-1))
+	})
 	if r.batcher.canPropose() {
 		c.voter = r.env.Self.Name
 		r.batcher.enqueueRequest(c.proposal)

@@ -45,7 +45,7 @@ func (c *absenceCheck) start() {
 	mayNeedPair := q.pair == 0 && (q.regular > q.majority || IsSpareVoterDown(c.replica.config.Voters, c.group.application.IsDown))
 	if (mayNeedPair || c.hasRestartedVoter) && !c.isProbing {
 		c.isProbing = true
-		c.group.probeAllVoters(c.replica.config, absenceProbeTimeout, c.handleProbeResult)
+		c.group.probeAllVoters(c.replica.config, newFixedTimeout(absenceProbeTimeout), c.handleProbeResult)
 	}
 }
 

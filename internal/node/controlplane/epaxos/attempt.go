@@ -35,7 +35,7 @@ func (r *replica) beginAttempt(target *instance) *attempt {
 	current := &attempt{}
 	current.retransmission = platform.NewAlarm(r.env.Clock, func() {
 		current.retryCount++
-		current.retransmission.Reset(computeRetryInterval(r.env, current.retryCount))
+		current.retransmission.ResetTimeout(r.env.Network, newRetryTimeout(r.env, current.retryCount))
 		for index := range r.config.Voters {
 			r.retransmitRequest(target, index)
 		}
@@ -70,7 +70,7 @@ func (i *instance) isInStage(stage epaxospb.Kind) bool {
 func (r *replica) beginStage(target *instance, stage epaxospb.Kind, proposed value) {
 	current := target.attempt
 	current.stage, current.value, current.replies, current.retryCount = stage, proposed, tally{}, 0
-	current.retransmission.Reset(computeRetryInterval(r.env, 0))
+	current.retransmission.ResetTimeout(r.env.Network, newRetryTimeout(r.env, 0))
 	for index := range r.config.Voters {
 		if index != r.self.index {
 			r.sendMessage(index, target.newRequest(!current.commandHolders.contains(index)))

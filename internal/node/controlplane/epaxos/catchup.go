@@ -33,7 +33,7 @@ func newCatchUp(r *replica) *catchUp {
 
 func (c *catchUp) shortenInterval() {
 	if len(c.replica.config.Voters) > 1 {
-		c.interval = minStatusRounds * estimateRound(c.replica.env)
+		c.interval = min(minStatusRounds*estimateRound(c.replica.env), maxStatusInterval)
 		c.alarm.FireWithin(c.interval)
 	}
 }

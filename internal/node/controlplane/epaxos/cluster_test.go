@@ -33,6 +33,8 @@ type cluster struct {
 	snapshotPaddingBytes int
 	payloadPaddingBytes  int
 	lastOperationID      uint64
+	// addedRoundTripTime raises the timeouts of all nodes.
+	addedRoundTripTime time.Duration
 }
 
 // newCluster starts nodeCount nodes, of which the first voterCount are the voters of epoch 1.
@@ -42,6 +44,7 @@ func newCluster(t testing.TB, seed uint64, voterCount, nodeCount int) *cluster {
 	for index := range nodeCount {
 		c.hosts = append(c.hosts, c.world.AddHost(fmt.Sprintf("n%d", index), func(env platform.Env) {
 			env.Store = observedStore{env.Store, c.history}
+			env.Network = inflatedNetwork{env.Network, c}
 			node := &testNode{cluster: c, pending: map[uint64]bool{}}
 			c.nodes[index], c.incarnations = node, append(c.incarnations, node)
 			node.group = NewGroup(env, node, c.observer.startIncarnation(env))

@@ -45,7 +45,7 @@ func newDownload(g *Group) *download {
 			d.startTransfer()
 		}
 	})
-	d.alarm.Reset(downloadDelayRounds * estimateRound(g.env))
+	d.alarm.ResetTimeout(g.env.Network, newRoundsTimeout(g.env, downloadDelayRounds))
 	return d
 }
 
@@ -69,7 +69,7 @@ func (d *download) findSource() {
 	for _, member := range g.config.Voters {
 		g.sendAnnouncement(member.Name, true)
 	}
-	d.alarm.Reset(d.getTimeout())
+	d.alarm.ResetTimeout(g.env.Network, d.getTimeout)
 }
 
 func (d *download) getTimeout() time.Duration {
@@ -132,7 +132,7 @@ func (d *download) restoreSnapshot() {
 	if err != nil {
 		g.env.Logger.Warn("downloaded consensus snapshot is unusable", "epoch", config.Epoch, "source", d.source, "error", err)
 		d.source = ""
-		d.alarm.Reset(d.getTimeout())
+		d.alarm.ResetTimeout(g.env.Network, d.getTimeout)
 		return
 	}
 	g.counters.SnapshotDownloads++

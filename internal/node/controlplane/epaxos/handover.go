@@ -86,7 +86,7 @@ func (h *handover) requestConfirmations() {
 			g.sendAnnouncement(member.Name, true)
 		}
 	}
-	g.env.Clock.AfterFunc(computeRetryInterval(g.env, h.retryCount), h.requestConfirmations)
+	platform.RunAfterTimeout(g.env, newRetryTimeout(g.env, h.retryCount), h.requestConfirmations)
 	h.retryCount++
 }
 

@@ -25,10 +25,10 @@ const (
 type stall struct {
 	startedAt time.Duration
 	// heardAt is when the owner of the ballot last showed that it is working on the instance.
-	heardAt time.Duration
-	backoff time.Duration
-	// recoverAt is zero unless an inquiry is unanswered.
-	recoverAt time.Duration
+	heardAt       time.Duration
+	backoffRounds float64
+	// inquiredAt is zero unless an inquiry is unanswered.
+	inquiredAt time.Duration
 }
 
 // monitor decides when this voter recovers an instance. Recovery usually aborts the command of a live coordinator,
@@ -64,7 +64,7 @@ func (m *monitor) checkInstances() {
 		m.replica.owner.handleStall()
 	}
 	round, isBlocked := estimateRound(m.replica.env), m.isOwnCommandBlocked()
-	m.alarm.Reset(round / 2)
+	m.alarm.ResetTimeout(m.replica.env.Network, func() time.Duration { return estimateRound(m.replica.env) / 2 })
 	for _, pending := range uncommitted {
 		if pending.attempt == nil {
 			m.checkInstance(pending, round, isBlocked)
@@ -75,8 +75,8 @@ func (m *monitor) checkInstances() {
 func (m *monitor) checkInstance(target *instance, round time.Duration, isBlocked bool) {
 	r, now := m.replica, m.replica.env.Clock.Now()
 	if target.stall == nil {
-		maxBackoff := round * time.Duration(min(2*target.promisedBallot.counter, maxBackoffRounds))
-		target.stall = &stall{startedAt: now, heardAt: now, backoff: time.Duration(r.env.Random.Int64N(int64(maxBackoff) + 1))}
+		maxRounds := float64(min(2*target.promisedBallot.counter, maxBackoffRounds))
+		target.stall = &stall{startedAt: now, heardAt: now, backoffRounds: maxRounds * r.env.Random.Float64()}
 	}
 	owner := target.promisedBallot.voter
 	if target.promisedBallot.isInitial() {
@@ -90,12 +90,14 @@ func (m *monitor) checkInstance(target *instance, round time.Duration, isBlocked
 	}
 
 	switch timing := target.stall; {
-	case timing.recoverAt == 0 && now >= timing.heardAt+timing.backoff+round*time.Duration(1+rank):
+	case timing.inquiredAt != 0:
 		timeout := estimateRoundTo(r.env, r.config.Voters[owner].Name) * 3 / 2
-		timing.recoverAt = now + backoff.ComputeDelay(timeout, timeout<<maxInquiryDoublings, int(target.promisedBallot.counter))
+		if now-timing.inquiredAt >= backoff.ComputeDelay(timeout, timeout<<maxInquiryDoublings, int(target.promisedBallot.counter)) {
+			r.beginRecovery(target)
+		}
+	case float64(now-timing.heardAt) >= float64(round)*(timing.backoffRounds+float64(1+rank)):
+		timing.inquiredAt = now
 		r.sendMessage(owner, target.newMessage(epaxospb.Kind_KIND_INQUIRE))
-	case timing.recoverAt != 0 && now >= timing.recoverAt:
-		r.beginRecovery(target)
 	}
 }
 
@@ -114,6 +116,6 @@ func (m *monitor) isOwnCommandBlocked() bool {
 func (m *monitor) postponeRecovery(target *instance) {
 	env := m.replica.env
 	if target.stall != nil && env.Clock.Now() < target.stall.startedAt+maxPostponedRounds*estimateRound(env) {
-		target.stall.heardAt, target.stall.recoverAt = env.Clock.Now(), 0
+		target.stall.heardAt, target.stall.inquiredAt = env.Clock.Now(), 0
 	}
 }

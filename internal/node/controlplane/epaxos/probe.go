@@ -18,7 +18,7 @@ func (g *Group) CheckQuorum(timeout time.Duration, done func(hasQuorum bool)) {
 // CountResponders is CheckQuorum that also waits for minCount voters.
 func (g *Group) CountResponders(minCount int, timeout time.Duration, done func(responderCount int, hasQuorum bool)) {
 	isSufficient := func(result *probeResult) bool { return g.hasQuorum(result) && len(result.replies) >= minCount }
-	g.beginProbe(g.Config, timeout, isSufficient, func(result *probeResult) { done(len(result.replies), g.hasQuorum(result)) })
+	g.beginProbe(g.Config, newFixedTimeout(timeout), isSufficient, func(result *probeResult) { done(len(result.replies), g.hasQuorum(result)) })
 }
 
 // FindSilentVoters is CheckQuorum that also waits for each voter that isExpected, and reports those without a reply.
@@ -35,13 +35,13 @@ func (g *Group) FindSilentVoters(isExpected func(ident.Member) bool, timeout tim
 		hasQuorum = hasQuorum || g.hasQuorum(result)
 		return hasQuorum && !slices.ContainsFunc(listSilent(), isExpected)
 	}
-	g.beginProbe(g.Config, timeout, isSufficient, func(*probeResult) { done(listSilent(), hasQuorum) })
+	g.beginProbe(g.Config, newFixedTimeout(timeout), isSufficient, func(*probeResult) { done(listSilent(), hasQuorum) })
 }
 
-// probeAllVoters waits until all voters of config have answered, or timeout has passed.
-func (g *Group) probeAllVoters(config Config, timeout time.Duration, done func(*probeResult)) {
+// probeAllVoters waits until all voters of config have answered, or the result of computeTimeout has passed.
+func (g *Group) probeAllVoters(config Config, computeTimeout func() time.Duration, done func(*probeResult)) {
 	hasAllReplies := func(result *probeResult) bool { return len(result.replies) == len(config.Voters) }
-	g.beginProbe(func() Config { return config }, timeout, hasAllReplies, done)
+	g.beginProbe(func() Config { return config }, computeTimeout, hasAllReplies, done)
 }
 
 // progress is the durable state of a voter at some time after the start of a probe.
@@ -88,7 +88,7 @@ type probe struct {
 }
 
 func (g *Group) beginProbe(
-	getConfig func() Config, timeout time.Duration, isSufficient func(*probeResult) bool, done func(*probeResult),
+	getConfig func() Config, computeTimeout func() time.Duration, isSufficient func(*probeResult) bool, done func(*probeResult),
 ) {
 	// A random nonce excludes the replies to earlier incarnations.
 	nonce, retryCount := g.env.Random.Uint64(), 0
@@ -98,12 +98,12 @@ func (g *Group) beginProbe(
 		for _, member := range config.Voters {
 			g.sendMessage(member.Name, platform.ClassUrgent, &epaxospb.Envelope{Epoch: config.Epoch, Body: body})
 		}
-		started.retransmission.Reset(computeRetryInterval(g.env, retryCount))
+		started.retransmission.ResetTimeout(g.env.Network, newRetryTimeout(g.env, retryCount))
 		retryCount++
 	}
 	started.retransmission = platform.NewAlarm(g.env.Clock, broadcast)
 	started.deadline = platform.NewAlarm(g.env.Clock, func() { g.endProbe(nonce) })
-	started.deadline.Reset(timeout)
+	started.deadline.ResetTimeout(g.env.Network, computeTimeout)
 	g.probes[nonce] = started
 	broadcast()
 }

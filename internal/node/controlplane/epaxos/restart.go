@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/platform"
 )
 
 const (
@@ -44,10 +45,10 @@ func (s *restart) probeVoters() {
 	if g.restart != s {
 		return
 	}
-	g.probeAllVoters(s.replica.config, restartProbeRounds*estimateRound(g.env), func(result *probeResult) {
+	g.probeAllVoters(s.replica.config, newRoundsTimeout(g.env, restartProbeRounds), func(result *probeResult) {
 		if g.restart == s {
 			s.handleProbeResult(result)
-			g.env.Clock.AfterFunc(restartPauseRounds*estimateRound(g.env), s.probeVoters)
+			platform.RunAfterTimeout(g.env, newRoundsTimeout(g.env, restartPauseRounds), s.probeVoters)
 		}
 	})
 }

@@ -24,7 +24,16 @@ func estimateRoundTo(env platform.Env, name string) time.Duration {
 	return platform.ComputeTimeout(env.Network, name, 1, minRoundTripTime) + syncAllowance
 }
 
-// computeRetryInterval returns the delay before the next retransmission, which doubles from two rounds.
-func computeRetryInterval(env platform.Env, retryCount int) time.Duration {
-	return backoff.ComputeDelay(2*estimateRound(env), maxRetryInterval, retryCount)
+// newRetryTimeout returns, for platform.Alarm.ResetTimeout, the delay before the next retransmission. It doubles from two rounds.
+func newRetryTimeout(env platform.Env, retryCount int) func() time.Duration {
+	return func() time.Duration { return backoff.ComputeDelay(2*estimateRound(env), maxRetryInterval, retryCount) }
+}
+
+// newRoundsTimeout returns, for platform.Alarm.ResetTimeout, the duration of roundCount rounds.
+func newRoundsTimeout(env platform.Env, roundCount int) func() time.Duration {
+	return func() time.Duration { return time.Duration(roundCount) * estimateRound(env) }
+}
+
+func newFixedTimeout(timeout time.Duration) func() time.Duration {
+	return func() time.Duration { return timeout }
 }

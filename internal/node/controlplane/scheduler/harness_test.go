@@ -27,6 +27,8 @@ type testFleet struct {
 	proposals [][]controlstate.Operation
 	// warmupTime is how long after the first question a standby reports that it is ready.
 	warmupTime time.Duration
+	// addedRoundTripTime raises the timeouts of all schedulers.
+	addedRoundTripTime time.Duration
 }
 
 const replicaWarmupTime = 3 * time.Second
@@ -55,7 +57,9 @@ func startFleet(t *testing.T, seed uint64, nodeCount, zoneCount int, describeNod
 	fleet.Fleet = fleettest.Start(fleettest.Config{
 		Seed: seed, NodeCount: nodeCount, ZoneCount: zoneCount, VoterCount: 1, Radio: fleettest.FieldRadio, DescribeNode: describeNode,
 		Boot: func(env platform.Env, control *controltest.Service) {
-			fleet.schedulers[env.Self.Name] = New(env, recordingControl{control, fleet}, detector.New(env, control), fleet.newStandbyCheck())
+			schedulerEnv := env
+			schedulerEnv.Network = inflatedNetwork{env.Network, fleet}
+			fleet.schedulers[env.Self.Name] = New(schedulerEnv, recordingControl{control, fleet}, detector.New(env, control), fleet.newStandbyCheck())
 		},
 	})
 	fleet.state = fleet.Authority.State()

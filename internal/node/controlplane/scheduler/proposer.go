@@ -8,6 +8,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
+	"furrow.example/furrow/internal/platform"
 )
 
 const (
@@ -116,7 +117,7 @@ func (p *proposer) pollQuorum() {
 		if hasQuorum {
 			p.isQuorumInDoubt = false
 		} else {
-			p.env.Clock.AfterFunc(p.getBackoff(), p.pollQuorum)
+			platform.RunAfterTimeout(p.env, p.getBackoff, p.pollQuorum)
 		}
 	})
 }

@@ -140,12 +140,12 @@ func (s *Scheduler) handleVerdict(verdict detector.Verdict) {
 			s.proposer.proposeFailover(node)
 		}
 	}
-	delay := s.view.getRemainingSettleTime()
+	settleTime, rank := s.view.getRemainingSettleTime(), 0
 	if verdict.IsDuplicate {
-		delay += time.Duration(max(1, s.view.rankSelf(verdict.Node.Member.Name))) * s.view.getBackoff()
+		rank = max(1, s.view.rankSelf(verdict.Node.Member.Name))
 	}
-	if delay > 0 {
-		s.view.env.Clock.AfterFunc(delay, proposeFailover)
+	if settleTime > 0 || rank > 0 {
+		platform.RunAfterTimeout(s.view.env, func() time.Duration { return settleTime + time.Duration(rank)*s.view.getBackoff() }, proposeFailover)
 	} else {
 		proposeFailover()
 	}

@@ -31,6 +31,8 @@ type voterKeeper struct {
 	// outdatedEpoch is the configuration that this node has found outdated since outdatedAt, or zero.
 	outdatedEpoch uint64
 	outdatedAt    time.Duration
+	// The voters of lower rank have had their turns since waitStartedAt. A deadline would keep the backoff of one moment.
+	waitStartedAt time.Duration
 	nextAttemptAt time.Duration
 }
 
@@ -55,15 +57,14 @@ func (k *voterKeeper) reviewVoters() {
 	}
 	now, attemptTime := k.env.Clock.Now(), backoffsPerReconfiguration*k.getBackoff()
 	if k.outdatedEpoch != k.state.ConfigEpoch() {
-		k.outdatedEpoch, k.outdatedAt = k.state.ConfigEpoch(), now
-		k.nextAttemptAt = now + time.Duration(k.rankSelf("/voters"))*attemptTime
+		k.outdatedEpoch, k.outdatedAt, k.waitStartedAt, k.nextAttemptAt = k.state.ConfigEpoch(), now, now, now
 	}
-	k.alarm.Reset(k.getBackoff())
+	k.alarm.ResetTimeout(k.env.Network, k.getBackoff)
 	if k.shouldDefer(now, len(newVoters) < len(k.state.Voters())) {
-		k.nextAttemptAt = max(k.nextAttemptAt, now+time.Duration(k.rankSelf("/voters"))*attemptTime)
+		k.waitStartedAt = now
 		return
 	}
-	if now < k.nextAttemptAt || !k.canAct() {
+	if now < max(k.nextAttemptAt, k.waitStartedAt+time.Duration(k.rankSelf("/voters"))*attemptTime) || !k.canAct() {
 		return
 	}
 	k.nextAttemptAt = now + proposalTimeout

@@ -112,8 +112,10 @@ func (s *Service) sendRequest(request *pendingRequest, remainingAttempts int) {
 	}
 	envelope := &querypb.Envelope{RequestId: request.id, Body: &querypb.Envelope_Request{Request: request.collection.request}}
 	s.env.Network.Send(request.node, platform.ServiceQuery, platform.ClassUrgent, envelope)
-	timeout := platform.ComputeTimeout(s.env.Network, request.node, attemptRoundTrips, minAttemptTimeout)
-	request.timer = s.env.Clock.AfterFunc(timeout, func() { s.sendRequest(request, remainingAttempts-1) })
+	computeTimeout := func() time.Duration {
+		return platform.ComputeTimeout(s.env.Network, request.node, attemptRoundTrips, minAttemptTimeout)
+	}
+	request.timer = platform.RunAfterTimeout(s.env, computeTimeout, func() { s.sendRequest(request, remainingAttempts-1) })
 }
 
 func (s *Service) finishRequest(request *pendingRequest) {
