@@ -18,3 +18,5 @@
   concurrent one, so the first `record` of a stateful task now wraps `Thread.start` and `ThreadPoolExecutor.submit` to pass on its scope.
 - **Not fixed:** module `random` is shared by all threads, so using it while another thread is in `record` still stops the replay. So can a
   nested call that reaches an existing thread through a queue.
+- **Rejected:** matching equal calls by the order in which the handler submitted their jobs. A job that `is_replay` skips would shift those
+  numbers, and stop tasks that work today. Giving each thread its own generator cannot reach functions bound by `from random import`.

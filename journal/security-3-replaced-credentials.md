@@ -10,3 +10,7 @@
 - **Limit:** in such a writable directory, a step that is running during the replacement can read the new file for up to a second.
 - **Cost:** a `stat` per batch, and a restart of task processes after a replacement.
 - **Test:** `TestReplacedFileInAReadOnlyDirectoryStaysHidden`, `TestReplacementOfTheHiddenFileEndsTheProcessWithoutAnAttempt`.
+
+**Why the limit remains.** Mounts and Landlock rules attach to existing files, so neither can hide a future name while they allow other new
+names in that directory. A writable copy of the directory would silently drop the files that tasks create there, and a read-only one would
+stop tasks that work today. The packaged layout passes the test as an unprivileged user too.

@@ -29,13 +29,13 @@ func getLandlockVersion() int {
 }
 
 // startWithLandlock restricts one thread, from which the child inherits. go-landlock would restrict all threads.
-func startWithLandlock(command *exec.Cmd, hiddenPaths []string) error {
+func startWithLandlock(command *exec.Cmd, hiddenPaths []string, readOnlyPaths ...string) error {
 	// Until that thread ends, it shares the child's Landlock domain, which would allow ptrace.
 	if err := unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
 	return runOnTemporaryThread(func() error {
-		if err := restrictThread(hiddenPaths); err != nil {
+		if err := restrictThread(hiddenPaths, readOnlyPaths); err != nil {
 			return fmt.Errorf("hide %q with Landlock: %w", hiddenPaths, err)
 		}
 		return command.Start()
@@ -59,12 +59,12 @@ func runOnTemporaryThread(function func() error) error {
 }
 
 type ruleset struct {
-	descriptor  uintptr
-	rights      uint64
-	hiddenPaths []string
+	descriptor                 uintptr
+	rights                     uint64
+	hiddenPaths, readOnlyPaths []string
 }
 
-func restrictThread(hiddenPaths []string) error {
+func restrictThread(hiddenPaths, readOnlyPaths []string) error {
 	attributes := unix.LandlockRulesetAttr{Handled_access_fs: fileRights | directoryRights}
 	switch getLandlockVersion() {
 	case 1:
@@ -77,7 +77,7 @@ func restrictThread(hiddenPaths []string) error {
 		return os.NewSyscallError("landlock_create_ruleset", errno)
 	}
 	defer unix.Close(int(descriptor))
-	if err := (ruleset{descriptor, attributes.Handled_access_fs, hiddenPaths}).allowVisiblePaths("/"); err != nil {
+	if err := (ruleset{descriptor, attributes.Handled_access_fs, hiddenPaths, readOnlyPaths}).allowVisiblePaths("/"); err != nil {
 		return err
 	}
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
@@ -94,7 +94,10 @@ func (r ruleset) allowVisiblePaths(path string) error {
 	if slices.Contains(r.hiddenPaths, path) {
 		return nil
 	}
-	if !slices.ContainsFunc(r.hiddenPaths, func(hidden string) bool { return isBelow(hidden, path) }) {
+	if slices.Contains(r.readOnlyPaths, path) {
+		r.rights &= unix.LANDLOCK_ACCESS_FS_READ_FILE
+	}
+	if !slices.ContainsFunc(slices.Concat(r.hiddenPaths, r.readOnlyPaths), func(restricted string) bool { return isBelow(restricted, path) }) {
 		r.allowSubtree(path)
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -16,7 +17,9 @@ import (
 
 // Go runs no code between fork and exec. So this program starts again in the new namespaces, as a launcher with the
 // arguments "HIDDEN_PATH... -- PROGRAM ARGV...". It mounts over the hidden paths and executes PROGRAM, if there is one.
+// A path with readOnlyPrefix is made read-only instead.
 const (
+	readOnlyPrefix    = "ro:"
 	launcherName      = "furrow-task-launcher"
 	argumentSeparator = "--"
 	launchFailureCode = 127
@@ -46,8 +49,12 @@ func supportsNamespaces() bool {
 	return hasLaunchedProbe.Load()
 }
 
-func startInNamespace(command *exec.Cmd, hiddenPaths []string) error {
-	command.Args = slices.Concat([]string{launcherName}, hiddenPaths, []string{argumentSeparator, command.Path}, command.Args)
+func startInNamespace(command *exec.Cmd, hiddenPaths []string, readOnlyPaths ...string) error {
+	arguments := []string{launcherName}
+	for _, path := range readOnlyPaths {
+		arguments = append(arguments, readOnlyPrefix+path)
+	}
+	command.Args = slices.Concat(arguments, hiddenPaths, []string{argumentSeparator, command.Path}, command.Args)
 	command.Path = "/proc/self/exe"
 	attributes := cmp.Or(command.SysProcAttr, &syscall.SysProcAttr{})
 	attributes.Cloneflags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS
@@ -67,7 +74,11 @@ func buildIdentityMapping(ownID int) []syscall.SysProcIDMap {
 
 func runLauncher(hiddenPaths, arguments []string) error {
 	for _, path := range hiddenPaths {
-		if err := mountOverPath(path); err != nil {
+		if directory, isReadOnly := strings.CutPrefix(path, readOnlyPrefix); isReadOnly {
+			if err := mountReadOnly(directory); err != nil {
+				return fmt.Errorf("make %s read-only: %w", directory, err)
+			}
+		} else if err := mountOverPath(path); err != nil {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}
 	}
@@ -78,6 +89,22 @@ func runLauncher(hiddenPaths, arguments []string) error {
 		return fmt.Errorf("execute %s: %w", program, syscall.Exec(program, arguments[1:], os.Environ()))
 	}
 	return nil
+}
+
+// mountReadOnly also makes the parent of directory a mount point, which cannot be renamed.
+func mountReadOnly(directory string) error {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return err
+	}
+	if err := unix.Mount(directory, directory, "", unix.MS_BIND, ""); err != nil {
+		return err
+	}
+	lockedFlags := uintptr(status.Flags) & (unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC) // A user namespace may not clear them.
+	if err := unix.Mount("", directory, "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|lockedFlags, ""); err != nil {
+		return err
+	}
+	return unix.Mount(filepath.Dir(directory), filepath.Dir(directory), "", unix.MS_BIND|unix.MS_REC, "")
 }
 
 // mountOverPath makes path appear empty. Mounts do not propagate out of a less privileged namespace.

@@ -14,7 +14,7 @@ import (
 
 var mechanisms = map[Mechanism]struct {
 	isSupported  func() bool
-	startCommand func(*exec.Cmd, []string) error
+	startCommand func(*exec.Cmd, []string, ...string) error
 }{
 	MechanismNamespace: {supportsNamespaces, startInNamespace},
 	MechanismLandlock:  {func() bool { return getLandlockVersion() > 0 }, startWithLandlock},
@@ -71,9 +71,32 @@ func TestOnlyHiddenPathsAreInaccessible(t *testing.T) {
 	}
 }
 
+func TestReadOnlyDirectoryCannotBeChanged(t *testing.T) {
+	for name, mechanism := range mechanisms {
+		t.Run(string(name), func(t *testing.T) {
+			t.Cleanup(restoreDumpable)
+			if !mechanism.isSupported() {
+				t.Skip("the kernel does not allow this mechanism")
+			}
+			directory, hiddenPaths := createNodeFiles(t)
+			require.NoError(t, os.CopyFS(directory+"/tasks", fstest.MapFS{"python/module": {Data: []byte("code")}, "work/copy": {}}))
+			command := exec.CommandContext(t.Context(), "sh", "-c",
+				"cat ../python/module >copy; echo >../python/module; echo >$0/python/module; rm -r $0/python; mv $0/python old; mv $0 $0.old; true", directory+"/tasks")
+			command.Dir = directory + "/tasks/work"
+			require.NoError(t, mechanism.startCommand(command, hiddenPaths, directory+"/tasks/python"))
+			require.NoError(t, command.Wait())
+			for _, file := range []string{"python/module", "work/copy"} {
+				content, err := os.ReadFile(filepath.Join(directory, "tasks", file))
+				require.NoError(t, err)
+				require.Equal(t, "code", string(content))
+			}
+		})
+	}
+}
+
 func BenchmarkStart(b *testing.B) {
 	_, hiddenPaths := createNodeFiles(b)
-	measureStarts := func(name Mechanism, startCommand func(*exec.Cmd, []string) error) {
+	measureStarts := func(name Mechanism, startCommand func(*exec.Cmd, []string, ...string) error) {
 		b.Run(string(name), func(b *testing.B) {
 			b.Cleanup(restoreDumpable)
 			for b.Loop() {
@@ -83,7 +106,7 @@ func BenchmarkStart(b *testing.B) {
 			}
 		})
 	}
-	measureStarts(MechanismNone, func(command *exec.Cmd, _ []string) error { return command.Start() })
+	measureStarts(MechanismNone, func(command *exec.Cmd, _ []string, _ ...string) error { return command.Start() })
 	for name, mechanism := range mechanisms {
 		if mechanism.isSupported() {
 			measureStarts(name, mechanism.startCommand)

@@ -11,23 +11,29 @@ import (
 )
 
 // StartCommand starts command so that it and its descendants can neither read nor change the files and directories in
-// hiddenPaths, nor inspect this process. It returns MechanismNone if it could not hide all of them.
-func StartCommand(command *exec.Cmd, hiddenPaths []string) (Mechanism, error) {
+// hiddenPaths, nor change the directories in readOnlyPaths, nor inspect this process. It returns MechanismNone if it could not
+// hide all of hiddenPaths.
+func StartCommand(command *exec.Cmd, hiddenPaths []string, readOnlyPaths ...string) (Mechanism, error) {
+	readOnlyPaths, err := resolvePaths(readOnlyPaths...)
+	if err != nil {
+		return MechanismNone, err
+	}
 	paths, err := resolvePaths(hiddenPaths...)
 	switch {
 	case err != nil:
 		return MechanismNone, err
 	case supportsNamespaces():
-		return MechanismNamespace, startInNamespace(command, paths)
+		return MechanismNamespace, startInNamespace(command, paths, readOnlyPaths...)
 	case getLandlockVersion() == 0:
 		return MechanismNone, command.Start()
 	}
 	// Hiding a path in the temporary directory with Landlock would forbid all new temporary files.
 	permanentPaths := slices.DeleteFunc(slices.Clone(paths), isTemporary)
+	readOnlyPaths = slices.DeleteFunc(readOnlyPaths, isTemporary)
 	if len(permanentPaths) < len(paths) {
-		return MechanismNone, startWithLandlock(command, permanentPaths)
+		return MechanismNone, startWithLandlock(command, permanentPaths, readOnlyPaths...)
 	}
-	return MechanismLandlock, startWithLandlock(command, paths)
+	return MechanismLandlock, startWithLandlock(command, paths, readOnlyPaths...)
 }
 
 // resolvePaths returns the paths that exist, as absolute paths without symbolic links.

@@ -18,6 +18,9 @@ import (
 	"furrow.example/furrow/task"
 )
 
+// PythonDirectoryName is the directory in Config.Directory that holds the Python package.
+const PythonDirectoryName = "python"
+
 // Config is what all subprocess tasks of a node share.
 type Config struct {
 	// Directory receives the Python package, and the working directory of stages without an artifact.
@@ -37,7 +40,7 @@ func NewFactory(config Config, inProcess executor.BackendFactory) executor.Backe
 	if config.StartCommand == nil {
 		config.StartCommand = (*exec.Cmd).Start
 	}
-	installer := &pythonInstaller{directory: filepath.Join(config.Directory, "python")}
+	installer := &pythonInstaller{directory: filepath.Join(config.Directory, PythonDirectoryName)}
 	return func(id ident.TaskID, pipeline *furrowv1.PipelineSpec) executor.Backend {
 		stage := pipeline.Stages[id.StageIndex()]
 		if len(stage.Command) == 0 {

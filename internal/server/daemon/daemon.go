@@ -233,7 +233,8 @@ func (d *Daemon) startNode() (err error) {
 
 // startTaskCommand starts a task process that has no access to the node's credentials and WAL.
 func (d *Daemon) startTaskCommand(command *exec.Cmd) error {
-	mechanism, err := sandbox.StartCommand(command, []string{d.config.CredentialsPath, filepath.Join(d.config.DataDirectory, WALDirectoryName)})
+	mechanism, err := sandbox.StartCommand(command, []string{d.config.CredentialsPath, filepath.Join(d.config.DataDirectory, WALDirectoryName)},
+		filepath.Join(d.config.DataDirectory, taskDirectoryName, subprocess.PythonDirectoryName))
 	if err == nil && mechanism == sandbox.MechanismNone {
 		d.config.Logger.Warn("task process can access the node's credentials or WAL; allow unprivileged user namespaces on Linux")
 	} else if err == nil {
