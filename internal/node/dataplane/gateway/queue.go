@@ -157,13 +157,14 @@ func (q *requestQueue) advanceRequests() {
 }
 
 // sendRequest gives each transmission its own id, so that a late reply to an earlier one causes no further resend.
-// A request that a poll can overtake keeps its id, because the earlier transmission may still complete.
+// A request keeps its id if a poll can overtake it or its reply, because the earlier transmission may still complete.
 func (q *requestQueue) sendRequest(r *request) {
 	if publish := r.content.GetPublish(); publish != nil {
 		publish.IsOldest, publish.AcknowledgedSequence = q.sentCount == 0, q.acknowledgedSequence
 		publish.AcknowledgedStartIndex = q.acknowledgedStartIndex
 	}
-	if r.mayBeOvertaken = r.bytes > maxOrderedBytes; !r.mayBeOvertaken || r.content.Id == 0 || r.location != q.location {
+	r.mayBeOvertaken = r.bytes > maxOrderedBytes
+	if !r.mayBeOvertaken && r.content.GetReadState() == nil || r.content.Id == 0 || r.location != q.location {
 		r.content.Id = q.gateway.env.Random.Uint64()
 	}
 	r.isSent, r.reply, r.location, r.sendTime = true, nil, q.location, q.gateway.env.Clock.Now()

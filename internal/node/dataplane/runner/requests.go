@@ -1,6 +1,8 @@
 package runner
 
 import (
+	"time"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/proxy"
@@ -17,6 +19,8 @@ const (
 	maxStalledBytes = 256 << 10
 	// requestOverheadBytes is what a request counts for beyond its encoding.
 	requestOverheadBytes = 256
+	// pageTimePerByte bounds how long a page of an export counts as being in transit. It allows for 100 kbit/s.
+	pageTimePerByte = 80 * time.Microsecond
 )
 
 // requestServer answers the requests of gateways to one task. Every request is idempotent, so it remembers only those
@@ -29,6 +33,9 @@ type requestServer struct {
 	publishBytes, positionBytes, consumerBytes, otherBytes int
 	// early holds the calls that arrived before the log was read.
 	early []*call
+	// pageKey is the last call that was answered with a page of an export. The answer to a poll could overtake that until pageDeadline.
+	pageKey      callKey
+	pageDeadline time.Duration
 }
 
 type callKey struct {
@@ -62,6 +69,10 @@ func (s *requestServer) handleRequest(from ident.Member, request *proxypb.Reques
 	c := &call{server: s, key: callKey{from, request.Id}, request: request, bytes: request.SizeVT() + requestOverheadBytes}
 	if s.pending[c.key] != nil {
 		c.sendReply(&proxypb.Reply{Outcome: proxypb.Outcome_OUTCOME_PENDING, Error: proxy.EncodeError(s.task.explainStall())})
+		return
+	}
+	if env := s.task.env; c.key == s.pageKey && env.Clock.Now() < s.pageDeadline && env.Network.QueuedBytes(from.Name) > 0 {
+		c.sendReply(&proxypb.Reply{Outcome: proxypb.Outcome_OUTCOME_PENDING})
 		return
 	}
 	if request.Operation == nil {
@@ -135,6 +146,9 @@ func (c *call) getByteCounter() *int {
 }
 
 func (c *call) complete(reply *proxypb.Reply) {
+	if s := c.server; reply.StatePage != nil {
+		s.pageKey, s.pageDeadline = c.key, s.task.env.Clock.Now()+time.Duration(reply.SizeVT())*pageTimePerByte
+	}
 	reply.Outcome = proxypb.Outcome_OUTCOME_COMPLETE
 	c.finish(reply)
 }
