@@ -20,3 +20,6 @@
   nested call that reaches an existing thread through a queue.
 - **Rejected:** matching equal calls by the order in which the handler submitted their jobs. A job that `is_replay` skips would shift those
   numbers, and stop tasks that work today. Giving each thread its own generator cannot reach functions bound by `from random import`.
+- **Third regression:** an independent model tester of connectors passed work from a recorded function to an existing `ThreadPool`, whose
+  `rand()` then advanced the logged generator. As in `005bf5f`, such threads now get unlogged numbers while the handler records
+  (`test_recorded_function_may_draw_numbers_in_existing_threads`). Dates, decimals, UUIDs and large payloads now tell calls apart too.

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from typing import NamedTuple, TypeVar, cast
 
-from furrow._record_scope import is_recording, open_scope
+from furrow._record_scope import is_in_executor, is_recording, open_scope
 from furrow._record_tags import compute_signature, decode_tag, encode_tag, select_record
 
 START_TIMER = "furrow.start"
@@ -122,6 +122,7 @@ class Context:
         self._is_stateless = is_stateless
         self._random: random.Random | None = None
         self._handler_thread_id = threading.get_ident()
+        self._is_handler_recording = False
         self._started_record_count = 0
         self._logged_records = _LoggedRecords(step.records) if step.is_replay else None
         # One more than the highest index of the records that have been returned.
@@ -158,7 +159,7 @@ class Context:
 
     def rand(self) -> random.Random:
         """Return a generator whose seed is logged."""
-        if is_recording():
+        if is_recording() or (self._is_handler_recording and not is_in_executor()):  # A queue passes no scope.
             return random.Random()  # A replay skips the recorded function, so it must not affect later numbers.
         if self._random is None:
             self._random = random.Random(self._step.seed)
@@ -186,8 +187,15 @@ class Context:
         with _record_lock:
             start_index, finished_count = self._started_record_count, len(self._effects.records)
             self._started_record_count += 1
-        with open_scope():
-            record = _compute_record(compute)
+        is_handler_thread = not signature
+        try:
+            if is_handler_thread:
+                self._is_handler_recording = True
+            with open_scope():
+                record = _compute_record(compute)
+        finally:
+            if is_handler_thread:
+                self._is_handler_recording = False
         if signature:
             record = Record(record.value + encode_tag(start_index, finished_count, signature), record.error)
         with _record_lock:

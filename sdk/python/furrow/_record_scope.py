@@ -18,6 +18,7 @@ class _Scope:
 
 _current_scope: ContextVar[_Scope | None] = ContextVar("current_scope")
 _THREAD_ATTRIBUTE = "_furrow_record_scope"
+_current_worker = threading.local()
 
 
 def _find_open_scope() -> _Scope | None:
@@ -27,6 +28,11 @@ def _find_open_scope() -> _Scope | None:
 
 def is_recording() -> bool:
     return _find_open_scope() is not None
+
+
+def is_in_executor() -> bool:
+    """Return whether this thread runs jobs of a ThreadPoolExecutor, for which is_recording is exact."""
+    return hasattr(_current_worker, "has_run_job")
 
 
 @contextlib.contextmanager
@@ -41,6 +47,7 @@ def open_scope() -> Iterator[None]:
 
 
 def _run_in_scope(scope: _Scope | None, function: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Any:
+    _current_worker.has_run_job = True
     token = _current_scope.set(scope)
     try:
         return function(*arguments, **keywords)

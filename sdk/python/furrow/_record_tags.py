@@ -8,6 +8,7 @@ import dataclasses
 import dis
 import enum
 import functools
+import numbers
 import os
 import struct
 from collections.abc import Callable
@@ -19,6 +20,8 @@ from furrow._checksum import compute_checksum
 _TAG_SUFFIX = b"#"
 _MAX_SIGNATURE_LENGTH = 16
 _MAX_VALUE_BYTES = 1 << 20
+# It exceeds the largest payload.
+_MAX_IMMUTABLE_BYTES = 17 << 20
 # The lowest bit of an element of a signature.
 _MUTABLE_FLAG = 1
 
@@ -45,10 +48,13 @@ def compute_signature(compute: Callable[..., Any]) -> list[int]:
             with contextlib.suppress(ValueError):  # The variable has no value.
                 values.append(cell.cell_contents)
     values.insert(0, (getattr(compute, "__qualname__", ""), getattr(code, "co_firstlineno", 0)))
-    return [
-        compute_checksum(value, _MAX_VALUE_BYTES) & ~_MUTABLE_FLAG | (0 if _is_immutable(value) else _MUTABLE_FLAG)
-        for value in values[:_MAX_SIGNATURE_LENGTH]
-    ]
+    return [_compute_element(value) for value in values[:_MAX_SIGNATURE_LENGTH]]
+
+
+def _compute_element(value: object) -> int:
+    if _is_immutable(value):
+        return compute_checksum(value, _MAX_IMMUTABLE_BYTES) & ~_MUTABLE_FLAG
+    return compute_checksum(value, _MAX_VALUE_BYTES) | _MUTABLE_FLAG
 
 
 @functools.lru_cache
@@ -61,12 +67,14 @@ def _is_immutable(value: object) -> bool:
         return all(map(_is_immutable, value))
     if dataclasses.is_dataclass(value) and getattr(getattr(type(value), "__dataclass_params__", None), "frozen", False):
         return all(_is_immutable(getattr(value, field.name, None)) for field in dataclasses.fields(value))
-    return value is None or isinstance(value, int | float | str | bytes | enum.Enum | os.PathLike)
+    if type(value).__module__ in ("datetime", "decimal", "fractions", "ipaddress", "uuid"):
+        return True
+    return value is None or isinstance(value, numbers.Number | range | str | bytes | enum.Enum | os.PathLike)
 
 
 def encode_tag(start_index: int, finished_count: int, signature: list[int]) -> bytes:
-    numbers = start_index, finished_count, *signature
-    return struct.pack(f"<{len(numbers)}IB", *numbers, len(numbers)) + _TAG_SUFFIX
+    fields = start_index, finished_count, *signature
+    return struct.pack(f"<{len(fields)}IB", *fields, len(fields)) + _TAG_SUFFIX
 
 
 def decode_tag(value: bytes) -> Tag | None:

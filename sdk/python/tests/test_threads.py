@@ -1,12 +1,16 @@
 import contextlib
 import dataclasses
+import datetime
+import decimal
 import functools
 import os
 import pickle
 import random
 import threading
 import unittest
+import uuid
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 
 import furrow
 from furrow._keyed import KeyedState
@@ -133,6 +137,23 @@ class ThreadTest(unittest.TestCase):
 
     def test_frozen_objects_tell_records_apart(self):
         self.check_replay_in_reverse_order([Sensor("north"), Sensor("south")])
+
+    def test_immutable_values_of_the_standard_library_tell_records_apart(self):
+        for create_value in decimal.Decimal, datetime.date.fromordinal, lambda number: uuid.UUID(int=number):
+            self.check_replay_in_reverse_order([Sensor(create_value(1)), Sensor(create_value(2))])
+
+    def test_recorded_function_may_draw_numbers_in_existing_threads(self):
+        @furrow.stateful(list)
+        def draw_numbers(context, numbers, message):
+            with ThreadPool(1) as pool:
+                numbers.append(context.record(lambda: pool.apply(lambda: context.rand().random())))
+            numbers.append(context.rand().random())
+
+        driver = Driver(draw_numbers)
+        driver.process("")
+        expected = list(driver.state)
+        driver.fail_over()
+        self.assertEqual(expected, driver.state)
 
     @unittest.expectedFailure  # The known issue HANG-50.
     def test_equal_records_repeat_in_another_order(self):
