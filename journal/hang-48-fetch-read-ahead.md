@@ -11,6 +11,16 @@ the fastest from filling the response. The streams of a stage share 32 MiB.
 
 **Cost.** Results above 4 KiB take more round trips in a `Fetch`.
 
-**What remains.** Each partition still sends at least one result for each call.
-
 **Test.** `TestSubscriptionUsesItsOwnWindow`; "partitions share a fetch of large results" in `TestClients` checks the quota.
+
+## One result from every partition
+
+**Cause.** A partition sends at least one result, whatever its credit.
+
+**Fix.** A `Fetch` opens all cursors, but starts the transfers of only four random partitions. It adds more as results arrive, while results of that size fit into the response.
+
+**Rejected.** A strict credit: the node would not know how much to grant, and owners of earlier releases would ignore it.
+
+**Cost.** Up to three more round trips for a backlog of small results in many partitions. Partitions that do not fit share the calls equally only on average.
+
+**Test.** `TestFetchAdmitsOnlyThePartitionsWhoseResultsFit`, `TestDeferredSubscriptionPullsNoResultBeforeResume`, `TestFetchReturnsTheResultsOfManyPartitions`.

@@ -69,7 +69,7 @@ func (s *server) ConsumeStream(
 		afterSequence: first.AfterSequence,
 	}
 	windowBytes := stageWindowBytes / max(1, int(pipeline.Spec.GetStages()[task.StageIndex()].GetParallelism()))
-	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), first.GetCursorIndex(), first.AfterSequence, windowBytes, c.changed, c.fail)
+	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), first.GetCursorIndex(), first.AfterSequence, windowBytes, false, c.changed, c.fail)
 	defer c.results.unsubscribe()
 	go c.commitCursor()
 	return serveStream(c.session, stream, c, first)

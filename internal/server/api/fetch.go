@@ -37,6 +37,8 @@ type fetchedPartition struct {
 	stageIndex   int
 	hasLiveOwner bool
 	taken        *fetchShare
+	// isResumed means that the partition may send the results that were waiting.
+	isResumed bool
 }
 
 // fetchShare is a part of the limits of a response.
@@ -44,7 +46,7 @@ type fetchShare struct{ count, bytes int }
 
 // isAwaited reports whether the partition's first delivery is still expected.
 func (p fetchedPartition) isAwaited() bool {
-	return p.hasLiveOwner && p.queue.isEmpty() && !p.queue.hasCaughtUp()
+	return p.hasLiveOwner && (p.isResumed || !p.queue.isRegistered()) && p.queue.isEmpty() && !p.queue.hasCaughtUp()
 }
 
 // fetch assembles the response of a Fetch.
@@ -53,6 +55,7 @@ type fetch struct {
 	response       *furrowv1.FetchResponse
 	remainingCount int
 	remainingBytes int
+	startTime      time.Time
 }
 
 func (s *server) Fetch(
@@ -87,15 +90,16 @@ func (s *server) Fetch(
 		response:       &furrowv1.FetchResponse{CursorIndexes: map[string]uint64{}},
 		remainingCount: int(min(cmp.Or(request.Msg.GetMaxCount(), defaultFetchCount), maxRequestMessageCount)),
 		remainingBytes: maxFetchBytes,
+		startTime:      time.Now(),
 	}
 	windowBytes := max(1, min(f.remainingCount*readAheadBytesPerResult, maxFetchBytes)/max(1, len(tasks)))
 	output, scope := selectOutput(request.Msg.GetDeadLetters()), wire.SelectScope(request.Msg.GetStage())
 	for _, task := range tasks {
 		idPrefix := gateway.FormatResultIDPrefix(task, output)
-		queue := s.subscribe(task, output, consumer, scope, request.Msg.GetCursorIndexes()[idPrefix], nil, windowBytes, changed, fail)
+		queue := s.subscribe(task, output, consumer, scope, request.Msg.GetCursorIndexes()[idPrefix], nil, windowBytes, true, changed, fail)
 		context.AfterFunc(ctx, queue.suspendSubscription)
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
-		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, idPrefix, task.StageIndex(), hasLiveOwner[task], &fetchShare{}})
+		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, idPrefix, task.StageIndex(), hasLiveOwner[task], &fetchShare{}, false})
 	}
 	err = f.waitForResults(ctx, changed, wait)
 	for _, partition := range f.partitions {
@@ -103,7 +107,20 @@ func (s *server) Fetch(
 		partition.cursor.CursorIndex = partition.queue.getCursorIndex()
 		f.response.CursorIndexes[partition.idPrefix] = partition.cursor.GetCursorIndex()
 	}
-	return buildResponse(f.response, cmp.Or(err, f.checkRegistration(consumer)))
+	return buildResponse(f.response, cmp.Or(err, f.checkRegistration(consumer), s.checkFetchedRevision(ctx, f, pipeline)))
+}
+
+// checkFetchedRevision keeps a fetch from succeeding if its tasks were replaced by others, at which it has not registered the consumer.
+func (s *server) checkFetchedRevision(ctx context.Context, f *fetch, fetched *controlstate.Pipeline) error {
+	if !slices.ContainsFunc(f.partitions, func(p fetchedPartition) bool { return p.queue.isTaskDeleted() }) {
+		return nil
+	}
+	current, err := s.findPipelineByID(ctx, fetched.ID)
+	if err == nil && current.Revision != fetched.Revision {
+		return errcode.New(errcode.Unavailable, "the node had revision %d of pipeline %q at the start of the request, and now has %d",
+			fetched.Revision, fetched.Spec.GetName(), current.Revision)
+	}
+	return err
 }
 
 // checkRegistration keeps a new consumer from succeeding before all partitions retain results for it. One that has
@@ -132,10 +149,12 @@ func (s *server) findLiveOwners(ctx context.Context, tasks []ident.TaskID) (hasL
 // waitForResults returns when the response is full, or holds all committed results. It waits for wait if there are none,
 // and without limit while its only result is arriving.
 func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Duration) error {
-	startTime, extension := time.Now(), time.Duration(0)
+	defer time.AfterFunc(cursorOpenTimeout, changed.notify).Stop()
+	var extension time.Duration
 	f.waitForPartitions(ctx, changed)
 	for {
 		f.takeResults()
+		f.resumePartitions()
 		hasCaughtUp := !slices.ContainsFunc(f.listServedPartitions(), func(p fetchedPartition) bool { return !p.queue.hasCaughtUp() })
 		timeout := time.Duration(0)
 		if len(f.response.GetResults()) == 0 {
@@ -155,7 +174,7 @@ func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Du
 		select {
 		case <-changed:
 		case <-ctx.Done():
-		case <-time.After(timeout - time.Since(startTime)):
+		case <-time.After(timeout - time.Since(f.startTime)):
 			if hasCaughtUp || len(f.response.GetResults()) > 0 {
 				return nil
 			}
@@ -171,7 +190,7 @@ func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Du
 func (f *fetch) waitForPartitions(ctx context.Context, changed signal) {
 	ctx, cancel := context.WithTimeout(ctx, partitionTimeout)
 	defer cancel()
-	for ctx.Err() == nil && slices.ContainsFunc(f.partitions, fetchedPartition.isAwaited) {
+	for f.resumePartitions(); ctx.Err() == nil && slices.ContainsFunc(f.partitions, fetchedPartition.isAwaited); f.resumePartitions() {
 		select {
 		case <-changed:
 		case <-ctx.Done():

@@ -23,6 +23,8 @@ type resultQueue struct {
 	results    []gateway.Result
 	hasStarted bool
 	hasLast    bool
+	// firstResultBytes is the size of the first result, once that has arrived.
+	firstResultBytes int
 	// initialEnd is the last result that was committed when the subscription started, or 0 if it started at the end.
 	initialEnd    uint64
 	takenSequence uint64
@@ -37,7 +39,7 @@ type resultQueue struct {
 // subscribe returns a queue that notifies changed at each delivery. The caller must call unsubscribe.
 func (s *server) subscribe(
 	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, cursorIndex uint64, afterSequence *uint64,
-	maxWindowBytes int, changed signal, fail func(error),
+	maxWindowBytes int, isDeferred bool, changed signal, fail func(error),
 ) *resultQueue {
 	q := &resultQueue{loop: s.loop, cursorIndex: cursorIndex}
 	s.loop.Post(func() {
@@ -51,7 +53,7 @@ func (s *server) subscribe(
 				changed.notify()
 			})
 		q.subscription.WindowBytes = min(q.subscription.WindowBytes, maxWindowBytes)
-		q.subscription.OnProgress = q.recordProgress
+		q.subscription.OnProgress, q.subscription.IsDeferred = q.recordProgress, isDeferred
 		q.subscription.OnOpen = func(startSequence uint64) {
 			q.recordOpening(startSequence)
 			changed.notify()
@@ -91,6 +93,13 @@ func (q *resultQueue) isRegistered() bool {
 	return q.isOpen || q.hasLast
 }
 
+// isTaskDeleted reports whether the task was deleted before the cursor was open.
+func (q *resultQueue) isTaskDeleted() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.hasLast && !q.isOpen
+}
+
 func (q *resultQueue) getStartSequence() uint64 {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -110,13 +119,21 @@ func (q *resultQueue) hasEarlierAcknowledgement() bool {
 	return q.hasAcknowledged
 }
 
+func (q *resultQueue) resumeSubscription() { q.loop.Post(func() { q.subscription.Resume() }) }
+
+func (q *resultQueue) getFirstResultBytes() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.firstResultBytes
+}
+
 func (q *resultQueue) unsubscribe() { q.loop.Post(func() { q.subscription.Close() }) }
 
 func (q *resultQueue) addResults(results []gateway.Result, endSequence uint64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if !q.hasStarted && len(results) > 0 {
-		q.initialEnd = endSequence
+		q.initialEnd, q.firstResultBytes = endSequence, results[0].Size()
 	}
 	q.hasStarted = true
 	q.results, q.hasLast = append(q.results, results...), q.subscription.HasEnded()

@@ -53,6 +53,8 @@ type Subscription struct {
 	OnProgress func()
 	// WindowBytes may be lowered until the cursor is open.
 	WindowBytes int
+	// IsDeferred may be set until the cursor is open. If results are waiting then, none is transferred before Resume.
+	IsDeferred bool
 
 	control     proxy.Control
 	task        ident.TaskID
@@ -63,6 +65,8 @@ type Subscription struct {
 	cursorIndex uint64
 	cancelOpen  func()
 	hasEnded    bool
+	// startDeferred is set while the subscription waits for Resume.
+	startDeferred func()
 	// transfer is nil until the consumer's cursor is open, and after the subscription has ended.
 	transfer *resultTransfer
 }
@@ -104,18 +108,33 @@ func (g *Gateway) ConsumeWithScope(
 		}
 		start := steplog.DecodePosition(reply.Position)
 		s.endSequence, s.missedCount, s.cursorIndex = reply.EndSequence, reply.MissedCount, reply.CursorIndex
-		s.transfer = g.openTransfer(task, edge, start, s)
-		received := s.transfer.messages
 		if s.OnOpen != nil {
 			s.OnOpen(start.Sequence)
 		}
-		if len(received) > 0 {
-			s.receiveBatch(proxy.Batch{Messages: received})
-		} else if start.Sequence == s.endSequence {
-			deliver(nil, s.endSequence, nil)
+		if s.IsDeferred && start.Sequence < s.endSequence {
+			s.startDeferred = func() { s.startTransfer(g, edge, start) }
+		} else {
+			s.startTransfer(g, edge, start)
 		}
 	})
 	return s
+}
+
+func (s *Subscription) startTransfer(g *Gateway, edge steplog.Edge, start steplog.Position) {
+	s.transfer = g.openTransfer(s.task, edge, start, s)
+	if received := s.transfer.messages; len(received) > 0 {
+		s.receiveBatch(proxy.Batch{Messages: received})
+	} else if start.Sequence == s.endSequence {
+		s.deliver(nil, s.endSequence, nil)
+	}
+}
+
+// Resume clears IsDeferred. It may deliver results before it returns.
+func (s *Subscription) Resume() {
+	start := s.startDeferred
+	if s.IsDeferred, s.startDeferred = false, nil; start != nil {
+		start()
+	}
 }
 
 // MissedCount returns how many results were released before the consumer first subscribed, or 0 if it has acknowledged
@@ -139,6 +158,7 @@ func (s *Subscription) Release(bytes int) {
 // Close ends the subscription. The consumer stays registered.
 func (s *Subscription) Close() {
 	s.cancelOpen()
+	s.startDeferred = nil
 	if s.transfer != nil {
 		s.transfer.close()
 		s.transfer = nil

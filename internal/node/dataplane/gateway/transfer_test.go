@@ -46,3 +46,18 @@ func TestSlowTransferContinuesAcrossSubscriptions(t *testing.T) {
 	sequence, _ = pollFirstSequence()
 	require.EqualValues(t, 2, sequence)
 }
+
+func TestDeferredSubscriptionPullsNoResultBeforeResume(t *testing.T) {
+	f := startFixture(t, 3)
+	require.NoError(t, f.publish(1, nil, strings.Repeat("a", 1<<20)))
+	resultCount := 0
+	subscription := f.gateway.Consume(f.task, gateway.OutputResults, "consumer", nil, func(results []gateway.Result, _ uint64, _ error) {
+		resultCount += len(results)
+	})
+	subscription.WindowBytes, subscription.IsDeferred = 1, true
+	f.World.RunFor(5 * time.Second)
+	require.Zero(t, resultCount)
+	subscription.Resume()
+	f.World.RunFor(5 * time.Second)
+	require.Equal(t, 1, resultCount)
+}

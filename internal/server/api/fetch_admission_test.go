@@ -1,0 +1,24 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFetchAdmitsOnlyThePartitionsWhoseResultsFit(t *testing.T) {
+	for resultBytes, expectedCount := range map[int]int{100: defaultFetchCount, 100_000: 42, 16 << 20: minSenderCount} {
+		f := &fetch{remainingCount: defaultFetchCount, remainingBytes: maxFetchBytes}
+		for range 192 {
+			f.partitions = append(f.partitions, fetchedPartition{queue: &resultQueue{isOpen: true}})
+		}
+		admittedCount := 0
+		for admitted := f.admitSenders(); len(admitted) > 0; admitted = f.admitSenders() {
+			admittedCount += len(admitted)
+			for _, queue := range admitted {
+				queue.firstResultBytes = resultBytes
+			}
+		}
+		require.Equal(t, expectedCount, admittedCount, "resultBytes %d", resultBytes)
+	}
+}
