@@ -55,7 +55,7 @@ func (c *compactor) isActive() bool {
 // countSpareBytes returns the free space that a step must leave, so that compaction can follow it. A state that grows
 // must also leave the headroom of working sets.
 func (c *compactor) countSpareBytes() int64 {
-	if !c.isActive() {
+	if !c.isActive() || c.task.throttle.timerPriority.isActive {
 		return 0
 	}
 	keyed, space := c.task.keyed, c.task.throttle.admittedSpace
@@ -68,9 +68,9 @@ func (c *compactor) countSpareBytes() int64 {
 	return keyed.CountMaxRecordBytes()
 }
 
-// hasStateGrown reports whether the state has grown since a disk became nearly full.
+// hasStateGrown reports whether the state has grown since a disk became nearly full. It is false for a timer with priority.
 func (c *compactor) hasStateGrown() bool {
-	return c.isActive() && c.task.keyed.CountLiveBytes() > c.maxLiveBytes
+	return c.isActive() && !c.task.throttle.timerPriority.isActive && c.task.keyed.CountLiveBytes() > c.maxLiveBytes
 }
 
 // findUrgentTarget returns the targetIndex of an urgent scan, which includes earlier copies that steps have made obsolete.

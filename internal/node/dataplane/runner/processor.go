@@ -82,7 +82,7 @@ func (p *processor) advanceProcessing() {
 	if !isOutdated && !requiresCheckpoint && !task.checkpointer.hasUnsentChunks() {
 		task.releaser.releaseCode(task)
 	}
-	limit := task.throttle.getBatchLimit(p.inputs.countDeferredBytes())
+	limit := p.selectBatchLimit()
 	switch {
 	case task.checkpointer.canStart() && (requiresCheckpoint || task.export.needsCheckpoint() || task.checkpointer.isDue(p.backlog)) &&
 		task.checkpointer.admitBytes(task.checkpointer.checkpointBytes):
@@ -170,6 +170,9 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 				p.appendFailure(batch[len(results)], err)
 			}
 		})
+		if p.unlogged != nil && err == nil && batch[0].step.GetTimer() == nil {
+			p.unlogged.messages = batch
+		}
 	})
 }
 
@@ -189,6 +192,7 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 	}
 	p.task.compactor.stepBytes += int64(loggedBytes)
 	p.task.throttle.lastBatchIndex = p.task.log.LastIndex()
+	p.task.throttle.timerPriority.finishBatch(p.task.keyed.CountLiveBytes())
 
 	p.task.log.AddLoad(int64(loggedBytes) + p.task.checkpointer.computeAmortizedBytes(max(inputBytes, loggedBytes)))
 	if p.instance.traits.IsStateless {

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"slices"
 	"time"
 
 	"furrow.example/furrow/internal/node/dataplane/steplog"
@@ -30,6 +31,8 @@ type inputSelector struct {
 	needsStart bool
 	// deferred was taken from its source, and starts the next batch.
 	deferred *pendingStep
+	// requeued follows deferred. Its steps have run, and were discarded.
+	requeued []*pendingStep
 	// A round of all timers that had expired at roundStartTime alternates with one batch of messages.
 	roundStartTime                time.Duration
 	isInTimerRound, isMessageTurn bool
@@ -55,6 +58,11 @@ func newInputSelector(owner *ownedTask, instance *instance) *inputSelector {
 // takeBatch returns the next inputs. A control message, or an input that has failed before, is a batch by itself. A
 // timer can only be first, because any earlier step of the batch could cancel it.
 func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep {
+	if s.task.throttle.timerPriority.isActive {
+		next := s.newTimerStep(s.takeTimer())
+		s.setAttemptCount(next)
+		return []*pendingStep{next}
+	}
 	var batch []*pendingStep
 	for len(batch) < maxSteps && limit.byteCount > 0 {
 		next := s.takeNext(len(batch) == 0)
@@ -67,11 +75,7 @@ func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep
 			s.task.scheduleAdvance() // The throttle decides again, with the size of this input.
 			break
 		}
-		next.attemptCount = s.task.writer.State().CountAttempts(next.message.ID, s.instance.revision)
-		if next.attemptCount > 0 {
-			next.step.RetriedMessageId = next.message.ID
-		}
-		if next.attemptCount > 0 || next.control != nil {
+		if s.setAttemptCount(next); next.attemptCount > 0 || next.control != nil {
 			if len(batch) == 0 {
 				return []*pendingStep{next}
 			}
@@ -84,6 +88,27 @@ func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep
 		}
 	}
 	return batch
+}
+
+func (s *inputSelector) setAttemptCount(next *pendingStep) {
+	if next.attemptCount = s.task.writer.State().CountAttempts(next.message.ID, s.instance.revision); next.attemptCount > 0 {
+		next.step.RetriedMessageId = next.message.ID
+	}
+}
+
+func (s *inputSelector) hasRunnableTimer() bool {
+	return !s.task.router.awaitsMovedState() && s.timers.hasExpiredBy(s.task.env.Clock.Now()) && (s.deferred == nil || s.deferred.step.GetTimer() == nil)
+}
+
+// requeueMessages discards the effects of the last batch of a keyed task, so that it runs again.
+func (s *inputSelector) requeueMessages(batch []*pendingStep) {
+	for _, pending := range batch {
+		pending.step, pending.writes = &steplogpb.Step{Input: pending.step.Input}, nil
+	}
+	if s.deferred != nil {
+		batch, s.deferred = append(batch, s.deferred), nil
+	}
+	s.requeued = slices.Concat(batch, s.requeued)
 }
 
 // countDeferredBytes returns the size of the input that starts the next batch, or 0 if none has been chosen.
@@ -119,6 +144,11 @@ func (s *inputSelector) takeNext(isFirst bool) *pendingStep {
 	if deferred := s.deferred; deferred != nil {
 		s.deferred = nil
 		return deferred
+	}
+	if len(s.requeued) > 0 {
+		next := s.requeued[0]
+		s.requeued = slices.Delete(s.requeued, 0, 1)
+		return next
 	}
 	if s.isMessageTurn || s.messageCredit > 0 && s.timerDebt == 0 {
 		s.isMessageTurn = false

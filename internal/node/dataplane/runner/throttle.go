@@ -29,6 +29,7 @@ type throttle struct {
 	expansion float64
 	// discardedBytes is the size of the next step, if it has run before and did not fit.
 	discardedBytes int64
+	timerPriority  timerPriority
 	// isBlocked means that disk space, and not the window of uncommitted entries, stopped the last batch.
 	isBlocked bool
 	// requiredBytes, if not 0, is the free disk space for which a blocked task's next input waits.
@@ -73,7 +74,9 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 	log.SetWorkingSet(t.computeWorkingSet(), checkpointer.checkpointBytes)
 	t.isBlocked, t.requiredBytes = false, 0
 	space, stepBytes := log.MeasureDiskSpace(), max(1, nextInputBytes, t.discardedBytes)
-	t.admittedSpace = space
+	if t.admittedSpace = space; t.timerPriority.isActive {
+		stepBytes = 1
+	}
 	// A batch can exceed its limit by one input.
 	smallBytes := min(space.QuotaBytes, space.UnreservedBytes/2)
 	requiredBytes := t.countRequiredBytes(nextInputBytes, stepBytes)
@@ -125,7 +128,9 @@ func (t *throttle) exceedsAdmission(inputBytes, stepBytes int64) bool {
 // admitSteps reports whether steps of stepBytes, which have run on inputs of inputBytes, may be appended.
 func (t *throttle) admitSteps(inputBytes, stepBytes int64) bool {
 	requiredBytes := t.countRequiredBytes(inputBytes, stepBytes)
-	t.expansion, t.discardedBytes = max(1, float64(stepBytes)/float64(max(1, inputBytes))), 0
+	if !t.timerPriority.isActive {
+		t.expansion, t.discardedBytes = max(1, float64(stepBytes)/float64(max(1, inputBytes))), 0
+	}
 	log, wasBlocked := t.task.log, t.isBlocked
 	t.isBlocked, t.requiredBytes = false, 0
 	isAdmitted := log.ReserveSpace(stepBytes, requiredBytes-stepBytes) || t.mayUseReserve(requiredBytes)

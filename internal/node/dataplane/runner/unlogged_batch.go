@@ -12,6 +12,8 @@ type unloggedBatch struct {
 	isOversized     bool
 	discardDeadline time.Duration
 	appendSteps     func()
+	// messages is the batch, if it has only messages and none has failed.
+	messages []*pendingStep
 }
 
 // appendWhenAdmitted calls appendSteps once the disks have space for the steps of batch and for snapshotBytes.
@@ -40,6 +42,10 @@ func (p *processor) advanceUnloggedBatch() {
 	case task.throttle.admitSteps(batch.inputBytes, batch.stepBytes):
 		p.unlogged = nil
 		batch.appendSteps()
+		task.scheduleAdvance()
+	case batch.messages != nil && task.env.Clock.Now() >= batch.discardDeadline && p.prioritizeTimer():
+		p.unlogged, task.throttle.discardedBytes = nil, batch.firstStepBytes
+		p.inputs.requeueMessages(batch.messages)
 		task.scheduleAdvance()
 	case p.instance.traits.IsStateless:
 		if checkpointer := task.checkpointer; task.throttle.isBlocked && checkpointer.canStart() && checkpointer.isDue(p.backlog) &&
