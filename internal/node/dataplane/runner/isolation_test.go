@@ -13,6 +13,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
@@ -101,15 +102,19 @@ func (l launchObserver) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec,
 
 func TestFatalFactoryEndsNoNodeFromTheThirdOwnerOn(t *testing.T) {
 	for _, settings := range []string{"handler: number", "handler: number, standby: true"} {
+		const nodeCount = 15
 		var f *fixture
 		var crashEpochs []uint64
+		var crashedHosts []*sim.Host
 		hostCount := 0
-		options := simulator.Options{Seed: 1, NodeCount: 15, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
+		options := simulator.Options{Seed: 1, NodeCount: nodeCount, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
 			hostIndex := hostCount
 			hostCount++
 			crashing := launchObserver{launcher, func() {
+				require.Less(t, hostIndex, nodeCount, "a restarted node has launched the handler")
 				if f != nil {
 					crashEpochs = append(crashEpochs, f.GetTask(f.middle).Epoch)
+					crashedHosts = append(crashedHosts, f.World.Hosts()[hostIndex])
 					clock.AfterFunc(0, f.World.Hosts()[hostIndex].Crash)
 				}
 			}}
@@ -117,7 +122,11 @@ func TestFatalFactoryEndsNoNodeFromTheThirdOwnerOn(t *testing.T) {
 		}}
 		f = startFixture(t, options, settings)
 		f.updateChain(1, settings+", config: {interval: zero}")
-		f.World.RunFor(50 * time.Second)
+		f.World.RunFor(20 * time.Second)
+		for _, host := range crashedHosts { // They may include all replicas.
+			host.Start()
+		}
+		f.World.RunFor(30 * time.Second)
 		require.Less(t, slices.Max(crashEpochs), uint64(3*controlstate.BallotRange), settings)
 		if !f.pipeline.Spec.Stages[1].Standby {
 			require.Len(t, crashEpochs, 2)

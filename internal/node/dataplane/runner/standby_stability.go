@@ -3,13 +3,15 @@ package runner
 import "furrow.example/furrow/internal/node/dataplane/steplog"
 
 // mayRunHandler reports false while the owner may be isolating the task's handler, which could end this node too.
+// A restarted node cannot know that before it has rejoined.
 func (s *standby) mayRunHandler() bool {
 	record, found := s.control.State().Task(s.id)
 	if !found {
 		return true
 	}
 	pipeline, _ := s.control.State().Pipeline(s.id.Pipeline())
-	s.awaitsStability = s.findIsolatedLauncher(pipeline.GetTaskStage(s.id).GetHandler()) != nil && s.needsIsolation(record.GetPreviousBaseBallot(), s.stableBallot)
+	s.awaitsStability = s.findIsolatedLauncher(pipeline.GetTaskStage(s.id).GetHandler()) != nil &&
+		(!s.control.State().IsLive(s.env.Self) || s.needsIsolation(record.GetPreviousBaseBallot(), s.stableBallot))
 	if s.awaitsStability && s.env.Clock.Now() >= s.nextStabilityReadTime && s.logs.IsReplicaCurrent(s.id) {
 		s.readStableBallot()
 	}
