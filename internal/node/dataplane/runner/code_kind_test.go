@@ -7,21 +7,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/task"
 )
 
 // These updates have no start check, which would refuse the first.
 func TestRevertFromStatefulToKeyedCodeResumesEveryPartition(t *testing.T) {
 	for _, parallelisms := range [][2]int{{2, 2}, {1, 3}, {2, 4}} {
-		t.Run(fmt.Sprint(parallelisms), func(t *testing.T) { requireRevertResumes(t, "keyed", "stateful", parallelisms[0], parallelisms[1]) })
+		t.Run(fmt.Sprint(parallelisms), func(t *testing.T) {
+			require.Zero(t, countMissingResults(t, parallelisms[0], parallelisms[1], "keyed", "stateful", "keyed"))
+		})
 	}
 }
 
 func TestRevertFromKeyedToStatefulCodeResumesEveryPartition(t *testing.T) {
-	requireRevertResumes(t, "stateful", "keyed", 2, 2)
+	require.Zero(t, countMissingResults(t, 2, 2, "stateful", "keyed", "stateful"))
 }
 
-func requireRevertResumes(t *testing.T, originalKind, otherKind string, oldParallelism, newParallelism int) {
+func TestRevertAfterADetourThroughStatelessCodeResumesEveryPartition(t *testing.T) {
+	knownbug.ExpectFailure(t, "HANG-29", countMissingResults(t, 2, 2, "keyed", "stateless", "stateful", "keyed") == 0)
+}
+
+// countMissingResults publishes to code of each of kinds in turn.
+func countMissingResults(t *testing.T, oldParallelism, newParallelism int, kinds ...string) int {
 	const keyCount, settings = 8, "handler: custom, parallelism: %d, config: {kind: %s}"
 	countMessage := func(ctx task.Context, count *int, _ task.Message) error {
 		*count++
@@ -29,14 +37,17 @@ func requireRevertResumes(t *testing.T, originalKind, otherKind string, oldParal
 		return nil
 	}
 	f := startCustomChain(t, func(config task.Config) (task.Task, error) {
-		if config.Settings["kind"] == "stateful" {
+		switch config.Settings["kind"] {
+		case "stateful":
 			return task.Stateful(countMessage)(config)
+		case "stateless":
+			return task.Func(func(ctx task.Context, message task.Message) error { return countMessage(ctx, new(int), message) }), nil
 		}
 		return task.Keyed(countMessage)(config)
-	}, fmt.Sprintf(settings, oldParallelism, originalKind))
+	}, fmt.Sprintf(settings, oldParallelism, kinds[0]))
 	f.publish(1, 0)
 	f.waitForResultCount(1)
-	for _, kind := range []string{otherKind, originalKind} {
+	for _, kind := range kinds[1:] {
 		f.updatePipeline(formatChain(fmt.Sprintf(settings, newParallelism, kind)))
 		f.World.RunFor(time.Second)
 		for index := range keyCount {
@@ -44,5 +55,5 @@ func requireRevertResumes(t *testing.T, originalKind, otherKind string, oldParal
 		}
 		f.World.RunFor(10 * time.Second)
 	}
-	require.Len(t, f.consumer.Results, 1+2*keyCount)
+	return 1 + len(kinds[1:])*keyCount - len(f.consumer.Results)
 }
