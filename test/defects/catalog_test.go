@@ -87,7 +87,7 @@ var catalog = []defect{
 		file:     "internal/node/dataplane/replog/restorer.go",
 		original: "r.isDamaged[task] = true",
 		mutated:  "delete(r.isDamaged, task)",
-		check:    check{"internal/testing/simulator", randomTrials, "P1: entry .* stays damaged|has status .* IsUnderReplicated:true"},
+		check:    check{"internal/testing/simulator", randomTrials, "P1: entry .* stays damaged"},
 	},
 	{
 		name:     "P1 count a damaged replica as a short one",

@@ -16,6 +16,7 @@ func (c *Cluster) WaitUntilHealthy() error { return c.WaitUntil(c.checkHealth) }
 func (c *Cluster) checkHealth() error {
 	active := c.ListActiveNodes()
 	state := active[0].Control.State()
+	var zones []string
 	for _, member := range active {
 		if self := member.Env.Self; !member.Control.IsMember() || !state.IsLive(self) {
 			return fmt.Errorf("node %v is not a member", self)
@@ -23,9 +24,11 @@ func (c *Cluster) checkHealth() error {
 		if epoch := member.Control.State().ConfigEpoch(); epoch != state.ConfigEpoch() {
 			return fmt.Errorf("node %v is in configuration %d, and %v in %d", member.Env.Self, epoch, active[0].Env.Self, state.ConfigEpoch())
 		}
+		record, _ := state.Node(member.Env.Self.Name)
+		zones = append(zones, record.Zone)
 	}
 	voters := listExpectedVoters(state)
-	if minimum := min(9, scheduler.CountVoters(len(active))); len(voters) < minimum {
+	if minimum := countRequiredVoters(zones); len(voters) < minimum {
 		return fmt.Errorf("voters are %v; expected at least %d", voters, minimum)
 	}
 	for _, voter := range voters {
@@ -43,6 +46,26 @@ func (c *Cluster) checkHealth() error {
 	return nil
 }
 
+// countRequiredVoters returns the minimum voter count, given the zone of each node. It is the largest count from five up at
+// which no zone needs a majority, or the full count if there is none. It does not call the scheduler's zone rule, which it checks.
+func countRequiredVoters(zones []string) int {
+	zoneSizes := map[string]int{}
+	for _, zone := range zones {
+		zoneSizes[zone]++
+	}
+	fullCount := min(9, scheduler.CountVoters(len(zones)))
+	for count := fullCount; count >= 5; count -= 2 {
+		eligibleCount := 0
+		for _, size := range zoneSizes {
+			eligibleCount += min(size, count/2)
+		}
+		if eligibleCount >= count {
+			return count
+		}
+	}
+	return fullCount
+}
+
 // listExpectedVoters omits the absent voters that no node can replace.
 func listExpectedVoters(state *controlstate.State) []ident.Member {
 	return slices.DeleteFunc(slices.Clone(state.Voters()), func(voter ident.Member) bool { return scheduler.IsRetainedVoter(state, voter) })
@@ -50,13 +73,16 @@ func listExpectedVoters(state *controlstate.State) []ident.Member {
 
 func (c *Cluster) checkTaskHealth(record *controlstate.Task) error {
 	status := c.GetTaskStatus(record.ID)
+	if err := c.checkDamageRepaired(record.ID, status.Replicas); err != nil {
+		return err
+	}
 	if status.State != "running" || status.IsUnderReplicated {
 		return fmt.Errorf("task %+v has status %+v", record, status)
 	}
 	if c.countInactive(record.Witnesses.Members) > 1 {
 		return fmt.Errorf("task %+v has lost two witnesses", record)
 	}
-	return c.checkDamageRepaired(record.ID, status.Replicas)
+	return nil
 }
 
 func (c *Cluster) countInactive(members []ident.Member) (count int) {
