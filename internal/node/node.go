@@ -2,6 +2,8 @@
 package node
 
 import (
+	"time"
+
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/degradation"
@@ -78,5 +80,11 @@ func New(env platform.Env, config Config) *Node {
 	return n
 }
 
+// detachmentQueueDelay is the mean inbox delay of urgent messages beyond which a node's view is out of date. The votes of its
+// peers wait in the same queue, so such a node may not learn that it is outvoted.
+const detachmentQueueDelay = 500 * time.Millisecond
+
 // IsDetached reports whether clients should look for another node, because the routes of this one may be out of date.
-func (n *Node) IsDetached() bool { return !n.Control.IsConnected() || n.Degradation.IsOutvoted() }
+func (n *Node) IsDetached() bool {
+	return !n.Control.IsConnected() || n.Degradation.IsOutvoted() || n.Env.Network.QueueDelay() > detachmentQueueDelay
+}

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/node/controlplane/degradation"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 )
 
 func forEachSeededChain(t *testing.T, seedCount uint64, nodeCount int, test func(c *chain)) {
@@ -42,6 +44,20 @@ func TestOwnerWithAHungDiskLosesItsRolesUntilItRecovers(t *testing.T) {
 		require.True(c.t, c.World.RunUntil(time.Minute, func() bool { return !state.IsDegraded(name) }))
 		require.True(c.t, state.IsLive(host.Env().Self))
 		c.requireDelivery()
+	})
+}
+
+func TestStarvedNodeDetachesWithoutTheVotesOfItsPeers(t *testing.T) {
+	forEachSeededChain(t, 4, 6, func(c *chain) {
+		c.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceDegradation }
+		name := c.GetTask(c.sink).Standby
+		starved := c.Node(name)
+		c.World.Host(name).MessageTime = 10 * time.Millisecond
+		require.True(c.t, c.World.RunUntil(time.Minute, func() bool { return starved.Env.Network.QueueDelay() > 600*time.Millisecond }))
+		require.True(c.t, starved.IsDetached())
+
+		c.World.Host(name).MessageTime = 100 * time.Microsecond
+		require.True(c.t, c.World.RunUntil(5*time.Second, func() bool { return !starved.IsDetached() }))
 	})
 }
 
