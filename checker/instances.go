@@ -46,6 +46,7 @@ type taskInstances struct {
 	newestEpoch uint64
 	// newestBallot is its latest ballot. A restart keeps the ballot and increases the epoch.
 	newestBallot uint64
+	newestNode   string
 	// checkpointStep is the step of the newest checkpoint that is known to have committed. A commit cannot be seen
 	// from outside, but an instance has one checkpoint in progress at a time, so its next snapshot implies it.
 	checkpointStep uint64
@@ -101,12 +102,17 @@ func (t *instanceTable) observeStep(node string, event *Stepped) instanceRank {
 
 func (t *instanceTable) activate(node string, current *instance, event *Stepped) {
 	task := &t.tasks[event.Task]
+	if event.Ballot == 0 || event.Ballot > event.Epoch {
+		t.report(LocalRecovery, "%v on node %s has ballot %d: expected 1 to its epoch %d", event.Task, node, event.Ballot, event.Epoch)
+	}
 	task.activeCount++
 	current.rank = instanceRank{epoch: event.Epoch, ordinal: task.activeCount}
 	if current.rank.isBefore(task.newest) {
 		return // A fenced instance. Its outputs must not be accepted.
 	}
-	isRestart := event.Epoch == task.newest.epoch || event.Epoch == task.newestEpoch || event.Ballot != 0 && event.Ballot == task.newestBallot
+	// The ballot may have grown since the last step. Only a restart increases the difference between epoch and ballot.
+	hasIncrementGrown := node == task.newestNode && event.Epoch-event.Ballot > task.newestEpoch-task.newestBallot
+	isRestart := event.Epoch == task.newest.epoch || event.Epoch == task.newestEpoch || event.Ballot == task.newestBallot || hasIncrementGrown
 	if task.activeCount > 1 && isRestart && t.lastFaultTime[node] <= task.newestSince {
 		t.report(LocalRecovery, "%v was restarted on node %s with epoch %d and ballot %d, without a fault on that node",
 			event.Task, node, event.Epoch, event.Ballot)
@@ -116,7 +122,7 @@ func (t *instanceTable) activate(node string, current *instance, event *Stepped)
 			"%v on node %s recovered from step %d: its last checkpoint is at step %d or later",
 			event.Task, node, current.resumedAt, current.checkpointAtResume)
 	}
-	task.newest, task.newestSince = current.rank, t.now
+	task.newest, task.newestSince, task.newestNode = current.rank, t.now, node
 }
 
 func (t *instanceTable) observeSnapshot(node string, event *Snapshotted) {

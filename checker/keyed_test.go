@@ -46,7 +46,7 @@ func (i *keyedInstance) rewrite(input Message, entryID uint64, outputCount int) 
 	entry := EntryAccess{ID: entryID, ReadVersion: i.versions[entryID], WrittenVersion: i.versions[entryID]*1_000_003 + input.Digest}
 	i.versions[entryID] = entry.WrittenVersion
 	i.position.Step++
-	stepped := &Stepped{Task: i.task, Instance: i.id, Epoch: i.epoch, Input: input, Position: i.position, Entry: entry}
+	stepped := &Stepped{Task: i.task, Instance: i.id, Epoch: i.epoch, Ballot: i.ballot, Input: input, Position: i.position, Entry: entry}
 	for range outputCount {
 		i.outputCount++
 		output = Message{Sender: i.task, Sequence: i.outputCount, Epoch: i.epoch, Digest: i.history.drawUnique(), IsSampled: i.hasSampledOutputs}

@@ -88,7 +88,7 @@ type Stepped struct {
 	// Instance is a random id of the task instance.
 	Instance uint64
 	Epoch    uint64
-	// Ballot is the part of Epoch that the instances of one owner share, or 0 if it is unknown.
+	// Ballot is the part of Epoch that the instances of one owner share. It is 0 only in replay.
 	Ballot   uint64
 	IsReplay bool
 	Input    Message

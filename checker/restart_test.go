@@ -6,6 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestStepWithoutABallotIsReported(t *testing.T) {
+	h := newTestHistory()
+	h.source.ballot = 0
+	h.forward(h.publish())
+	require.Len(t, h.Violations(), 1)
+	require.Contains(t, h.Violations()[0].Detail, "has ballot 0")
+}
+
 func TestRestartIsDetectedByItsBallot(t *testing.T) {
 	for name, test := range map[string]struct {
 		// The first instance starts with ballot 1, and ends with previousBallot.
@@ -16,6 +24,7 @@ func TestRestartIsDetectedByItsBallot(t *testing.T) {
 		"next epoch":                    {1, 1, 2, "b", true},
 		"skipped epoch":                 {1, 1, 3, "b", true},
 		"ballot grew before restart":    {2, 2, 4, "b", true},
+		"ballot grew without a step":    {1, 5, 6, "b", true},
 		"fault on the same node":        {1, 1, 3, "a", false},
 		"reassignment to the same node": {1, 2, 2, "b", false},
 	} {

@@ -45,7 +45,12 @@ func startKeyedRun(t *testing.T, stages string) *keyedRun {
 	return r
 }
 
-func (r *keyedRun) Record(event any) { r.Observe(checker.Record{Event: event}) }
+func (r *keyedRun) Record(event any) {
+	if stepped, isStep := event.(*checker.Stepped); isStep {
+		stepped.Ballot = stepped.Epoch // Only the context of a node has a ballot.
+	}
+	r.Observe(checker.Record{Event: event})
+}
 
 func (r *keyedRun) forward(t *testing.T, input Publication) {
 	r.Record(&input.Record)
