@@ -33,3 +33,14 @@ func TestImportMovesOnlyTimersThatAreNamedAfterAKey(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 }
+
+func TestImportWithEqualParallelismMovesNoTimer(t *testing.T) {
+	var timers keylessTimers
+	move := repartition.Move{SourcePartition: 1, SourceParallelism: 2, TargetParallelism: 2}
+	for _, name := range []string{"north", "east", "south", "west"} {
+		parts := dividePage(timers.takeTimers(&furrowv1.StatePage{Timers: []*furrowv1.StateTimer{{Name: []byte(name)}}}, move), move)
+		require.Len(t, parts, 1, name)
+		require.Len(t, parts[1].GetTimers(), 1, name)
+	}
+	require.Empty(t, timers.dividePages())
+}

@@ -344,8 +344,8 @@ var catalog = []defect{
 	{
 		name:     "P1 report messages as spooled before their fsync",
 		file:     "internal/node/dataplane/spool/append.go",
-		original: "s.env.Store.Sync(func() { done(position, err) })",
-		mutated:  "s.env.Clock.AfterFunc(0, func() { done(position, err) })",
+		original: "s.env.Store.Sync(func() {\n\t\tif err != nil ||",
+		mutated:  "s.env.Clock.AfterFunc(0, func() {\n\t\tif true ||",
 		check:    check{"internal/testing/simulator", "TestSpoolUnderRandomFaults", "are missing without a report|an intact spool has reported"},
 	},
 }

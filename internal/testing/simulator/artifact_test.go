@@ -30,11 +30,15 @@ type artifactCluster struct {
 }
 
 func startArtifactCluster(t *testing.T, seed uint64, nodeCount int) *artifactCluster {
-	cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: nodeCount})
+	return startArtifactClusterWithOptions(t, simulator.Options{Seed: seed, NodeCount: nodeCount})
+}
+
+func startArtifactClusterWithOptions(t *testing.T, options simulator.Options) *artifactCluster {
+	cluster, err := simulator.StartCluster(options)
 	require.NoError(t, err)
 	cluster.World.Link.BytesPerSecond = 2_500_000
 	content := make([]byte, 1_500_000)
-	_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(content)
+	_, _ = rand.NewChaCha8([32]byte{byte(options.Seed)}).Read(content)
 	return &artifactCluster{Cluster: cluster, t: t, content: content, hash: fmt.Sprintf("%x", sha256.Sum256(content))}
 }
 
@@ -126,13 +130,20 @@ func TestArtifactIsRepairedAfterDiskLoss(t *testing.T) {
 }
 
 func TestArtifactCopiesAreCollectedOnlyWhenUnused(t *testing.T) {
-	c := startArtifactCluster(t, 3, 6)
+	t.Run("ideal link", func(t *testing.T) { requireCollectionOfUnusedCopies(t, simulator.RadioLink) })
+	t.Run("transport", func(t *testing.T) { requireCollectionOfUnusedCopies(t, newTransportLink()) })
+}
+
+func requireCollectionOfUnusedCopies(t *testing.T, link sim.Link) {
+	c := startArtifactClusterWithOptions(t, simulator.Options{Seed: 3, NodeCount: 9, Link: link})
 	id := c.submitPipeline()
 	for _, host := range c.World.Hosts() {
 		require.NoError(t, c.fetchArchive(host.Name))
 	}
 	c.World.RunFor(artifact.RetentionPeriod + 2*time.Minute)
-	require.Subset(t, c.requireCopies(3, 5), []string{c.GetTask(id).Owner.Name, c.GetTask(id).Standby})
+	copies, record := c.requireCopies(3, 6), c.GetTask(id)
+	require.Subset(t, copies, []string{record.Owner.Name, record.Standby})
+	require.LessOrEqual(t, len(excludeNames(copies, record.Owner.Name, record.Standby, record.SecondStandby)), 3, "holders among %v", copies)
 
 	c.World.Intercept = func(packet sim.Packet) bool {
 		require.NotEqual(t, platform.ServiceArtifact, packet.Service, "a replicated artifact causes traffic")
@@ -143,7 +154,7 @@ func TestArtifactCopiesAreCollectedOnlyWhenUnused(t *testing.T) {
 
 	require.NoError(t, c.Execute(c.Node("n1"), controlstate.DeletePipeline{ID: id.Pipeline()}))
 	c.World.RunFor(artifact.RetentionPeriod - time.Minute)
-	restarted := c.World.Host(c.requireCopies(3, 5)[0])
+	restarted := c.World.Host(c.requireCopies(len(copies), len(copies))[0])
 	restarted.Crash()
 	restarted.Start()
 	c.World.RunFor(3 * time.Minute)

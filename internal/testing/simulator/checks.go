@@ -15,12 +15,11 @@ import (
 )
 
 // checkThreeCopies looks for a message that was just acknowledged, or for an output that replaces it, in synced data.
-// It skips messages that may have been trimmed, and runs in which a disk was lost or rolled back. A damaged entry
-// may have held the message, so it counts as a copy.
+// It skips messages that may have been trimmed, and those that were published before the latest loss or rollback
+// of a disk. A damaged entry may have held the message, so it counts as a copy.
 func (t *trial) checkThreeCopies(message gateway.Message) {
 	published := t.findStep(message.Payload)
-	lossCount := t.counts["fault: stale disk"] + t.counts["fault: stale quorum"] + t.counts["fault: stale standby"] + t.counts["fault: lost disk"]
-	if lossCount > 0 || t.accepted[published.task][published] != nil ||
+	if t.faults.diskLossCount > published.diskLossCount || t.accepted[published.task][published] != nil ||
 		len(spec.ListReaders(t.pipeline.Spec, published.task.StageIndex())) == 0 {
 		return
 	}

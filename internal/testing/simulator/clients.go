@@ -68,19 +68,25 @@ type Producer struct {
 	session
 	// OnAcknowledged, if set, runs once for each message, in order.
 	OnAcknowledged func(gateway.Message)
+	// MaxInFlightCount, if not zero, limits the sent and unacknowledged messages, as the window of a real client does.
+	MaxInFlightCount int
 
 	task     ident.TaskID
 	name     string
 	messages []gateway.Message
 	// hashes[i] is the running hash before messages[i].
-	hashes            []uint64
-	acknowledgedCount int
+	hashes []uint64
+	// sentCount includes the acknowledged messages, and the others that the current node has received.
+	acknowledgedCount, sentCount int
 }
 
 // NewProducer returns a producer for a task of a stage without inputs.
 func (c *Cluster) NewProducer(task ident.TaskID, name string) *Producer {
 	producer := &Producer{session: session{cluster: c}, task: task, name: name, hashes: []uint64{0}}
-	producer.keepAttached(func() { producer.sendFrom(producer.acknowledgedCount) })
+	producer.keepAttached(func() {
+		producer.sentCount = producer.acknowledgedCount
+		producer.sendMessages()
+	})
 	return producer
 }
 
@@ -89,16 +95,17 @@ func (p *Producer) Publish(key string, payload []byte) {
 	p.hashes = append(p.hashes, producerhash.Extend(p.hashes[len(p.messages)], key, payload))
 	p.messages = append(p.messages, gateway.Message{Key: key, Payload: payload})
 	if p.isAttached() {
-		p.sendFrom(len(p.messages) - 1)
+		p.sendMessages()
 	}
 }
 
 // PendingCount returns the number of messages that have not been acknowledged.
 func (p *Producer) PendingCount() int { return len(p.messages) - p.acknowledgedCount }
 
-func (p *Producer) sendFrom(firstIndex int) {
-	for index := firstIndex; index < len(p.messages); index++ {
-		previousHash := p.hashes[index]
+func (p *Producer) sendMessages() {
+	for p.sentCount < len(p.messages) && (p.MaxInFlightCount == 0 || p.sentCount < p.acknowledgedCount+p.MaxInFlightCount) {
+		index, previousHash := p.sentCount, p.hashes[p.sentCount]
+		p.sentCount++
 		cancel := p.node.Gateway.Publish(p.task, p.name, uint64(index+1), &previousHash, p.messages[index:index+1], func(_ gateway.ProducerPosition, err error) {
 			if err != nil {
 				p.LastError = err
@@ -109,6 +116,9 @@ func (p *Producer) sendFrom(firstIndex int) {
 				if p.OnAcknowledged != nil {
 					p.OnAcknowledged(p.messages[p.acknowledgedCount])
 				}
+			}
+			if p.MaxInFlightCount > 0 && p.isAttached() {
+				p.sendMessages()
 			}
 		})
 		p.cancels = append(p.cancels, cancel)

@@ -37,7 +37,6 @@ func (c *chain) recoverOnMinority(isRestarted bool, runOnMajority func()) (major
 			c.crashNodes(name)
 		} else {
 			c.World.Host(name).Pause()
-			c.World.Isolate(name)
 		}
 	}
 	c.startNodes(minority...)
@@ -48,7 +47,6 @@ func (c *chain) recoverOnMinority(isRestarted bool, runOnMajority func()) (major
 			if isRestarted {
 				c.startNodes(name)
 			} else {
-				c.World.Rejoin(name)
 				c.World.Host(name).Resume()
 			}
 		}

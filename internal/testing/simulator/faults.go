@@ -61,6 +61,8 @@ type faultInjector struct {
 	counts       map[string]int
 	// finishRollback ends the latest rollBackQuorum, which must not outlast its round. It may be nil.
 	finishRollback func()
+	// diskLossCount counts the losses and rollbacks of disks that have taken effect.
+	diskLossCount int
 }
 
 func newFaultInjector(cluster *Cluster, counts map[string]int) *faultInjector {
@@ -289,6 +291,7 @@ func (f *faultInjector) rollBackDisk(host *sim.Host) func() {
 		return nil
 	}
 	f.budget.staleDiskCount--
+	f.diskLossCount++
 	host.RestoreDisk(image)
 	return func() { f.startHost(host) }
 }
@@ -306,6 +309,7 @@ func (f *faultInjector) rollBackQuorum(host *sim.Host) func() {
 	reconnect := f.disconnectHost(host)
 	f.finishRollback = sync.OnceFunc(func() {
 		for position, index := range indexes {
+			f.diskLossCount++
 			others[index].RestoreDisk(images[position])
 			f.startHost(others[index])
 		}
@@ -319,6 +323,7 @@ func (f *faultInjector) loseDisk(host *sim.Host) func() {
 		return nil
 	}
 	f.budget.lostDiskCount--
+	f.diskLossCount++
 	delete(f.oldDisks, host.Name)
 	drawElement(f.world.Random, host.WipeDisk, host.CorruptDisk, func() {
 		host.WipeDisk()

@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/simulator"
 )
 
@@ -28,6 +29,13 @@ type chain struct {
 
 func formatChain(name string) string {
 	return "name: " + name + "\nstages:\n- {name: source, handler: identity}\n- {name: sink, inputs: [source], handler: identity}"
+}
+
+// newTransportLink returns simulator.RadioLink with 20 Mbit/s and the model of the real transport.
+func newTransportLink() sim.Link {
+	link := simulator.RadioLink
+	link.BytesPerSecond, link.HasTransport = 2_500_000, true
+	return link
 }
 
 // startChain starts a cluster and a chain that has delivered a few messages.

@@ -31,6 +31,8 @@ type step struct {
 	// timerDeadline is the earliest virtual time at which the step's timer may expire, or 0 if it set none.
 	timerDeadline   time.Duration
 	hasTimerExpired bool
+	// diskLossCount is the number of losses and rollbacks of disks before a message was published.
+	diskLossCount int
 }
 
 func (s *step) String() string { return fmt.Sprintf("#%d(epoch %d)", s.index, s.epoch) }

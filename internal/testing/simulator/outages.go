@@ -65,6 +65,7 @@ func (t *trial) runFounderRollbackRound() error {
 		return nil
 	}
 	t.counts["fault: stale founder"]++
+	t.faults.diskLossCount++
 	for _, name := range t.cluster.PartitionStaleFounder() {
 		if err := t.readPipeline(name); errcode.Of(err) != errcode.NoQuorum {
 			return fmt.Errorf("P6: %s is cut off with the rolled-back founder; expected NO_QUORUM, got code %q", name, errcode.Of(err))

@@ -10,6 +10,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/testing/simulator"
 )
 
 func (c *chain) measureFullestDisk() (liveBytes int64) {
@@ -20,8 +21,18 @@ func (c *chain) measureFullestDisk() (liveBytes int64) {
 }
 
 func TestFaultCase17FullDisksSpareOtherPipelinesAndSurviveARestart(t *testing.T) {
+	t.Run("ideal link", func(t *testing.T) { requireFullDisksSurviveRestart(t, startChain(t, 1, 3)) })
+	t.Run("transport", func(t *testing.T) {
+		cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 3, Link: newTransportLink()})
+		require.NoError(t, err)
+		flooded := addChain(t, cluster, "chain")
+		flooded.producer.MaxInFlightCount = 32 // Resending the whole backlog at each timeout exceeds the bandwidth.
+		requireFullDisksSurviveRestart(t, flooded)
+	})
+}
+
+func requireFullDisksSurviveRestart(t *testing.T, flooded *chain) {
 	const diskBytes = 8 << 20
-	flooded := startChain(t, 1, 3)
 	unrelated := addChain(t, flooded.Cluster, "unrelated")
 	flooded.setDiskCapacity(diskBytes)
 	flooded.consumer.IsStalled = true

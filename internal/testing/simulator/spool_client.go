@@ -20,6 +20,8 @@ type SpoolProducer struct {
 	Position spool.Position
 	// ForgetsPosition makes the producer restart with its node, under a new name.
 	ForgetsPosition bool
+	// OnLoss, if set, receives the spooled messages of each run that ends with SPOOL_LOST.
+	OnLoss func([]gateway.Message)
 
 	cluster   *Cluster
 	host      string
@@ -27,6 +29,8 @@ type SpoolProducer struct {
 	queued    []gateway.Message
 	sentTo    *node.Node
 	isWaiting bool
+	// runStartIndex is the index in Spooled of the first message of the current run.
+	runStartIndex int
 }
 
 // NewSpoolProducer returns a producer that runs on the named host, for the first stage of pipeline.
@@ -71,6 +75,9 @@ func (p *SpoolProducer) sendRequest() {
 		case err == nil:
 			p.Spooled, p.Position = append(p.Spooled, p.request.Messages...), position
 		case errcode.Of(err) != errcode.SpoolFull:
+			if errcode.Of(err) == errcode.SpoolLost && p.OnLoss != nil {
+				p.OnLoss(p.Spooled[p.runStartIndex:])
+			}
 			p.startRun()
 			fallthrough
 		default:
@@ -83,5 +90,6 @@ func (p *SpoolProducer) sendRequest() {
 }
 
 func (p *SpoolProducer) startRun() {
+	p.runStartIndex = len(p.Spooled)
 	p.request.Producer, p.request.Messages, p.Position = fmt.Sprint("camera", p.cluster.World.Now()), nil, spool.Position{}
 }

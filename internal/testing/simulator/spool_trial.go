@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/spool"
@@ -33,12 +34,14 @@ type spoolTrial struct {
 
 	messageCount uint32
 	hasReport    bool
+	// lossReporters holds, by message index, the node that has ended the message's run with SPOOL_LOST.
+	lossReporters map[uint32]ident.Member
 }
 
 // RunSpoolTrial checks that spooled messages arrive at most once and in order under random faults, and that all of them
 // arrive unless the spool's disk had a fault. A loss must then be reported, if the producer remembers its position.
 func RunSpoolTrial(seed uint64) TrialResult {
-	t := &spoolTrial{counts: map[string]int{}}
+	t := &spoolTrial{counts: map[string]int{}, lossReporters: map[uint32]ident.Member{}}
 	err := t.run(seed)
 	return TrialResult{Counts: t.counts, Digest: t.cluster.World.Traffic().Digest, Err: err}
 }
@@ -62,6 +65,11 @@ func (t *spoolTrial) run(seed uint64) (err error) {
 	t.host = t.faults.drawHost()
 	t.producer = t.cluster.NewSpoolProducer(t.host.Name, t.pipeline)
 	t.producer.ForgetsPosition = random.IntN(3) == 0
+	t.producer.OnLoss = func(messages []gateway.Message) {
+		for _, message := range messages {
+			t.lossReporters[binary.BigEndian.Uint32(message.Payload)] = t.host.Env().Self
+		}
+	}
 	t.cluster.OnEvent(func(host, message string) {
 		t.hasReport = t.hasReport || host == t.host.Name && message == spool.OperatorLogMessage
 	})
@@ -132,7 +140,10 @@ func (t *spoolTrial) checkResults() error {
 		}
 	}
 	missing := slices.DeleteFunc(slices.Clone(t.producer.Spooled), func(message gateway.Message) bool {
-		return isDelivered[binary.BigEndian.Uint32(message.Payload)]
+		index := binary.BigEndian.Uint32(message.Payload)
+		// The producer's error suffices only if the disk was then lost, which can precede the report to the operator.
+		reporter, isReported := t.lossReporters[index]
+		return isDelivered[index] || isReported && !reporter.HasSameDisk(t.cluster.Node(t.host.Name).Env.Self)
 	})
 	position, hasDiskFault := t.producer.Position, t.host.HasDiskFault
 	switch {

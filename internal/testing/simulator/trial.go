@@ -201,6 +201,7 @@ func (t *trial) destroyReplicas() {
 		drawElement(world.Random, host.WipeDisk, host.CorruptDisk)()
 		t.faults.startHost(host)
 		t.counts["fault: lost disk"]++
+		t.faults.diskLossCount++
 	}
 }
 
@@ -263,5 +264,5 @@ func (t *trial) publishWithKey(keyIndex, paddingBytes int) {
 	key, random := fmt.Sprint("key", keyIndex), t.cluster.World.Random
 	tasks := ListTasks(t.pipeline, drawElement(random, spec.ListSources(t.pipeline.Spec)...))
 	id := tasks[task.SelectPartition(key, len(tasks))]
-	t.producers[id].Publish(key, t.addStep(&step{task: id, key: key}).encodePayload(paddingBytes))
+	t.producers[id].Publish(key, t.addStep(&step{task: id, key: key, diskLossCount: t.faults.diskLossCount}).encodePayload(paddingBytes))
 }

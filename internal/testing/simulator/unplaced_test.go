@@ -134,7 +134,7 @@ func TestUnplacedTaskIsRepairedAndReturnsToItsOwnerWithoutAQuorum(t *testing.T) 
 			return status.State == "unplaced" && !status.IsUnderReplicated && !slices.Contains(status.Replicas, "n30")
 		})
 		owner := c.findRunningNode(c.source)
-		c.World.RunFor(15 * time.Second)
+		c.World.RunFor(30 * time.Second)
 		require.Equal(t, owner, c.findRunningNode(c.source))
 
 		c.World.Rejoin("n30")

@@ -21,11 +21,11 @@ class DriverTest(unittest.TestCase):
     def test_divergence_of_a_large_state_is_reported(self):
         readings = itertools.count()
 
-        @furrow.stateful(lambda: [bytes(2 << 20)] * 2000)
         def store_reading(context, values, message):
             values.append(next(readings))
             context.emit("", str(values[-1]))
 
-        driver = Driver(store_reading)
-        driver.process("")
-        self.assertRaisesRegex(AssertionError, "reached another state", driver.fail_over)
+        for create_state in lambda: [bytes(2 << 20)], lambda: [bytes(2 << 20)] * 2000:
+            driver = Driver(furrow.stateful(create_state)(store_reading))
+            driver.process("")
+            self.assertRaisesRegex(AssertionError, "reached another state", driver.fail_over)

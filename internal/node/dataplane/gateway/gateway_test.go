@@ -127,6 +127,8 @@ func TestCursorsAreDurableAndIndependent(t *testing.T) {
 	f.requireResults(t, "new", "c")
 	require.Equal(t, errcode.NotFound, errcode.Of(f.acknowledge("slow", 3)))
 	require.Equal(t, errcode.InvalidArgument, errcode.Of(f.acknowledge("fast", 4)))
+	_, err := f.consume("fast", new(uint64(4)))
+	require.Equal(t, errcode.DataUnavailable, errcode.Of(err))
 	for afterSequence, expectedCode := range map[uint64]errcode.Code{1: errcode.Conflict, 4: errcode.DataUnavailable} {
 		_, err := f.consume("slow", &afterSequence)
 		require.Equal(t, expectedCode, errcode.Of(err))

@@ -116,14 +116,25 @@ func TestMessageIDsDifferAfterDeletion(t *testing.T) {
 }
 
 func TestReuseOfEvictedNameIsNoDataLoss(t *testing.T) {
+	t.Run("without a run", func(t *testing.T) {
+		requireReuseOfEvictedName(t, func(f *fixture, payload string) error { return f.publish(1, nil, payload) })
+	})
+	t.Run("with a repeated run", func(t *testing.T) {
+		requireReuseOfEvictedName(t, func(f *fixture, payload string) error {
+			return f.publishInRun("producer", gateway.ProducerRun{}, []byte(payload))
+		})
+	})
+}
+
+func requireReuseOfEvictedName(t *testing.T, publishFirst func(f *fixture, payload string) error) {
 	f := startFixture(t, 3)
 	firstGateway, otherGateway := f.gateway, f.Node("n3").Gateway
-	require.NoError(t, f.publishInRun("producer", gateway.ProducerRun{}, []byte("a")))
+	require.NoError(t, publishFirst(f, "a"))
 	require.NoError(t, f.publish(2, nil, "b", "c"))
 	f.evictProducer(t)
 
 	f.gateway = otherGateway
-	require.NoError(t, f.publishInRun("producer", gateway.ProducerRun{}, []byte("x")))
+	require.NoError(t, publishFirst(f, "x"))
 	f.gateway = firstGateway
 	require.NoError(t, f.publish(2, nil, "y"))
 }

@@ -28,5 +28,5 @@ func TestFollowerThatAnsweredOnlyProbesReturnsWhenLargeMessagesArrive(t *testing
 	}
 
 	c.Intercept = nil
-	c.waitUntil(6*reviewRetryDelay, "the standby follows again", func() bool { return slices.Contains(owner.listReplicas(), "n1") })
+	c.waitUntil((requiredPaddedProbeCount+1)*reviewRetryDelay, "the standby follows again", func() bool { return slices.Contains(owner.listReplicas(), "n1") })
 }

@@ -301,6 +301,14 @@ func (s *simulation) endFaults() {
 
 func (s *simulation) requireRecovery() {
 	if s.enablesClaims {
+		s.waitUntil(10*time.Second, "every log has an owner that accepts entries", func() bool {
+			for _, h := range s.histories {
+				if owner := h.findOwner(); owner == nil || owner.log.phase != phaseOpen {
+					return false
+				}
+			}
+			return true
+		})
 		s.RunFor(3 * renewalDelay) // A claimant that has stopped the owner requests its own assignment.
 	}
 	for _, h := range s.histories {

@@ -1,6 +1,7 @@
 package health_test
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -57,8 +58,17 @@ func TestFailoverEntryNamesItsTasksAndTheWholeOutage(t *testing.T) {
 	f.viewer = f.GetTask(f.ingest).Owner.Name
 	f.World.Host(previous.Owner.Name).Crash()
 	crashTime := f.World.Now()
+	// A claimant runs the task from the later of these events. It has a status only once its assignment has committed.
+	startTimes := map[string]time.Duration{}
+	f.OnRecord(func(host string, record slog.Record) {
+		for attribute := range record.Attrs {
+			if attribute.Value.String() == f.detect.String() && (record.Message == "log opened" || record.Message == "task replayed") {
+				startTimes[host] = f.World.Now()
+			}
+		}
+	})
 	require.True(t, f.World.RunUntil(time.Minute, func() bool { return f.GetTaskStatus(f.detect).RecoveryTime > 0 }))
-	outage := f.World.Now() - crashTime
+	outage := startTimes[f.GetTask(f.detect).Owner.Name] - crashTime
 
 	event := findFailure(t, f.getOverview(time.Second))
 	t.Logf("outage %v, reported as %d ms, of which the recovery is %d ms", outage, event.GetOutageMs(), event.GetRecoveryMs())

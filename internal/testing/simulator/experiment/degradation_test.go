@@ -47,16 +47,38 @@ func TestNothingMovesWhenAllNodesAreEquallySlow(t *testing.T) {
 	for _, fault := range grayFaults {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
-			definition := loadTinyScenario(t)
-			definition.Duration, fault.For = 20*time.Second, 10*time.Second
-			result := runExperiment(t, definition, func(e *experiment.Experiment) {
-				e.InjectFault(fault.Fault, e.SelectNodes(scenario.Selector{All: true})...)
-			})
-			require.Zero(t, result.UndeliveredCount)
-			require.Empty(t, result.DegradedNodes)
-			require.Zero(t, result.MoveCount)
+			// Two adjacent fades, or one with lost heartbeats around it, can exceed the detector's timeout.
+			moveCount, failedNodes := runFleetFault(t, loadTinyScenario(t), fault.Fault)
+			require.LessOrEqual(t, len(failedNodes), 1)
+			if len(failedNodes) == 0 {
+				require.Zero(t, moveCount)
+			}
+
+			withoutFades := loadTinyScenario(t)
+			withoutFades.Network.Fades = nil
+			moveCount, failedNodes = runFleetFault(t, withoutFades, fault.Fault)
+			require.Empty(t, failedNodes)
+			require.Zero(t, moveCount)
 		})
 	}
+}
+
+// runFleetFault injects fault on all nodes. It requires that none is degraded, and that all messages are delivered.
+func runFleetFault(t *testing.T, definition *scenario.Scenario, fault scenario.Fault) (moveCount int, failedNodes map[string]bool) {
+	definition.Duration, fault.For, failedNodes = 20*time.Second, 10*time.Second, map[string]bool{}
+	result := runExperiment(t, definition, func(e *experiment.Experiment) {
+		e.InjectFault(fault, e.SelectNodes(scenario.Selector{All: true})...)
+		e.OnRecord(func(_ string, record slog.Record) {
+			for attribute := range record.Attrs {
+				if record.Message == history.NodeFailed && attribute.Key == "node" {
+					failedNodes[attribute.Value.String()] = true
+				}
+			}
+		})
+	})
+	require.Zero(t, result.UndeliveredCount)
+	require.Empty(t, result.DegradedNodes)
+	return result.MoveCount, failedNodes
 }
 
 func TestRecoveredNodeReceivesOneTaskAtATime(t *testing.T) {

@@ -1,0 +1,70 @@
+# Tests that were changed, or that failed now and then
+
+A model that wrote none of the earlier changes judged them. "Seeds" of a test with a fixed seed are offsets to that seed, added in a
+temporary build. [Earlier checks](independent-check.md) cover the time up to `005bf5f`.
+
+## Changes from `005bf5f` to `3cd1378`
+
+These had become weaker. Each restored test passes.
+
+| Commit | What was lost | Now |
+| --- | --- | --- |
+| `3cd1378` | The planted defect "leave a damaged entry unrepaired" passed on any under-replicated task, so nothing showed that the check of the disks can fail. | The simulator checks the disks before the status. The old pattern is back, and matches. |
+| `cb23ccd` | The paused nodes of a discarded generation were also isolated, and so had no queued messages when they resumed. | Restored. |
+| `3ceb476` | A follower had 30 s to return, although its three probes need at most 20. | 20 s. |
+| `1d4dc81` | An unplaced log had to keep its owner for 15 s instead of 30. | 30 s in each of the four rounds. |
+| `bd4f367` | An evicted producer name was no longer reused without a run id. | Both cases. |
+| `075e9c0` | A consumer with a cursor no longer asked for results beyond the end. | Both cases. |
+| `de0e51c` | Timers were no longer imported with equal parallelism. | `TestImportWithEqualParallelismMovesNoTimer`. |
+| `ec25fcc` | Python's diverging state of 2 MiB was replaced by a larger one. | Both sizes. |
+
+These are sound, by reading. The other edits add cases or follow a signature.
+
+| Commit | Change | Reason |
+| --- | --- | --- |
+| `877b7af` | A restarted founder needs `bootstrap` again. One proposal has 7 s more. | The first is the fix. The second is the documented wait for a silent third voter. |
+| `b906430`, `3e3fcdc`, `bd855af` | Other error codes, `--force`, and appending in a setup. | Each follows a new refusal, which a test asserts. |
+| `82498a3`, `c9c8817` | `TestHealth` waits for `stalled`. | The second commit bounds the wait, and allows only `unknown` during it. |
+| `df83af2` | Two gateway tests were rewritten. | The originals passed without their fixes. |
+| `7132d5d`, `6a1b6f6` | No packet loss in a test of round trips. A consumer stops before its deletion. | The limits are the same. The race between a deletion and a running consumer needs a test of its own. |
+| `2347a1f`, `6bdb1c5`, `1d4dc81` | Assertions of a limitation were reversed, or became an expected failure. | Stricter. |
+
+## Older changes
+
+| Test | Verdict | Evidence |
+| --- | --- | --- |
+| Forced recoveries in random trials | Strict again | `9044d32` removed them. |
+| `TestTwoRolledBackVoters…` | As strict as the documented promise | Without its waits, 6 of 12 seeds still fail. That takes five losses, in the second that marks miss. `TestMarksOfBusyVoters…` checks that bound. |
+| `requireRecovery` | Restored | With claims too, every log must accept entries within 10 s. The 6 s for pending assignments follow that check. |
+| `checkThreeCopies` | Stricter than ever | It skips only messages that were published before a disk's loss or rollback, instead of the rest of the run. 100 seeds check about 3,000 acknowledgements instead of about 1,100. |
+| The testbed's P3 rule for snapshots | Sound, by reading | It ignores only a repeated snapshot of an instance that has run no new step. Such an instance starts no checkpoint. |
+| Its rule after generated seed 5 | Sound, by reading | It excuses only a new planned epoch (`TestOnlyANewPlannedEpoch…`). Messages keep their deadline. |
+| P1 in `quorum_loss`, seeds 311 to 314 | **Not traced** | The suspected bug of the testbed was real (`TestWriteThatSurvivesAnInterruptedSync…`). Nothing ties the two messages to it. |
+| `replog`'s `TestRandomFaults` | Fixed earlier | `TestLostWriteToAFollowerThatAnswers…` covers the cause of seeds 68 and 465. 500 seeds pass, with and without claims. |
+| `TestSeedReproducesTheRun` | Sound, by reading | The order of a map changes no answer. The update's fingerprint uses a deterministic encoding, and the chunks of a snapshot carry its id or checksum. |
+| `TestFullDownlinkDoesNotSlowTheUplink` | Was too weak | No test of `congestion` failed without the discount for delayed acks. `TestSampleCountsAckDelayOnlyUpToThePacketsOwn` does, always. The other bounds of the transport are not promises, and were not measured again. |
+| Placement | No promise | The limits on peers and balance describe a heuristic. The checks of zones and colocation after placement are exact. |
+| `TestProducerRetriesAfterBackpressure` | As strict | It bounds the retries, and allows one message in each. |
+| `TestClusterOutlivesAllOriginalNodes`, dashboard sampling | As strict as the manual | It states the 7 s and the two minutes. |
+| `TestAllFaultsOnTwoWorkers` | **Not traced** | The suspected clock error has a test (`TestOnlyAContradictingClockSample…`). It was not run on two cores. |
+| Ports of `test/audit` and `test/e2e` | Fixed earlier, for new clusters | `portlease` holds the ports of a stopped node. A resumed `furrow dev` takes no lease for its stored ports. |
+| Audit seeds 7 and 12 | **Not traced** | They timed out at a load average above 120, and a seed does not fix the timing. |
+
+## Tests that failed with the transport's model
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `TestFaultCase17…`, 6 of 40 seeds | The simulated producer resent its backlog of 6 MB every 2 s, on a link of 2.5 MB/s. A real client has a window. | It runs with both models, and has a window of 32 messages with the transport. 40 of 40 seeds pass. |
+| `TestArtifactCopiesAreCollected…`, 1 of 24 seeds | It allowed five copies on six nodes. Three holders, the owner and two standbys can be six nodes. | It runs with both models on nine nodes, and allows three copies beside those of the task's nodes. 20 of 20 seeds pass. |
+| `TestRetriesOfAWholeFleet…` | HANG-59, a bug of the product. | `TestBurstOfRequestsExecutesOnCongestedLinks` has the same load with the transport. |
+
+## Tests that failed on other seeds, and gaps of the checkers
+
+| Test | Cause | Now |
+| --- | --- | --- |
+| `TestOwnerIsReplacedForEachGrayFault/slow_cpu`, 5 of 24 | [OTHER-23](other-23-clients-stay-on-starved-node.md), a bug of the product. | The test is unchanged. 24 of 24 pass. |
+| `TestFailoverEntryNames…`, 5 of 40 | It measured until the assignment, but a claimant runs the task before that. | It measures until the log is open and replayed, with the same 50 ms. 60 of 60 pass. |
+| `TestNothingMovesWhenAllNodesAreEquallySlow`, 2 of 24 | Failovers after fades: two adjacent ones of 392 ms in all, and one of 287 ms at 40% loss. No node was degraded. | With fades it allows the failover of one node, which is **weaker**. Each fault also runs without fades, where no verdict or move is allowed. 12 of 12 pass, including those two. |
+| `TestSpoolUnderRandomFaults`, seed 30259 | The producer got `SPOOL_LOST`, and the disk was lost before the report to the operator. | That error counts as the report, only for the messages of its run, and only after the loss of that disk. |
+| `checkHealth` | It demanded seven voters in zones of four, two and one nodes. | It has its own rule for zones (`TestClusterWithOneLargeZone…`). |
+| The testbed's check for restarts | It missed a restart after a ballot increase without a step, and accepted a ballot of 0. | It reports both (`checker/restart_test.go`). The simulator's check still has the first gap. |
