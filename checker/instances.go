@@ -30,8 +30,8 @@ type instance struct {
 	// lastSnapshotStep is that of the last snapshot that certainly started a checkpoint.
 	lastSnapshotStep uint64
 	// hasStepped is false at the start and after a restore. resumedAt is the step count from which the instance then
-	// continued, and checkpointAtResume the task's checkpointStep at that time.
-	hasStepped                    bool
+	// continued, and checkpointAtResume the task's checkpointStep at the restore, or else at the first step.
+	hasStepped, isRestored        bool
 	resumedAt, checkpointAtResume uint64
 }
 
@@ -81,8 +81,10 @@ func (t *instanceTable) observeFault(node string)      { t.lastFaultTime[node] =
 func (t *instanceTable) observeStep(node string, event *Stepped) instanceRank {
 	current := t.getInstance(node, event.Instance)
 	if !current.hasStepped {
-		current.hasStepped = true
-		current.resumedAt, current.checkpointAtResume = event.Position.Step-1, t.tasks[event.Task].checkpointStep
+		current.hasStepped, current.resumedAt = true, event.Position.Step-1
+		if !current.isRestored {
+			current.checkpointAtResume = t.tasks[event.Task].checkpointStep
+		}
 	}
 	if event.IsReplay {
 		t.coverage.ReplayedSteps++
@@ -121,6 +123,10 @@ func (t *instanceTable) activate(node string, current *instance, event *Stepped)
 		t.reportLoss(t.topology.Endpoints[event.Task].Pipeline, LocalRecovery,
 			"%v on node %s recovered from step %d: its last checkpoint is at step %d or later",
 			event.Task, node, current.resumedAt, current.checkpointAtResume)
+	} else if event.Position.Step <= task.checkpointStep {
+		t.reportLoss(t.topology.Endpoints[event.Task].Pipeline, LocalRecovery,
+			"%v on node %s ran step %d as its first new one: its last checkpoint is at step %d or later",
+			event.Task, node, event.Position.Step, task.checkpointStep)
 	}
 	task.newest, task.newestSince, task.newestNode = current.rank, t.now, node
 }
@@ -143,7 +149,7 @@ func (t *instanceTable) observeSnapshot(node string, event *Snapshotted) {
 func (t *instanceTable) observeRestore(node string, event *Restored) {
 	t.coverage.Restores++
 	current := t.getInstance(node, event.Instance)
-	current.hasStepped = false
+	current.hasStepped, current.isRestored, current.checkpointAtResume = false, true, t.tasks[event.Task].checkpointStep
 	if event.IsDamaged {
 		t.report(Durability, "%v on node %s was given a snapshot that the task did not write", event.Task, node)
 	}

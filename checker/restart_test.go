@@ -49,3 +49,42 @@ func TestRestartIsDetectedByItsBallot(t *testing.T) {
 		})
 	}
 }
+
+func TestStandbyIsComparedWithTheCheckpointsAtItsRestoreAndPromotion(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The standby restores step 1 after the owner's step restoreStep, and later replays up to lastReplayedStep.
+		restoreStep, lastReplayedStep int
+		expectedDetail                string
+	}{
+		"checkpoint between restore and replay": {1, 4, ""},
+		"checkpoint before the restore":         {4, 4, "recovered from step 1"},
+		"replay ends before the checkpoint":     {1, 2, "ran step 3 as its first new one"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newTestHistory()
+			owner, standby := h.source, h.startInstance(sourceTask, "b", 2)
+			var inputs []Message
+			for step := 1; step <= 4; step++ {
+				inputs = append(inputs, h.publish())
+				owner.runStep(inputs[step-1], false, false)
+				h.record(owner.node, &Snapshotted{Task: sourceTask, Instance: owner.id, Step: uint64(step)})
+				if step == 1 {
+					standby.position = owner.position
+				}
+				if step == test.restoreStep {
+					h.record(standby.node, &Restored{Task: sourceTask, Instance: standby.id, Step: 1})
+				}
+			}
+			for _, input := range inputs[1:test.lastReplayedStep] {
+				standby.runStep(input, true, false)
+			}
+			standby.runStep(append(inputs, h.publish())[test.lastReplayedStep], false, false)
+			if test.expectedDetail == "" {
+				require.Empty(t, h.Violations())
+				return
+			}
+			require.Len(t, h.Violations(), 1)
+			require.Contains(t, h.Violations()[0].Detail, test.expectedDetail)
+		})
+	}
+}

@@ -68,3 +68,4 @@ These are sound, by reading. The other edits add cases or follow a signature.
 | `TestSpoolUnderRandomFaults`, seed 30259 | The producer got `SPOOL_LOST`, and the disk was lost before the report to the operator. | That error counts as the report, only for the messages of its run, and only after the loss of that disk. |
 | `checkHealth` | It demanded seven voters in zones of four, two and one nodes. | It has its own rule for zones (`TestClusterWithOneLargeZone…`). |
 | The testbed's check for restarts | It missed a restart after a ballot increase without a step, and accepted a ballot of 0. | It reports both (`checker/restart_test.go`). The simulator's check still has the first gap. |
+| The testbed's check for rewinds | In a run of 300 nodes, it reported a hot standby that had replayed while its owner lived. It read the last checkpoint at the first replayed step, which can be seconds after the restore. | It reads it at the restore. The first new step must also lie beyond the checkpoint at that time (`TestStandbyIsComparedWith…`). That run was not checked again. |
