@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"furrow.example/furrow/errcode"
@@ -74,6 +75,8 @@ type requestQueue struct {
 	acknowledgedSequence uint64
 	// acknowledgedStartIndex identifies the use of the producer's name that acknowledgedSequence belongs to.
 	acknowledgedStartIndex uint64
+	// generation is the highest cluster generation of the task's owners.
+	generation uint64
 	// class also applies to polls, which must not overtake their request.
 	class platform.Class
 
@@ -138,6 +141,7 @@ func (q *requestQueue) advanceRequests() {
 	}
 	location := q.gateway.proxy.Locate(q.task)
 	if oldest := q.requests[0]; location != q.location || oldest.reply != nil && !oldest.isComplete() {
+		q.adoptGeneration(controlstate.GenerationOf(location.Epoch))
 		q.location, q.pollCount = location, 0
 		q.alarm.Stop()
 		for _, r := range q.requests {
@@ -153,6 +157,18 @@ func (q *requestQueue) advanceRequests() {
 	if !q.alarm.IsPending() {
 		startTime := q.gateway.env.Clock.Now()
 		q.alarm.ResetTimeout(q.gateway.env.Network, func() time.Duration { return q.getPollTimeout(startTime) })
+	}
+}
+
+// adoptGeneration drops the acknowledgements that a forced recovery may have discarded, unless a client still builds on
+// them. A spool reports their loss itself.
+func (q *requestQueue) adoptGeneration(generation uint64) {
+	if generation <= q.generation {
+		return
+	}
+	q.generation = generation
+	if q.requests[0].content.GetPublish().GetFirstSequence() <= q.acknowledgedSequence || strings.HasPrefix(q.producer, ident.SpoolProducerPrefix) {
+		q.acknowledgedSequence = 0
 	}
 }
 
