@@ -105,6 +105,7 @@ func (s *server) publishBatch(
 		}
 	}
 	stored, err := awaitResult(ctx, s, func(done func(gateway.ProducerPosition, error)) func() {
+		releaseReservation(ctx) // The gateway's queue has a share for each pipeline.
 		return s.node.Gateway.PublishBatch(id, gateway.Batch{
 			Producer: producer, FirstSequence: firstSequence, PreviousHash: previousHash, Messages: batch, RunID: runID, StoresStart: start != nil,
 		}, done)

@@ -59,8 +59,17 @@ func (b requestBudget) wrapHandler(next http.Handler) http.Handler {
 			release()
 		}
 		request.Body = body
-		next.ServeHTTP(writer, request)
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), releaseKey{}, release)))
 	})
+}
+
+type releaseKey struct{}
+
+// releaseReservation is for a decoded request whose content another budget counts from now on.
+func releaseReservation(ctx context.Context) {
+	if release, found := ctx.Value(releaseKey{}).(func()); found {
+		release()
+	}
 }
 
 // budgetedBody reserves expectedBytes of pool when it exceeds freeRequestBytes.
