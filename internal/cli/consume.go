@@ -9,8 +9,10 @@ import (
 	"io"
 	"math"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unicode/utf8"
 
@@ -32,6 +34,8 @@ type pipeState struct {
 	unreadBytes int64
 	isPipe      bool
 	isClosed    bool
+	// hasHungUp means that the peer of a socket has closed it, with or without unread bytes.
+	hasHungUp bool
 }
 
 // printedResult is a result whose line ends at endOffset of the output. That excludes the line feed of a line with
@@ -61,6 +65,8 @@ type resultPrinter struct {
 	printedBytes   int64
 	writtenBytes   atomic.Int64
 	readBytes      int64
+	// hasUnfinishedWrite is set during a write, and after one that has failed.
+	hasUnfinishedWrite bool
 	// stallStart is when the command began to wait for readBytes to grow, or zero.
 	stallStart time.Time
 }
@@ -106,6 +112,7 @@ func newConsumeCommand(connector *connector) *cobra.Command {
 func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
 	p.invocation, p.config.Pipeline, p.rawOutput = in, in.arguments[0], getRawWriter(in.OutOrStdout())
 	p.output, p.isTerminal = bufio.NewWriterSize(outputWriter{p, ctx}, 64<<10), isTerminal(p.rawOutput)
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // The cursor must be committed after the reader has closed the pipe.
 	if !p.Flags().Changed("count") {
 		p.count, p.config.StopAtEnd = math.MaxUint64, !p.isFollowing
 	}
@@ -239,6 +246,9 @@ func (p *resultPrinter) acknowledgeReadResults() error {
 		return err
 	}
 	pipe := inspectPipe(p.rawOutput)
+	if pipe.hasHungUp && p.hasUnfinishedWrite { // The write may have cleared the error that reports unread bytes.
+		return p.newUnreadError()
+	}
 	if readBytes := writtenBytes - pipe.unreadBytes; readBytes > p.readBytes {
 		p.readBytes, p.stallStart = readBytes, time.Time{}
 	}

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -24,10 +27,14 @@ type outputWriter struct {
 
 func (w outputWriter) Write(data []byte) (int, error) {
 	result := make(chan error, 1)
+	w.hasUnfinishedWrite = true
 	go func() { result <- w.writeChunks(data) }()
 	for {
 		select {
 		case err := <-result:
+			if w.hasUnfinishedWrite = err != nil; errors.Is(err, syscall.EPIPE) && inspectPipe(w.rawOutput).isPipe {
+				err = cmp.Or(w.acknowledgeReadResults(), err)
+			}
 			return len(data), err
 		case <-time.After(pipePollInterval):
 			if err := w.checkReader(w.ctx, false); err != nil {

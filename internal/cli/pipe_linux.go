@@ -19,26 +19,28 @@ func inspectPipe(output io.Writer) (state pipeState) {
 	case err != nil:
 	case info.Mode()&os.ModeNamedPipe != 0:
 		// In this order, unreadBytes is final whenever isClosed is true.
-		state.isPipe, state.isClosed = true, hasPollError(file)
+		state.isPipe, state.isClosed = true, pollEvents(file)&unix.POLLERR != 0
 		unreadBytes, _ := unix.IoctlGetUint32(int(file.Fd()), unix.TIOCINQ)
 		state.unreadBytes = int64(unreadBytes)
 	case info.Mode()&os.ModeSocket != 0:
 		state.isPipe = true
 		// This is an upper bound. A reader that closes discards its unread bytes, after it has set the error.
 		unreadBytes, _ := unix.IoctlGetUint32(int(file.Fd()), unix.SIOCOUTQ)
-		if state.unreadBytes, state.isClosed = int64(unreadBytes), hasPollError(file); state.isClosed {
+		events := pollEvents(file)
+		state.hasHungUp = events&unix.POLLHUP != 0
+		if state.unreadBytes, state.isClosed = int64(unreadBytes), events&unix.POLLERR != 0; state.isClosed {
 			state.unreadBytes = math.MaxInt64
 		}
 	}
 	return state
 }
 
-func hasPollError(file *os.File) bool {
+func pollEvents(file *os.File) int16 {
 	events := []unix.PollFd{{Fd: int32(file.Fd())}}
 	for {
 		if _, err := unix.Poll(events, 0); !errors.Is(err, unix.EINTR) {
 			break
 		}
 	}
-	return events[0].Revents&unix.POLLERR != 0
+	return events[0].Revents
 }

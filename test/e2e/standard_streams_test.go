@@ -74,6 +74,15 @@ func TestStandardStreamsAndFiles(t *testing.T) {
 			require.Equal(c.t, 1, c.waitForExitCode(command))
 			c.requireResults("blocked", 1, 20_000)
 		},
+		"ReaderMayCloseDuringAWrite": func(c *cluster) {
+			command, reader := c.startPipedConsumer("closed", 20_000)
+			_, firstLines := formatLines(1, 5)
+			_, err := io.ReadFull(reader, make([]byte, len(firstLines)-1))
+			require.NoError(c.t, err)
+			require.NoError(c.t, reader.Close())
+			require.Equal(c.t, 1, c.waitForExitCode(command))
+			c.requireResults("closed", 6, 20_000)
+		},
 		"CursorFollowsASlowReader": func(c *cluster) {
 			_, reader := c.startPipedConsumer("slow", 1000, "--follow", "--json")
 			_, err := io.ReadFull(reader, make([]byte, 1000))
@@ -84,14 +93,16 @@ func TestStandardStreamsAndFiles(t *testing.T) {
 			})
 		},
 		"UnreadResultsInASocketAreNotAcknowledged": func(c *cluster) {
-			descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
-			require.NoError(c.t, err)
-			syscall.CloseOnExec(descriptors[0])
-			reader, writer := os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer")
-			command := c.startConsumerWithReader("socket", 10, reader, writer)
-			require.NoError(c.t, reader.Close())
-			require.NotZero(c.t, c.waitForExitCode(command))
-			c.requireResults("socket", 1, 10)
+			for pipeline, lineCount := range map[string]int{"socket": 10, "full-socket": 40_000} {
+				descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+				require.NoError(c.t, err)
+				syscall.CloseOnExec(descriptors[0])
+				reader, writer := os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer")
+				command := c.startConsumerWithReader(pipeline, lineCount, reader, writer)
+				require.NoError(c.t, reader.Close())
+				require.NotZero(c.t, c.waitForExitCode(command))
+				c.requireResults(pipeline, 1, lineCount)
+			}
 		},
 		"ResultDoesNotContinueAnIncompleteLine": func(c *cluster) {
 			c.submitCountingPipeline("appended")
