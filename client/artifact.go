@@ -24,6 +24,6 @@ func (c *Client) UploadArtifact(ctx context.Context, content []byte) (hash strin
 	if err := archive.CheckSize(len(content)); err != nil {
 		return "", err
 	}
-	response, err := callMutation(ctx, c, c.artifactRPC.UploadArtifact, &furrowv1.UploadArtifactRequest{Archive: content})
+	response, err := callMutation(withBulkTimeout(ctx), c, c.artifactRPC.UploadArtifact, &furrowv1.UploadArtifactRequest{Archive: content})
 	return response.GetHash(), err
 }

@@ -28,7 +28,8 @@ func callNode[Request, Response any](
 func callMonitoredNode[Request, Response any](
 	ctx context.Context, c *Client, address string, send procedure[Request, Response], request *Request, onDetached func(*exchange),
 ) (*Response, error) {
-	e := c.startExchange(ctx, address, c.endpoints.getSilenceTimeout())
+	minTimeout, _ := ctx.Value(minSilenceTimeoutKey{}).(time.Duration)
+	e := c.startExchange(ctx, address, max(minTimeout, c.endpoints.getSilenceTimeout()))
 	go func() {
 		var searchDelay time.Duration
 		var nextSearch time.Time
@@ -53,6 +54,14 @@ func callIdempotent[Request, Response any](
 	ctx context.Context, c *Client, send procedure[Request, Response], request *Request,
 ) (*Response, error) {
 	return callWithRetries(ctx, c, send, request, wire.IsRetryable)
+}
+
+type minSilenceTimeoutKey struct{}
+
+// withBulkTimeout is for a call that may saturate the node's link, and so delay its answers to the probes.
+func withBulkTimeout(ctx context.Context) context.Context {
+	const bulkSilenceTimeout = 10 * time.Second
+	return context.WithValue(ctx, minSilenceTimeoutKey{}, bulkSilenceTimeout)
 }
 
 func callWithRetries[Request, Response any](

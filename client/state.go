@@ -58,7 +58,7 @@ func (c *Client) ExportState(ctx context.Context, config StateConfig, output io.
 	})
 	for _, transfer := range transfers {
 		for page := new(furrowv1.StatePage); err == nil && !page.GetIsLast(); transfer.PageIndex++ {
-			if page, err = callIdempotent(ctx, c, c.stateRPC.ReadState, &furrowv1.ReadStateRequest{Transfer: transfer}); err == nil {
+			if page, err = callIdempotent(withBulkTimeout(ctx), c, c.stateRPC.ReadState, &furrowv1.ReadStateRequest{Transfer: transfer}); err == nil {
 				err = writer.WritePage(page)
 				config.reportPage(page)
 			}
@@ -202,7 +202,7 @@ func (c *Client) writePages(ctx context.Context, transfers []*furrowv1.StateTran
 	group.SetLimit(maxConcurrentPages)
 	for partition, page := range pages {
 		group.Go(func() error {
-			_, err := callIdempotent(ctx, c, c.stateRPC.WriteState, &furrowv1.WriteStateRequest{Transfer: transfers[partition], Page: page})
+			_, err := callIdempotent(withBulkTimeout(ctx), c, c.stateRPC.WriteState, &furrowv1.WriteStateRequest{Transfer: transfers[partition], Page: page})
 			transfers[partition].PageIndex++
 			return err
 		})
