@@ -12,3 +12,5 @@ report it.
 **Cost.** None. A node out of range cannot know.
 
 **Test.** `TestRevokedNodeRefusesToSpool`.
+
+**Later.** An independent model tester found that a reboot out of range forgot the refusal. The file `node-revoked` in the data directory now keeps it, and the test reboots the node.

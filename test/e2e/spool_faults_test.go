@@ -31,6 +31,12 @@ func TestRevokedNodeRefusesToSpool(t *testing.T) {
 		_, err := c.tryCommand("frame\n", "publish", "survey", "--spool", "--address", revoked.APIAddress, "--config", config)
 		return err != nil && strings.Contains(c.lastOutput, `PERMISSION_DENIED: node "node4" is revoked`)
 	})
+	c.signalNodes(syscall.SIGKILL, "node1", "node2", "node3")
+	d := &droneFixture{cluster: c, drone: &c.nodes[3]}
+	d.stopDrone()
+	c.relaunchNode(revoked.Name)
+	config = c.writeFile("rebooted.yaml", c.readFile("client.yaml"))
+	c.requireFailure(`PERMISSION_DENIED: node "node4" is revoked`, "frame\n", "publish", "survey", "--spool", "--address", revoked.APIAddress, "--config", config)
 }
 
 func TestSpoolingCommandOutlastsAnAbsenceOfItsNode(t *testing.T) {

@@ -56,13 +56,17 @@ func (d *droneFixture) leaveRange() {
 	})
 }
 
-// rebootDrone calls changeDisk while the drone has no process.
-func (d *droneFixture) rebootDrone(changeDisk func(directory string)) {
+func (d *droneFixture) stopDrone() {
 	d.signalNodes(syscall.SIGKILL, d.drone.Name)
 	if d.drone.restarted != nil {
 		_ = d.drone.restarted.Wait()
 	}
 	d.waitUntil("the drone has exited", func() bool { return syscall.Kill(d.drone.PID, 0) != nil })
+}
+
+// rebootDrone calls changeDisk while the drone has no process.
+func (d *droneFixture) rebootDrone(changeDisk func(directory string)) {
+	d.stopDrone()
 	changeDisk(d.drone.DataDirectory)
 	d.relaunchNode(d.drone.Name)
 	d.listSpools()

@@ -175,6 +175,12 @@ func isRefusal(err error) bool {
 // IsRevoked reports whether a peer has refused this node as revoked since its last successful handshake.
 func (t *Transport) IsRevoked() bool { return t.isRevoked.Load() }
 
+func (t *Transport) setRevoked(isRevoked bool) {
+	if t.isRevoked.Swap(isRevoked) != isRevoked && t.onRevocationChange != nil {
+		t.onRevocationChange(isRevoked)
+	}
+}
+
 // logDialFailure warns of refusals, which may need an operator. Silent peers are routine.
 func (t *Transport) logDialFailure(address string, err error) {
 	const noApplicationProtocol = 0x100 + 120 // the TLS alert, as a QUIC error code
@@ -183,7 +189,7 @@ func (t *Transport) logDialFailure(address string, err error) {
 			protocolVersions, err)
 	}
 	if closeErr, ok := errors.AsType[*quic.ApplicationError](err); ok && closeErr.Remote && closeErr.ErrorCode == closeRevoked {
-		t.isRevoked.Store(true)
+		t.setRevoked(true)
 	}
 	level := slog.LevelDebug
 	if isRefusal(err) {

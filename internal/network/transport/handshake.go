@@ -188,7 +188,7 @@ func (t *Transport) confirmSession(s *session, received hello) error {
 	t.handleEarlyPackets(s)
 	p.activate()
 	p.recordReachable()
-	p.transport.isRevoked.Store(false)
+	p.transport.setRevoked(false)
 	p.restartDial() // ends a dial loop that has become redundant
 	return nil
 }

@@ -28,6 +28,9 @@ type Config struct {
 	// Post queues a function for the event loop, without blocking.
 	Post   func(func())
 	Logger *slog.Logger
+	// IsRevoked is the initial result of Transport.IsRevoked. OnRevocationChange, if set, receives each later one, on any goroutine.
+	IsRevoked          bool
+	OnRevocationChange func(isRevoked bool)
 }
 
 // Transport implements platform.Network. Its methods are safe for concurrent use; callbacks run on the event loop.
@@ -46,6 +49,8 @@ type Transport struct {
 
 	connectionCount atomic.Int32
 	isRevoked       atomic.Bool
+
+	onRevocationChange func(isRevoked bool)
 
 	mutex              sync.Mutex
 	peers              map[string]*peer
@@ -86,6 +91,8 @@ func New(config Config) (*Transport, error) {
 		sessions:       map[sessionID]*session{},
 		addressLookups: map[string]*addressLookup{},
 	}
+	t.isRevoked.Store(config.IsRevoked)
+	t.onRevocationChange = config.OnRevocationChange
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.scheduler = scheduler{uplink: congestion.NewUplink(), timer: time.AfterFunc(time.Hour, t.handleTimer)}
 	t.endpoint = radioquic.NewEndpoint(&handshakeSocket{PacketConn: config.Conn, transport: t}, radioquic.Options{

@@ -188,6 +188,7 @@ func (d *Daemon) startNode() (err error) {
 
 	d.Transport, err = transport.New(transport.Config{
 		Self: self, Credentials: d.credentials, Conn: d.sockets.node, Post: d.Loop.Post, Logger: config.Logger,
+		IsRevoked: d.readRevocation(), OnRevocationChange: d.storeRevocation,
 	})
 	if err != nil {
 		return err
