@@ -9,3 +9,6 @@
 - **Cost:** a new limit. With more than ten reading stages, a step can have fewer than 100,000 outputs for all of them.
 - **Test:** `TestOversizedFramesAreRefusedBeforeDecoding`, `TestLongErrorTextIsTruncated`,
   `TestEmptyOutputsAndTheirReadersCountTowardTheLimits`.
+
+**Gap.** An independent model tester of connectors wrote 99,000 entries under a key of 4 KiB, which took over 1.5 GiB. The log repeats the
+key in each write and timer, so the limit of 128 MiB now counts it too (`TestKeyOfEachKeyedTimerCountsTowardTheStepSize`).

@@ -86,7 +86,7 @@ func checkResult(step Step, result Result) error {
 		return errcode.New(errcode.TooLarge, "step with %d outputs for %d reading stages has %d deliveries, which exceeds the limit of %d",
 			len(result.Outputs), len(step.Readers), count, task.MaxStepDeliveries)
 	}
-	if size := measureResult(result); size > task.MaxStepBytes {
+	if size := measureResult(step, result); size > task.MaxStepBytes {
 		return newSizeError("step", size, task.MaxStepBytes)
 	}
 	return nil
@@ -124,13 +124,16 @@ type batchUsage struct {
 
 // addResult reports whether the batch is still within its limits. A single valid step always is.
 func (u *batchUsage) addResult(step Step, result Result) bool {
-	u.byteCount += measureResult(result)
+	u.byteCount += measureResult(step, result)
 	u.effectCount += countEffects(result)
 	u.deliveryCount += countDeliveries(step, result)
 	return u.byteCount <= task.MaxStepBytes && u.effectCount <= maxBatchEffects && u.deliveryCount <= task.MaxStepDeliveries
 }
 
-func measureResult(result Result) (size int64) {
+func measureResult(step Step, result Result) (size int64) {
+	if step.Store != nil { // The log has the key in each write and timer of a keyed task.
+		size = int64(len(step.Message.Key)) * int64(len(result.Writes)+len(result.Timers))
+	}
 	for _, output := range result.Outputs {
 		size += int64(len(output.Key) + len(output.Payload))
 	}

@@ -38,3 +38,11 @@ func TestEmptyOutputsAndTheirReadersCountTowardTheLimits(t *testing.T) {
 	require.ErrorIs(t, err, ErrBatchTooLarge)
 	require.Equal(t, 3, resultCount)
 }
+
+func TestKeyOfEachKeyedTimerCountsTowardTheStepSize(t *testing.T) {
+	step := Step{Message: task.Message{Key: string(make([]byte, task.MaxKeyBytes))}}
+	result := Result{Timers: slices.Repeat([]TimerChange{{Name: "expiry"}}, task.MaxStepEffects)}
+	require.NoError(t, checkResult(step, result))
+	step.Store = struct{ EntryStore }{}
+	require.Equal(t, errcode.TooLarge, errcode.Of(checkResult(step, result)))
+}
