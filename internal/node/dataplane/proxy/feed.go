@@ -154,11 +154,28 @@ func (f *feed) addEntries(entries []replog.Entry) error {
 		if !isComplete {
 			record = f.decoder.TakeOutputs()
 		}
+		if f.contradictsPosition(record) {
+			return f.newDataLossError()
+		}
 		// Only the last record of an epoch can be cut short, so a large record is usually delivered while it is read.
 		end := f.edge.end
 		f.addMessages(record, isComplete || f.outbox.isCommitted && record.Epoch == end.Epoch && record.Index <= end.Index)
 	}
 	return nil
+}
+
+// contradictsPosition reports whether record has a sequence number that the subscriber has received from an earlier entry.
+// That is the only evidence against a position whose entry is trimmed.
+func (f *feed) contradictsPosition(record steplog.Record) bool {
+	if f.after.Epoch == 0 || record.Index <= f.after.Index || f.sequence > f.after.Sequence {
+		return false
+	}
+	for edge, message := range record.Messages {
+		if edge == f.edge.id {
+			return message.Sequence <= f.after.Sequence
+		}
+	}
+	return false
 }
 
 // addMessages takes the messages of a record, or of a part of one. They are queued once the whole record is known to
