@@ -7,7 +7,7 @@ large zone four of seven voters, and its loss ended the quorum.
 zones with 5, 2 and 2 voted.
 
 **Fix.** A node that would give its zone the majority ranks below a flapping one. The cluster has fewer voters, but at least
-five, if only that avoids a zone's majority. The label `voter: preferred` still ranks first. The lower count needs
+five, if only that avoids a zone's majority. The limit also holds for nodes with `voter: preferred`, if two zones have some: they keep their majority together. The lower count needs
 protocol 3: a tester of this fix saw old and new nodes alternate between seven and five voters.
 
 **Failed attempt.** The first fix kept nine voters or more in a fleet of more than 32 nodes, and narrowed the manual's promise to match.
@@ -17,9 +17,9 @@ a degraded node, which then went to the large zone.
 **Cost.** Such a cluster tolerates fewer unrelated node failures: two voters at once with three nodes outside the large zone, and
 three with four, whatever the size of the fleet.
 
-**What remains.** With two nodes outside a zone, only three voters would avoid its majority, and they do not tolerate two unrelated
-losses. The label `voter: preferred` can give a zone the majority; ranking it lower would end the quorum of a fleet whose other zones
-are off at night. Both cases are expected failures in `scheduler/zone_majority_test.go`.
+**What remains.** No fix is possible in two cases, because quorums must intersect. If only two nodes are outside a zone, that zone must be
+a quorum to tolerate their loss. If all preferred nodes are in one zone, it must be a quorum for the night, when the others are off. In neither case can the
+nodes outside it be a quorum too. Both are expected failures in `scheduler/zone_majority_test.go`.
 
-**Tests.** `TestNoZoneGetsTheMajorityOfVoters`, `TestUnequalZonesGetTheMostVotersThatSurviveAZoneLoss` and
+**Tests.** `TestNoZoneGetsTheMajorityOfVoters`, `TestPreferredVotersOfSeveralZonesGiveNoZoneTheMajority`, `TestUnequalZonesGetTheMostVotersThatSurviveAZoneLoss` and
 `TestReplacementOfADegradedVoterGivesNoZoneTheMajority`.

@@ -54,7 +54,7 @@ func (p *Policy) refreshMembership() {
 	p.isMembershipChanged = false
 	upNodes := ListUpNodes(p.state)
 	p.hasSeveralZones = spansSeveralZones(upNodes)
-	if candidates := addDegradedCandidates(p.state, upNodes); p.needsNewWitnesses(len(candidates)) {
+	if candidates := addDegradedCandidates(p.state, upNodes); p.needsNewWitnesses(candidates) {
 		p.witnesses, p.witnessCandidateCount = chooseWitnesses(p.state, candidates, p.env.Self.Name), len(candidates)
 	}
 }
@@ -75,6 +75,17 @@ func ListUpNodes(state *controlstate.State) []*controlstate.Node {
 		}
 	}
 	return nodes
+}
+
+// CountWithinZoneLimit counts nodes, but at most zoneLimit in each zone.
+func CountWithinZoneLimit(nodes []*controlstate.Node, zoneLimit int) (count int) {
+	zoneCounts := map[string]int{}
+	for _, node := range nodes {
+		if zoneCounts[node.Zone]++; zoneCounts[node.Zone] <= zoneLimit {
+			count++
+		}
+	}
+	return count
 }
 
 func spansSeveralZones(nodes []*controlstate.Node) bool {

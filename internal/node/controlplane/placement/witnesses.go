@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"maps"
 	"slices"
 
 	"furrow.example/furrow/internal/base/rendezvous"
@@ -26,9 +25,9 @@ const (
 	costWitnessOwner = 1000
 )
 
-// ChooseWitnesses returns the witnesses that this node prefers for its logs, sorted: 11, or all nodes of a smaller
-// cluster. The caller must not modify the result. It stays the same until two members are stale (one, in a small
-// set) or the cluster has grown, because each change costs a consensus command.
+// ChooseWitnesses returns the witnesses that this node prefers for its logs, sorted; see fitWitnessesToZones.
+// The caller must not modify the result. It stays the same until two members are stale (one, in a small set), the
+// cluster has grown, or only another set survives a zone's loss, because each change costs a consensus command.
 func (p *Policy) ChooseWitnesses() []ident.Member {
 	p.refreshMembership()
 	return p.witnesses
@@ -59,14 +58,17 @@ func needsSpareWitness(state *controlstate.State) bool {
 	return len(voters) > minWitnessCount && hasAbsentVoter && len(ListUpNodes(state)) == minWitnessCount
 }
 
-func (p *Policy) needsNewWitnesses(candidateCount int) bool {
-	validCount := countUpMembers(p.state, p.witnesses)
+func (p *Policy) needsNewWitnesses(candidates []*controlstate.Node) bool {
+	candidateCount, validCount := len(candidates), countUpMembers(p.state, p.witnesses)
+	count, zoneLimit := fitWitnessesToZones(candidates)
 	switch {
 	case candidateCount < minWitnessCount && len(p.witnesses) >= minWitnessCount:
 		return false // A smaller set could not make a manifest durable.
-	case len(p.witnesses) < maxWitnessCount && candidateCount > validCount:
+	case len(p.witnesses) < maxWitnessCount && count > validCount:
 		return true // An incomplete set takes every node.
 	case HasTooManyStaleWitnesses(p.state, p.witnesses):
+		return true
+	case zoneLimit < count && 2*slices.Min(countSurvivorsByZone(p.state, p.witnesses)) <= len(p.witnesses):
 		return true
 	default:
 		// A set from a much smaller cluster consists of the same early nodes as every other set of that time.
@@ -86,6 +88,11 @@ func HasTooManyStaleWitnesses(state *controlstate.State, witnesses []ident.Membe
 
 // lacksOneAfterZoneLoss reports whether the loss of some zone would leave one member less than a majority of witnesses.
 func lacksOneAfterZoneLoss(state *controlstate.State, witnesses []ident.Member) bool {
+	return slices.Contains(countSurvivorsByZone(state, witnesses), len(witnesses)/2)
+}
+
+// countSurvivorsByZone returns, for each zone with a witness that is up, the number of such witnesses outside it, in any order.
+func countSurvivorsByZone(state *controlstate.State, witnesses []ident.Member) (survivorCounts []int) {
 	upCount, zoneCounts := 0, map[string]int{}
 	for _, member := range witnesses {
 		if node, found := findUpNode(state, member); found {
@@ -93,7 +100,10 @@ func lacksOneAfterZoneLoss(state *controlstate.State, witnesses []ident.Member) 
 			zoneCounts[node.Zone]++
 		}
 	}
-	return slices.Contains(slices.Collect(maps.Values(zoneCounts)), upCount-len(witnesses)/2)
+	for _, zoneCount := range zoneCounts {
+		survivorCounts = append(survivorCounts, upCount-zoneCount)
+	}
+	return survivorCounts
 }
 
 func findUpNode(state *controlstate.State, member ident.Member) (*controlstate.Node, bool) {
@@ -110,6 +120,19 @@ func countUpMembers(state *controlstate.State, members []ident.Member) (count in
 	return count
 }
 
+// fitWitnessesToZones returns the size of a set, and the most members that one zone may have. The size is maxWitnessCount
+// or that of the cluster, unless only a smaller set keeps half of its members, and minWitnessCount, after the loss of any zone.
+// A smaller size is odd, because exactly half of a set is a fence quorum only after a wait for the others.
+func fitWitnessesToZones(candidates []*controlstate.Node) (count, zoneLimit int) {
+	maxCount := min(maxWitnessCount, len(candidates))
+	for count = maxCount; count >= 2*minWitnessCount-1; count-- {
+		if (count%2 == 1 || count == maxCount) && CountWithinZoneLimit(candidates, count/2) >= count {
+			return count, count / 2
+		}
+	}
+	return maxCount, maxCount
+}
+
 // chooseWitnesses consumes candidates.
 func chooseWitnesses(state *controlstate.State, candidates []*controlstate.Node, owner string) []ident.Member {
 	key := rendezvous.NewKey("witnesses", owner)
@@ -119,7 +142,8 @@ func chooseWitnesses(state *controlstate.State, candidates []*controlstate.Node,
 	}
 	var witnesses []ident.Member
 	zoneCounts, voterCount := map[string]int{}, 0
-	for len(witnesses) < maxWitnessCount && len(candidates) > 0 {
+	count, zoneLimit := fitWitnessesToZones(candidates)
+	for len(witnesses) < count {
 		var best cheapest
 		for _, node := range candidates {
 			name := node.Member.Name
@@ -134,7 +158,7 @@ func chooseWitnesses(state *controlstate.State, candidates []*controlstate.Node,
 		if isVoter[best.node.Member.Name] {
 			voterCount++
 		}
-		candidates = slices.DeleteFunc(candidates, func(node *controlstate.Node) bool { return node == best.node })
+		candidates = slices.DeleteFunc(candidates, func(node *controlstate.Node) bool { return node == best.node || zoneCounts[node.Zone] >= zoneLimit })
 	}
 	slices.SortFunc(witnesses, ident.Member.Compare)
 	return witnesses

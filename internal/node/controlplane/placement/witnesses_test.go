@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +31,47 @@ func TestStaleWitnessIsReplacedIfAZoneLossWouldLeaveNoMajority(t *testing.T) {
 	witnesses = c.policy.ChooseWitnesses()
 	c.markDown(newMember(6))
 	require.Equal(t, witnesses, c.policy.ChooseWitnesses())
+}
+
+// newZonedCluster numbers its nodes in the order of the zones.
+func newZonedCluster(zoneSizes [3]int) *testCluster {
+	c := newTestCluster(0, 1)
+	for zone, size := range zoneSizes {
+		for range size {
+			c.applyOperation(controlstate.Join{Node: controlstate.Node{Member: newMember(len(c.state.Nodes())), Zone: fmt.Sprint(zone)}})
+		}
+	}
+	return c
+}
+
+func requireMajorityAfterAnyZoneLoss(t *testing.T, c *testCluster) {
+	witnesses, zoneCounts := c.policy.ChooseWitnesses(), map[string]int{}
+	for _, member := range witnesses {
+		node, _ := c.state.Node(member.Name)
+		zoneCounts[node.Zone]++
+		require.Less(t, 2*zoneCounts[node.Zone], len(witnesses), "zone %s of the witnesses %v", node.Zone, witnesses)
+	}
+}
+
+func TestUnequalZonesGetTheMostWitnessesThatSurviveAZoneLoss(t *testing.T) {
+	for sizes, expectedCount := range map[[3]int]int{
+		{2, 2, 2}: 6, {4, 3, 2}: 9, {5, 2, 2}: 7, {4, 2, 1}: 5, {1, 2, 40}: 5, {1, 5, 5}: 11, {3, 3, 60}: 11,
+	} {
+		c := newZonedCluster(sizes)
+		requireMajorityAfterAnyZoneLoss(t, c)
+		require.Len(t, c.policy.ChooseWitnesses(), expectedCount, "zone sizes %v", sizes)
+		require.False(t, HasTooManyStaleWitnesses(c.state, c.policy.ChooseWitnesses()))
+	}
+}
+
+func TestReturningZoneGetsWitnessesAgain(t *testing.T) {
+	c := newZonedCluster([3]int{6, 6, 6})
+	for index := range 6 {
+		c.markDown(newMember(12 + index))
+	}
+	require.Len(t, c.policy.ChooseWitnesses(), maxWitnessCount)
+	for index := range 6 {
+		c.applyOperation(controlstate.Join{Node: controlstate.Node{Member: newMember(12 + index), Zone: "2"}})
+		requireMajorityAfterAnyZoneLoss(t, c)
+	}
 }

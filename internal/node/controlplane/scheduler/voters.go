@@ -80,22 +80,11 @@ func fitVotersToZones(state *controlstate.State, nodes []*controlstate.Node, max
 	upNodes := slices.DeleteFunc(slices.Clone(nodes), func(node *controlstate.Node) bool { return node.Status != controlstate.NodeUp })
 	for count = maxCount; count >= max(minCount, epaxos.TolerantVoterCount); count -= 2 {
 		// Degraded nodes vote only if all of upNodes do, so those must fit by themselves.
-		if countWithinZoneLimit(nodes, count/2) >= count && countWithinZoneLimit(upNodes, count/2) >= min(count, len(upNodes)) {
+		if placement.CountWithinZoneLimit(nodes, count/2) >= count && placement.CountWithinZoneLimit(upNodes, count/2) >= min(count, len(upNodes)) {
 			return count, count / 2
 		}
 	}
 	return maxCount, maxCount
-}
-
-// countWithinZoneLimit counts nodes, but at most zoneLimit in each zone.
-func countWithinZoneLimit(nodes []*controlstate.Node, zoneLimit int) (count int) {
-	zoneCounts := map[string]int{}
-	for _, node := range nodes {
-		if zoneCounts[node.Zone]++; zoneCounts[node.Zone] <= zoneLimit {
-			count++
-		}
-	}
-	return count
 }
 
 // voterTier groups the candidates for a vote. A tier is used only when all lower ones are exhausted.
@@ -154,11 +143,13 @@ func chooseVoters(state *controlstate.State, getCondition func(string) placement
 	key := rendezvous.NewKey("voters", "")
 	var voters []ident.Member
 	zoneCounts := map[string]int{}
+	// Preferred nodes of two zones are a majority within zoneLimit, if they can be one at all.
+	limitsPreferred := state.ProtocolVersion() >= zoneFitProtocolVersion && countPreferredZones(candidates) > 1
 	computeTier := func(candidate voterCandidate) voterTier {
 		switch {
 		case candidate.tier == tierDraining && len(voters) >= minVoterCount:
 			return tierSurplusDraining
-		case candidate.tier != tierPreferred && zoneCounts[candidate.zone] >= zoneLimit:
+		case (candidate.tier != tierPreferred || limitsPreferred) && zoneCounts[candidate.zone] >= zoneLimit:
 			return max(candidate.tier, tierZoneMajority)
 		}
 		return candidate.tier
@@ -178,6 +169,16 @@ func chooseVoters(state *controlstate.State, getCondition func(string) placement
 	}
 	slices.SortFunc(voters, ident.Member.Compare)
 	return voters
+}
+
+func countPreferredZones(candidates []voterCandidate) int {
+	zones := map[string]bool{}
+	for _, candidate := range candidates {
+		if candidate.tier == tierPreferred {
+			zones[candidate.zone] = true
+		}
+	}
+	return len(zones)
 }
 
 func listVoterCandidates(state *controlstate.State, getCondition func(string) placement.Condition, getUptime func(string) time.Duration) []voterCandidate {

@@ -69,3 +69,21 @@ func TestQuorumSurvivesTheLossOfAZoneWithAllPreferredVoters(t *testing.T) {
 	require.Len(t, applyChosenVoters(state, nil), 9)
 	knownbug.ExpectFailure(t, "OTHER-1", hasMajorityAfterAnyZoneLoss(state))
 }
+
+func TestPreferredVotersOfSeveralZonesGiveNoZoneTheMajority(t *testing.T) {
+	state := newThreeZoneState([3]int{8, 4, 4})
+	for _, node := range state.Nodes() {
+		if node.Zone == "a" || node.Member.Name == "n8" {
+			node.Labels = map[string]string{voterLabelKey: preferredVoterLabelValue}
+		}
+	}
+	voters, preferredCount := applyChosenVoters(state, nil), 0
+	for _, voter := range voters {
+		if node, _ := state.Node(voter.Name); len(node.Labels) > 0 {
+			preferredCount++
+		}
+	}
+	require.True(t, hasMajorityAfterAnyZoneLoss(state))
+	require.Greater(t, 2*preferredCount, len(voters))
+	require.Equal(t, voters, applyChosenVoters(state, nil))
+}
