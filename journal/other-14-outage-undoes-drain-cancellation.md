@@ -7,6 +7,9 @@ before its verdict, and the node returned as draining.
 
 **Fix.** From protocol 3, the record of a Down node keeps whether it was draining, and that decides when the same incarnation rejoins.
 
-**Remains.** After two minutes the record is removed, and the node's own last status applies again.
+That record is removed after two minutes, so the first fix ended there. The state now keeps the identity of a member that was removed while
+draining, until its name joins again.
 
-**Test.** `TestOutageKeepsADrainOrCancellationThatTheNodeHasMissed`.
+**Cost.** About 30 bytes of control state for each drained node that never returns.
+
+**Tests.** `TestOutageKeepsADrainOrCancellationThatTheNodeHasMissed`, `TestMissedDrainOrCancellationOutlastsTheNodesRemoval`.

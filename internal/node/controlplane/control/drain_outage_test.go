@@ -25,3 +25,21 @@ func TestOutageKeepsADrainOrCancellationThatTheNodeHasMissed(t *testing.T) {
 		require.Equal(t, test.expected, node.Status, test.operation)
 	}
 }
+
+func TestMissedDrainOrCancellationOutlastsTheNodesRemoval(t *testing.T) {
+	c := startCluster(t, 1, 4, 3)
+	member := c.services["n3"].env.Self
+	requireStatusAfterRemoval := func(operation controlstate.Operation, expected controlstate.NodeStatus) {
+		c.Isolate("n3")
+		c.mustPropose("n0", operation)
+		c.removeNode("n0", "n3")
+		c.addNode("joiner-"+expected.String(), "n0") // It reads the removed node's status from a snapshot.
+		c.RunFor(convergenceTimeout)
+		c.Heal()
+		c.waitForConvergence()
+		node, _ := c.services["n0"].state.Node("n3")
+		require.Equal(t, expected, node.Status)
+	}
+	requireStatusAfterRemoval(controlstate.Drain{Member: member}, controlstate.NodeDraining)
+	requireStatusAfterRemoval(controlstate.CancelDrain{Member: member}, controlstate.NodeUp)
+}

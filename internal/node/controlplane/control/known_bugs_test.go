@@ -9,20 +9,6 @@ import (
 	"furrow.example/furrow/internal/testing/knownbug"
 )
 
-func TestMissedCancellationOfADrainOutlastsTheNodesRemoval(t *testing.T) {
-	c := startCluster(t, 1, 4, 3)
-	member := c.services["n3"].env.Self
-	c.mustPropose("n3", controlstate.Drain{Member: member})
-	c.Isolate("n3")
-	c.mustPropose("n0", controlstate.CancelDrain{Member: member})
-	c.removeNode("n0", "n3")
-	c.RunFor(convergenceTimeout)
-	c.Heal()
-	c.waitForConvergence()
-	node, _ := c.services["n0"].state.Node("n3")
-	knownbug.ExpectFailure(t, "OTHER-14", node.Status == controlstate.NodeUp)
-}
-
 func TestWipedIsolatedFounderRefusesAnotherBootstrap(t *testing.T) {
 	c := startCluster(t, 1, 3, 3)
 	c.Host("n0").WipeDisk()

@@ -11,7 +11,7 @@ const DrainRetentionProtocolVersion = 3
 
 // Join creates or replaces the record of a node. The node becomes Up, unless Node.Status is NodeDraining or NodeDegraded.
 // A live member that joins again, to change its address, keeps its status: it may not have seen the latest one.
-// For the same reason, the record decides whether a member that was Down is still draining.
+// For the same reason, the state decides whether a member that was Down or removed is still draining.
 // A non-zero Node.JoinCount must be the next join count, so that a delayed Join cannot displace a later incarnation.
 type Join struct{ Node Node }
 
@@ -22,7 +22,8 @@ func (o Join) apply(state *State) verdict {
 	node := o.Node
 	previous, found := state.Node(node.Member.Name)
 	if !found {
-		previous = &Node{}
+		drained, _ := state.drainedMembers.get(node.Member.Name)
+		previous = &Node{Member: node.Member, WasDraining: drained == node.Member}
 	}
 	switch {
 	case node.Member.Name == "":
@@ -44,6 +45,7 @@ func (o Join) apply(state *State) verdict {
 		node.Status = NodeUp
 	}
 	node.JoinCount, node.Version = previous.JoinCount+1, previous.Version
+	state.drainedMembers.remove(node.Member.Name)
 	state.storeNode(node)
 	return succeeded
 }
@@ -152,6 +154,9 @@ func (o Remove) apply(state *State) verdict {
 		return result
 	case node.Status == NodeUp, node.Status == NodeDegraded:
 		return nodeIsUp
+	}
+	if node.WasDraining || node.Status == NodeDraining && state.ProtocolVersion() >= DrainRetentionProtocolVersion {
+		state.drainedMembers.put(o.Member.Name, o.Member)
 	}
 	state.nodes.remove(o.Member.Name)
 	state.change.Nodes = append(state.change.Nodes, o.Member.Name)

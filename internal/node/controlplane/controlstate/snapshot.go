@@ -19,6 +19,7 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 		FencedAddresses: s.fencedAddresses,
 		TaskEpochFloor:  s.taskEpochFloor,
 		RevokedNames:    slices.Clone(s.revokedNames.keys),
+		DrainedMembers:  ident.EncodeMembers(s.drainedMembers.values),
 		RevokedTokens:   slices.Clone(s.revokedTokens.keys),
 		Tasks:           EncodeTasks(s.listReplicatedTasks()),
 		Proposals:       s.proposals.encode(),
@@ -62,6 +63,9 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	}
 	for _, name := range snapshot.GetRevokedNames() {
 		state.revokedNames.put(name, struct{}{})
+	}
+	for _, member := range ident.DecodeMembers(snapshot.GetDrainedMembers()) {
+		state.drainedMembers.put(member.Name, member)
 	}
 	for _, id := range snapshot.GetRevokedTokens() {
 		state.revokedTokens.put(id, struct{}{})

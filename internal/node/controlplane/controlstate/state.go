@@ -23,6 +23,7 @@ type State struct {
 
 	nodes           table[string, *Node]
 	revokedNames    table[string, struct{}]
+	drainedMembers  table[string, ident.Member] // Removed while draining.
 	revokedTokens   table[string, struct{}]
 	pipelines       table[ident.PipelineID, *Pipeline]
 	pipelinesByName table[string, *Pipeline]

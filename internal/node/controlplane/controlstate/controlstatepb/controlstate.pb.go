@@ -1801,8 +1801,10 @@ type Snapshot struct {
 	GenerationFounder string `protobuf:"bytes,14,opt,name=generation_founder,json=generationFounder,proto3" json:"generation_founder,omitempty"`
 	// The latest generations from which this one descends, oldest first. Nodes below protocol version 3 drop them.
 	AncestorGenerations []uint64 `protobuf:"varint,15,rep,packed,name=ancestor_generations,json=ancestorGenerations,proto3" json:"ancestor_generations,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The members that were draining when their records were removed, by name. Empty below protocol version 3.
+	DrainedMembers []*identpb.Member `protobuf:"bytes,16,rep,name=drained_members,json=drainedMembers,proto3" json:"drained_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1936,6 +1938,13 @@ func (x *Snapshot) GetGenerationFounder() string {
 func (x *Snapshot) GetAncestorGenerations() []uint64 {
 	if x != nil {
 		return x.AncestorGenerations
+	}
+	return nil
+}
+
+func (x *Snapshot) GetDrainedMembers() []*identpb.Member {
+	if x != nil {
+		return x.DrainedMembers
 	}
 	return nil
 }
@@ -2382,7 +2391,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\fmin_revision\x18\x0f \x01(\x04R\vminRevision\"@\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
-	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xeb\x05\n" +
+	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xad\x06\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -2400,7 +2409,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x10task_epoch_floor\x18\f \x01(\x04R\x0etaskEpochFloor\x12)\n" +
 	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersion\x12-\n" +
 	"\x12generation_founder\x18\x0e \x01(\tR\x11generationFounder\x121\n" +
-	"\x14ancestor_generations\x18\x0f \x03(\x04R\x13ancestorGenerationsBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
+	"\x14ancestor_generations\x18\x0f \x03(\x04R\x13ancestorGenerations\x12@\n" +
+	"\x0fdrained_members\x18\x10 \x03(\v2\x17.furrow.ident.v1.MemberR\x0edrainedMembersBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once
@@ -2495,12 +2505,13 @@ var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	17, // 44: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
 	18, // 45: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
 	18, // 46: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	8,  // 47: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	24, // 47: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
+	8,  // 48: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
