@@ -86,6 +86,17 @@ func HasTooManyStaleWitnesses(state *controlstate.State, witnesses []ident.Membe
 	return staleCount > 1 || staleCount == 1 && (len(witnesses) < minTolerantWitnessCount || lacksOneAfterZoneLoss(state, witnesses))
 }
 
+// HasLostMostWitnesses reports whether a new owner of task could not fence its log. A running owner does not need them.
+func HasLostMostWitnesses(state *controlstate.State, task *controlstate.Task) bool {
+	lostCount := 0
+	for _, member := range task.Witnesses.Members {
+		if node, _ := state.Node(member.Name); state.IsDown(member.Name) || !node.Member.HasSameDisk(member) {
+			lostCount++
+		}
+	}
+	return 2*lostCount > len(task.Witnesses.Members)
+}
+
 // lacksOneAfterZoneLoss reports whether the loss of some zone would leave one member less than a majority of witnesses.
 func lacksOneAfterZoneLoss(state *controlstate.State, witnesses []ident.Member) bool {
 	return slices.Contains(countSurvivorsByZone(state, witnesses), len(witnesses)/2)

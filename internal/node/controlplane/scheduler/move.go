@@ -115,6 +115,9 @@ func (m *mover) validateMove(planned move) (*controlstate.Task, *controlstate.No
 	if requirement := m.newPlanner().FindUnmetRequirement(task, []*controlstate.Node{target}); requirement != "" {
 		return nil, nil, errcode.New(errcode.InvalidArgument, "move task %s: node %q does not have %s", task.ID, planned.target, requirement)
 	}
+	if task.Owner != target.Member && m.state.IsLive(task.Owner) && placement.HasLostMostWitnesses(m.state, task) {
+		return nil, nil, errcode.New(errcode.Conflict, "move task %s: most of its witnesses are down, so it would stop until they return", task.ID)
+	}
 	return task, target, nil
 }
 

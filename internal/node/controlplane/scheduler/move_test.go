@@ -157,3 +157,21 @@ func TestSlowCommitDoesNotRepeatAMove(t *testing.T) {
 		return len(fleet.state.TasksOwnedBy(added.Name)) >= 2
 	})
 }
+
+func TestRunningTaskStaysWhileMostOfItsWitnessesAreDown(t *testing.T) {
+	fleet := startLoadedFleet(t, 1)
+	witnesses := []ident.Member{fleet.getNode("n000").Member, {Name: "absent1"}, {Name: "absent2"}}
+	for _, task := range fleet.listTasks() {
+		change := controlstate.TaskWitnessChange{Task: task.ID, Epoch: task.Epoch, Generation: task.Epoch}
+		require.NoError(t, fleet.Authority.Apply(controlstate.SetWitnesses{Tasks: []controlstate.TaskWitnessChange{change}, Members: witnesses})[0])
+	}
+	assignCount := fleet.countProposedAssigns()
+	target := fleet.AddNode().Name
+	fleet.RunFor(time.Second)
+	var moveErr error
+	fleet.schedulers[target].Move(fleet.listTasks()[0].ID, target, maxReadinessTimeout, func(err error) { moveErr = err })
+	require.NoError(t, fleet.Authority.Apply(controlstate.Drain{Member: fleet.getNode("n001").Member})[0])
+	fleet.RunFor(2 * quietJoinWindow)
+	require.ErrorContains(t, moveErr, "witnesses")
+	require.Equal(t, assignCount, fleet.countProposedAssigns())
+}

@@ -82,7 +82,7 @@ func (p *plan) reviewTasks(tasks []*controlstate.Task) {
 // computeSteps ends the plan. All owners are chosen first, because a standby avoids the zone of the consumer's owner.
 func (p *plan) computeSteps() []step {
 	for _, task := range p.tasks {
-		if p.hasRunningOwner(task) && !task.IsLogOnly && p.planner.CanOwn(task.Owner.Name, task) {
+		if p.hasRunningOwner(task) && (!task.IsLogOnly && p.planner.CanOwn(task.Owner.Name, task) || placement.HasLostMostWitnesses(p.state, task)) {
 			continue
 		}
 		if owner := p.planner.ChooseOwner(task); owner != nil {

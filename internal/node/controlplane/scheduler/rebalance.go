@@ -190,7 +190,7 @@ func (r *rebalancer) selectMovable(tasks []*controlstate.Task) []*controlstate.T
 	return slices.DeleteFunc(slices.Clone(tasks), func(task *controlstate.Task) bool {
 		recovery := task.GetRecovery()
 		hasCostlyStandby := placement.FindStage(r.state, task.ID).GetStandby() || recovery.HasLargeState && recovery.NeedsHotStandby
-		return hasCostlyStandby && r.history.hasChangeWithin(startedStandbyQuietWindow)
+		return hasCostlyStandby && r.history.hasChangeWithin(startedStandbyQuietWindow) || placement.HasLostMostWitnesses(r.state, task)
 	})
 }
 
