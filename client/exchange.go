@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/network/radioquic"
 	"furrow.example/furrow/internal/server/api/wire"
 )
 
@@ -23,7 +25,15 @@ type exchange struct {
 	cancel    context.CancelCauseFunc
 	startTime time.Time
 	lastHeard sharedTime
+	// uploadTime is the time.Duration that the last request of minLargeUploadBytes took, or is assumed to take.
+	uploadTime atomic.Int64
 }
+
+// minLargeUploadBytes is the size of a request that can delay the probes behind it by seconds.
+const minLargeUploadBytes = 64 << 10
+
+// minDownloadBytes exceeds the acknowledgements that a node sends in half a silence timeout.
+const minDownloadBytes = 4 << 10
 
 type exchangeKey struct{}
 
@@ -50,30 +60,56 @@ func (e *exchange) cancelOnSilence(timeout time.Duration) {
 	// The last part of the timeout is a separate sleep. If this process was paused or starved, responses that wait in
 	// its socket buffer are read during that time.
 	const confirmation = 50 * time.Millisecond
-	for sleepUnlessCanceled(e.ctx, timeout-confirmation-e.lastHeard.getElapsed()) {
+	for sleepUnlessCanceled(e.ctx, timeout/2-e.lastHeard.getElapsed()) {
+		if e.lastHeard.getElapsed() < timeout/2 {
+			continue
+		}
+		receivedBytes := e.countReceivedBytes()
+		sleepUnlessCanceled(e.ctx, timeout-confirmation-e.lastHeard.getElapsed())
 		if e.lastHeard.getElapsed() >= timeout-confirmation && sleepUnlessCanceled(e.ctx, confirmation) && e.lastHeard.getElapsed() >= timeout {
-			if !e.waitForSlowNode() {
+			if e.countReceivedBytes() >= receivedBytes+minDownloadBytes {
+				e.lastHeard.setNow() // The data waits for the retransmission of an earlier packet.
+			} else if !e.waitForSlowNode() {
 				e.cancel(fmt.Errorf("%w for %v", errSilent, e.lastHeard.getElapsed().Round(time.Millisecond)))
 			}
 		}
 	}
 }
 
+func (e *exchange) countReceivedBytes() uint64 {
+	if e.client.transport == nil {
+		return 0
+	}
+	return e.client.transport.CountReceivedBytes(e.endpoint.address)
+}
+
 // waitForSlowNode runs at the silence timeout, and reports whether the node has responded after all.
 //
 // A node that recently missed the timeout and then responded is slow, not failed. Each retry would cost it a handshake
-// and the unacknowledged messages, so it has a budget of one early retry per maxExclusion.
+// and the unacknowledged messages, so it has a budget of one early retry per maxExclusion. A slow upload has none, because
+// its retry starts at the first byte.
 func (e *exchange) waitForSlowNode() bool {
-	silenceStart := e.lastHeard.getTime()
-	if !e.client.endpoints.recordSilence(e.endpoint) {
+	silenceStart, timeout := e.lastHeard.getTime(), maxSilenceTimeout
+	if uploadTimeout := e.getUploadTimeout(); uploadTimeout > 0 {
+		timeout = uploadTimeout
+	} else if !e.client.endpoints.recordSilence(e.endpoint) {
 		return false
 	}
-	for time.Since(silenceStart) < maxSilenceTimeout && sleepUnlessCanceled(e.ctx, wire.KeepaliveInterval) {
+	for time.Since(silenceStart) < timeout && sleepUnlessCanceled(e.ctx, wire.KeepaliveInterval) {
 		if e.lastHeard.getTime().After(silenceStart) {
 			return true
 		}
 	}
 	return false
+}
+
+// getUploadTimeout returns the silence timeout after a slow upload, and otherwise 0. The node passes the upload on, which
+// fills its link and delays its responses.
+func (e *exchange) getUploadTimeout() time.Duration {
+	if uploadTime := time.Duration(e.uploadTime.Load()); uploadTime >= maxSilenceTimeout {
+		return min(uploadTime, radioquic.StallTimeout)
+	}
+	return 0
 }
 
 func (e *exchange) recordFirstResponse() {
@@ -120,6 +156,9 @@ func (exchangeRouter) Do(request *http.Request) (*http.Response, error) {
 	e, found := request.Context().Value(exchangeKey{}).(*exchange)
 	if !found {
 		panic("request context has no exchange")
+	}
+	if request.ContentLength >= minLargeUploadBytes {
+		e.uploadTime.Store(int64(radioquic.StallTimeout))
 	}
 	request = request.Clone(request.Context())
 	request.URL.Host = e.endpoint.address

@@ -230,9 +230,17 @@ func runStream[Request, Response any, ResponsePointer interface {
 	ctx, cancel := context.WithCancel(attempt.ctx)
 	stream := open(ctx)
 	var sender sync.WaitGroup
+	sendRequest := func(request *Request) error {
+		startTime := time.Now()
+		err := stream.Send(request)
+		if sized, hasSize := any(request).(interface{ SizeVT() int }); hasSize && sized.SizeVT() >= minLargeUploadBytes {
+			attempt.uploadTime.Store(int64(time.Since(startTime)))
+		}
+		return err
+	}
 	sender.Go(func() {
 		// Receive reports the cause of a failed Send.
-		for request := first; request != nil && stream.Send(request) == nil && attempt.gate.waitUntilOpen(ctx); {
+		for request := first; request != nil && sendRequest(request) == nil && attempt.gate.waitUntilOpen(ctx); {
 			request = nextRequest(ctx)
 		}
 		_ = stream.CloseRequest()

@@ -118,6 +118,8 @@ type Network interface {
 	CountTransferredBytes() (sent, received int64)
 	// QueuedBytes returns the size of the messages to the named node that have not been transmitted yet.
 	QueuedBytes(name string) int
+	// MeasureProgress describes the ordered messages of ClassData or ClassBulk to and from the named node.
+	MeasureProgress(name string, class Class) Progress
 	// IsCongested reports whether enough ClassData is queued to keep the path to the named node busy. A queued message
 	// cannot be withdrawn, so senders keep further payloads in their logs, and ask again after CongestionPollInterval.
 	IsCongested(name string) bool

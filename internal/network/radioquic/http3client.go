@@ -36,8 +36,9 @@ type clientConnection struct {
 	dialed chan struct{}
 	client *http3.ClientConn
 	err    error
-	// tlsState is set after the handshake. The transport's mutex guards it.
+	// tlsState and conn are set after the handshake. The transport's mutex guards them.
 	tlsState *tls.ConnectionState
+	conn     *Conn
 }
 
 func (c *clientConnection) hasEnded() bool {
@@ -108,7 +109,7 @@ func (t *HTTP3Transport) runConnection(ctx context.Context, address string, conn
 	}
 	connection.client = (&http3.Transport{DisableCompression: true}).NewClientConn(conn.Conn)
 	t.mutex.Lock()
-	connection.tlsState = new(conn.ConnectionState().TLS)
+	connection.tlsState, connection.conn = new(conn.ConnectionState().TLS), conn
 	connection.err = t.reverifyConnection(address, connection) // ReverifyConnections may have run since the handshake.
 	t.mutex.Unlock()
 	close(connection.dialed)
@@ -141,6 +142,16 @@ func (t *HTTP3Transport) CloseConnection(address string) {
 	if connection != nil {
 		t.removeConnection(address, connection)
 	}
+}
+
+// CountReceivedBytes returns the size of all packets that the connection to address has received, in order or not.
+func (t *HTTP3Transport) CountReceivedBytes(address string) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if connection := t.connections[address]; connection != nil && connection.conn != nil {
+		return connection.conn.ConnectionStats().BytesReceived
+	}
+	return 0
 }
 
 // ReverifyConnections closes the connections that VerifyConnection of the TLS configuration no longer accepts.

@@ -89,6 +89,7 @@ type lane struct {
 
 	// queuedBytes is the size of messages, and sentBytes that of messages[:nextIndex].
 	queuedBytes, sentBytes int
+	progressTime           time.Time
 }
 
 func (l *lane) push(id laneID, message encodedMessage) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"time"
 
 	"furrow.example/furrow/internal/platform"
 )
@@ -26,6 +27,7 @@ type reassembler struct {
 	nextSequence  uint64
 	messages      map[uint64]*incomingMessage
 	bufferedBytes int
+	progressTime  time.Time
 }
 
 // addFragment reports false if f contradicts an earlier fragment or exceeds the lane's window.

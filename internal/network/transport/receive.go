@@ -127,6 +127,7 @@ func (p *peer) handleContent(packetNumber uint64, c *content, now time.Time) {
 		deliver := func(message encodedMessage) {
 			inbox.push(delivery{from: p.member, service: message.service, payload: message.payload}, class)
 		}
+		p.reassemblers[f.lane].recordProgress(f, now)
 		if !inbox.hasCapacity(class, maxInboxBytes) || !p.reassemblers[f.lane].addFragment(f, deliver) {
 			return // Without an ack, the peer sends the fragments again.
 		}

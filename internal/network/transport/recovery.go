@@ -88,7 +88,7 @@ func (p *peer) handleAck(c *content, now time.Time) {
 			p.recordReplyAck(sent, len(c.fragments) > 0, now)
 		}
 		if newest = *sent; sent.message != nil {
-			sent.message.ackedBytes.add(sent.interval)
+			p.lanes[sent.message.lane].recordAck(sent.span, now)
 		}
 		return true
 	})

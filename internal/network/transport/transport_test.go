@@ -69,6 +69,7 @@ func TestLargeMessageDoesNotDelaySmallOnes(t *testing.T) {
 			require.Less(t, a.deliverMessage(t, b, class, 1000).latency, 100*time.Millisecond)
 		}
 		require.Positive(t, a.QueuedBytes("b"))
+		require.True(t, b.MeasureProgress("a", platform.ClassData).IsReceivingUnordered)
 		b.waitForMessage(t, a, large)
 		require.Zero(t, a.QueuedBytes("b"))
 	})

@@ -65,6 +65,8 @@ type peer struct {
 	isRevoked  bool
 	// inFlight holds the ordered messages of each class. A message waits for those before it.
 	inFlight [classCount][]*transmission
+	// partArrivalTimes holds the time of the last recordProgress of each class, or 0.
+	partArrivalTimes [classCount]time.Duration
 }
 
 type transmission struct {

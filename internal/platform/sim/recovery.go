@@ -52,6 +52,9 @@ func (p *peer) receiveTrain(sent *train) {
 	queueDelay := max(0, max(p.path.to.radio.uplinkEndTime, p.path.from.radio.downlinkEndTime)-p.world.now)
 	forwardRTT := p.world.now - sent.sendTime + p.path.drawDelay()
 	p.world.After(sent.sendTime+forwardRTT+queueDelay-p.world.now, func() { p.receiveAck(sent, forwardRTT) })
+	if sent.lostBytes < sent.byteCount {
+		p.recordProgress(sent.message)
+	}
 	if sent.message.missingBytes -= sent.byteCount - sent.lostBytes; sent.message.missingBytes == 0 {
 		p.network.settleTransmission(sent.message)
 	}

@@ -49,7 +49,7 @@ func (f *fetcher) fetchIfBehind(peer string, position view.Position) {
 // hasOutstandingRequest also applies the present reply timeout to a Fetch, which may have been sent during an overload.
 func (f *fetcher) hasOutstandingRequest() bool {
 	now := f.env.Clock.Now()
-	return now < f.busyUntil && (f.download != nil || now < f.fetchTime+f.getReplyTimeout())
+	return f.download != nil || now < f.busyUntil && now < f.fetchTime+f.getReplyTimeout()
 }
 
 func (f *fetcher) sendFetch(peer string) {
@@ -83,7 +83,6 @@ func (f *fetcher) handleChunk(from string, chunk *controlpb.Chunk) {
 	}
 	current.data = append(current.data, chunk.GetData()...)
 	if !chunk.GetIsLast() {
-		f.busyUntil = f.env.Clock.Now() + chunkTimeout
 		if timeout := 2 * f.getReplyTimeout(); isFirst {
 			current.chunks.Start(timeout, int(chunkTimeout/timeout))
 		}
@@ -100,12 +99,13 @@ func (f *fetcher) handleChunk(from string, chunk *controlpb.Chunk) {
 
 // newDownload requests one chunk at a time, because the source may serve many children.
 func (f *fetcher) newDownload(source string, snapshotID uint64) *download {
-	return &download{snapshotID: snapshotID, chunks: transfer.NewDownload(f.env.Clock, transfer.Config{
+	return &download{snapshotID: snapshotID, chunks: transfer.NewDownload(f.env, transfer.Config{
 		WindowChunks: 1,
 		RequestChunk: func(index uint64) {
 			request := &controlpb.ChunkRequest{SnapshotId: snapshotID, Offset: index * transfer.ChunkBytes}
 			f.sendUrgent(source, &controlpb.Envelope{Body: &controlpb.Envelope_ChunkRequest{ChunkRequest: request}})
 		},
+		GetSource: func() string { return source },
 		OnTimeout: func() { f.download = nil },
 	})}
 }

@@ -33,6 +33,9 @@ const (
 	minProbation = 15 * time.Second
 	maxProbation = 10 * time.Minute
 
+	// minBusyRate is the transfer rate, in bytes per second, from which the traffic of a task can explain a lag.
+	minBusyRate = 8 << 10
+
 	// minProtocolVersion introduced this service and controlstate.SetDegraded.
 	minProtocolVersion = 2
 )
@@ -40,6 +43,7 @@ const (
 // Control is the part of control.Service that a Monitor uses.
 type Control interface {
 	State() *controlstate.State
+	Watch(watcher func(controlstate.Change))
 	IsConnected() bool
 	Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
 }
@@ -59,6 +63,7 @@ type Monitor struct {
 	disk     *TimedStore
 	peers    peerSample
 	judge    judge
+	history  taskHistory
 	decider  *decider
 	alarm    *platform.Alarm
 
@@ -82,6 +87,8 @@ type Monitor struct {
 func New(env platform.Env, control Control, detector Detector, disk *TimedStore) *Monitor {
 	m := &Monitor{env: env, control: control, detector: detector, state: control.State(), disk: disk, decider: newDecider(env, control)}
 	m.peers = peerSample{env: env, state: m.state}
+	m.history = taskHistory{env: env, state: m.state, tasks: map[ident.TaskID]degradedOwners{}}
+	control.Watch(m.history.handleChange)
 	m.alarm = platform.NewAlarm(env.Clock, m.takeSample)
 	m.alarm.Reset(sampleInterval)
 	platform.HandleMessages(env, platform.ServiceDegradation, m.handleMessage)
@@ -175,6 +182,10 @@ func (m *Monitor) reportSustainedLag(own *controlstate.Node) {
 
 func (m *Monitor) sendReport(own *controlstate.Node) {
 	m.lastReport = m.judge.describeLag()
+	isLinkBusy := m.lastReport.TransferRate >= minBusyRate && platform.GetExcessQueueDelay(m.env.Network) <= 0
+	if !m.isDegraded && isLinkBusy && m.history.renewSaturatingTask() {
+		return
+	}
 	m.lastReport.Version, m.lastReport.RequiredVoteCount = own.Version, uint32(len(m.peers.peers)/2+1)
 	report := &degradationpb.Envelope{Message: &degradationpb.Envelope_LagReport{LagReport: m.lastReport}}
 	for _, p := range m.peers.peers {

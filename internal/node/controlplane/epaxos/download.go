@@ -37,7 +37,9 @@ type download struct {
 
 func newDownload(g *Group) *download {
 	d := &download{group: g, isDelayed: true, chunks: map[uint32][]byte{}}
-	d.transfer = transfer.NewDownload(g.env.Clock, transfer.Config{WindowChunks: downloadWindow, RequestChunk: d.requestChunk, OnTimeout: d.findSource})
+	d.transfer = transfer.NewDownload(g.env, transfer.Config{
+		WindowChunks: downloadWindow, RequestChunk: d.requestChunk, GetSource: func() string { return d.source }, OnTimeout: d.findSource,
+	})
 	d.alarm = platform.NewAlarm(g.env.Clock, func() {
 		if d.isDelayed = false; d.source == "" {
 			d.findSource()

@@ -4,6 +4,11 @@ import "furrow.example/furrow/internal/platform"
 
 // replaceDamagedCopy deletes the archive that stream holds, and downloads it again. A running download ends first.
 func (s *Service) replaceDamagedCopy(stream platform.Stream, index uint64) {
+	for _, suspended := range s.suspendedDownloads {
+		if suspended.stream == stream {
+			suspended.discardChunks()
+		}
+	}
 	for _, current := range platform.ListSortedValues(s.downloads) {
 		if current.stream == stream {
 			current.waiters = append(current.waiters, func(error) {

@@ -30,9 +30,9 @@ type download struct {
 	blob
 	service *Service
 	chunks  *transfer.Download
-	// alarm paces the queries.
-	alarm   *platform.Alarm
-	waiters []func(error)
+	// alarm paces the queries. expiry is pending while the download is suspended.
+	alarm, expiry *platform.Alarm
+	waiters       []func(error)
 
 	source         string
 	unqueried      []string
@@ -46,14 +46,30 @@ type download struct {
 }
 
 func (s *Service) getDownload(hash string) *download {
-	if s.downloads[hash] == nil {
-		d := &download{blob: newBlob(s.env.Store, hash, 0), service: s, isCorrupt: map[string]bool{}}
-		d.alarm = platform.NewAlarm(s.env.Clock, d.querySources)
-		d.chunks = transfer.NewDownload(s.env.Clock, transfer.Config{WindowChunks: windowChunks, RequestChunk: d.requestChunk, OnTimeout: d.querySources})
-		d.alarm.Reset(0)
-		s.downloads[hash] = d
+	if running := s.downloads[hash]; running != nil {
+		return running
 	}
-	return s.downloads[hash]
+	d := s.suspendedDownloads[hash]
+	if d == nil {
+		d = &download{blob: newBlob(s.env.Store, hash, 0), service: s}
+		d.alarm, d.expiry = platform.NewAlarm(s.env.Clock, d.querySources), platform.NewAlarm(s.env.Clock, d.discardChunks)
+		d.chunks = transfer.NewDownload(s.env, transfer.Config{
+			WindowChunks: windowChunks, RequestChunk: d.requestChunk, GetSource: func() string { return d.source }, OnTimeout: d.querySources,
+		})
+	}
+	delete(s.suspendedDownloads, hash)
+	d.waiters, d.queryBatchSize, d.isCorrupt = nil, 0, map[string]bool{}
+	d.expiry.Stop()
+	d.alarm.Reset(0)
+	s.downloads[hash] = d
+	return d
+}
+
+func (d *download) discardChunks() {
+	delete(d.service.suspendedDownloads, d.hash)
+	d.expiry.Stop()
+	d.chunks.Reset()
+	d.deleteRecords()
 }
 
 // querySources runs while the download has no source, or when its source has timed out.
@@ -168,16 +184,21 @@ func (d *download) newDiskFullError() error {
 func (d *download) finish(err error) {
 	s := d.service
 	d.alarm.Stop()
-	d.chunks.Reset()
 	delete(s.downloads, d.hash)
 	if err == nil {
+		d.chunks.Reset()
 		d.writeManifest(0)
 		s.copies[d.hash] = &localCopy{blob: d.blob}
 		s.env.Logger.Info("artifact stored", "hash", d.hash, "bytes", d.sizeBytes)
 		s.collectAlarm.FireWithin(collectionInterval)
 		s.reconcileAlarm.FireWithin(reconcileDelay)
 	} else {
-		d.deleteRecords()
+		if errcode.Of(err) == errcode.DataUnavailable && d.hashedCount > 0 {
+			s.suspendedDownloads[d.hash] = d
+			d.expiry.Reset(RetentionPeriod)
+		} else {
+			d.discardChunks()
+		}
 		s.env.Logger.Warn("artifact download failed", "hash", d.hash, "error", err)
 		s.reconcileAlarm.FireWithin(downloadRetryDelay)
 	}

@@ -92,7 +92,9 @@ func (r *replication) sendOffers() {
 	offer := &artifactpb.Envelope{Hash: r.hash, Body: &artifactpb.Envelope_OfferedBytes{OfferedBytes: s.copies[r.hash].sizeBytes}}
 	for _, holder := range r.holders {
 		if r.isUnconfirmed(holder) {
-			r.peers[holder] = peerState{unansweredCount: r.peers[holder].unansweredCount + 1}
+			if !s.isLinkBusy(holder.Name) {
+				r.peers[holder] = peerState{unansweredCount: r.peers[holder].unansweredCount + 1}
+			}
 			s.sendMessage(holder.Name, offer)
 			r.alarm.FireWithin(offerInterval)
 		}
@@ -103,6 +105,12 @@ func (r *replication) sendOffers() {
 		// Trying each unreachable member in turn would take minutes.
 		r.finishWaiters(errcode.New(errcode.NoQuorum, "artifact %s is not stored: node %q reaches neither its holders nor a quorum", r.hash, s.env.Self.Name))
 	}
+}
+
+// isLinkBusy reports whether a transfer in progress may delay an offer to the named node, or its answer.
+func (s *Service) isLinkBusy(name string) bool {
+	data, bulk := s.env.Network.MeasureProgress(name, platform.ClassData), s.env.Network.MeasureProgress(name, platform.ClassBulk)
+	return min(data.SendIdleTime, data.ReceiveIdleTime, bulk.SendIdleTime) < responseTimeout
 }
 
 func (r *replication) hasSilentPeer() bool {

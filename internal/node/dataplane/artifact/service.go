@@ -35,6 +35,8 @@ type Service struct {
 	copies       map[string]*localCopy
 	downloads    map[string]*download
 	replications map[string]*replication
+	// suspendedDownloads have lost all sources. The next attempt continues from their chunks.
+	suspendedDownloads map[string]*download
 	// references maps each referenced hash to a pipeline that references it.
 	references map[string]ident.PipelineID
 	// isNeeded holds the hashes of the tasks of which this node is the owner or the standby.
@@ -48,6 +50,7 @@ type Service struct {
 func New(env platform.Env, control Control) *Service {
 	s := &Service{
 		env: env, control: control, copies: map[string]*localCopy{}, downloads: map[string]*download{}, replications: map[string]*replication{},
+		suspendedDownloads: map[string]*download{},
 	}
 	s.reconcileAlarm = platform.NewAlarm(env.Clock, s.reconcileArtifacts)
 	s.collectAlarm = platform.NewAlarm(env.Clock, s.collectCopies)
@@ -203,8 +206,15 @@ func (s *Service) sendChunk(to, hash string, index uint64) {
 	}
 }
 
+// sendMessage lets the requests of a download overtake the writes of logs, which can take longer than responseTimeout on a slow
+// link. Offers are too frequent for that.
 func (s *Service) sendMessage(to string, envelope *artifactpb.Envelope) {
-	s.env.Network.Send(to, platform.ServiceArtifact, platform.ClassData, envelope)
+	class := platform.ClassUrgent
+	switch envelope.Body.(type) {
+	case *artifactpb.Envelope_OfferedBytes, *artifactpb.Envelope_Status:
+		class = platform.ClassData
+	}
+	s.env.Network.Send(to, platform.ServiceArtifact, class, envelope)
 }
 
 func isValidSize(sizeBytes int64) bool { return sizeBytes > 0 && sizeBytes <= archive.MaxBytes }

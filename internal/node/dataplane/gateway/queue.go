@@ -20,6 +20,8 @@ const (
 	windowBytes = 8 << 20
 	// maxOrderedBytes is the largest request that the network keeps in order with later ones.
 	maxOrderedBytes = 500 << 10
+	// maxStatePageBytes bounds the reply to a ReadState request.
+	maxStatePageBytes = 2 << 20
 	// minPollTimeout is the floor of the time after which the owner is asked about the oldest request.
 	minPollTimeout = 250 * time.Millisecond
 	// transferTimePerByte extends that time for a request that a poll could overtake. It allows for 1 Mbit/s.
@@ -221,6 +223,10 @@ func (q *requestQueue) handleTimeout() {
 	oldest, env := q.requests[0], q.gateway.env
 	oldest.mayBeOvertaken = oldest.mayBeOvertaken && env.Network.QueuedBytes(q.location.Node) > 0 &&
 		env.Clock.Now()-oldest.sendTime < time.Duration(oldest.bytes)*maxTransferTimePerByte
+	if oldest.content.GetReadState() != nil {
+		oldest.mayBeOvertaken = env.Network.MeasureProgress(q.location.Node, platform.ClassData).IsReceivingUnordered &&
+			env.Clock.Now()-oldest.sendTime < maxStatePageBytes*maxTransferTimePerByte
+	}
 	q.sendToOwner(&proxypb.Request{Id: oldest.content.Id})
 	q.advanceRequests()
 }

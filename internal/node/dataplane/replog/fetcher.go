@@ -48,8 +48,8 @@ type fetch struct {
 	source        string
 	requestTime   time.Duration
 	isUnavailable bool
-	// transferDeadline is how long source is awaited if it answers probes. It gets the request again at repeatTime.
-	transferDeadline, repeatTime time.Duration
+	// transferDeadline is how long source is awaited if it answers probes. It last got the request at sendTime.
+	transferDeadline, sendTime time.Duration
 }
 
 func (f *fetcher) startFetch(started *fetch) { f.fetches = append(f.fetches, started) }
@@ -151,7 +151,7 @@ func (f *fetcher) askNextSource(pending *fetch) {
 }
 
 func (f *fetcher) sendRequest(pending *fetch, sources ...string) {
-	pending.repeatTime = f.env.Clock.Now() + maxTransferAllowance
+	pending.sendTime = f.env.Clock.Now()
 	epoch, runEnd := f.layout.FindRun(pending.index)
 	message := &replogpb.Message{Body: &replogpb.Message_Read{Read: &replogpb.Read{
 		EntryEpoch: epoch,
@@ -165,22 +165,35 @@ func (f *fetcher) sendRequest(pending *fetch, sources ...string) {
 	}
 }
 
-// extendDeadline postpones the next attempt of pending and returns true, if its source answers probes.
+// extendDeadline postpones the next attempt of pending and returns true, if its source sends data or answers probes.
 func (f *fetcher) extendDeadline(pending *fetch) bool {
 	now, timeout := f.env.Clock.Now(), 2*computeReplyTimeout(f.env, pending.source)
 	source := f.peers.get(pending.source)
 	// A reply in transit fills the downlink, and delays the answers of all sources.
 	mayBeDelayed := slices.ContainsFunc(f.fetches, f.isInTransit) && f.detector.Health(pending.source) == detector.Alive
-	if now >= pending.transferDeadline || !mayBeDelayed && source.answerTime < min(source.probeTime, now-timeout) {
+	hasExpired := now >= pending.transferDeadline || !mayBeDelayed && source.answerTime < min(source.probeTime, now-timeout)
+	isReceiving := f.isReceivingFrom(pending, timeout)
+	if hasExpired && !isReceiving {
 		return false
 	}
-	if now >= pending.repeatTime {
+	if now >= pending.sendTime+maxTransferAllowance && !isReceiving {
 		f.sendRequest(pending, pending.source) // Unlike another source, this one ignores it while the reply is queued.
 	}
 	f.peers.sendProbe(pending.source)
 	pending.request.deadline = now + timeout
 	f.alarm.FireWithin(timeout)
 	return true
+}
+
+// isReceivingFrom reports whether a part of the reply to pending, or of a message before it, has arrived within timeout.
+// A degraded source is not awaited for that.
+func (f *fetcher) isReceivingFrom(pending *fetch, timeout time.Duration) bool {
+	class := platform.ClassData
+	if pending.isRepair {
+		class = platform.ClassBulk
+	}
+	return pending.source != "" && f.env.Clock.Now() < pending.sendTime+maxQueueTime && f.getSourceHealth(pending.source) == detector.Alive &&
+		f.env.Network.MeasureProgress(pending.source, class).ReceiveIdleTime < max(timeout, maxRetryDelay)
 }
 
 // isInTransit reports whether the source of pending has answered the probe that accompanied the request.
@@ -202,7 +215,7 @@ func (f *fetcher) handleReply(from string, entries *replogpb.Entries) {
 	case byteCount == 0:
 		for _, pending := range f.fetches {
 			if isRequested(pending) && pending.source == from {
-				pending.request.deadline, pending.transferDeadline = 0, 0
+				pending.source, pending.request.deadline, pending.transferDeadline = "", 0, 0
 			}
 		}
 	case f.fetches[position].done == nil || f.canStore(byteCount):
@@ -217,7 +230,7 @@ func (f *fetcher) handleReply(from string, entries *replogpb.Entries) {
 func (f *fetcher) finishNext() (found bool) {
 	for position, pending := range f.fetches {
 		if pending.index < f.firstIndex {
-			pending.index, pending.request, pending.transferDeadline = f.firstIndex, retry{}, 0
+			pending.index, pending.source, pending.request, pending.transferDeadline = f.firstIndex, "", retry{}, 0
 			if pending.done != nil {
 				pending.lastIndex = f.lastIndex
 			}

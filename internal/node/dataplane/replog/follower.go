@@ -37,6 +37,8 @@ type follower struct {
 
 	// progressTime is when the follower last acknowledged something new, or the owner began to wait.
 	progressTime time.Duration
+	// transferTime is the last result of Log.findTransferTime for a late reply.
+	transferTime time.Duration
 	// poll counts the empty writes that were sent since the follower timeout passed. pollCounter is the version counter
 	// of the first that has no reply, or 0.
 	poll        retry
@@ -98,7 +100,14 @@ func (f *follower) isAwaited() bool {
 func (f *follower) hasTimedOut() bool { return f.stall.attemptCount > 1 }
 
 // getStallStartTime returns since when the follower has been awaited without progress. Lost writes do not restart that.
-func (f *follower) getStallStartTime() time.Duration { return cmp.Or(f.firstLossTime, f.progressTime) }
+func (f *follower) getStallStartTime() time.Duration {
+	return max(cmp.Or(f.firstLossTime, f.progressTime), f.transferTime)
+}
+
+// hasRepeatedLosses reports whether writes were lost again without progress. The transfers on the link are then those of others.
+func (f *follower) hasRepeatedLosses() bool {
+	return f.firstLossTime != 0 && f.lossTime > f.firstLossTime
+}
 
 // recordReply records a reply.
 func (f *follower) recordReply(holdings manifest.Holdings, reply *replogpb.WriteReply, now time.Duration) {

@@ -1,9 +1,17 @@
 package replog
 
-import "time"
+import (
+	"time"
+
+	"furrow.example/furrow/internal/platform"
+)
 
 // maxTransferAllowance is how long a transfer may make no progress while the other node answers small requests.
 const maxTransferAllowance = 4 * time.Second
+
+// maxQueueTime is the time after which a repair write or a read is repeated although its link makes progress. No poll shows
+// their loss, so that progress may be of other messages. The first transmission still counts when it arrives.
+const maxQueueTime = time.Minute
 
 // watchProgress decides whether an awaited follower is late, has lost writes, or is silent. Only the last leads to its
 // replacement, which would add a repair to the load that makes a follower late.
@@ -13,9 +21,14 @@ func (l *Log) watchProgress(f *follower) {
 		return
 	}
 	timeout := l.computeFollowerTimeout(f)
+	if l.hasPassed(f.progressTime+timeout) && !f.hasRepeatedLosses() {
+		f.transferTime = max(f.transferTime, l.findTransferTime(f, platform.ClassData))
+	}
 	l.pollFollower(f, timeout)
 
-	silenceStartTime := min(max(f.progressTime, l.peers.get(f.member.Name).answerTime), f.getStallStartTime()+maxTransferTime)
+	answerTime := max(f.progressTime, l.peers.get(f.member.Name).answerTime)
+	// A transfer that fills the link also delays the probes.
+	silenceStartTime := min(max(answerTime, f.transferTime), min(answerTime, f.getStallStartTime())+maxTransferTime)
 	if l.hasPassed(silenceStartTime + timeout/2) {
 		l.peers.sendProbe(f.member.Name)
 	}
@@ -24,6 +37,17 @@ func (l *Log) watchProgress(f *follower) {
 	} else if l.startAttempt(&f.stall) {
 		l.prepareReplacement(f)
 	}
+}
+
+// findTransferTime returns when the network last advanced a message that a write of class to f, or its reply, may wait for.
+func (l *Log) findTransferTime(f *follower, class platform.Class) time.Duration {
+	data := l.env.Network.MeasureProgress(f.member.Name, platform.ClassData)
+	writes := l.env.Network.MeasureProgress(f.member.Name, class)
+	idleTime := min(data.SendIdleTime, writes.SendIdleTime)
+	if !data.IsSending && !writes.IsSending {
+		idleTime = min(idleTime, data.ReceiveIdleTime)
+	}
+	return l.env.Clock.Now() - idleTime
 }
 
 // pollIdleFollowers sends an empty write to each follower that has not answered recently, so that the follower timeout
@@ -44,10 +68,19 @@ func (l *Log) computeFollowerTimeout(f *follower) time.Duration {
 
 // pollFollower sends an empty write behind those that are late. What its reply does not acknowledge is lost.
 func (l *Log) pollFollower(f *follower, timeout time.Duration) {
+	startTime := f.progressTime
 	if f.lastForwardedIndex > l.findEnd(f.held) {
 		timeout += maxTransferAllowance // The poll would overtake the forwarded writes.
+		for _, forwarder := range l.followers {
+			if forwarder != f {
+				startTime = max(startTime, min(forwarder.transferTime, f.progressTime+maxQueueTime))
+			}
+		}
+		if startTime > f.progressTime {
+			f.transferTime = max(f.transferTime, startTime)
+		}
 	}
-	if l.hasPassed(f.progressTime+timeout) && l.startAttempt(&f.poll) {
+	if l.hasPassed(startTime+timeout) && l.startAttempt(&f.poll) {
 		f.recordPoll(l.nextVersion().Counter)
 		l.sendEmptyWrite(f)
 	}

@@ -186,7 +186,15 @@ func (l *Log) expireRepairWrites() {
 		if len(f.repair.writes) > 0 && l.env.Network.QueuedBytes(f.member.Name) > 0 && l.hasAnsweredRecently(f.member.Name) {
 			f.repair.progressTime = l.env.Clock.Now() // The writes wait for traffic of higher priority. Repeating them would add to it.
 		}
-		if len(f.repair.writes) > 0 && l.hasPassed(f.repair.progressTime+repairTimeout+l.computeFollowerTimeout(f)) {
+		timeout := repairTimeout + l.computeFollowerTimeout(f)
+		if len(f.repair.writes) == 0 || !l.hasPassed(f.repair.progressTime+timeout) {
+			continue
+		}
+		transferTime := min(l.findTransferTime(f, platform.ClassBulk), f.repair.progressTime+maxQueueTime)
+		if transferTime > f.repair.progressTime || l.env.Network.QueuedBytes(f.member.Name) > 0 {
+			timeout += maxTransferAllowance // A full link loses packets in bursts.
+		}
+		if l.hasPassed(max(transferTime, f.repair.progressTime) + timeout) {
 			f.rewindWrites()
 			f.needsWrite = true // An idle log has no other write to which the follower timeout applies.
 		}

@@ -15,6 +15,9 @@ import (
 // exportIdleTimeout is how long an export keeps the log from being trimmed after its last request.
 const exportIdleTimeout = time.Minute
 
+// exportTimePerByte extends that timeout by the transfer of the last page, whose hop to the client the task cannot observe.
+const exportTimePerByte = 200 * time.Microsecond
+
 // exportPageBytes bounds the part of a snapshot's first chunk in one page.
 const exportPageBytes = 256 << 10
 
@@ -56,6 +59,7 @@ func readState(task *ownedTask, c *call, request *proxypb.StateRequest) {
 		startExport(task, c, request.TransferId)
 	case isKnown && request.PageIndex == export.pageIndex && export.page != nil:
 		c.complete(&proxypb.Reply{StatePage: export.page})
+		export.resetExpiry()
 	case isKnown && request.PageIndex == export.pageIndex:
 		export.waiting = append(export.waiting, c)
 	case isKnown && request.PageIndex == export.pageIndex+1 && export.page != nil && !export.page.IsLast:
@@ -223,7 +227,13 @@ func (e *stateExport) finishPage(page *furrowv1.StatePage) {
 		c.complete(&proxypb.Reply{StatePage: page})
 	}
 	e.page, e.waiting = page, nil
-	e.expiry.Reset(exportIdleTimeout)
+	e.resetExpiry()
+}
+
+func (e *stateExport) resetExpiry() {
+	if !e.directory.IsDamaged() {
+		e.expiry.Reset(exportIdleTimeout + time.Duration(e.page.SizeVT())*exportTimePerByte)
+	}
 }
 
 // exportTimer rounds up, so that the timer never expires early.

@@ -77,6 +77,11 @@ func (n *Network) RoundTripTime(name string) time.Duration {
 // QueuedBytes returns the size of the queue of the route's first hop.
 func (n *Network) QueuedBytes(name string) int { return n.Network.QueuedBytes(n.findFirstHop(name)) }
 
+// MeasureProgress reports on the hop between this node and the relay.
+func (n *Network) MeasureProgress(name string, class platform.Class) platform.Progress {
+	return n.Network.MeasureProgress(n.findFirstHop(name), class)
+}
+
 // IsCongested reports on the route's first hop.
 func (n *Network) IsCongested(name string) bool { return n.Network.IsCongested(n.findFirstHop(name)) }
 

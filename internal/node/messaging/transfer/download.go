@@ -18,14 +18,17 @@ type Config struct {
 	WindowChunks uint64
 	// RequestChunk asks the current source for a chunk. Indexes count from 0.
 	RequestChunk func(index uint64)
+	// GetSource returns the name of the current source, which sends the chunks as platform.ClassBulk.
+	GetSource func() string
 	// OnTimeout runs when the source has missed all attempts. The Download has stopped, and keeps its chunks.
 	OnTimeout func()
 }
 
 // Download tracks the chunks of one value, which may come from several sources in turn.
 type Download struct {
-	config Config
-	alarm  *platform.Alarm
+	config  Config
+	network platform.Network
+	alarm   *platform.Alarm
 
 	isRunning                  bool
 	attemptTimeout             time.Duration
@@ -41,14 +44,14 @@ type Download struct {
 }
 
 // NewDownload returns a stopped Download of an unknown number of chunks.
-func NewDownload(clock platform.Clock, config Config) *Download {
-	d := &Download{config: config, chunkCount: math.MaxUint64, hasArrived: map[uint64]bool{}}
-	d.alarm = platform.NewAlarm(clock, d.handleTimeout)
+func NewDownload(env platform.Env, config Config) *Download {
+	d := &Download{config: config, network: env.Network, chunkCount: math.MaxUint64, hasArrived: map[uint64]bool{}}
+	d.alarm = platform.NewAlarm(env.Clock, d.handleTimeout)
 	return d
 }
 
-// Start requests the missing chunks from a new source. It repeats the requests after attemptTimeout without a new
-// chunk, and gives up after attemptCount consecutive timeouts.
+// Start requests the missing chunks from a new source. It repeats the requests after attemptTimeout without any part
+// of a chunk, and gives up after attemptCount consecutive timeouts.
 func (d *Download) Start(attemptTimeout time.Duration, attemptCount int) {
 	d.isRunning, d.attemptTimeout, d.attemptCount, d.timeoutCount, d.nextIndex = true, attemptTimeout, attemptCount, 0, 0
 	d.requestChunks()
@@ -102,6 +105,10 @@ func (d *Download) requestChunks() {
 }
 
 func (d *Download) handleTimeout() {
+	if idleTime := d.network.MeasureProgress(d.config.GetSource(), platform.ClassBulk).ReceiveIdleTime; idleTime < d.attemptTimeout {
+		d.alarm.Reset(d.attemptTimeout - idleTime)
+		return
+	}
 	if d.timeoutCount++; d.timeoutCount >= d.attemptCount {
 		d.stop()
 		d.config.OnTimeout()

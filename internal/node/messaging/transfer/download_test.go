@@ -17,9 +17,10 @@ func TestDownloadRequestsOnlyMissingChunksFromEachSource(t *testing.T) {
 	host.Start()
 	var requests []uint64
 	timeoutCount := 0
-	download := transfer.NewDownload(host.Env().Clock, transfer.Config{
+	download := transfer.NewDownload(host.Env(), transfer.Config{
 		WindowChunks: 3,
 		RequestChunk: func(index uint64) { requests = append(requests, index) },
+		GetSource:    func() string { return "source" },
 		OnTimeout:    func() { timeoutCount++ },
 	})
 	requireRequests := func(expected ...uint64) {
