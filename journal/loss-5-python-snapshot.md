@@ -14,3 +14,7 @@
 - **Test:** `sdk/python/tests/test_snapshot.py`.
 - **Regression:** the first fix adopted the unpickled `dict`. A tester of the fix showed that a factory which returns a global
   `dict` then lost its counts, so it is restored in place again.
+
+**Gap.** An independent model tester suspected that `self.__dict__ = self` does not survive. After a checkpoint, the attributes and the items
+of such a dict were indeed separate. The state is now saved by its items alone, and a nested one with that assignment
+(`test_dict_remains_its_own_attributes`). That costs one Python call per pickled object of a class that is not built in.

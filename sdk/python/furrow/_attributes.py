@@ -27,9 +27,14 @@ def _iterate_slot_names(state: object) -> Iterator[str]:
             yield from (name for name, value in vars(base).items() if isinstance(value, types.MemberDescriptorType))
 
 
+def is_own_attribute_dict(value: object) -> bool:
+    """As after `self.__dict__ = self`."""
+    return isinstance(value, dict) and type(value).__dictoffset__ != 0 and vars(value) is value
+
+
 def read_attributes(state: Any) -> dict[str, Any]:
     """Return the __dict__ of state and its assigned slots, including inherited ones."""
-    attributes = dict(getattr(state, "__dict__", {}))
+    attributes = {} if is_own_attribute_dict(state) else dict(getattr(state, "__dict__", {}))
     slot_names = list(_iterate_slot_names(state))
     fields = dataclasses.fields(state) if dataclasses.is_dataclass(state) else ()
     for name in [field.name for field in fields if field.name in slot_names] + slot_names:

@@ -11,7 +11,13 @@ from collections.abc import Callable
 from contextvars import ContextVar
 from typing import IO, Any, Protocol, cast
 
-from furrow._attributes import has_custom_method, has_custom_reducer, read_attributes, write_attributes
+from furrow._attributes import (
+    has_custom_method,
+    has_custom_reducer,
+    is_own_attribute_dict,
+    read_attributes,
+    write_attributes,
+)
 from furrow._callbacks import reject_generator_function, run_callback
 from furrow._checksum import PICKLE_PROTOCOL, compute_checksum, compute_unbounded_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
@@ -31,6 +37,20 @@ _DICT_STATE_PREFIX = b"\x80\x05c" + "\n".join(_DICT_STATE_GLOBAL).encode() + b"\
 class _SnapshotUnpickler(pickle.Unpickler):
     def find_class(self, module: str, name: str) -> Any:
         return get_restored_state if (module, name) == _DICT_STATE_GLOBAL else super().find_class(module, name)
+
+
+class _SnapshotPickler(pickle.Pickler):
+    # The state, if dispatch_table reduces it.
+    reduced_state: object = None
+
+    def reducer_override(self, value: Any) -> Any:
+        """pickle would restore a dict that is its own __dict__ as two dicts."""
+        if not isinstance(value, dict) or value is self.reduced_state or not is_own_attribute_dict(value):
+            return NotImplemented
+        if has_custom_reducer(value) or has_custom_method(value, "__getstate__", "__setstate__"):
+            return NotImplemented
+        reduced = value.__reduce_ex__(PICKLE_PROTOCOL)
+        return *reduced[:2], (None, {"__dict__": value}), *reduced[3:]
 
 
 class SnapshotSink(Protocol):
@@ -94,8 +114,9 @@ class Instance:
 
         The caller must then restore the snapshot, so that it continues as a successor would: that reorders sets.
         """
-        pickler = pickle.Pickler(stream, PICKLE_PROTOCOL)
+        pickler = _SnapshotPickler(stream, PICKLE_PROTOCOL)
         if self._omits_type():
+            pickler.reduced_state = self.state
             pickler.dispatch_table = {**copyreg.dispatch_table, type(self.state): self._reduce_state}
         if type(self.state) is dict:  # pickle uses no reducer for a dict, so references to it go through the memo.
             stream.write(_DICT_STATE_PREFIX)

@@ -46,6 +46,12 @@ class Plain:
     values: list = field(default_factory=list)
 
 
+class AttributeDict(dict):
+    def __init__(self):
+        super().__init__(count=0)
+        self.__dict__ = self
+
+
 class WithLock(Plain):
     def __init__(self, *values):
         self.values, self.lock = list(values), threading.Lock()
@@ -164,6 +170,15 @@ class SnapshotTest(unittest.TestCase):
         driver.take_checkpoint()
         self.assertIs(totals, driver.state)
         self.assertIs(totals, totals["north"]["parent"])
+
+    def test_dict_remains_its_own_attributes(self):
+        for create_state, get_value in (AttributeDict, lambda state: state), (lambda: [AttributeDict()], list.pop):
+            with self.subTest(create_state=create_state):
+                driver = Driver(create_task(create_state))
+                driver.take_checkpoint()
+                value = get_value(driver.state)
+                value.count += 1
+                self.assertEqual({"count": 1}, value)
 
     def test_snapshot_of_a_dict_is_a_plain_pickle(self):
         shared = ["maize"]
