@@ -29,13 +29,15 @@ func TestStandbysOfANodeCatchUpInTurn(t *testing.T) {
 		}
 		return packet.To != standby.Name
 	})
-	state, roleCount := f.DrawActiveNode().Control.State(), 0
+	state, roleCount, otherCatchUpCount := f.DrawActiveNode().Control.State(), 0, 0
 	standbyNode, _ := state.Node(standby.Name)
 	for _, id := range state.DownstreamTasks(f.source) {
 		record := f.GetTask(id)
 		if owner, _ := state.Node(record.Owner.Name); owner.Zone != standbyNode.Zone { // The scheduler would revert the others.
 			f.execute(controlstate.SetStandby{Task: id, Epoch: record.Epoch, Standby: standby.Name})
 			roleCount++
+		} else if !f.Node(record.Standby).Runner.IsStandbyReady(id) { // The scheduler has just replaced it.
+			otherCatchUpCount++
 		}
 	}
 	f.waitUntil("the first catch-up starts", func() bool { return len(subscriptions) > 0 })
@@ -45,7 +47,7 @@ func TestStandbysOfANodeCatchUpInTurn(t *testing.T) {
 
 	f.World.Intercept = nil
 	f.World.RunFor(3 * time.Second)
-	require.Equal(t, roleCount, events["standby is hot"])
+	require.Equal(t, roleCount+otherCatchUpCount, events["standby is hot"])
 	readyCount := 0
 	for _, id := range state.DownstreamTasks(f.source) {
 		if f.GetTask(id).Standby == standby.Name && f.Node(standby.Name).Runner.IsStandbyReady(id) {
