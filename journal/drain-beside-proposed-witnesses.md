@@ -5,8 +5,8 @@
 **Cause.** A drain read only committed witness sets.
 
 **Fix.** A log counts as under-replicated, for which a drain waits, while its next witness set has a draining member. That needs
-the owner's view to show the drain; an owner whose view lags can still hide such a set.
+the owner's view to show the drain, so the drain also waits for each node that answers and still sees the member as up.
 
-**Cost.** None.
+**Cost.** A node whose view lags delays a drain.
 
-**Test.** `TestLogIsUnderReplicatedWhileADrainingWitnessMayCommit` in `replog`.
+**Tests.** `TestLogIsUnderReplicatedWhileADrainingWitnessMayCommit` in `replog`, `TestOwnerReportsADrainThatItHasNotSeen`.

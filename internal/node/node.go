@@ -6,6 +6,7 @@ import (
 
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/node/controlplane/control"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/degradation"
 	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/controlplane/placement"
@@ -71,6 +72,10 @@ func New(env platform.Env, config Config) *Node {
 	n.Query.CheckStart = n.Runner.CheckStart
 	n.Spool = spool.New(env, n.Control, n.Gateway, config.SpoolLimitBytes)
 	n.Query.ListSpools, n.Query.HasNeededArtifact = n.Spool.ListStatuses, n.Artifacts.HasNeededCopy
+	n.Query.IsUp = func(name string) bool {
+		record, found := n.Control.State().Node(name)
+		return found && record.Status == controlstate.NodeUp
+	}
 	n.Scheduler = scheduler.New(env, n.Control, n.Detector, n.Query.CheckStandby)
 	n.Overview = overview.New(relayedEnv, n.Control, n.Query, n.Scheduler)
 	n.Scheduler.WatchIntents(n.Logs.ClaimLog)

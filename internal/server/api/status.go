@@ -135,7 +135,9 @@ func (s *server) addUnhealthyTasks(
 		if table.reports[node.GetName()].GetHasNeededArtifact() {
 			status.DrainingArtifactHolders = append(status.DrainingArtifactHolders, node.GetName())
 		}
+		status.DrainingWitnesses = append(status.DrainingWitnesses, table.reports[node.GetName()].GetUndrainedNodes()...)
 	}
+	status.DrainingWitnesses = slices.Compact(slices.Sorted(slices.Values(status.DrainingWitnesses)))
 	status.Spools = slices.DeleteFunc(listReportedSpools(nodes, table.reports, status.GetNode()), func(listed *furrowv1.Spool) bool {
 		return listed.GetState() == spool.StateEmpty
 	})

@@ -132,7 +132,8 @@ func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 func (t *ownedTask) describeReplay(replay *replayer) (state, reason string) {
 	switch upstream := replay.awaitedUpstream; {
 	case t.supervisor.isPipelineStale():
-		return StateRecovering, fmt.Sprintf("the task has run a revision after %d, which its owner has yet to receive", t.pipeline.Revision)
+		return StateRecovering, fmt.Sprintf("the task has run a revision after %d, which its owner has yet to receive; "+
+			"if a forced recovery has undone updates, repeat them", t.pipeline.Revision)
 	case upstream == 0:
 		return StateRecovering, fmt.Sprintf("%d steps have been replayed", replay.backlog.stepCount)
 	case t.inbox.IsExhausted(upstream):

@@ -49,6 +49,8 @@ type Service struct {
 	ListSpools func() []*furrowv1.Spool
 	// HasNeededArtifact, if not nil, is artifact.Service.HasNeededCopy.
 	HasNeededArtifact func() bool
+	// IsUp, if not nil, reports whether the named node is up in this node's view.
+	IsUp func(name string) bool
 
 	env      platform.Env
 	runner   Runner

@@ -43,6 +43,11 @@ func (s *Service) sendReport(to string, requestID uint64, request *querypb.Reque
 	if slices.Contains(request.GetReplicaNodes(), s.env.Self.Name) && s.HasNeededArtifact != nil {
 		report.HasNeededArtifact = s.HasNeededArtifact()
 	}
+	for _, name := range request.GetReplicaNodes() {
+		if s.IsUp != nil && s.IsUp(name) {
+			report.UndrainedNodes = append(report.UndrainedNodes, name)
+		}
+	}
 	if request.GetWithSpools() && s.ListSpools != nil {
 		report.Spools = s.ListSpools()
 	}

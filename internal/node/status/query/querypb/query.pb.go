@@ -396,6 +396,8 @@ type Report struct {
 	HasStandbyLaunchFailed bool          `protobuf:"varint,7,opt,name=has_standby_launch_failed,json=hasStandbyLaunchFailed,proto3" json:"has_standby_launch_failed,omitempty"`
 	// With Request.replica_nodes: the node has an artifact in use that three other nodes have not confirmed.
 	HasNeededArtifact bool `protobuf:"varint,61,opt,name=has_needed_artifact,json=hasNeededArtifact,proto3" json:"has_needed_artifact,omitempty"`
+	// Those of Request.replica_nodes that are still up in the node's view, and that its logs may therefore choose.
+	UndrainedNodes []string `protobuf:"bytes,62,rep,name=undrained_nodes,json=undrainedNodes,proto3" json:"undrained_nodes,omitempty"`
 	// The lag of each of healthy_tasks. It is empty at protocol version 1.
 	HealthyLagsMs []uint64      `protobuf:"varint,50,rep,packed,name=healthy_lags_ms,json=healthyLagsMs,proto3" json:"healthy_lags_ms,omitempty"`
 	Spools        []*v1.Spool   `protobuf:"bytes,60,rep,name=spools,proto3" json:"spools,omitempty"`
@@ -495,6 +497,13 @@ func (x *Report) GetHasNeededArtifact() bool {
 		return x.HasNeededArtifact
 	}
 	return false
+}
+
+func (x *Report) GetUndrainedNodes() []string {
+	if x != nil {
+		return x.UndrainedNodes
+	}
+	return nil
 }
 
 func (x *Report) GetHealthyLagsMs() []uint64 {
@@ -807,7 +816,7 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x19\n" +
 	"\bis_keyed\x18\x02 \x01(\bR\aisKeyed\x12\x1f\n" +
 	"\vis_stateful\x18\x03 \x01(\bR\n" +
-	"isStateful\"\xcc\x04\n" +
+	"isStateful\"\xf5\x04\n" +
 	"\x06Report\x12&\n" +
 	"\x0fdisk_used_bytes\x18\x01 \x01(\x03R\rdiskUsedBytes\x12.\n" +
 	"\x13disk_capacity_bytes\x18\x02 \x01(\x03R\x11diskCapacityBytes\x121\n" +
@@ -817,7 +826,8 @@ const file_furrow_query_v1_query_proto_rawDesc = "" +
 	"\x10is_standby_ready\x18\x06 \x01(\bR\x0eisStandbyReady\x12B\n" +
 	"\rstart_outcome\x18F \x01(\v2\x1d.furrow.query.v1.StartOutcomeR\fstartOutcome\x129\n" +
 	"\x19has_standby_launch_failed\x18\a \x01(\bR\x16hasStandbyLaunchFailed\x12.\n" +
-	"\x13has_needed_artifact\x18= \x01(\bR\x11hasNeededArtifact\x12&\n" +
+	"\x13has_needed_artifact\x18= \x01(\bR\x11hasNeededArtifact\x12'\n" +
+	"\x0fundrained_nodes\x18> \x03(\tR\x0eundrainedNodes\x12&\n" +
 	"\x0fhealthy_lags_ms\x182 \x03(\x04R\rhealthyLagsMs\x12(\n" +
 	"\x06spools\x18< \x03(\v2\x10.furrow.v1.SpoolR\x06spools\x12>\n" +
 	"\freplica_sets\x18Z \x03(\v2\x1b.furrow.query.v1.ReplicaSetR\vreplicaSets\"n\n" +

@@ -447,6 +447,17 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if len(m.UndrainedNodes) > 0 {
+		for iNdEx := len(m.UndrainedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UndrainedNodes[iNdEx])
+			copy(dAtA[i:], m.UndrainedNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UndrainedNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.HasNeededArtifact {
 		i--
 		if m.HasNeededArtifact {
@@ -1030,6 +1041,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.HasNeededArtifact {
 		n += 3
+	}
+	if len(m.UndrainedNodes) > 0 {
+		for _, s := range m.UndrainedNodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.StartOutcome != nil {
 		l = m.StartOutcome.SizeVT()
@@ -2266,6 +2283,38 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNeededArtifact = bool(v != 0)
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndrainedNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UndrainedNodes = append(m.UndrainedNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartOutcome", wireType)
