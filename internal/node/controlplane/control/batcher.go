@@ -20,8 +20,9 @@ const (
 	maxBatchBytes = 16 << 10
 	// maxQueueBytes bounds the requests that wait for a batch, and separately those that a node waits for.
 	maxQueueBytes = 8 << 20
-	// maxCommandsInFlight makes requests accumulate into batches under load. A failover is exempt.
+	// At maxCommandsInFlight or maxBytesInFlight, requests accumulate into batches. A failover is exempt.
 	maxCommandsInFlight = 4
+	maxBytesInFlight    = 2 << 10
 
 	// The limits of one configuration. Only a barrier frees consensus instances and deduplication records.
 	maxEpochInstances = 2048
@@ -40,8 +41,8 @@ type batcher struct {
 	pusher     *pusher
 	flushAlarm *platform.Alarm
 
-	failovers, others requestQueue
-	inFlight          []commandInFlight
+	failovers, others, reports requestQueue
+	inFlight                   []commandInFlight
 	// requestIDs holds the ids of all queued and proposed requests.
 	requestIDs map[uint64]bool
 	// pendingEpoch is the configuration epoch in which this node has a Reconfigure in flight, or 0.
@@ -49,9 +50,10 @@ type batcher struct {
 }
 
 type commandInFlight struct {
-	payload  []byte
-	requests []controlstate.Request
-	deadline time.Duration
+	payload    []byte
+	requests   []controlstate.Request
+	deadline   time.Duration
+	isFailover bool
 }
 
 func newBatcher(shared local, group *epaxos.Group, pusher *pusher) *batcher {
@@ -65,13 +67,17 @@ func (b *batcher) canPropose() bool { return b.group.IsVoter() && b.findVoterInd
 // computeDeadline returns when a request that is queued now expires, and a command that is proposed now is overdue.
 func (b *batcher) computeDeadline() time.Duration { return b.env.Clock.Now() + 8*b.getReplyTimeout() }
 
-func (b *batcher) handleForward(from string, forward *controlpb.Forward) {
+// handleForward replies only if this voter isConnected to a majority, so that the sender otherwise tries another one.
+func (b *batcher) handleForward(from string, forward *controlpb.Forward, isConnected bool) {
 	request, err := controlstate.DecodeRequest(forward.GetRequest())
 	if err != nil || request.ID == 0 {
 		b.env.Logger.Warn("malformed control request", "from", from, "request_id", request.ID, "error", err)
 		return
 	}
 	b.enqueueRequest(newProposal(request))
+	if isConnected && b.requestIDs[request.ID] || b.state.HasExecuted(request.ID) {
+		b.sendUrgent(from, &controlpb.Envelope{Body: &controlpb.Envelope_ForwardReply{ForwardReply: &controlpb.ForwardReply{RequestId: request.ID}}})
+	}
 }
 
 func (b *batcher) enqueueRequest(request proposal) {
@@ -81,6 +87,8 @@ func (b *batcher) enqueueRequest(request proposal) {
 	queue := &b.others
 	if request.isFailover() {
 		queue = &b.failovers
+	} else if request.isReport() {
+		queue = &b.reports
 	}
 	if queue.byteCount+request.byteCount <= maxQueueBytes {
 		queue.push(request, b.computeDeadline())
@@ -92,25 +100,44 @@ func (b *batcher) enqueueRequest(request proposal) {
 func (b *batcher) flushRequests() {
 	now := b.env.Clock.Now()
 	isStalled := len(b.inFlight) > 0 && now >= b.inFlight[0].deadline
-	for _, queue := range []*requestQueue{&b.failovers, &b.others} {
+	for _, queue := range []*requestQueue{&b.failovers, &b.others, &b.reports} {
 		for !queue.isEmpty() && now >= queue.requests[0].deadline {
 			delete(b.requestIDs, queue.pop().ID)
 		}
-		for !queue.isEmpty() && !isStalled && (queue == &b.failovers || len(b.inFlight) < maxCommandsInFlight) {
+		for !queue.isEmpty() && !isStalled && (queue == &b.failovers || b.hasWindowCapacity()) {
 			b.proposeBatch(queue.popBatch(maxBatchBytes))
 		}
 	}
+}
+
+func (b *batcher) hasWindowCapacity() bool {
+	byteCount := 0
+	for _, command := range b.inFlight {
+		if !command.isFailover {
+			byteCount += len(command.payload)
+		}
+	}
+	return len(b.inFlight) < maxCommandsInFlight && byteCount < maxBytesInFlight
 }
 
 func (b *batcher) proposeBatch(proposals []proposal) {
 	var batch controlstatepb.Batch
 	var requests []controlstate.Request
 	for _, request := range proposals {
+		if b.state.HasExecuted(request.ID) { // Another voter has proposed it too.
+			delete(b.requestIDs, request.ID)
+			continue
+		}
 		batch.Requests, requests = append(batch.Requests, request.encoded), append(requests, request.Request)
+	}
+	if len(requests) == 0 {
+		return
 	}
 	keys := controlstate.ListConflictKeys(requests...)
 	command := epaxos.Command{Payload: platform.Encode(&batch), Reads: keys.Reads, Writes: keys.Writes}
-	b.inFlight = append(b.inFlight, commandInFlight{payload: command.Payload, requests: requests, deadline: b.computeDeadline()})
+	b.inFlight = append(b.inFlight, commandInFlight{
+		payload: command.Payload, requests: requests, deadline: b.computeDeadline(), isFailover: proposals[0].isFailover(),
+	})
 	if err := b.group.Propose(command); err != nil {
 		b.env.Logger.Debug("control command refused", "request_count", len(requests), "error", err)
 		b.finishCommand(command)

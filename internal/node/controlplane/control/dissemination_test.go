@@ -174,3 +174,21 @@ func TestLoadReportsShareBroadcasts(t *testing.T) {
 	c.mustPropose("n0", newCreation(1))
 	c.waitUntil(50*time.Millisecond, "an urgent entry has arrived", func() bool { return c.hasPipeline("n3", 1) })
 }
+
+func TestFetchIsAnsweredOnceAt500Kilobits(t *testing.T) {
+	c := startCluster(t, 1, 4, 3)
+	c.Isolate("n3")
+	const byteCount = 400 << 10
+	c.mustPropose("n0", c.newLargeCreation(1, byteCount/2))
+	c.mustPropose("n0", c.newLargeCreation(2, byteCount/2))
+	c.RunFor(10 * time.Second)
+	c.Link.BytesPerSecond, c.Link.HasTransport = 500_000/8, true
+	sentBytes := 0
+	c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool {
+		sentBytes += envelope.GetEntries().SizeVT()
+		return true
+	})
+	c.Heal()
+	c.waitForConvergence()
+	require.Less(t, sentBytes, byteCount*3/2)
+}

@@ -22,6 +22,10 @@ type fetcher struct {
 	// lagAlarm is pending while entries that a peer has reported may still be in transit.
 	lagAlarm *platform.Alarm
 	download *download
+	// source is the receiver of the last Fetch. It was first asked for sourcePosition at sourceTime.
+	source         string
+	sourcePosition view.Position
+	sourceTime     time.Duration
 }
 
 type download struct {
@@ -41,9 +45,15 @@ func (f *fetcher) notePosition(peer string, position view.Position) {
 }
 
 func (f *fetcher) fetchIfBehind(peer string, position view.Position) {
-	if !f.hasOutstandingRequest() && !f.view.Position().Covers(position) {
-		f.sendFetch(peer)
+	if f.hasOutstandingRequest() || f.view.Position().Covers(position) {
+		return
 	}
+	// Only the source knows whether its answer is still queued. Another peer would send a second copy.
+	now := f.env.Clock.Now()
+	if f.view.Position().Covers(f.sourcePosition) || now-f.sourceTime >= maxTransferWait || !f.isReceivingFrom(f.source) {
+		f.source, f.sourcePosition, f.sourceTime = peer, position, now
+	}
+	f.sendFetch(f.source)
 }
 
 // hasOutstandingRequest also applies the present reply timeout to a Fetch, which may have been sent during an overload.

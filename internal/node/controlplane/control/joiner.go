@@ -8,7 +8,7 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-// joinTimeout bounds one attempt. Attempts repeat until one succeeds.
+// joinTimeout bounds one attempt, unless replies are slow. Attempts repeat until one succeeds.
 const joinTimeout = 3 * time.Second
 
 // joiner proposes this node's Join whenever the view shows it Down, removed, or with another incarnation or address.
@@ -102,7 +102,8 @@ func (j *joiner) proposeJoin(predecessor controlstate.Node) {
 	j.pendingJoinCount, j.predecessor = joinCount, predecessor
 	join := controlstate.Join{Node: j.node}
 	join.Node.JoinCount = joinCount
-	j.requester.startRequest(controlstate.Request{Operations: []controlstate.Operation{join}}, false, joinTimeout, func([]error, error) {
+	timeout := max(joinTimeout, 4*j.getReplyTimeout()) // Each attempt is another command.
+	j.requester.startRequest(controlstate.Request{Operations: []controlstate.Operation{join}}, false, timeout, func([]error, error) {
 		// The delay keeps an immediate refusal from becoming a busy loop.
 		platform.RunAfterTimeout(j.env, j.getReplyTimeout, func() {
 			if j.pendingJoinCount == joinCount {

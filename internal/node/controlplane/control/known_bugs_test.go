@@ -2,7 +2,6 @@ package control
 
 import (
 	"testing"
-	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -30,28 +29,4 @@ func TestRetryIsRecognizedAfterManyOtherRequests(t *testing.T) {
 	}
 	setPaused(1, true)
 	knownbug.ExpectFailure(t, "WRONG-20", !state.Pipelines()[0].IsPaused)
-}
-
-func TestBurstOfRequestsExecutesOnCongestedLinks(t *testing.T) {
-	c := startCluster(t, 1, 100, 5)
-	c.Link.BytesPerSecond, c.Link.HasTransport = 128<<10, true
-	var operations []controlstate.Operation
-	for index := range 50 {
-		operations = append(operations, controlstate.SetLoad{Task: ident.NewTaskID(1<<40, 0, index), Epoch: 1, KiBPerSecond: 100})
-	}
-	finishedCount := 0
-	for _, service := range c.listRunning() {
-		var handleOutcome func([]error, error)
-		handleOutcome = func(_ []error, err error) {
-			if err != nil {
-				service.Propose(0, operations, 30*time.Second, handleOutcome)
-			} else {
-				finishedCount++
-			}
-		}
-		service.Propose(0, operations, 3*time.Second, handleOutcome)
-	}
-	c.RunFor(time.Minute)
-	t.Log("executed requests:", finishedCount)
-	knownbug.ExpectFailure(t, "HANG-59", finishedCount == len(c.listRunning()))
 }

@@ -10,8 +10,14 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-// minReplyTimeout keeps a busy host from looking like a lossy network.
-const minReplyTimeout = 250 * time.Millisecond
+const (
+	// minReplyTimeout keeps a busy host from looking like a lossy network.
+	minReplyTimeout = 250 * time.Millisecond
+	// A transfer of entries has stalled after stallTimeoutCount reply timeouts without progress.
+	stallTimeoutCount = 8
+	// maxTransferWait bounds the wait for a transfer with progress, because that may belong to another service.
+	maxTransferWait = 30 * time.Second
+)
 
 // local is what all parts of the service share: the environment and this node's view.
 type local struct {
@@ -37,6 +43,20 @@ func (l local) sendToAddress(address string, envelope *controlpb.Envelope) {
 // getReplyTimeout returns the time after which a message that needs no consensus counts as unanswered.
 func (l local) getReplyTimeout() time.Duration {
 	return platform.ComputeTimeout(l.env.Network, "", 2, minReplyTimeout)
+}
+
+// getQuorumTimeout extends quorumTimeout while replies are slow.
+func (l local) getQuorumTimeout() time.Duration { return max(quorumTimeout, l.getReplyTimeout()) }
+
+// isReceivingFrom reports whether large messages of the named node, which may be entries, are arriving.
+func (l local) isReceivingFrom(name string) bool {
+	return l.env.Network.MeasureProgress(name, platform.ClassData).ReceiveIdleTime < stallTimeoutCount*l.getReplyTimeout()
+}
+
+// isSendingTo is the counterpart of isReceivingFrom.
+func (l local) isSendingTo(name string) bool {
+	progress := l.env.Network.MeasureProgress(name, platform.ClassData)
+	return progress.IsSending && progress.SendIdleTime < stallTimeoutCount*l.getReplyTimeout()
 }
 
 // findVoterIndex returns the index of this incarnation among the voters of the view, or -1.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,9 +13,13 @@ import (
 	"furrow.example/furrow/internal/platform/sim"
 )
 
-func TestRetriesOfAWholeFleetDoNotOverloadTheTree(t *testing.T) {
+func TestRetriesOfAWholeFleetDoNotOverloadTheTree(t *testing.T) { executeRequestBurst(t, false) }
+
+func TestBurstOfRequestsExecutesOnCongestedLinks(t *testing.T) { executeRequestBurst(t, true) }
+
+func executeRequestBurst(t *testing.T, hasTransport bool) {
 	c := startCluster(t, 1, 100, 5)
-	c.Link.BytesPerSecond = 128 << 10
+	c.Link.BytesPerSecond, c.Link.HasTransport = 128<<10, hasTransport
 	var operations []controlstate.Operation
 	for index := range 50 {
 		operations = append(operations, controlstate.SetLoad{Task: ident.NewTaskID(1<<40, 0, index), Epoch: 1, KiBPerSecond: 100})
@@ -38,6 +43,38 @@ func TestRetriesOfAWholeFleetDoNotOverloadTheTree(t *testing.T) {
 	c.waitForConvergence()
 	t.Log("duration:", c.Now()-startTime)
 	require.NoError(t, c.submit("n99", 1, newCreation(1)).err)
+}
+
+func TestResendsStayWithAVoterThatHasTheRequest(t *testing.T) {
+	c := startCluster(t, 1, 6, 5)
+	forwardCounts := map[string]int{}
+	c.interceptControl(func(packet sim.Packet, envelope *controlpb.Envelope) bool {
+		if envelope.GetForward() != nil {
+			forwardCounts[packet.To]++
+		}
+		return true
+	})
+	for _, name := range nameNodes(0, 5) {
+		c.Host(name).SyncDelay = 4 * time.Second
+	}
+	c.services["n5"].Propose(0, []controlstate.Operation{newCreation(1)}, 30*time.Second, nil)
+	c.RunFor(3 * time.Second)
+	voter := c.services["n5"].requester.calls[0].voter
+	require.Equal(t, map[string]int{voter: 3}, forwardCounts)
+
+	c.partitionNodes(voter, "n5")
+	c.waitUntil(10*time.Second, "a resend to another voter", func() bool { return c.services["n5"].requester.calls[0].voter != voter })
+}
+
+func TestSubmissionPrecedesQueuedLoadReports(t *testing.T) {
+	c := startCluster(t, 1, 3, 3)
+	reportCount := 0
+	for range 100 {
+		operations := slices.Repeat([]controlstate.Operation{controlstate.SetLoad{Task: ident.NewTaskID(9, 0, 0)}}, 200)
+		c.services["n0"].Propose(0, operations, time.Minute, func([]error, error) { reportCount++ })
+	}
+	c.requireSuccess(c.submit("n0", 1, newCreation(1)))
+	require.Less(t, reportCount, 50)
 }
 
 func TestResendsOfALongProposalBackOff(t *testing.T) {

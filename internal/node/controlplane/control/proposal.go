@@ -31,6 +31,15 @@ func (p proposal) isFailover() bool {
 	})
 }
 
+// isReport reports whether the request has only measurements, for which nothing waits.
+func (p proposal) isReport() bool {
+	return !slices.ContainsFunc(p.Operations, func(operation controlstate.Operation) bool {
+		_, isLoad := operation.(controlstate.SetLoad)
+		_, isRecovery := operation.(controlstate.SetRecovery)
+		return !isLoad && !isRecovery
+	})
+}
+
 // requestQueue holds the requests that wait for a batch, oldest first.
 type requestQueue struct {
 	requests  []queuedRequest

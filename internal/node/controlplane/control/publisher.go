@@ -18,7 +18,7 @@ const (
 	// maxQueuedBytes is the transport queue beyond which a peer gets no catch-up data: its request is probably a
 	// repetition whose answer is still queued.
 	maxQueuedBytes = 4 << 20
-	// answerTimePerByte is how long an answer to a Fetch may take. It allows for 1 Mbit/s.
+	// answerTimePerByte is how long an answer to a Fetch may take without measurable progress.
 	answerTimePerByte = 8 * time.Microsecond
 	// maxStreamWait is how long a child without progress waits for the queued messages, which may lack its entries.
 	maxStreamWait = 5 * time.Second
@@ -64,7 +64,10 @@ type offeredSnapshot struct {
 func newPublisher(shared local) *publisher {
 	p := &publisher{local: shared, children: map[string]*subscription{}, answerDeadlines: map[string]time.Duration{}}
 	p.broadcastAlarm = platform.NewAlarm(shared.env.Clock, p.broadcast)
-	shared.env.Network.OnReconnect(func(name string) { p.restartStream(name, p.broadcastPosition) })
+	shared.env.Network.OnReconnect(func(name string) {
+		delete(p.answerDeadlines, name)
+		p.restartStream(name, p.broadcastPosition)
+	})
 	return p
 }
 
@@ -151,15 +154,16 @@ func (p *publisher) handleFetch(from string, fetch *controlpb.Fetch) {
 // fetches once per reply timeout, and each further copy would delay the first.
 func (p *publisher) isFetchRedundant(from string, position view.Position) bool {
 	now, queuedBytes := p.env.Clock.Now(), p.env.Network.QueuedBytes(from)
-	maps.DeleteFunc(p.answerDeadlines, func(_ string, deadline time.Duration) bool { return now >= deadline })
-	_, mayBeQueued := p.answerDeadlines[from]
+	maps.DeleteFunc(p.answerDeadlines, func(_ string, deadline time.Duration) bool { return now >= deadline+maxTransferWait })
+	deadline := p.answerDeadlines[from]
 	if child := p.children[from]; child != nil && position.Covers(child.startPosition) {
 		if !child.fetchPosition.Covers(position) {
 			child.fetchPosition, child.fetchTime = position, now
 		}
-		mayBeQueued = mayBeQueued || now-child.fetchTime < maxStreamWait
+		deadline = max(deadline, child.fetchTime+maxStreamWait)
 	}
-	return queuedBytes > maxQueuedBytes || queuedBytes > 0 && mayBeQueued
+	return queuedBytes > maxQueuedBytes || queuedBytes > 0 && now < deadline ||
+		deadline > 0 && now < deadline+maxTransferWait && p.isSendingTo(from)
 }
 
 // offerSnapshot returns a snapshot that covers position, and from which the retained entries continue.

@@ -23,7 +23,7 @@ func (s *Service) Reconfigure(voters []ident.Member) {
 		targets:       listNames(added),
 		send:          s.sendUrgent,
 		requiredCount: len(added),
-		deadline:      s.env.Clock.Now() + quorumTimeout,
+		deadline:      s.env.Clock.Now() + s.getQuorumTimeout(),
 		done: func(replies map[string]surveyReply) {
 			isSilent := func(voter ident.Member) bool { return replies[voter.Name].member != voter }
 			if s.state.ConfigEpoch() == epoch && !slices.ContainsFunc(added, isSilent) {

@@ -45,6 +45,8 @@ type call struct {
 	// voter is the last receiver of the request.
 	voter         string
 	voterRotation rotation
+	// confirmedVoter is the last voter that has confirmed the request since it was last sent, or "".
+	confirmedVoter string
 	// The interval between resends doubles up to maxResendInterval, which is in proportion to the timeout.
 	maxResendInterval time.Duration
 	sendCount         int
@@ -85,7 +87,7 @@ func (r *requester) startRequest(request controlstate.Request, needsCopies bool,
 	r.env.Clock.AfterFunc(0, func() {
 		r.calls = append(r.calls, started)
 		r.byteCount += started.byteCount
-		r.admitRequest(started, min(timeout, quorumTimeout))
+		r.admitRequest(started, min(timeout, r.getQuorumTimeout()))
 	})
 }
 
@@ -168,7 +170,6 @@ func (r *requester) sendRequest(c *call) {
 	}
 	c.phase = phaseProposing
 	c.sendCount++
-	// Each voter that receives the request proposes it, so resends add to the load of slow voters.
 	c.alarm.ResetTimeout(r.env.Network, func() time.Duration {
 		return min(remaining, backoff.ComputeDelay(3*r.getReplyTimeout(), c.maxResendInterval, c.sendCount-1))
 	})
@@ -177,8 +178,23 @@ func (r *requester) sendRequest(c *call) {
 		r.batcher.enqueueRequest(c.proposal)
 		return
 	}
-	for _, c.voter = range c.voterRotation.takeNext(r.listUsableVoters(), 1) {
+	voters := r.listUsableVoters()
+	if slices.Contains(voters, c.confirmedVoter) { // It ignores a duplicate, whereas another voter would propose it again.
+		voters = []string{c.confirmedVoter}
+	} else {
+		voters = c.voterRotation.takeNext(voters, 1)
+	}
+	c.confirmedVoter = ""
+	for _, c.voter = range voters {
 		r.sendUrgent(c.voter, &controlpb.Envelope{Body: &controlpb.Envelope_Forward{Forward: &controlpb.Forward{Request: c.encoded}}})
+	}
+}
+
+func (r *requester) handleForwardReply(from string, reply *controlpb.ForwardReply) {
+	for _, c := range r.calls {
+		if c.ID == reply.GetRequestId() {
+			c.confirmedVoter = from
+		}
 	}
 }
 

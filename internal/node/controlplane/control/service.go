@@ -133,7 +133,9 @@ func (s *Service) Submit(requestID uint64, operations []controlstate.Operation, 
 }
 
 // CheckQuorum reports whether a quorum of voters answers within two seconds.
-func (s *Service) CheckQuorum(done func(hasQuorum bool)) { s.group.CheckQuorum(quorumTimeout, done) }
+func (s *Service) CheckQuorum(done func(hasQuorum bool)) {
+	s.group.CheckQuorum(s.getQuorumTimeout(), done)
+}
 
 // ConfirmDeleted reports whether a pipeline, which some node has seen, is absent in a linearizable read.
 // It reports false if the read fails, or comes from a sole voter, whose disk may be an old copy.
@@ -189,7 +191,9 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *controlpb.Envelope
 	case *controlpb.Envelope_PushReply:
 		s.pusher.handlePushReply(body.PushReply)
 	case *controlpb.Envelope_Forward:
-		s.batcher.handleForward(from.Name, body.Forward)
+		s.batcher.handleForward(from.Name, body.Forward, s.uplink.isConnected())
+	case *controlpb.Envelope_ForwardReply:
+		s.requester.handleForwardReply(from.Name, body.ForwardReply)
 	case *controlpb.Envelope_Probe:
 		s.prober.handleProbe(from.Name, body.Probe)
 	case *controlpb.Envelope_ProbeReply:

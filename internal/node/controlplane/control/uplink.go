@@ -20,6 +20,9 @@ const (
 	// slowSearchTicks is the interval between searches that may need a handshake, while any peer answers. Without a
 	// quorum the whole fleet searches, and that must not take the CPU from running tasks.
 	slowSearchTicks = 8
+	// parentGraceTicks lets a parent notice the silence of its own parent, and search. If its whole subtree searched too,
+	// the voters would become the parents of the fleet whenever they are slow.
+	parentGraceTicks = 2 * silenceTicks
 	// fencingRoundCount is about how many slow searches it takes to poll every fenced address.
 	fencingRoundCount = 16
 )
@@ -55,6 +58,8 @@ type uplink struct {
 	parent        ident.Member
 	parentQuality linkQuality
 	parentTick    int
+	// parentGraceTick is the tick until which a parent that has lost its path to the voters may find another one.
+	parentGraceTick int
 	// voterTicks holds, on a voter, the tick of the last reply of each other voter that is not silent.
 	voterTicks map[ident.Member]int
 
@@ -75,7 +80,8 @@ func newUplink(shared local, addresses *addressBook, fetcher *fetcher, publisher
 func (u *uplink) handleTick() {
 	u.tickAlarm.ResetTimeout(u.env.Network, u.getReplyTimeout)
 	maps.DeleteFunc(u.voterTicks, func(_ ident.Member, tick int) bool { return u.tickCount-tick >= silenceTicks })
-	if u.tickCount-u.parentTick >= silenceTicks {
+	// A congested parent loses the replies to polls. Any other one would have to send the same entries again.
+	if u.tickCount-u.parentTick >= silenceTicks && !u.isReceivingFrom(u.parent.Name) {
 		u.parentQuality = linkSilent
 	}
 	if u.findVoterIndex() >= 0 {
@@ -106,6 +112,9 @@ func (u *uplink) pollVoters() {
 // searchParent polls voters often, because every node holds keys for them. Any other candidate may cost a handshake.
 func (u *uplink) searchParent() {
 	quality, isLearner := u.getQuality(), u.findVoterIndex() < 0
+	if quality == linkDetached && u.tickCount < u.parentGraceTick {
+		return
+	}
 	voterInterval, handshakeInterval := pollTicks, slowSearchTicks
 	if quality == linkSilent {
 		voterInterval, handshakeInterval = 1, pollTicks
@@ -238,13 +247,17 @@ func (u *uplink) considerParent(candidate ident.Member, reply *controlpb.PollRep
 			quality = linkIdeal
 		}
 	}
-	isNewParent = candidate != u.parent && quality > u.parentQuality
+	isNewParent = candidate != u.parent && quality > u.parentQuality &&
+		(u.parentQuality < linkConnected || !u.isReceivingFrom(u.parent.Name))
 	if isNewParent {
 		u.parent = candidate
 		u.pollPeer(candidate.Name)
 	}
 	if candidate == u.parent {
 		u.parentQuality, u.parentTick = quality, u.tickCount-1
+		if quality >= linkConnected {
+			u.parentGraceTick = u.tickCount + parentGraceTicks
+		}
 	}
 	return isNewParent
 }

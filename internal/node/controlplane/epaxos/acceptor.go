@@ -6,7 +6,7 @@ import "furrow.example/furrow/internal/node/controlplane/epaxos/epaxospb"
 func (r *replica) handleRequest(from voter, target *instance, request *epaxospb.InstanceMessage) {
 	switch {
 	case target.isCommitted():
-		r.sendMessage(from.index, target.newCommitMessage())
+		r.sendReply(from, request, target.newCommitMessage())
 	case request.GetKind() == epaxospb.Kind_KIND_INQUIRE:
 		if target.attempt != nil {
 			r.sendMessage(from.index, target.newMessage(epaxospb.Kind_KIND_IN_PROGRESS))
@@ -34,7 +34,7 @@ func (r *replica) castVote(from voter, target *instance, request *epaxospb.Insta
 	case kind == epaxospb.Kind_KIND_RECOVER:
 		reply = reportRecord(target)
 	case target.command == nil && !proposed.isNop:
-		return // The retransmission carries the command.
+		return // A retransmission carries the command.
 	case kind == epaxospb.Kind_KIND_PRE_ACCEPT:
 		reply = r.preAccept(from, target, proposed.dependencies)
 	case kind == epaxospb.Kind_KIND_ACCEPT:
@@ -46,9 +46,16 @@ func (r *replica) castVote(from voter, target *instance, request *epaxospb.Insta
 	r.owner.noteVote()
 	r.env.Store.Sync(func() {
 		if !r.isClosed {
-			r.sendMessage(from.index, reply)
+			r.sendReply(from, request, reply)
 		}
 	})
+}
+
+func (r *replica) sendReply(to voter, request, reply *epaxospb.InstanceMessage) {
+	if request.GetHasCommand() {
+		reply.Command = nil
+	}
+	r.sendMessage(to.index, reply)
 }
 
 // promiseBallot refuses all ballots below promised from now on, which ends this voter's own attempt at a lower one.

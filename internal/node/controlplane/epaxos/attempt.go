@@ -5,8 +5,12 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-// largeCommandBytes is the payload size above which a request is not retransmitted while it may still be queued.
-const largeCommandBytes = 4 << 10
+// A command above largeCommandBytes is repeated only after a reconnect, and once in retriesPerCommandCopy retransmissions.
+// The network delivers the first copy unless it drops a queue, and on a congested link each further one delays the reply.
+const (
+	largeCommandBytes     = 512
+	retriesPerCommandCopy = 8
+)
 
 // attempt is this voter's effort to decide one instance at the instance's promised ballot. It passes through stages,
 // each named by the request that it broadcasts and retransmits:
@@ -37,7 +41,7 @@ func (r *replica) beginAttempt(target *instance) *attempt {
 		current.retryCount++
 		current.retransmission.ResetTimeout(r.env.Network, newRetryTimeout(r.env, current.retryCount))
 		for index := range r.config.Voters {
-			r.retransmitRequest(target, index)
+			r.retransmitRequest(target, index, current.retryCount%retriesPerCommandCopy == 0)
 		}
 	})
 	target.attempt = current
@@ -71,12 +75,17 @@ func (r *replica) beginStage(target *instance, stage epaxospb.Kind, proposed val
 	current := target.attempt
 	current.stage, current.value, current.replies, current.retryCount = stage, proposed, tally{}, 0
 	current.retransmission.ResetTimeout(r.env.Network, newRetryTimeout(r.env, 0))
+	isRepetition := current.fastPath != nil && stage != epaxospb.Kind_KIND_PRE_ACCEPT && target.hasLargeCommand()
 	for index := range r.config.Voters {
 		if index != r.self.index {
-			r.sendMessage(index, target.newRequest(!current.commandHolders.contains(index)))
+			r.sendMessage(index, target.newRequest(!isRepetition && !current.commandHolders.contains(index)))
 		}
 	}
 	r.sendMessage(r.self.index, target.newRequest(false))
+}
+
+func (i *instance) hasLargeCommand() bool {
+	return i.command != nil && len(i.command.Payload) > largeCommandBytes
 }
 
 func (i *instance) newRequest(includesCommand bool) *epaxospb.InstanceMessage {
@@ -89,16 +98,13 @@ func (i *instance) newRequest(includesCommand bool) *epaxospb.InstanceMessage {
 }
 
 // retransmitRequest repeats the current request of target, if there is one that the voter has not answered.
-func (r *replica) retransmitRequest(target *instance, to int) {
+func (r *replica) retransmitRequest(target *instance, to int, includesLargeCommand bool) {
 	if target.attempt == nil || to == r.self.index || target.attempt.replies.all.contains(to) {
 		return
 	}
-	request := target.newRequest(true)
-	if size := request.SizeVT(); size > largeCommandBytes && r.env.Network.QueuedBytes(r.config.Voters[to].Name) > 0 {
-		return
-	}
+	includesCommand := !target.hasLargeCommand() || includesLargeCommand && r.env.Network.QueuedBytes(r.config.Voters[to].Name) == 0
 	r.counters.Retransmissions++
-	r.sendMessage(to, request)
+	r.sendMessage(to, target.newRequest(includesCommand))
 }
 
 // handleReply passes a reply to the attempt that asked for it, if that attempt still needs it.

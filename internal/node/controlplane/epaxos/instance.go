@@ -139,7 +139,7 @@ func (i *instance) mayOmit(id InstanceID) bool {
 
 // newMessage returns a message about the instance at its promised ballot.
 func (i *instance) newMessage(kind epaxospb.Kind) *epaxospb.InstanceMessage {
-	return &epaxospb.InstanceMessage{Kind: kind, Id: i.id.encode(), Ballot: i.promisedBallot.encode()}
+	return &epaxospb.InstanceMessage{Kind: kind, Id: i.id.encode(), Ballot: i.promisedBallot.encode(), HasCommand: i.command != nil}
 }
 
 // newCommitMessage returns all that another voter needs to commit the committed instance.

@@ -56,7 +56,7 @@ func (e *recovery) addRecord(from voter, id InstanceID, reported record) {
 // quorum, and may decide what the first one could not. A voter that has committed answers with a Commit instead.
 func (r *replica) handleRecoverReply(from voter, target *instance, reply *epaxospb.InstanceMessage) {
 	current, evidence := target.attempt, target.attempt.recovery
-	if reply.GetCommand() != nil {
+	if reply.GetCommand() != nil || reply.GetHasCommand() {
 		r.log.saveCommand(target, reply.GetCommand())
 		current.commandHolders = current.commandHolders.with(from.index)
 	}

@@ -167,7 +167,7 @@ func (r *replica) handleReconnect(name string) {
 		}
 		r.catchUp.sendStatus(index, false)
 		for _, pending := range r.log.listUncommitted() {
-			r.retransmitRequest(pending, index)
+			r.retransmitRequest(pending, index, true)
 		}
 	}
 }

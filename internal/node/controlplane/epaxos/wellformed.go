@@ -46,7 +46,8 @@ func (l *instanceLog) isValidRecoverReply(message *epaxospb.InstanceMessage) boo
 	if reported.GetValue().GetIsNop() {
 		return reported.GetPhase() == epaxospb.Phase_PHASE_ACCEPTED && l.isValidValue(reported.GetValue())
 	}
-	return message.GetCommand() != nil && l.isValidValue(reported.GetValue())
+	target := l.instances[decodeInstanceID(message.GetId())]
+	return (message.GetCommand() != nil || target != nil && target.command != nil) && l.isValidValue(reported.GetValue())
 }
 
 func (l *instanceLog) isValidProposal(encoded *epaxospb.Value) bool {

@@ -43,6 +43,7 @@ type Envelope struct {
 	//	*Envelope_PushReply
 	//	*Envelope_Probe
 	//	*Envelope_ProbeReply
+	//	*Envelope_ForwardReply
 	Body          isEnvelope_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -198,6 +199,15 @@ func (x *Envelope) GetProbeReply() *ProbeReply {
 	return nil
 }
 
+func (x *Envelope) GetForwardReply() *ForwardReply {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_ForwardReply); ok {
+			return x.ForwardReply
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Body interface {
 	isEnvelope_Body()
 }
@@ -246,6 +256,10 @@ type Envelope_ProbeReply struct {
 	ProbeReply *ProbeReply `protobuf:"bytes,12,opt,name=probe_reply,json=probeReply,proto3,oneof"`
 }
 
+type Envelope_ForwardReply struct {
+	ForwardReply *ForwardReply `protobuf:"bytes,13,opt,name=forward_reply,json=forwardReply,proto3,oneof"`
+}
+
 func (*Envelope_Poll) isEnvelope_Body() {}
 
 func (*Envelope_PollReply) isEnvelope_Body() {}
@@ -267,6 +281,8 @@ func (*Envelope_PushReply) isEnvelope_Body() {}
 func (*Envelope_Probe) isEnvelope_Body() {}
 
 func (*Envelope_ProbeReply) isEnvelope_Body() {}
+
+func (*Envelope_ForwardReply) isEnvelope_Body() {}
 
 // Origin describes the view of a message's sender. It precedes the messages of all services, as their field 2047.
 type Origin struct {
@@ -952,7 +968,7 @@ func (x *Chunk) GetIsLast() bool {
 	return false
 }
 
-// Forward asks a voter to propose a request. There is no reply: the sender finds the outcome in its view.
+// Forward asks a voter to propose a request. The sender finds the outcome in its view.
 type Forward struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Request       *controlstatepb.Request `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -997,6 +1013,51 @@ func (x *Forward) GetRequest() *controlstatepb.Request {
 	return nil
 }
 
+// ForwardReply says that a voter has queued, proposed or executed a request. None is sent below protocol version 3.
+type ForwardReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardReply) Reset() {
+	*x = ForwardReply{}
+	mi := &file_furrow_control_v1_control_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardReply) ProtoMessage() {}
+
+func (x *ForwardReply) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_control_v1_control_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
+func (*ForwardReply) Descriptor() ([]byte, []int) {
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ForwardReply) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
 // Push carries the records of tasks that were assigned to the receiver.
 type Push struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
@@ -1009,7 +1070,7 @@ type Push struct {
 
 func (x *Push) Reset() {
 	*x = Push{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[13]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1082,7 @@ func (x *Push) String() string {
 func (*Push) ProtoMessage() {}
 
 func (x *Push) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[13]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1095,7 @@ func (x *Push) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Push.ProtoReflect.Descriptor instead.
 func (*Push) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{13}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Push) GetId() uint64 {
@@ -1068,7 +1129,7 @@ type PushReply struct {
 
 func (x *PushReply) Reset() {
 	*x = PushReply{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[14]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1141,7 @@ func (x *PushReply) String() string {
 func (*PushReply) ProtoMessage() {}
 
 func (x *PushReply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[14]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1154,7 @@ func (x *PushReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushReply.ProtoReflect.Descriptor instead.
 func (*PushReply) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{14}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PushReply) GetId() uint64 {
@@ -1119,7 +1180,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[15]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1192,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[15]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1205,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{15}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Probe) GetId() uint64 {
@@ -1191,7 +1252,7 @@ type ProbeReply struct {
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[16]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1264,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[16]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1277,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{16}
+	return file_furrow_control_v1_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeReply) GetId() uint64 {
@@ -1264,7 +1325,7 @@ type PollReply_Address struct {
 
 func (x *PollReply_Address) Reset() {
 	*x = PollReply_Address{}
-	mi := &file_furrow_control_v1_control_proto_msgTypes[17]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1337,7 @@ func (x *PollReply_Address) String() string {
 func (*PollReply_Address) ProtoMessage() {}
 
 func (x *PollReply_Address) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_control_v1_control_proto_msgTypes[17]
+	mi := &file_furrow_control_v1_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1371,7 @@ var File_furrow_control_v1_control_proto protoreflect.FileDescriptor
 
 const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffurrow/control/v1/control.proto\x12\x11furrow.control.v1\x1a)furrow/controlstate/v1/controlstate.proto\x1a\x1bfurrow/ident/v1/ident.proto\"\xc8\x05\n" +
+	"\x1ffurrow/control/v1/control.proto\x12\x11furrow.control.v1\x1a)furrow/controlstate/v1/controlstate.proto\x1a\x1bfurrow/ident/v1/ident.proto\"\x90\x06\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12)\n" +
@@ -1329,7 +1390,8 @@ const file_furrow_control_v1_control_proto_rawDesc = "" +
 	" \x01(\v2\x1c.furrow.control.v1.PushReplyH\x00R\tpushReply\x120\n" +
 	"\x05probe\x18\v \x01(\v2\x18.furrow.control.v1.ProbeH\x00R\x05probe\x12@\n" +
 	"\vprobe_reply\x18\f \x01(\v2\x1d.furrow.control.v1.ProbeReplyH\x00R\n" +
-	"probeReplyB\x06\n" +
+	"probeReply\x12F\n" +
+	"\rforward_reply\x18\r \x01(\v2\x1f.furrow.control.v1.ForwardReplyH\x00R\fforwardReplyB\x06\n" +
 	"\x04body\"\xa1\x01\n" +
 	"\x06Origin\x12!\n" +
 	"\fcluster_hash\x18\x01 \x01(\aR\vclusterHash\x12\x1e\n" +
@@ -1383,7 +1445,10 @@ const file_furrow_control_v1_control_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x04 \x01(\bR\x06isLast\"D\n" +
 	"\aForward\x129\n" +
-	"\arequest\x18\x01 \x01(\v2\x1f.furrow.controlstate.v1.RequestR\arequest\"n\n" +
+	"\arequest\x18\x01 \x01(\v2\x1f.furrow.controlstate.v1.RequestR\arequest\"-\n" +
+	"\fForwardReply\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x06R\trequestId\"n\n" +
 	"\x04Push\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1418,7 +1483,7 @@ func file_furrow_control_v1_control_proto_rawDescGZIP() []byte {
 	return file_furrow_control_v1_control_proto_rawDescData
 }
 
-var file_furrow_control_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_furrow_control_v1_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_furrow_control_v1_control_proto_goTypes = []any{
 	(*Envelope)(nil),                // 0: furrow.control.v1.Envelope
 	(*Origin)(nil),                  // 1: furrow.control.v1.Origin
@@ -1433,15 +1498,16 @@ var file_furrow_control_v1_control_proto_goTypes = []any{
 	(*ChunkRequest)(nil),            // 10: furrow.control.v1.ChunkRequest
 	(*Chunk)(nil),                   // 11: furrow.control.v1.Chunk
 	(*Forward)(nil),                 // 12: furrow.control.v1.Forward
-	(*Push)(nil),                    // 13: furrow.control.v1.Push
-	(*PushReply)(nil),               // 14: furrow.control.v1.PushReply
-	(*Probe)(nil),                   // 15: furrow.control.v1.Probe
-	(*ProbeReply)(nil),              // 16: furrow.control.v1.ProbeReply
-	(*PollReply_Address)(nil),       // 17: furrow.control.v1.PollReply.Address
-	(*identpb.Member)(nil),          // 18: furrow.ident.v1.Member
-	(*controlstatepb.Snapshot)(nil), // 19: furrow.controlstate.v1.Snapshot
-	(*controlstatepb.Request)(nil),  // 20: furrow.controlstate.v1.Request
-	(*controlstatepb.TaskList)(nil), // 21: furrow.controlstate.v1.TaskList
+	(*ForwardReply)(nil),            // 13: furrow.control.v1.ForwardReply
+	(*Push)(nil),                    // 14: furrow.control.v1.Push
+	(*PushReply)(nil),               // 15: furrow.control.v1.PushReply
+	(*Probe)(nil),                   // 16: furrow.control.v1.Probe
+	(*ProbeReply)(nil),              // 17: furrow.control.v1.ProbeReply
+	(*PollReply_Address)(nil),       // 18: furrow.control.v1.PollReply.Address
+	(*identpb.Member)(nil),          // 19: furrow.ident.v1.Member
+	(*controlstatepb.Snapshot)(nil), // 20: furrow.controlstate.v1.Snapshot
+	(*controlstatepb.Request)(nil),  // 21: furrow.controlstate.v1.Request
+	(*controlstatepb.TaskList)(nil), // 22: furrow.controlstate.v1.TaskList
 }
 var file_furrow_control_v1_control_proto_depIdxs = []int32{
 	6,  // 0: furrow.control.v1.Envelope.poll:type_name -> furrow.control.v1.Poll
@@ -1451,29 +1517,30 @@ var file_furrow_control_v1_control_proto_depIdxs = []int32{
 	10, // 4: furrow.control.v1.Envelope.chunk_request:type_name -> furrow.control.v1.ChunkRequest
 	11, // 5: furrow.control.v1.Envelope.chunk:type_name -> furrow.control.v1.Chunk
 	12, // 6: furrow.control.v1.Envelope.forward:type_name -> furrow.control.v1.Forward
-	13, // 7: furrow.control.v1.Envelope.push:type_name -> furrow.control.v1.Push
-	14, // 8: furrow.control.v1.Envelope.push_reply:type_name -> furrow.control.v1.PushReply
-	15, // 9: furrow.control.v1.Envelope.probe:type_name -> furrow.control.v1.Probe
-	16, // 10: furrow.control.v1.Envelope.probe_reply:type_name -> furrow.control.v1.ProbeReply
-	3,  // 11: furrow.control.v1.Position.outliers:type_name -> furrow.control.v1.Instance
-	3,  // 12: furrow.control.v1.Entry.instance:type_name -> furrow.control.v1.Instance
-	18, // 13: furrow.control.v1.Entry.voters:type_name -> furrow.ident.v1.Member
-	2,  // 14: furrow.control.v1.Snapshot.position:type_name -> furrow.control.v1.Position
-	19, // 15: furrow.control.v1.Snapshot.state:type_name -> furrow.controlstate.v1.Snapshot
-	2,  // 16: furrow.control.v1.Poll.position:type_name -> furrow.control.v1.Position
-	2,  // 17: furrow.control.v1.PollReply.position:type_name -> furrow.control.v1.Position
-	17, // 18: furrow.control.v1.PollReply.moved_voters:type_name -> furrow.control.v1.PollReply.Address
-	2,  // 19: furrow.control.v1.Fetch.position:type_name -> furrow.control.v1.Position
-	2,  // 20: furrow.control.v1.Entries.base:type_name -> furrow.control.v1.Position
-	4,  // 21: furrow.control.v1.Entries.entries:type_name -> furrow.control.v1.Entry
-	20, // 22: furrow.control.v1.Forward.request:type_name -> furrow.controlstate.v1.Request
-	21, // 23: furrow.control.v1.Push.tasks:type_name -> furrow.controlstate.v1.TaskList
-	2,  // 24: furrow.control.v1.ProbeReply.position:type_name -> furrow.control.v1.Position
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	14, // 7: furrow.control.v1.Envelope.push:type_name -> furrow.control.v1.Push
+	15, // 8: furrow.control.v1.Envelope.push_reply:type_name -> furrow.control.v1.PushReply
+	16, // 9: furrow.control.v1.Envelope.probe:type_name -> furrow.control.v1.Probe
+	17, // 10: furrow.control.v1.Envelope.probe_reply:type_name -> furrow.control.v1.ProbeReply
+	13, // 11: furrow.control.v1.Envelope.forward_reply:type_name -> furrow.control.v1.ForwardReply
+	3,  // 12: furrow.control.v1.Position.outliers:type_name -> furrow.control.v1.Instance
+	3,  // 13: furrow.control.v1.Entry.instance:type_name -> furrow.control.v1.Instance
+	19, // 14: furrow.control.v1.Entry.voters:type_name -> furrow.ident.v1.Member
+	2,  // 15: furrow.control.v1.Snapshot.position:type_name -> furrow.control.v1.Position
+	20, // 16: furrow.control.v1.Snapshot.state:type_name -> furrow.controlstate.v1.Snapshot
+	2,  // 17: furrow.control.v1.Poll.position:type_name -> furrow.control.v1.Position
+	2,  // 18: furrow.control.v1.PollReply.position:type_name -> furrow.control.v1.Position
+	18, // 19: furrow.control.v1.PollReply.moved_voters:type_name -> furrow.control.v1.PollReply.Address
+	2,  // 20: furrow.control.v1.Fetch.position:type_name -> furrow.control.v1.Position
+	2,  // 21: furrow.control.v1.Entries.base:type_name -> furrow.control.v1.Position
+	4,  // 22: furrow.control.v1.Entries.entries:type_name -> furrow.control.v1.Entry
+	21, // 23: furrow.control.v1.Forward.request:type_name -> furrow.controlstate.v1.Request
+	22, // 24: furrow.control.v1.Push.tasks:type_name -> furrow.controlstate.v1.TaskList
+	2,  // 25: furrow.control.v1.ProbeReply.position:type_name -> furrow.control.v1.Position
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_furrow_control_v1_control_proto_init() }
@@ -1493,6 +1560,7 @@ func file_furrow_control_v1_control_proto_init() {
 		(*Envelope_PushReply)(nil),
 		(*Envelope_Probe)(nil),
 		(*Envelope_ProbeReply)(nil),
+		(*Envelope_ForwardReply)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1500,7 +1568,7 @@ func file_furrow_control_v1_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_control_v1_control_proto_rawDesc), len(file_furrow_control_v1_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

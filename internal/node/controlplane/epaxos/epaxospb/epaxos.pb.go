@@ -682,14 +682,16 @@ func (x *Record) GetIsFastVote() bool {
 
 // InstanceMessage is a step of the protocol that decides one instance.
 type InstanceMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=furrow.epaxos.v1.Kind" json:"kind,omitempty"`
-	Id            *InstanceID            `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	Ballot        *Ballot                `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	Command       *Command               `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
-	Value         *Value                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
-	Record        *Record                `protobuf:"bytes,6,opt,name=record,proto3" json:"record,omitempty"`
-	Conflicts     []*Conflict            `protobuf:"bytes,7,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Kind      Kind                   `protobuf:"varint,1,opt,name=kind,proto3,enum=furrow.epaxos.v1.Kind" json:"kind,omitempty"`
+	Id        *InstanceID            `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Ballot    *Ballot                `protobuf:"bytes,3,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Command   *Command               `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	Value     *Value                 `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	Record    *Record                `protobuf:"bytes,6,opt,name=record,proto3" json:"record,omitempty"`
+	Conflicts []*Conflict            `protobuf:"bytes,7,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// The sender has the command of the instance, so a reply omits it. Never set below protocol version 3.
+	HasCommand    bool `protobuf:"varint,8,opt,name=has_command,json=hasCommand,proto3" json:"has_command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +773,13 @@ func (x *InstanceMessage) GetConflicts() []*Conflict {
 		return x.Conflicts
 	}
 	return nil
+}
+
+func (x *InstanceMessage) GetHasCommand() bool {
+	if x != nil {
+		return x.HasCommand
+	}
+	return false
 }
 
 // Conflict names an instance that conflicts with a validated one and may have no dependency edge to or from it.
@@ -1383,7 +1392,7 @@ const file_furrow_epaxos_v1_epaxos_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\v2\x17.furrow.epaxos.v1.ValueR\x05value\x121\n" +
 	"\x14initial_dependencies\x18\x05 \x03(\x04R\x13initialDependencies\x12 \n" +
 	"\fis_fast_vote\x18\x06 \x01(\bR\n" +
-	"isFastVote\"\xed\x02\n" +
+	"isFastVote\"\x8e\x03\n" +
 	"\x0fInstanceMessage\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.furrow.epaxos.v1.KindR\x04kind\x12,\n" +
 	"\x02id\x18\x02 \x01(\v2\x1c.furrow.epaxos.v1.InstanceIDR\x02id\x120\n" +
@@ -1391,7 +1400,9 @@ const file_furrow_epaxos_v1_epaxos_proto_rawDesc = "" +
 	"\acommand\x18\x04 \x01(\v2\x19.furrow.epaxos.v1.CommandR\acommand\x12-\n" +
 	"\x05value\x18\x05 \x01(\v2\x17.furrow.epaxos.v1.ValueR\x05value\x120\n" +
 	"\x06record\x18\x06 \x01(\v2\x18.furrow.epaxos.v1.RecordR\x06record\x128\n" +
-	"\tconflicts\x18\a \x03(\v2\x1a.furrow.epaxos.v1.ConflictR\tconflicts\"\x82\x01\n" +
+	"\tconflicts\x18\a \x03(\v2\x1a.furrow.epaxos.v1.ConflictR\tconflicts\x12\x1f\n" +
+	"\vhas_command\x18\b \x01(\bR\n" +
+	"hasCommand\"\x82\x01\n" +
 	"\bConflict\x12,\n" +
 	"\x02id\x18\x01 \x01(\v2\x1c.furrow.epaxos.v1.InstanceIDR\x02id\x12!\n" +
 	"\fis_committed\x18\x02 \x01(\bR\visCommitted\x12%\n" +
