@@ -174,16 +174,19 @@ func TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas(t *testing.T) {
 	c := startChain(t, 1, 9)
 	previous := c.GetTaskStatus(c.source).Replicas
 	c.crashNodes(previous[1])
-	survivors := append([]string{previous[0], previous[2]}, excludeNames(c.listNodes(), previous...)[0])
+	survivors := []string{previous[0], previous[2]}
 	c.World.Intercept = func(packet sim.Packet) bool {
 		var batch replogpb.Batch
 		if packet.Service != platform.ServiceLog || batch.UnmarshalVT(packet.Payload) != nil {
 			return packet.Service != platform.ServiceRelay
 		}
-		// The survivors become the replicas, and only the others store the manifest that says so.
+		// The new replicas are the survivors, and only the others store the manifest that names them.
 		return !slices.ContainsFunc(batch.Messages, func(message *replogpb.Message) bool {
-			isSurvivor := slices.Contains(survivors, packet.To)
-			return message.Task == uint64(c.source) && (isSurvivor && message.GetStoreManifest() != nil || !isSurvivor && message.GetWrite() != nil)
+			if message.Task == uint64(c.source) && message.GetWrite() != nil && len(survivors) < len(previous) && !slices.Contains(previous, packet.To) {
+				survivors = append(survivors, packet.To)
+			}
+			maySurvive := len(survivors) < len(previous) || slices.Contains(survivors, packet.To)
+			return message.Task == uint64(c.source) && (maySurvive && message.GetStoreManifest() != nil || !maySurvive && message.GetWrite() != nil)
 		})
 	}
 	c.requireDelivery()
