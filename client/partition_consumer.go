@@ -25,6 +25,8 @@ type partitionConsumer struct {
 	isRegistered bool
 	// cursorIndex keeps later streams from recreating that cursor after a deletion, or from moving its successor.
 	cursorIndex uint64
+	// receivedEpoch is the epoch of the result at receivedSequence.
+	receivedEpoch uint64
 	// hasStopped follows the end of ConsumerConfig.StopAtEnd, and hasEnded the last result of a retired task.
 	hasStopped, hasEnded bool
 	hasCaughtUp          bool
@@ -119,7 +121,7 @@ func (s *consumeStream) hasUnsentAcknowledgement() bool {
 func (s *consumeStream) buildRequest() *furrowv1.ConsumeStreamRequest {
 	grantedBytes := s.getGrantableBytes()
 	s.creditBytes += grantedBytes
-	request := &furrowv1.ConsumeStreamRequest{CreditBytes: uint32(grantedBytes)}
+	request := &furrowv1.ConsumeStreamRequest{CreditBytes: uint32(grantedBytes), ReceivedEpoch: s.receivedEpoch}
 	if s.hasUnsentAcknowledgement() {
 		request.AcknowledgeSequence, s.sentSequence = s.requestedSequence, s.requestedSequence
 	}
@@ -185,7 +187,7 @@ func (s *consumeStream) enqueueResult(result *furrowv1.Result) error {
 			"received them; another process may be using that name",
 			s.receivedSequence+1, result.GetSequence()-1, s.task.GetStage(), s.task.GetPartition(), s.consumer.config.Name)
 	default:
-		s.receivedSequence = result.GetSequence()
+		s.receivedSequence, s.receivedEpoch = result.GetSequence(), result.GetEpoch()
 		s.queuedBytes += size
 		if len(s.queue) == 0 {
 			s.consumer.readyPartitions = append(s.consumer.readyPartitions, s.partitionConsumer)

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -37,7 +38,8 @@ func (s *server) Acknowledge(
 		}
 	}
 	err = s.awaitTasks(ctx, slices.Collect(maps.Keys(cursors)), func(task ident.TaskID, done func(error)) func() {
-		return s.node.Gateway.AcknowledgeCursor(task, selectOutput(deadLetters), consumer, cursors[task].GetCursorIndex(), cursors[task].GetSequence(), done)
+		history := gateway.ConsumerHistory{CursorIndex: cursors[task].GetCursorIndex(), ReceivedEpoch: cursors[task].GetReceivedEpoch()}
+		return s.node.Gateway.AcknowledgeCursor(task, selectOutput(deadLetters), consumer, history, cursors[task].GetSequence(), done)
 	})
 	return buildResponse(&furrowv1.AcknowledgeResponse{}, err)
 }

@@ -32,6 +32,7 @@ type consumeSession struct {
 
 	creditBytes       atomic.Int64
 	requestedSequence atomic.Uint64
+	receivedEpoch     atomic.Uint64
 	durableSequence   atomic.Uint64
 	// cursorChanged wakes commitCursor.
 	cursorChanged signal
@@ -69,7 +70,8 @@ func (s *server) ConsumeStream(
 		afterSequence: first.AfterSequence,
 	}
 	windowBytes := stageWindowBytes / max(1, int(pipeline.Spec.GetStages()[task.StageIndex()].GetParallelism()))
-	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), first.GetCursorIndex(), first.AfterSequence, windowBytes, false, c.changed, c.fail)
+	history := gateway.ConsumerHistory{CursorIndex: first.GetCursorIndex(), ReceivedEpoch: first.GetReceivedEpoch()}
+	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), history, first.AfterSequence, windowBytes, false, c.changed, c.fail)
 	defer c.results.unsubscribe()
 	go c.commitCursor()
 	return serveStream(c.session, stream, c, first)
@@ -81,6 +83,7 @@ func (c *consumeSession) handleRequest(request *furrowv1.ConsumeStreamRequest) e
 		c.changed.notify()
 	}
 	if request.GetAcknowledgeSequence() > c.requestedSequence.Load() {
+		c.receivedEpoch.Store(request.GetReceivedEpoch()) // In this order, it is never older than requestedSequence.
 		c.requestedSequence.Store(request.GetAcknowledgeSequence())
 		c.cursorChanged.notify()
 	}
@@ -96,8 +99,9 @@ func (c *consumeSession) commitCursor() {
 			return
 		}
 		sequence := c.requestedSequence.Load()
+		history := gateway.ConsumerHistory{CursorIndex: c.results.getCursorIndex(), ReceivedEpoch: c.receivedEpoch.Load()}
 		err := c.awaitCompletion(c.ctx, func(done func(error)) func() {
-			return c.node.Gateway.AcknowledgeCursor(c.task, c.output, c.consumer, c.results.getCursorIndex(), sequence, done)
+			return c.node.Gateway.AcknowledgeCursor(c.task, c.output, c.consumer, history, sequence, done)
 		})
 		if err != nil {
 			c.fail(err)

@@ -96,7 +96,8 @@ func (s *server) Fetch(
 	output, scope := selectOutput(request.Msg.GetDeadLetters()), wire.SelectScope(request.Msg.GetStage())
 	for _, task := range tasks {
 		idPrefix := gateway.FormatResultIDPrefix(task, output)
-		queue := s.subscribe(task, output, consumer, scope, request.Msg.GetCursorIndexes()[idPrefix], nil, windowBytes, true, changed, fail)
+		history := gateway.ConsumerHistory{CursorIndex: request.Msg.GetCursorIndexes()[idPrefix]}
+		queue := s.subscribe(task, output, consumer, scope, history, nil, windowBytes, true, changed, fail)
 		context.AfterFunc(ctx, queue.suspendSubscription)
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
 		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, idPrefix, task.StageIndex(), hasLiveOwner[task], &fetchShare{}, false})
@@ -267,7 +268,7 @@ func (f *fetch) addResults(cursor *furrowv1.Cursor, results []*furrowv1.Result) 
 		if cursor.GetSequence() == 0 {
 			f.response.Cursors = append(f.response.Cursors, cursor)
 		}
-		cursor.Sequence, cursor.ResultId = result.GetSequence(), result.GetId()
+		cursor.Sequence, cursor.ResultId, cursor.ReceivedEpoch = result.GetSequence(), result.GetId(), result.GetEpoch()
 		result.Stage, result.Partition = cursor.GetStage(), cursor.GetPartition()
 	}
 	f.response.Results = append(f.response.Results, results...)

@@ -38,12 +38,12 @@ type resultQueue struct {
 
 // subscribe returns a queue that notifies changed at each delivery. The caller must call unsubscribe.
 func (s *server) subscribe(
-	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, cursorIndex uint64, afterSequence *uint64,
+	task ident.TaskID, output gateway.Output, consumer string, scope furrowv1.ConsumerScope, history gateway.ConsumerHistory, afterSequence *uint64,
 	maxWindowBytes int, isDeferred bool, changed signal, fail func(error),
 ) *resultQueue {
-	q := &resultQueue{loop: s.loop, cursorIndex: cursorIndex}
+	q := &resultQueue{loop: s.loop, cursorIndex: history.CursorIndex}
 	s.loop.Post(func() {
-		q.subscription = s.node.Gateway.ConsumeWithScope(task, output, consumer, scope, cursorIndex, afterSequence,
+		q.subscription = s.node.Gateway.ConsumeWithScope(task, output, consumer, scope, history, afterSequence,
 			func(results []gateway.Result, endSequence uint64, err error) {
 				if err != nil {
 					fail(err)

@@ -33,3 +33,32 @@ func TestReturningGatewayDoesNotStopARecoveredTask(t *testing.T) {
 	require.Equal(t, errcode.ProducerMismatch, errcode.Of(publish(spoolProducer, 3)))
 	require.NoError(t, publish("camera", 2))
 }
+
+func TestReconnectingConsumerDoesNotSkipRecoveredResults(t *testing.T) {
+	c := startCountingChain(t, 1)
+	c.consumer = c.NewConsumer(c.sink, gateway.OutputResults, "consumer")
+	c.consumer.IsStalled = true
+	c.World.RunFor(2 * time.Second)
+	_, reconnect := c.recoverOnMinority(true, func() {
+		c.publishAndFlush("discarded", 20, 0)
+		c.World.RunFor(5 * time.Second)
+		c.consumer.Close()
+	})
+	c.publishAndFlush("recovered", 30, 0)
+	reconnect()
+	c.crashNodes(c.getOwner(c.sink))
+	c.World.RunFor(10 * time.Second)
+
+	for index, expectedCode := range map[int]errcode.Code{4: "", 5: errcode.Conflict, 24: errcode.Conflict} {
+		last, serving := c.consumer.Results[index], c.Node(c.getOwner(c.sink)).Gateway
+		history := gateway.ConsumerHistory{ReceivedEpoch: last.Epoch}
+		var subscription *gateway.Subscription
+		require.Equal(t, expectedCode, errcode.Of(c.Await(func(done func(error)) {
+			subscription = serving.ConsumeWithScope(c.sink, gateway.OutputResults, "consumer", 0, history, &last.Sequence, func(_ []gateway.Result, _ uint64, err error) { done(err) })
+		})))
+		subscription.Close()
+		require.Equal(t, expectedCode, errcode.Of(c.Await(func(done func(error)) {
+			serving.AcknowledgeCursor(c.sink, gateway.OutputResults, "consumer", history, last.Sequence, done)
+		})))
+	}
+}

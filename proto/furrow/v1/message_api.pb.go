@@ -963,7 +963,9 @@ type Cursor struct {
 	ResultId string `protobuf:"bytes,4,opt,name=result_id,json=resultId,proto3" json:"result_id,omitempty"`
 	// If not zero, a log index at which the consumer's cursor existed. Acknowledge fails if that cursor has been deleted, even
 	// if the name is in use again.
-	CursorIndex   uint64 `protobuf:"varint,5,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
+	CursorIndex uint64 `protobuf:"varint,5,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
+	// If not zero, the highest epoch of the received results. Acknowledge fails with CONFLICT if a forced recovery has replaced them.
+	ReceivedEpoch uint64 `protobuf:"varint,6,opt,name=received_epoch,json=receivedEpoch,proto3" json:"received_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,6 +1031,13 @@ func (x *Cursor) GetResultId() string {
 func (x *Cursor) GetCursorIndex() uint64 {
 	if x != nil {
 		return x.CursorIndex
+	}
+	return 0
+}
+
+func (x *Cursor) GetReceivedEpoch() uint64 {
+	if x != nil {
+		return x.ReceivedEpoch
 	}
 	return 0
 }
@@ -1635,6 +1644,8 @@ type ConsumeStreamRequest struct {
 	AcknowledgeSequence uint64 `protobuf:"varint,6,opt,name=acknowledge_sequence,json=acknowledgeSequence,proto3" json:"acknowledge_sequence,omitempty"`
 	// Set in the first request only: that of an earlier stream. The stream fails with CONFLICT once that cursor is deleted.
 	CursorIndex uint64 `protobuf:"varint,7,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
+	// Set with after_sequence and acknowledge_sequence, as in Cursor.
+	ReceivedEpoch uint64 `protobuf:"varint,8,opt,name=received_epoch,json=receivedEpoch,proto3" json:"received_epoch,omitempty"`
 	// Set in the first request only.
 	Scope         ConsumerScope `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1716,6 +1727,13 @@ func (x *ConsumeStreamRequest) GetAcknowledgeSequence() uint64 {
 func (x *ConsumeStreamRequest) GetCursorIndex() uint64 {
 	if x != nil {
 		return x.CursorIndex
+	}
+	return 0
+}
+
+func (x *ConsumeStreamRequest) GetReceivedEpoch() uint64 {
+	if x != nil {
+		return x.ReceivedEpoch
 	}
 	return 0
 }
@@ -1942,13 +1960,14 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0ecursor_indexes\x18\x04 \x03(\v2+.furrow.v1.FetchResponse.CursorIndexesEntryR\rcursorIndexes\x1a@\n" +
 	"\x12CursorIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x98\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbf\x01\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\tresult_id\x18\x04 \x01(\tR\bresultId\x12!\n" +
-	"\fcursor_index\x18\x05 \x01(\x04R\vcursorIndex\"\xbd\x01\n" +
+	"\fcursor_index\x18\x05 \x01(\x04R\vcursorIndex\x12%\n" +
+	"\x0ereceived_epoch\x18\x06 \x01(\x04R\rreceivedEpoch\"\xbd\x01\n" +
 	"\x12AcknowledgeRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12+\n" +
@@ -1997,7 +2016,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x15PublishStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x123\n" +
-	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\xeb\x02\n" +
+	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\x92\x03\n" +
 	"\x14ConsumeStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
@@ -2005,7 +2024,8 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x04 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12!\n" +
 	"\fcredit_bytes\x18\x05 \x01(\rR\vcreditBytes\x121\n" +
 	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequence\x12!\n" +
-	"\fcursor_index\x18\a \x01(\x04R\vcursorIndex\x12.\n" +
+	"\fcursor_index\x18\a \x01(\x04R\vcursorIndex\x12%\n" +
+	"\x0ereceived_epoch\x18\b \x01(\x04R\rreceivedEpoch\x12.\n" +
 	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scopeB\x11\n" +
 	"\x0f_after_sequence\"\x80\x03\n" +
 	"\x15ConsumeStreamResponse\x12&\n" +

@@ -876,6 +876,11 @@ func (m *Cursor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceivedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.CursorIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CursorIndex))
 		i--
@@ -1488,6 +1493,11 @@ func (m *ConsumeStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.ReceivedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedEpoch))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.CursorIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CursorIndex))
 		i--
@@ -2020,6 +2030,9 @@ func (m *Cursor) SizeVT() (n int) {
 	if m.CursorIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CursorIndex))
 	}
+	if m.ReceivedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2258,6 +2271,9 @@ func (m *ConsumeStreamRequest) SizeVT() (n int) {
 	}
 	if m.CursorIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CursorIndex))
+	}
+	if m.ReceivedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedEpoch))
 	}
 	if m.Scope != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Scope))
@@ -4803,6 +4819,25 @@ func (m *Cursor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedEpoch", wireType)
+			}
+			m.ReceivedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6378,6 +6413,25 @@ func (m *ConsumeStreamRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CursorIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedEpoch", wireType)
+			}
+			m.ReceivedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

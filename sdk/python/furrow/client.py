@@ -38,6 +38,8 @@ class Consumer:
         self._cursor_name = {"consumer": name, "deadLetters": dead_letters}
         # They keep a late request from recreating a deleted cursor, or from moving its successor.
         self._cursor_indexes: dict[str, str] = {}
+        # They keep results that a forced recovery has replaced from acknowledging their replacements.
+        self._received_epochs: dict[str, int] = {}
         self.missed_count = 0
         """The results that the other consumers had acknowledged before this one first subscribed."""
 
@@ -56,6 +58,9 @@ class Consumer:
             request = {**self._target, "stage": self._stage, "maxCount": max_count, "waitMs": wait_ms}
             response = self._connection.call_procedure("Fetch", {**request, "cursorIndexes": self._cursor_indexes})
             self._cursor_indexes.update(response.get("cursorIndexes", {}))
+            for cursor in response.get("cursors", []):
+                prefix, epoch = _get_id_prefix(cursor.get("resultId", "")), int(cursor.get("receivedEpoch", 0))
+                self._received_epochs[prefix] = max(self._received_epochs.get(prefix, 0), epoch)
             if (missed_count := int(response.get("missedCount", 0))) > self.missed_count:
                 self.missed_count = missed_count
                 warnings.warn(
@@ -75,11 +80,16 @@ class Consumer:
                 "partition": item.partition,
                 "sequence": item.sequence,
                 "resultId": item.id,
-                "cursorIndex": self._cursor_indexes.get(item.id.rpartition("/")[0] + "/", "0"),
+                "cursorIndex": self._cursor_indexes.get(_get_id_prefix(item.id), "0"),
+                "receivedEpoch": str(self._received_epochs.get(_get_id_prefix(item.id), 0)),
             }
             for item in results
         ]
         self._connection.call_procedure("Acknowledge", {**self._target, "cursors": cursors})
+
+
+def _get_id_prefix(result_id: str) -> str:
+    return result_id.rpartition("/")[0] + "/"
 
 
 def _decode_result(fields: dict[str, Any]) -> Result:

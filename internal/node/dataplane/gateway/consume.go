@@ -45,6 +45,14 @@ func FormatResultID(task ident.TaskID, output Output, sequence uint64) string {
 	return steplog.NewMessageIDPrefix(task, steplog.Edge(output)).FormatID(sequence)
 }
 
+// ConsumerHistory is what a consumer knows from earlier subscriptions. A request fails with CONFLICT if the task contradicts a field that is not 0.
+type ConsumerHistory struct {
+	// CursorIndex is a result of Subscription.CursorIndex. That cursor must not have been deleted.
+	CursorIndex uint64
+	// ReceivedEpoch is the highest epoch of the received results. A forced recovery must not have replaced them.
+	ReceivedEpoch uint64
+}
+
 // Subscription is a consumer's stream of results from one task.
 type Subscription struct {
 	// OnOpen, if set, runs before the first delivery, when the consumer's cursor has committed. The results follow startSequence.
@@ -78,13 +86,12 @@ type Subscription struct {
 // endSequence is the last result that is known to be committed. results is empty only with an error, which ends the
 // subscription, in the first call if no result is waiting, and when HasEnded becomes true.
 func (g *Gateway) Consume(task ident.TaskID, output Output, consumer string, afterSequence *uint64, deliver func(results []Result, endSequence uint64, err error)) *Subscription {
-	return g.ConsumeWithScope(task, output, consumer, furrowv1.ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED, 0, afterSequence, deliver)
+	return g.ConsumeWithScope(task, output, consumer, furrowv1.ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED, ConsumerHistory{}, afterSequence, deliver)
 }
 
-// ConsumeWithScope is Consume for a consumer whose scope is known. cursorIndex, if not 0, is the CursorIndex of an earlier
-// subscription, and the call fails with CONFLICT if that cursor has been deleted.
+// ConsumeWithScope is Consume for a consumer whose scope and history are known.
 func (g *Gateway) ConsumeWithScope(
-	task ident.TaskID, output Output, consumer string, scope furrowv1.ConsumerScope, cursorIndex uint64, afterSequence *uint64,
+	task ident.TaskID, output Output, consumer string, scope furrowv1.ConsumerScope, history ConsumerHistory, afterSequence *uint64,
 	deliver func([]Result, uint64, error),
 ) *Subscription {
 	edge := steplog.Edge(output)
@@ -100,7 +107,7 @@ func (g *Gateway) ConsumeWithScope(
 	if afterSequence != nil {
 		open.AfterSequence = new(*afterSequence)
 	}
-	content := &proxypb.Request{MaxStartIndex: cursorIndex, Operation: &proxypb.Request_OpenCursor{OpenCursor: open}}
+	content := &proxypb.Request{MaxStartIndex: history.CursorIndex, ReceivedEpoch: history.ReceivedEpoch, Operation: &proxypb.Request_OpenCursor{OpenCursor: open}}
 	s.cancelOpen = g.sendRequest(task, content, func(reply *proxypb.Reply, err error) {
 		if err != nil {
 			s.fail(err)
@@ -204,26 +211,28 @@ func (s *Subscription) fail(err error) {
 
 // Acknowledge moves a consumer's cursor forward to sequence. done(nil) means that the cursor has committed.
 func (g *Gateway) Acknowledge(task ident.TaskID, output Output, consumer string, sequence uint64, done func(error)) (cancel func()) {
-	return g.AcknowledgeCursor(task, output, consumer, 0, sequence, done)
+	return g.AcknowledgeCursor(task, output, consumer, ConsumerHistory{}, sequence, done)
 }
 
-// AcknowledgeCursor is Acknowledge with a cursorIndex as in ConsumeWithScope.
-func (g *Gateway) AcknowledgeCursor(task ident.TaskID, output Output, consumer string, cursorIndex, sequence uint64, done func(error)) (cancel func()) {
+// AcknowledgeCursor is Acknowledge for a consumer whose history is known.
+func (g *Gateway) AcknowledgeCursor(
+	task ident.TaskID, output Output, consumer string, history ConsumerHistory, sequence uint64, done func(error),
+) (cancel func()) {
 	position := &steplogpb.Position{Sequence: sequence}
-	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, Position: position}, cursorIndex, done)
+	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, Position: position}, history.CursorIndex, history.ReceivedEpoch, done)
 }
 
 // DeleteConsumer removes a consumer's cursor, so that it retains no results while other consumers exist. maxStartIndex,
 // if not 0, is a result of ReadNextIndex, and exempts a cursor that was created later.
 func (g *Gateway) DeleteConsumer(task ident.TaskID, output Output, consumer string, maxStartIndex uint64, done func(error)) (cancel func()) {
-	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, IsDeleted: true}, maxStartIndex, done)
+	return g.setCursor(task, &steplogpb.Cursor{Edge: uint32(output), Consumer: consumer, IsDeleted: true}, maxStartIndex, 0, done)
 }
 
-func (g *Gateway) setCursor(task ident.TaskID, cursor *steplogpb.Cursor, maxStartIndex uint64, done func(error)) (cancel func()) {
+func (g *Gateway) setCursor(task ident.TaskID, cursor *steplogpb.Cursor, maxStartIndex, receivedEpoch uint64, done func(error)) (cancel func()) {
 	if err := checkName("consumer", cursor.Consumer); err != nil {
 		return g.failLater(err, done)
 	}
-	content := &proxypb.Request{MaxStartIndex: maxStartIndex, Operation: &proxypb.Request_SetCursor{SetCursor: cursor}}
+	content := &proxypb.Request{MaxStartIndex: maxStartIndex, ReceivedEpoch: receivedEpoch, Operation: &proxypb.Request_SetCursor{SetCursor: cursor}}
 	return g.sendRequest(task, content, func(_ *proxypb.Reply, err error) {
 		if g.control.State().IsTaskDeleted(task) { // All its results were acknowledged.
 			err = nil

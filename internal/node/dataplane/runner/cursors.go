@@ -33,8 +33,12 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 		cursor.DeletedCount = task.router.countDeletedMessages(edge, request.Consumer, request.Scope)
 	}
 	start := cursor.Position
-	// A late acknowledgement of the consumer's previous run may have released what this one was about to read.
 	after := request.AfterSequence
+	if state.IsReplaced(edge, request.GetAfterSequence(), c.request.ReceivedEpoch) {
+		c.failIfOwner(newReplacedResultsError(task, edge, request.Consumer))
+		return
+	}
+	// A late acknowledgement of the consumer's previous run may have released what this one was about to read.
 	isReleasedByConsumer := after != nil && cursor.MissedCount <= *after && *after < acknowledged.Sequence
 	if after != nil && !isReleasedByConsumer {
 		if *after < acknowledged.Sequence {
@@ -83,6 +87,9 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 	case cursor.StartIndex > getMaxStartIndex(task, c):
 		c.failIfOwner(newDeletedCursorError(task, edge, request.Consumer))
 		return
+	case task.writer.State().IsReplaced(edge, sequence, c.request.ReceivedEpoch):
+		c.failIfOwner(newReplacedResultsError(task, edge, request.Consumer))
+		return
 	case sequence > end.Sequence:
 		c.failIfOwner(errcode.New(errcode.InvalidArgument, "consumer %q acknowledged sequence %d, but the %s of task %s end at %d",
 			request.Consumer, sequence, edge, task.id, end.Sequence))
@@ -96,6 +103,11 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 
 func newDeletedCursorError(task *ownedTask, edge steplog.Edge, consumer string) error {
 	return errcode.New(errcode.Conflict, "consumer %q cannot continue to read the %s of task %s; its cursor was deleted", consumer, edge, task.id)
+}
+
+func newReplacedResultsError(task *ownedTask, edge steplog.Edge, consumer string) error {
+	return errcode.New(errcode.Conflict, "consumer %q has received %s of task %s that a forced recovery has replaced; start it again to read the new ones",
+		consumer, edge, task.id)
 }
 
 // checkConsumer reports whether a request names a consumer of a client edge. If not, it answers c.

@@ -23,6 +23,8 @@ type State struct {
 	acknowledged map[Edge]Position
 	failures     map[string]*steplogpb.Failure
 	deadLetters  deadLetterCopies
+	// generationStarts holds the first message of each client edge after a forced recovery.
+	generationStarts map[Edge]Position
 
 	hasStarted              bool
 	inputCount, outputCount uint64
@@ -166,6 +168,7 @@ func (s *State) applyStep(record Record) {
 		}
 		for _, route := range output.Routes {
 			position := Position{Sequence: route.Sequence, Index: record.Index, Epoch: record.Epoch}
+			s.recordGenerationStart(Edge(route.Edge), position)
 			s.outputs[Edge(route.Edge)] = position
 			if Edge(route.Edge) == DeadLetterEdge && route.Sequence == s.FindReleased(DeadLetterEdge).Sequence+1 {
 				s.deadLetters.add(Message{Position: position, Key: string(output.Key), Payload: output.Payload})

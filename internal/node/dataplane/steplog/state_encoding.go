@@ -21,6 +21,7 @@ func (s *State) encode() *steplogpb.State {
 		MaxEvictedRunId:       s.producers.maxEvictedRunID,
 		Timers:                s.ListTimers(),
 		Acknowledged:          encodeEdgePositions(s.acknowledged),
+		GenerationStarts:      encodeEdgePositions(s.generationStarts),
 		Failures:              platform.ListSortedValues(s.failures),
 		HasStarted:            s.hasStarted,
 		InputCount:            s.inputCount,
@@ -76,6 +77,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		reportedVersion: encoded.GetReportedVersion(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}
+	state.generationStarts = decodeEdgePositions(encoded.GetGenerationStarts())
 	for _, input := range encoded.GetInputs() {
 		state.applyInput(input)
 	}

@@ -952,6 +952,8 @@ type Request struct {
 	// With a deletion of producers or of a cursor: if not 0, a Reply.next_index. What was created later is not deleted.
 	// With open_cursor or an acknowledgement: if not 0, a Reply.cursor_index. The request fails once that cursor is deleted.
 	MaxStartIndex uint64 `protobuf:"varint,23,opt,name=max_start_index,json=maxStartIndex,proto3" json:"max_start_index,omitempty"`
+	// With open_cursor or an acknowledgement: the highest epoch of the results that the consumer has received, or 0.
+	ReceivedEpoch uint64 `protobuf:"varint,24,opt,name=received_epoch,json=receivedEpoch,proto3" json:"received_epoch,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Publish
@@ -1015,6 +1017,13 @@ func (x *Request) GetMinRunId() uint64 {
 func (x *Request) GetMaxStartIndex() uint64 {
 	if x != nil {
 		return x.MaxStartIndex
+	}
+	return 0
+}
+
+func (x *Request) GetReceivedEpoch() uint64 {
+	if x != nil {
+		return x.ReceivedEpoch
 	}
 	return 0
 }
@@ -1726,12 +1735,13 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1d\n" +
 	"\n" +
 	"is_gateway\x18\x02 \x01(\bR\tisGateway\x12\x16\n" +
-	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\xf3\x04\n" +
+	"\x06ballot\x18\x03 \x01(\x04R\x06ballot\"\x9a\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\n" +
 	"min_run_id\x18\x16 \x01(\x04R\bminRunId\x12&\n" +
-	"\x0fmax_start_index\x18\x17 \x01(\x04R\rmaxStartIndex\x124\n" +
+	"\x0fmax_start_index\x18\x17 \x01(\x04R\rmaxStartIndex\x12%\n" +
+	"\x0ereceived_epoch\x18\x18 \x01(\x04R\rreceivedEpoch\x124\n" +
 	"\apublish\x18\x02 \x01(\v2\x18.furrow.proxy.v1.PublishH\x00R\apublish\x12#\n" +
 	"\fget_producer\x18\x03 \x01(\tH\x00R\vgetProducer\x12)\n" +
 	"\x0fforget_producer\x18\x04 \x01(\tH\x00R\x0eforgetProducer\x12>\n" +

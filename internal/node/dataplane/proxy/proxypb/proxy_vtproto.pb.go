@@ -830,6 +830,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ReceivedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.MaxStartIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxStartIndex))
 		i--
@@ -1907,6 +1914,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.MaxStartIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxStartIndex))
+	}
+	if m.ReceivedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceivedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4284,6 +4294,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxStartIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedEpoch", wireType)
+			}
+			m.ReceivedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceivedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

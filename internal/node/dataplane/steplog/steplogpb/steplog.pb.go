@@ -1968,10 +1968,12 @@ type State struct {
 	// The highest max_deleted_run_id of the evicted fences.
 	MaxEvictedIncarnation uint64 `protobuf:"varint,42,opt,name=max_evicted_incarnation,json=maxEvictedIncarnation,proto3" json:"max_evicted_incarnation,omitempty"`
 	// The highest forgotten_index of the evicted producers.
-	MaxEvictedRunId uint64        `protobuf:"varint,43,opt,name=max_evicted_run_id,json=maxEvictedRunId,proto3" json:"max_evicted_run_id,omitempty"`
-	DeadLetters     []*DeadLetter `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
-	LayoutVersion   uint64        `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
-	ImportPhase     ImportPhase   `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
+	MaxEvictedRunId uint64 `protobuf:"varint,43,opt,name=max_evicted_run_id,json=maxEvictedRunId,proto3" json:"max_evicted_run_id,omitempty"`
+	// The first message of each client edge after the latest forced recovery that has one.
+	GenerationStarts []*EdgePosition `protobuf:"bytes,44,rep,name=generation_starts,json=generationStarts,proto3" json:"generation_starts,omitempty"`
+	DeadLetters      []*DeadLetter   `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	LayoutVersion    uint64          `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	ImportPhase      ImportPhase     `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
 	// The task has released the code of earlier revisions, which must not run another step.
 	MinRevision uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
@@ -2122,6 +2124,13 @@ func (x *State) GetMaxEvictedRunId() uint64 {
 		return x.MaxEvictedRunId
 	}
 	return 0
+}
+
+func (x *State) GetGenerationStarts() []*EdgePosition {
+	if x != nil {
+		return x.GenerationStarts
+	}
+	return nil
 }
 
 func (x *State) GetDeadLetters() []*DeadLetter {
@@ -2359,7 +2368,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xdc\t\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xaa\n" +
+	"\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2378,7 +2388,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x15has_deleted_producers\x18( \x01(\bR\x13hasDeletedProducers\x12I\n" +
 	"\x0fproducer_fences\x18) \x03(\v2 .furrow.steplog.v1.ProducerFenceR\x0eproducerFences\x126\n" +
 	"\x17max_evicted_incarnation\x18* \x01(\x04R\x15maxEvictedIncarnation\x12+\n" +
-	"\x12max_evicted_run_id\x18+ \x01(\x04R\x0fmaxEvictedRunId\x12@\n" +
+	"\x12max_evicted_run_id\x18+ \x01(\x04R\x0fmaxEvictedRunId\x12L\n" +
+	"\x11generation_starts\x18, \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\x10generationStarts\x12@\n" +
 	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12%\n" +
 	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12A\n" +
 	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12!\n" +
@@ -2476,14 +2487,15 @@ var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	21, // 31: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
 	18, // 32: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
 	10, // 33: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	22, // 34: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	1,  // 35: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	0,  // 36: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	21, // 34: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
+	22, // 35: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	1,  // 36: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	0,  // 37: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }

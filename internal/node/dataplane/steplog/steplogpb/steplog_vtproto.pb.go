@@ -1752,6 +1752,20 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.GenerationStarts) > 0 {
+		for iNdEx := len(m.GenerationStarts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.GenerationStarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.MaxEvictedRunId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxEvictedRunId))
 		i--
@@ -2680,6 +2694,12 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.MaxEvictedRunId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxEvictedRunId))
+	}
+	if len(m.GenerationStarts) > 0 {
+		for _, e := range m.GenerationStarts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.LayoutVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LayoutVersion))
@@ -7189,6 +7209,40 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 44:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationStarts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GenerationStarts = append(m.GenerationStarts, &EdgePosition{})
+			if err := m.GenerationStarts[len(m.GenerationStarts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LayoutVersion", wireType)
