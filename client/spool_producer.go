@@ -57,16 +57,13 @@ type SpoolProducer struct {
 // NewSpoolProducer returns a SpoolProducer. It needs only the node at config.Address, which must have had contact with the
 // cluster since the pipeline was submitted.
 func (c *Client) NewSpoolProducer(ctx context.Context, config SpoolConfig) (*SpoolProducer, error) {
-	p := &SpoolProducer{client: c, config: config, isAnonymous: config.Name == ""}
+	p := &SpoolProducer{client: c, config: config, isAnonymous: config.Name == "", runID: mathrand.Uint64()}
 	p.config.Address, p.config.Name = cmp.Or(config.Address, DefaultSpoolAddress), cmp.Or(config.Name, rand.Text())
 	if _, _, err := net.SplitHostPort(p.config.Address); err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "address %q is not HOST:PORT", p.config.Address)
 	}
 	if p.isAnonymous && config.MinSpooledCount > 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "a minimum spooled count of %d needs a producer name", config.MinSpooledCount)
-	}
-	if !p.isAnonymous {
-		p.runID = mathrand.Uint64()
 	}
 	if err := p.sendMessages(ctx, nil); err != nil {
 		return nil, err

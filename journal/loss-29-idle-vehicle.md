@@ -30,3 +30,9 @@ has any knowledge that distinguishes the copy from the original.
 A copy and its restore within one absence. Take two histories that differ only in whether messages were spooled between the two. After the restore, every disk
 and every process is the same in both, unless the producer has kept its count elsewhere. A report would therefore have to follow every restart. Damage that erases both
 commits is such a restore.
+
+## Regression
+
+Seeds 40497 and 40750 of `TestSpoolUnderRandomFaults` delivered a message twice. The upload had started after the first commit, the node stopped before its answer, its disk lost
+the batch, and the client's retry looked new. The upload now waits for the second commit (`TestUploadDoesNotPrecedeTheAnswerToItsClient`). A lost answer could always
+do the same, so a run's first request after a restart of the node now counts as a repetition (`TestRetryOfAnUploadedRequestAfterARollbackIsHeld`).

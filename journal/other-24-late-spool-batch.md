@@ -8,7 +8,7 @@
 
 **Cause.** Requests named no run.
 
-**Fix.** A named run has a random id, and the node accepts messages only from the id that last read the count. A refused run that is alive reads again and retries.
+**Fix.** A run has a random id, and the node accepts messages only from the id that last read the count. A refused run that is alive reads again and retries.
 The ids stay in memory, because no request outlives the node's process.
 
 **Cost.** About 30 bytes of memory for each name, up to 65,536.

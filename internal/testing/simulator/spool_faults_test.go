@@ -12,6 +12,8 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/spool"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 )
 
 // spoolNamed sends the frames first to last as the producer "named", with the other fields of request.
@@ -295,4 +297,39 @@ func TestSpoolRefusesALateBatchOfAnEarlierRun(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, errcode.Conflict, errcode.Of(refusal))
 	c.requireFrames(frames)
+}
+
+func TestUploadDoesNotPrecedeTheAnswerToItsClient(t *testing.T) {
+	c := startCamera(t)
+	c.requireFrames(c.capture(1, 0))
+	uploadCount := 0
+	c.World.Intercept = func(packet sim.Packet) bool {
+		if packet.From.Name == c.drone.Name && packet.Class == platform.ClassBulk && packet.Service == platform.ServiceDelivery {
+			uploadCount++
+			require.True(t, c.spooler.IsIdle())
+		}
+		return true
+	}
+	c.capture(1, 0)
+	c.World.RunFor(time.Second)
+	require.Positive(t, uploadCount)
+}
+
+func TestRetryOfAnUploadedRequestAfterARollbackIsHeld(t *testing.T) {
+	c := startCamera(t)
+	spoolInRun := func(first, last int) []string {
+		frames, _, err := c.spoolNamed(spool.Request{RunID: 7, MinSpooledCount: uint64(first - 1)}, first, last)
+		require.NoError(t, err)
+		return frames
+	}
+	confirmed := spoolInRun(1, 5)
+	c.requireFrames(confirmed)
+	image := c.drone.CopyDisk()
+	unanswered := spoolInRun(6, 10)
+	c.requireFrames(confirmed, unanswered)
+	c.drone.RestoreDisk(image)
+	c.drone.Start()
+	spoolInRun(6, 10)
+	c.requireFrames(confirmed, unanswered, spoolInRun(11, 15))
+	require.Len(t, c.listSpools(spool.StateHeld), 1)
 }

@@ -33,7 +33,7 @@ class SpoolProducer:
             raise FurrowError("INVALID_ARGUMENT", f"min_spooled_count {min_spooled_count} needs a producer name")
         self._connection, self._is_named, self._min_spooled_count = connection, bool(name), min_spooled_count
         self._target = {"pipeline": pipeline, "stage": stage, "producer": name or secrets.token_hex(16)}
-        self._target["runId"] = str(secrets.randbits(64) if name else 0)
+        self._target["runId"] = str(secrets.randbits(64))
         self._may_repeat = bool(name) and not append
         self._spooled = Position()
         self._send_messages([])

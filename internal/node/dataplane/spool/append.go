@@ -55,31 +55,37 @@ type Position struct {
 // none. done runs when the position that it reports is durable.
 func (s *Service) Append(request Request, done func(Position, error)) {
 	position, err := s.appendMessages(request)
+	commit := s.commitBatches
+	if err != nil || len(request.Messages) == 0 {
+		commit = s.env.Store.Sync
+	}
+	commit(func() { done(position, err) })
+}
+
+// commitBatches is Sync with a second commit, because at a start damage to the last commit looks like a torn write.
+func (s *Service) commitBatches(done func()) {
 	s.env.Store.Sync(func() {
-		if err != nil || len(request.Messages) == 0 {
-			done(position, err)
-			return
-		}
-		// At a start, damage to the last commit looks like a torn write, so the messages must not be in that one.
 		s.env.Store.Put(nameStream(0, commitMarkerStream), 0, []byte{0})
-		s.env.Store.Sync(func() { done(position, nil) })
+		s.env.Store.Sync(done)
 	})
 }
 
-// checkRun refuses messages that another run of their producer has overtaken with its read of the position.
-func (s *Service) checkRun(request Request) error {
-	key := hashProducerPath(request.Pipeline, request.Stage, request.Producer)
-	switch current, found := s.currentRuns[key]; {
-	case request.RunID == 0:
-	case len(request.Messages) == 0:
-		if len(s.currentRuns) >= maxCurrentRuns {
-			clear(s.currentRuns)
-		}
-		s.currentRuns[key] = request.RunID
-	case found && current != request.RunID:
-		return errcode.New(errcode.Conflict, "another run of producer %q has read its position since run_id %d did", request.Producer, request.RunID)
+// checkRun refuses messages that another run of their producer has overtaken with its read of the position. mayBeRetry means
+// that the run is older than this process, whose predecessor may have uploaded the messages without an answer.
+func (s *Service) checkRun(request Request) (mayBeRetry bool, _ error) {
+	if request.RunID == 0 {
+		return false, nil
 	}
-	return nil
+	key := hashProducerPath(request.Pipeline, request.Stage, request.Producer)
+	current, found := s.currentRuns[key]
+	if found && current != request.RunID && len(request.Messages) > 0 {
+		return false, errcode.New(errcode.Conflict, "another run of producer %q has read its position since run_id %d did", request.Producer, request.RunID)
+	}
+	if len(s.currentRuns) >= maxCurrentRuns {
+		clear(s.currentRuns)
+	}
+	s.currentRuns[key] = request.RunID
+	return !found, nil
 }
 
 func (s *Service) checkSpooledCount(request Request, spooledCount uint64) error {
@@ -98,7 +104,8 @@ func (r Request) getTarget() *spoolpb.Target {
 }
 
 func (s *Service) appendMessages(request Request) (_ Position, err error) {
-	if err := s.checkRun(request); err != nil {
+	mayBeRetry, err := s.checkRun(request)
+	if err != nil {
 		return Position{}, err
 	}
 	var producer *spoolpb.Producer
@@ -117,6 +124,7 @@ func (s *Service) appendMessages(request Request) (_ Position, err error) {
 	if err != nil {
 		return Position{}, err
 	}
+	request.MayRepeat = request.MayRepeat || mayBeRetry
 	batches, err := s.buildBatches(request, producer)
 	if err == nil {
 		err = s.checkSpace(batches)

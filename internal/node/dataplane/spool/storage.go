@@ -32,7 +32,7 @@ const (
 	retiredProducerStream
 	// verifiedRunStream has one Member, at index 0: the last run that has found out whether the disk was rolled back.
 	verifiedRunStream
-	// commitMarkerStream has one record, at index 0. See Service.Append.
+	// commitMarkerStream has one record, at index 0. See commitBatches.
 	commitMarkerStream
 )
 

@@ -44,10 +44,11 @@ func newUploader(uploaded *spool) *uploader {
 	return u
 }
 
-// syncBatches uploads the batches that were written so far, once they are durable.
+// syncBatches uploads the batches that were written so far, once they are durable. That must not precede the answer
+// to their client, whose retry a faulty disk would take for new messages.
 func (u *uploader) syncBatches() {
 	end := u.spool.nextBatch
-	u.spool.env.Store.Sync(func() {
+	u.spool.commitBatches(func() {
 		u.durableBatchEnd = end
 		if !u.alarm.IsPending() {
 			u.alarm.Reset(0)
