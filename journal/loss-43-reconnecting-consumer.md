@@ -10,6 +10,9 @@
 
 **Rejected.** Refusing every consumer that is older than the recovery: most have seen nothing that was lost.
 
+**Failed attempt.** The first version compared each result with the previous one, whose epoch the writer has already overwritten. Its test passed
+only because it had a failover. A run on real processes showed that.
+
 **Cost.** One position for each output in the checkpoints of a recovered cluster.
 
 **What remains.** Clients of earlier releases send no epoch. A consumer that was away during two recoveries is compared only with the second.

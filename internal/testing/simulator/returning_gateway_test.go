@@ -46,10 +46,19 @@ func TestReconnectingConsumerDoesNotSkipRecoveredResults(t *testing.T) {
 	})
 	c.publishAndFlush("recovered", 30, 0)
 	reconnect()
+	c.requireReplacedResultsRefused(t)
 	c.crashNodes(c.getOwner(c.sink))
-	c.World.RunFor(10 * time.Second)
+	c.requireReplacedResultsRefused(t)
+}
 
-	for index, expectedCode := range map[int]errcode.Code{4: "", 5: errcode.Conflict, 24: errcode.Conflict} {
+func (c *chain) requireReplacedResultsRefused(t *testing.T) {
+	const retainedCount = 5
+	c.World.RunFor(10 * time.Second)
+	for _, index := range []int{retainedCount - 1, retainedCount, 24} {
+		var expectedCode errcode.Code
+		if index >= retainedCount {
+			expectedCode = errcode.Conflict
+		}
 		last, serving := c.consumer.Results[index], c.Node(c.getOwner(c.sink)).Gateway
 		history := gateway.ConsumerHistory{ReceivedEpoch: last.Epoch}
 		var subscription *gateway.Subscription

@@ -2,9 +2,8 @@ package steplog
 
 import "furrow.example/furrow/internal/node/controlplane/controlstate"
 
-// recordGenerationStart precedes the update of s.outputs for the message at position.
 func (s *State) recordGenerationStart(edge Edge, position Position) {
-	if edge.IsClientEdge() && controlstate.GenerationOf(position.Epoch) > controlstate.GenerationOf(s.outputs[edge].Epoch) {
+	if edge.IsClientEdge() && controlstate.GenerationOf(position.Epoch) > controlstate.GenerationOf(s.generationStarts[edge].Epoch) {
 		s.generationStarts[edge] = position
 	}
 }
