@@ -8,9 +8,10 @@
 
 **Fix.** Both start only when a write quorum of witnesses has answered within the last follower timeout.
 
-**Remains.** A partition that begins between those answers and the manifest's still stalls the log: the other side may have stored that
-manifest, so the owner cannot return to the old followers.
+**Second fix.** A partition could still begin between those answers and the manifest's. Another model tester found that a follower's pause of 2 s had the same
+effect without most witnesses. The owner cannot return to the old followers, because the other side may have stored the new manifest. Until that is durable, it
+therefore commits on the old and the new followers together. A successor fences one of them, whichever manifest it adopts.
 
-**Cost.** One probe per witness and change.
+**Cost.** One probe per witness and change. While a manifest is overdue, each entry has a copy for each former follower, and needs all of them.
 
-**Test.** `TestOptionalFollowerChangeWaitsForWitnesses` in `replog`.
+**Tests.** `TestOptionalFollowerChangeWaitsForWitnesses` and `former_followers_test.go` in `replog`.

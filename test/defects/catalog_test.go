@@ -71,8 +71,8 @@ var catalog = []defect{
 	{
 		name:     "P1 acknowledge on two replicas",
 		file:     "internal/node/dataplane/replog/replication.go",
-		original: "range l.followers {\n\t\tindex = min(index, l.findEnd(f.held))",
-		mutated:  "range l.followers[:1] {\n\t\tindex = min(index, l.findEnd(f.held))",
+		original: "range l.listRequiredFollowers() {\n\t\tindex = min(index, l.findEnd(f.held))",
+		mutated:  "range l.listRequiredFollowers()[:1] {\n\t\tindex = min(index, l.findEnd(f.held))",
 		check:    check{"internal/testing/simulator", randomTrials, "P1: message .* was acknowledged with 2 synced copies"},
 	},
 	{

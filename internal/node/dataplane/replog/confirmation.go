@@ -18,16 +18,16 @@ type confirmation struct {
 func (l *Log) ConfirmOwnership(done func()) {
 	retryTime := l.env.Clock.Now() + computeReplyTimeout(l.env, "")
 	l.confirmations = append(l.confirmations, confirmation{counter: l.nextVersion().Counter, retryTime: retryTime, done: done})
-	for _, f := range l.followers {
+	for _, f := range l.listRequiredFollowers() {
 		f.needsWrite = true
 	}
 	l.scheduleAdvance()
 }
 
 func (l *Log) advanceConfirmations() {
-	for len(l.confirmations) > 0 && l.canCommit() {
+	for len(l.confirmations) > 0 && l.phase == phaseOpen {
 		oldest, isConfirmed := &l.confirmations[0], true
-		for _, f := range l.followers {
+		for _, f := range l.listRequiredFollowers() {
 			if f.answeredCounter < oldest.counter {
 				isConfirmed = false
 				f.needsWrite = f.needsWrite || !f.isAwaited() && l.hasPassed(oldest.retryTime)

@@ -236,7 +236,7 @@ func (l *Log) finishCopying() {
 
 func (l *Log) finishPublishing() {
 	// A manifest that was written again for a higher ballot names the same segment.
-	if l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
+	if !l.isSegmentDurable() {
 		return
 	}
 	l.phase, l.isSalvaging, l.selector.suspect = phaseOpen, false, ""

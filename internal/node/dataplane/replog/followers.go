@@ -43,7 +43,7 @@ func (l *Log) replaceFollowers(count int) {
 	if !slices.ContainsFunc(chosen, func(f *follower) bool { return !slices.Contains(l.followers, f) }) {
 		return
 	}
-	// A degraded follower still commits, and a segment without a durable manifest does not.
+	// A degraded follower still commits, and its successor relieves it only with a durable manifest.
 	if l.phase == phaseOpen && !slices.ContainsFunc(l.followers, l.selector.isUnavailable) && !l.witnesses.hearsWriteQuorum() {
 		l.witnesses.probeMembers()
 		l.alarm.FireWithin(maxRetryDelay)
@@ -62,8 +62,9 @@ func (l *Log) replaceFollowers(count int) {
 }
 
 // openSegment closes the last segment at the commit index and opens one with followers. The tail and the manifest
-// then travel concurrently, and nothing commits until both are durable.
+// then travel concurrently. Until the manifest is durable, a commit needs the former followers too.
 func (l *Log) openSegment(followers []*follower) {
+	l.retainFormerFollowers(followers)
 	l.followers = followers
 	l.rewindForwardedWrites()
 	l.publishManifest(l.layout.WithSegment(l.commitIndex, manifest.ReplicaSet{l.env.Self, followers[0].member, followers[1].member}))

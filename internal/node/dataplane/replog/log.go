@@ -48,6 +48,8 @@ type Log struct {
 
 	// followers has two elements from phasePublishing on. Before that it holds any number of candidates.
 	followers []*follower
+	// formerFollowers have been replaced in manifests that may not be durable.
+	formerFollowers []*follower
 	// vacancyCount is the number of followers that are missing or broken and for which there is no candidate.
 	vacancyCount int
 	// segmentVersion is the version of the manifest that opened the last segment.

@@ -30,10 +30,9 @@ const (
 	maxQueuedBulkBytes = 4 << 20
 )
 
-// advanceCommit commits what all three replicas of the last segment have fsynced, once a manifest that lists the
-// segment is durable.
+// advanceCommit commits what this node and all required followers have fsynced.
 func (l *Log) advanceCommit() {
-	if !l.canCommit() {
+	if l.phase != phaseOpen {
 		return
 	}
 	if index := l.findCommittableIndex(); index > l.commitIndex {
@@ -41,13 +40,9 @@ func (l *Log) advanceCommit() {
 	}
 }
 
-func (l *Log) canCommit() bool {
-	return l.phase == phaseOpen && !l.segmentVersion.IsAfter(l.witnesses.findDurableVersion())
-}
-
 func (l *Log) findCommittableIndex() uint64 {
 	index := min(l.lastIndex, l.findEnd(l.synced))
-	for _, f := range l.followers {
+	for _, f := range l.listRequiredFollowers() {
 		index = min(index, l.findEnd(f.held))
 	}
 	return index
@@ -68,7 +63,7 @@ func (l *Log) handleWriteReply(from ident.Member, reply *replogpb.WriteReply) {
 		return
 	}
 	l.peers.noteAnswer(from.Name)
-	if f := l.findFollower(from.Name); f != nil && f.member == from && reply.Counter >= f.joinCounter {
+	if f := findByName(l.listRequiredFollowers(), from.Name); f != nil && f.member == from && reply.Counter >= f.joinCounter {
 		f.recordReply(holdings, reply, l.env.Clock.Now())
 		if reply.RepairWindowBytes > 0 {
 			f.repairWindowBytes = int(min(reply.RepairWindowBytes, maxQueuedBulkBytes))
@@ -91,7 +86,8 @@ func (l *Log) replicateTail() {
 			l.scheduleAdvance()
 		})
 	}
-	for _, f := range l.followers {
+	written := l.listWrittenFollowers()
+	for _, f := range written {
 		if !f.isAwaited() {
 			f.progressTime = l.env.Clock.Now()
 		}
@@ -99,7 +95,7 @@ func (l *Log) replicateTail() {
 	if forwarder, target := l.chooseForwarder(); forwarder != nil {
 		l.sendTail(forwarder, target)
 	}
-	for _, f := range l.followers {
+	for _, f := range written {
 		l.sendTail(f, nil)
 		if l.isNoticeDue(f) {
 			l.sendEmptyWrite(f)

@@ -240,7 +240,7 @@ func (s *Service) handleHealthChange(name string, health detector.Health) {
 
 func (s *Service) handleReconnect(name string) {
 	for _, log := range s.listLogs() {
-		if reconnected := log.findFollower(name); reconnected != nil {
+		if reconnected := findByName(log.listRequiredFollowers(), name); reconnected != nil {
 			reconnected.rewindWrites()
 			log.scheduleAdvance()
 		}

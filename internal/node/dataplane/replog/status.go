@@ -64,7 +64,7 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 		return errcode.InsufficientReplicas, fmt.Sprintf(
 			"%d of the required %d nodes can store the log", manifest.ReplicaCount-l.vacancyCount, manifest.ReplicaCount)
 	}
-	if round != nil && l.segmentVersion.IsAfter(l.witnesses.findDurableVersion()) {
+	if round != nil && !l.isSegmentDurable() && (l.phase != phaseOpen || slices.ContainsFunc(l.formerFollowers, l.selector.isUnavailable)) {
 		return errcode.InsufficientReplicas, "the manifest cannot be written: " + describeRound(round)
 	}
 	if l.service.proposer.isStalled() && !l.witnesses.hasMembers() {
