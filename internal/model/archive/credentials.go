@@ -3,6 +3,7 @@ package archive
 import (
 	"archive/tar"
 	"bytes"
+	"encoding/pem"
 	"io"
 	"regexp"
 
@@ -10,7 +11,12 @@ import (
 	"furrow.example/furrow/internal/network/pki"
 )
 
-const maxCredentialFileBytes = 256 << 10
+const (
+	maxCredentialFileBytes = 256 << 10
+	// The numbers of PEM blocks in the files of an authority and of a node.
+	authorityBlockCount = 2
+	nodeBlockCount      = 3
+)
 
 // configTokenPattern matches the token of a client configuration, in any style of YAML.
 var configTokenPattern = regexp.MustCompile(`(?m)(^\W*|[{,]\s*["']?)token["']?\s*:[\s"'|>-]*furrow1\.\S+\.[A-Z2-7]+\.`)
@@ -33,7 +39,15 @@ func CheckNoCredentials(archive []byte) error {
 
 func holdsCredentials(content []byte) bool {
 	content = bytes.ReplaceAll(content, []byte{0}, nil) // An editor may have saved the file as UTF-16.
-	_, authorityErr := pki.ParseAuthority(content)
-	_, nodeErr := pki.ParseCredentials(content)
-	return authorityErr == nil || nodeErr == nil || bytes.Contains(content, []byte("furrow1.")) && configTokenPattern.Match(content)
+	var blocks [][]byte
+	for block, rest := pem.Decode(bytes.ReplaceAll(content, []byte("-----BEGIN"), []byte("\n-----BEGIN"))); block != nil; block, rest = pem.Decode(rest) {
+		blocks = append(blocks, pem.EncodeToMemory(block))
+		// Each run of blocks is parsed by itself, because the file may be a concatenation.
+		_, authorityErr := pki.ParseAuthority(bytes.Join(blocks[max(0, len(blocks)-authorityBlockCount):], nil))
+		_, nodeErr := pki.ParseCredentials(bytes.Join(blocks[max(0, len(blocks)-nodeBlockCount):], nil))
+		if authorityErr == nil || nodeErr == nil {
+			return true
+		}
+	}
+	return bytes.Contains(content, []byte("furrow1.")) && configTokenPattern.Match(content)
 }
