@@ -11,7 +11,7 @@ import (
 const (
 	maxWitnessCount = 11
 	minWitnessCount = 3
-	// minTolerantWitnessCount is the size from which a set tolerates one absent, draining or restarted member.
+	// minTolerantWitnessCount is the size from which a set tolerates one absent or draining member.
 	minTolerantWitnessCount = 7
 )
 
@@ -26,7 +26,7 @@ const (
 )
 
 // ChooseWitnesses returns the witnesses that this node prefers for its logs, sorted; see fitWitnessesToZones.
-// The caller must not modify the result. It stays the same until two members are stale (one, in a small set), the
+// The caller must not modify the result. It stays the same until two members are stale (one, if it has restarted or the set is small), the
 // cluster has grown, or only another set survives a zone's loss, because each change costs a consensus command.
 func (p *Policy) ChooseWitnesses() []ident.Member {
 	p.refreshMembership()
@@ -70,10 +70,17 @@ func (p *Policy) needsNewWitnesses(candidates []*controlstate.Node) bool {
 		return true
 	case zoneLimit < count && 2*slices.Min(countSurvivorsByZone(p.state, p.witnesses)) <= len(p.witnesses):
 		return true
+	case slices.ContainsFunc(p.witnesses, p.hasRestarted):
+		return true // It counts toward no bare majority, although the cluster looks complete.
 	default:
 		// A set from a much smaller cluster consists of the same early nodes as every other set of that time.
 		return candidateCount >= 2*p.witnessCandidateCount
 	}
+}
+
+func (p *Policy) hasRestarted(member ident.Member) bool {
+	node, found := p.state.Node(member.Name)
+	return found && node.Member != member && node.Status == controlstate.NodeUp
 }
 
 // HasTooManyStaleWitnesses reports whether a set must be replaced because members are absent, draining or restarted.
