@@ -15,6 +15,11 @@ data, because marks miss the last second.
 **Remains.** A bare majority of an odd set still waits if one of its members was away for longer, or if the owner is lost too. That member
 cannot be told from one that accepted a successor in the other partition and was then rolled back. The log also waits if most of that member's observers are unreachable.
 
+**Why no rule on the owner can end that.** Take the witnesses O, A, B, X and Y, of which O, A and B are the replicas. In one run, B is off and returns. In
+another, B is with X and Y, where a successor fences it and commits; B's disk is then rolled back by less than a mark interval, and B returns. O, A and B have the same state in both
+runs, and the second has one loss. A commit in the first is therefore a second commit at one index in the second. Only a fence that waits until
+other nodes on O's side know of it could tell them apart, and that would end the failover across a partition.
+
 **Cost.** Such a restart stalls the log for 7 s.
 
 **Tests.** `TestRestartedWitnessCompletes…`, `TestRolledBackWitnessDoesNotCompleteABareMajority` and `TestBareMajorityOfAnOddSetCountsAPromptRestart` in `replog`.
