@@ -4,7 +4,7 @@
 requests completed in 90 s. On 300 real nodes of a saturated host, about 70% of the executed operations were duplicates, each voter had
 30 to 90 children, and no submission succeeded for 200 s.
 
-**Cause.** Four kinds of timeout each answered a delay with another copy of the payload.
+**Cause.** Five kinds of timeout each answered a delay with another copy of the payload.
 
 | Copy | Fix |
 | --- | --- |
@@ -12,6 +12,7 @@ requests completed in 90 s. On 300 real nodes of a saturated host, about 70% of 
 | Each resend of a request went to another voter, which proposed it again. | A voter with a majority confirms the request, and then gets the resends. A queued request that has executed is dropped. |
 | A child left a congested parent, and fetched the same entries from the next. A parent assumed 1 Mbit/s for each answer. | Both wait while the transfer progresses. |
 | A whole subtree moved to the voters as soon as its root missed two polls. | The root gets eight ticks to find a parent. |
+| An owner whose view lagged repeated its reports, witness changes and epoch renewals under a new id, after 2 to 30 s. | Each keeps its id for five minutes. |
 
 Load reports now wait behind all other requests, and the timeouts of quorum checks and joins follow the response time.
 
@@ -22,7 +23,10 @@ Load reports now wait behind all other requests, and the timeouts of quorum chec
 | Also the wait for progress | 45, 53 and 55 s |
 | All | 33, 37 and 27 s |
 
-**No gain, and dropped.** A lower guaranteed window in the transport; commands as `ClassData`; no relay for a peer that is heard during the check.
+These runs draw a new id after 30 s. At 500 kbit/s, or with 200 nodes and 15 voters, that alone exceeds the voters' links, and few requests complete.
+With ids that last five minutes, all do, in 133 to 178 s.
+
+**No gain, and dropped.** Deferring reports while a voter's children lag, which the other voters do not notice. A lower guaranteed window in the transport; commands as `ClassData`; no relay for a peer that is heard during the check.
 
 **Cost.** A request whose voter fails after its confirmation moves one resend later, unless the verdict comes first. A child of a parent that is
 cut off searches up to 2 s later. A large command that a voter discards without a reconnect is repeated after about 6 s. One voter commits one batch of 16 KiB at a time instead of four.

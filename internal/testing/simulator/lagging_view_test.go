@@ -1,6 +1,8 @@
 package simulator_test
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	"furrow.example/furrow/internal/platform"
@@ -63,4 +66,26 @@ func TestTaskResumesWhenAnUndoneUpdateIsRepeated(t *testing.T) {
 	require.NoError(t, c.Execute(c.Node(survivors[0]), update))
 	c.publishAndFlush("after", 5, 0)
 	c.requireCounts()
+}
+
+// Each further request id is another command, which the tree has to deliver to every node.
+func TestOwnerWithALaggingViewKeepsTheIDsOfItsReports(t *testing.T) {
+	c := startChain(t, 1, 20)
+	learner := excludeNames(c.listNodes(), listNames(c.DrawActiveNode().Control.State().Voters())...)[0]
+	c.moveTasksTo(learner)
+	kindsByRequestID := map[uint64]string{}
+	c.World.Intercept = func(packet sim.Packet) bool {
+		var envelope controlpb.Envelope
+		if packet.Service != platform.ServiceControl || envelope.UnmarshalVT(packet.Payload) != nil {
+			return true
+		}
+		if forward := envelope.GetForward(); forward != nil && packet.From.Name == learner {
+			kindsByRequestID[forward.GetRequest().GetId()] = fmt.Sprintf("%T", forward.GetRequest().GetOperations()[0].GetKind())
+		}
+		return packet.To != learner || envelope.GetEntries() == nil
+	}
+	c.publish(2000, 4000)
+	kinds := slices.Sorted(maps.Values(kindsByRequestID))
+	require.NotEmpty(t, kinds)
+	require.Equal(t, slices.Compact(slices.Clone(kinds)), kinds)
 }

@@ -20,6 +20,8 @@ const (
 	maxCopyCandidates = 5
 	// maxUnresolvedCount bounds the remembered ids of submissions that ended with OUTCOME_UNKNOWN.
 	maxUnresolvedCount = 4096
+	// resendIntervalLimit bounds the backoff of a call with a long timeout.
+	resendIntervalLimit = 5 * time.Second
 )
 
 type callPhase int
@@ -80,7 +82,8 @@ func (r *requester) startRequest(request controlstate.Request, needsCopies bool,
 		request.ID = r.env.Random.Uint64()
 	}
 	started := &call{
-		proposal: newProposal(request), needsCopies: needsCopies, deadline: r.env.Clock.Now() + timeout, maxResendInterval: timeout / 6, done: done,
+		proposal: newProposal(request), needsCopies: needsCopies, deadline: r.env.Clock.Now() + timeout, done: done,
+		maxResendInterval: min(timeout/6, resendIntervalLimit),
 	}
 	started.voterRotation = rotation(r.env.Random.Uint32())
 	started.alarm = platform.NewAlarm(r.env.Clock, func() { r.sendRequest(started) })

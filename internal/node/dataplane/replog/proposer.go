@@ -15,7 +15,7 @@ const (
 	maxTasksPerProposal = 2000
 	// proposalTimeout is long, because a proposal is resent under one request id and executes once. Each new proposal is
 	// another command, and those of all nodes would keep a lagging control plane from catching up.
-	proposalTimeout = 30 * time.Second
+	proposalTimeout = 5 * time.Minute
 	// stallTimeout is how long proposals may stay unexecuted before a log's status says so.
 	stallTimeout = 3 * time.Second
 )

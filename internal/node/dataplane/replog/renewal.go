@@ -93,7 +93,7 @@ func (r *epochRenewer) proposeRenewals() {
 	}
 	r.env.Logger.Info("epoch renewal proposed", "task_count", len(operations))
 	r.isProposing = true
-	r.control.Propose(0, operations, renewalDelay, func(_ []error, err error) {
+	r.control.Propose(0, operations, proposalTimeout, func(_ []error, err error) {
 		if r.isProposing = false; err != nil {
 			r.alarm.Reset(renewalDelay)
 		} else {

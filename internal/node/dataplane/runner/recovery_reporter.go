@@ -9,9 +9,10 @@ import (
 
 const (
 	// largeStateBytes is the state whose log, about four times as large, takes over a second to copy at 20 Mbit/s.
-	largeStateBytes         = 1 << 20
-	recoveryReportInterval  = time.Second
-	recoveryReportTimeout   = 3 * time.Second
+	largeStateBytes        = 1 << 20
+	recoveryReportInterval = time.Second
+	// recoveryReportTimeout is long, because each new proposal adds a command to the backlog of a lagging control plane.
+	recoveryReportTimeout   = 5 * time.Minute
 	recoveryProtocolVersion = 2
 )
 
