@@ -8,3 +8,5 @@
 - **Cost:** Python caches no bytecode there, so each start compiles the package, for 22 ms of CPU.
 - **Limit:** tasks still share all other files of their user, including artifacts.
 - **Test:** `TestReadOnlyDirectoryCannotBeChanged`, also run as `nobody` on a `nosuid` file system, and `TestTaskCannotWriteThePythonPackageOfOtherTasks`.
+- **Regression:** a tester of the fix got `EXDEV` for a rename in the working directory, which had stayed on the covered mount. The launcher
+  now enters it again.

@@ -82,6 +82,10 @@ func runLauncher(hiddenPaths, arguments []string) error {
 			return fmt.Errorf("hide %s: %w", path, err)
 		}
 	}
+	// The working directory may be on a covered mount, to which no file can be renamed by its absolute path.
+	if directory, err := unix.Getwd(); err == nil {
+		_ = os.Chdir(directory) // If the path is inaccessible, so are all absolute ones.
+	}
 	if err := dropMountCapability(); err != nil {
 		return fmt.Errorf("drop CAP_SYS_ADMIN: %w", err)
 	}

@@ -81,7 +81,8 @@ func TestReadOnlyDirectoryCannotBeChanged(t *testing.T) {
 			directory, hiddenPaths := createNodeFiles(t)
 			require.NoError(t, os.CopyFS(directory+"/tasks", fstest.MapFS{"python/module": {Data: []byte("code")}, "work/copy": {}}))
 			command := exec.CommandContext(t.Context(), "sh", "-c",
-				"cat ../python/module >copy; echo >../python/module; echo >$0/python/module; rm -r $0/python; mv $0/python old; mv $0 $0.old; true", directory+"/tasks")
+				`cat ../python/module >new; python3 -c 'import os; os.replace(os.path.abspath("new"), "copy")'; `+
+					"echo >../python/module; echo >$0/python/module; rm -r $0/python; mv $0/python old; mv $0 $0.old; true", directory+"/tasks")
 			command.Dir = directory + "/tasks/work"
 			require.NoError(t, mechanism.startCommand(command, hiddenPaths, directory+"/tasks/python"))
 			require.NoError(t, command.Wait())
