@@ -23,3 +23,4 @@
 - **Third regression:** an independent model tester of connectors passed work from a recorded function to an existing `ThreadPool`, whose
   `rand()` then advanced the logged generator. As in `005bf5f`, such threads now get unlogged numbers while the handler records
   (`test_recorded_function_may_draw_numbers_in_existing_threads`). Dates, decimals, UUIDs and large payloads now tell calls apart too.
+- **Gap:** an executor job from before the first `record` was not recognized. A stateful task now installs the wrappers at its start.

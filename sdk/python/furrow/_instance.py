@@ -22,6 +22,7 @@ from furrow._callbacks import reject_generator_function, run_callback
 from furrow._checksum import PICKLE_PROTOCOL, compute_checksum, compute_unbounded_checksum
 from furrow._context import START_TIMER, Config, Context, Effects, Step
 from furrow._keyed import EntryReader, KeyedState
+from furrow._record_scope import wrap_thread_functions
 from furrow._set_order import has_address_order, randomize_addresses
 
 _IMMUTABLE_TYPES = (int, float, complex, str, bytes, tuple, frozenset, type(None))
@@ -74,6 +75,8 @@ class Instance:
         self.is_stateless = definition.create_state is None
         self.is_keyed = definition.create_keyed_value is not None
         self.has_start = definition.start_handler is not None
+        if not self.is_stateless:
+            wrap_thread_functions()
         self._padding = [] if self.is_stateless else randomize_addresses()
         random_state = random.getstate()
         self.state = self._create_state()

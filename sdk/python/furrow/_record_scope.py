@@ -37,7 +37,6 @@ def is_in_executor() -> bool:
 
 @contextlib.contextmanager
 def open_scope() -> Iterator[None]:
-    _wrap_thread_functions()
     token = _current_scope.set(scope := _Scope())
     try:
         yield
@@ -56,7 +55,7 @@ def _run_in_scope(scope: _Scope | None, function: Callable[..., Any], /, *argume
 
 
 @functools.cache
-def _wrap_thread_functions() -> None:
+def wrap_thread_functions() -> None:
     from concurrent.futures import ThreadPoolExecutor  # The import would delay the start of every task.
 
     original_start, original_submit = threading.Thread.start, ThreadPoolExecutor.submit

@@ -6,6 +6,8 @@ import functools
 import os
 import pickle
 import random
+import subprocess
+import sys
 import threading
 import unittest
 import uuid
@@ -141,6 +143,13 @@ class ThreadTest(unittest.TestCase):
     def test_immutable_values_of_the_standard_library_tell_records_apart(self):
         for create_value in decimal.Decimal, datetime.date.fromordinal, lambda number: uuid.UUID(int=number):
             self.check_replay_in_reverse_order([Sensor(create_value(1)), Sensor(create_value(2))])
+
+    def test_executor_job_is_recognized_before_the_first_record(self):
+        script = """
+import concurrent.futures, furrow, furrow.testing, furrow._record_scope
+furrow.testing.Driver(furrow.stateful(list)(print))
+assert concurrent.futures.ThreadPoolExecutor().submit(furrow._record_scope.is_in_executor).result()"""
+        subprocess.run([sys.executable, "-c", script], check=True, cwd=os.path.dirname(furrow.__path__[0]))
 
     def test_recorded_function_may_draw_numbers_in_existing_threads(self):
         @furrow.stateful(list)
