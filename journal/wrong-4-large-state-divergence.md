@@ -24,8 +24,9 @@
 **Narrowed.** Under load, the 2% left most batches of any state without a checksum. Up to 1 MiB, each batch of messages with effects now
 has one (`TestEveryBatchOfMessagesWithOutputsHasAChecksumUnlessTheStateIsLarge`).
 
-- **Cost:** one checksum per batch on the owner and on a hot standby: in Python 2.3 ms for 10,000 strings, and 16 ms at 1 MiB. That
-  time does not count toward the batch size, which would otherwise fall to one message.
+- **Cost:** one checksum per batch on the owner and on a hot standby: in Python 2.3 ms for 10,000 strings, and 16 ms at 1 MiB. It is 60 ms for 10,000 dataclasses.
+- **Regression:** a tester of the fix found a handler of 6 ms eight times slower, because each of its messages was a batch. A batch now runs
+  eight times as long as its checksum, up to 1 s (`TestMessagesOfABacklogShareASlowChecksum`).
 - **Remains:** larger states, bursts of timers, and a batch of which a failover keeps only the first steps. There, a correct task
   with a timestamp and a diverged one leave equal logs and equal replays, so no rule can stop only the second. Only a checksum before
   every output could: 1.5 s per step for a million strings.

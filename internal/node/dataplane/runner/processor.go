@@ -17,6 +17,9 @@ const (
 	maxBatchBytes = 1 << 20
 	// targetBatchTime is how long a batch should run. The output of its first step waits for its last step.
 	targetBatchTime = 10 * time.Millisecond
+	// A batch that needs a state checksum runs checksumTimeFactor times as long as that, up to maxBatchTime.
+	checksumTimeFactor = 8
+	maxBatchTime       = time.Second
 	// maxErrorBytes bounds the logged text of a handler's error.
 	maxErrorBytes = 2 << 10
 	// A stateless task announces a release at once after inputs of a disk's capacity divided by unannouncedDiskDivisor.
@@ -41,6 +44,8 @@ type processor struct {
 	isInitialCheckpoint bool
 	// callStartTime is valid while isBusy.
 	callStartTime time.Duration
+	// checksumTime is the duration of the last batch's state checksum.
+	checksumTime time.Duration
 	// unannouncedBytes is the size of the inputs that a stateless task has consumed since its last urgent release.
 	unannouncedBytes int64
 }
@@ -148,8 +153,9 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 		task.scheduleAdvance()
 		handlerTime := task.env.Clock.Now() - p.callStartTime
 		p.inputs.addHandlerTime(batch[0].step, handlerTime)
+		p.checksumTime = 0
 		for index, result := range results {
-			handlerTime -= result.Evidence.ChecksumDuration // A smaller batch would not reduce it.
+			p.checksumTime += result.Evidence.ChecksumDuration
 			p.encoder.encodeResult(batch[index].step, steps[index], result)
 			task.cancelTimersOfOtherKind(batch[index].step)
 			task.assignTimerIDs(batch[index].step, steps[index].Message.ID)
@@ -163,7 +169,7 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 			return
 		}
 		p.appendWhenAdmitted(batch[:len(results)], 0, func() {
-			p.appendBatch(batch[:len(results)], handlerTime)
+			p.appendBatch(batch[:len(results)], handlerTime-p.checksumTime)
 			if errors.Is(err, executor.ErrBatchTooLarge) {
 				task.supervisor.stop()
 			} else if err != nil {
@@ -214,7 +220,7 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 		return // The duration of a single timer step does not predict that of a batch of messages.
 	}
 	stepCount := int64(len(batch))
-	limitByTime := stepCount * int64(targetBatchTime) / max(1, int64(handlerTime))
+	limitByTime := stepCount * int64(max(targetBatchTime, min(checksumTimeFactor*p.checksumTime, maxBatchTime))) / max(1, int64(handlerTime))
 	limitByBytes := stepCount * maxBatchBytes / int64(loggedBytes)
 	p.batchSteps = int(max(1, min(limitByTime, limitByBytes, 8*int64(p.batchSteps), maxBatchSteps)))
 }
