@@ -54,6 +54,7 @@ func TestClients(t *testing.T) {
 		{"errors have the same codes", identity, testClientErrorCodes, nil},
 		{"fetch serves one generation of a stage", identity, testFetchAfterRescale, []string{"Go", "Python", "CLI"}},
 		{"fetch fails until a new consumer has all cursors", identity, testFetchWithoutAllCursors, []string{"Go", "Python", "CLI"}},
+		{"established consumer reads the available stages", identity, testEstablishedConsumerWithUnplacedStage, []string{"Go", "CLI", "JSON"}},
 		{"consumer reads a new dead-letter output", decodeHex, testNewDeadLetterOutput, []string{"Python", "JSON"}},
 		{"deletion frees the available stages", identity, testDeletionWithUnplacedStage, []string{"Go", "Python", "JSON"}},
 		{"deletion reports an unknown consumer", identity, testDeletionOfUnknownConsumer, []string{"Go", "Python", "JSON"}},

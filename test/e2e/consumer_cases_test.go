@@ -164,3 +164,12 @@ func testFetchOfDeletedConsumer(t *testing.T, f *clientFixture) {
 	require.ErrorContains(t, err, "its cursor was deleted")
 	require.NotContains(t, f.runOnFirstNode("", "consumer", "list", f.config.Pipeline), "reader")
 }
+
+func testEstablishedConsumerWithUnplacedStage(t *testing.T, f *clientFixture) {
+	require.NoError(t, f.publishMessages(anonymousMode, newFrames(1, 1, 0)))
+	consumer, _ := f.receiveResults(1, false)
+	definition := fmt.Sprintf("{name: %s, stages: [{name: stage, %s}, {name: unplaced, handler: identity, constraints: {class: absent}}]}", f.config.Pipeline, f.stageKeys)
+	f.runOnFirstNode(definition, "pipeline", "update", "-", "--skip-start-check")
+	_, err := consumer.receiveResults(1)
+	require.NoError(t, err)
+}

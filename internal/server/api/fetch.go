@@ -108,7 +108,10 @@ func (s *server) Fetch(
 		partition.cursor.CursorIndex = partition.queue.getCursorIndex()
 		f.response.CursorIndexes[partition.idPrefix] = partition.cursor.GetCursorIndex()
 	}
-	return buildResponse(f.response, cmp.Or(err, f.checkRegistration(consumer), s.checkFetchedRevision(ctx, f, pipeline)))
+	if len(request.Msg.GetCursorIndexes()) == 0 { // Otherwise an earlier request has registered the consumer, and new tasks inherit it.
+		err = cmp.Or(err, f.checkRegistration(consumer))
+	}
+	return buildResponse(f.response, cmp.Or(err, s.checkFetchedRevision(ctx, f, pipeline)))
 }
 
 // checkFetchedRevision keeps a fetch from succeeding if its tasks were replaced by others, at which it has not registered the consumer.
