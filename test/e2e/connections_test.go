@@ -77,3 +77,33 @@ func TestNodeClosesConnectionsWithoutAToken(t *testing.T) {
 	c.runCommand("", "pipeline", "list")
 	c.postJSON(config.Token, "ListPipelines", "{}", http.StatusOK)
 }
+
+func TestNodeBoundsTheStreamsOfConnectionsWithoutAToken(t *testing.T) {
+	t.Parallel()
+	const connectionCount, waitingLimit, streamCount = 24, 16, 1000
+	c := startCluster(t, 1)
+	config, err := client.LoadConfig(c.getPath("client.yaml"))
+	require.NoError(t, err)
+	trust, err := pki.ParseTrust([]byte(config.Authority))
+	require.NoError(t, err)
+	tlsConfig := trust.APIClientTLS()
+	tlsConfig.NextProtos = []string{http3.NextProtoH3}
+	var closedCount atomic.Int32
+	for range connectionCount {
+		conn, err := quic.DialAddr(t.Context(), c.nodes[0].APIAddress, tlsConfig, &quic.Config{KeepAlivePeriod: time.Second})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = conn.CloseWithError(0, "") })
+		context.AfterFunc(conn.Context(), func() { closedCount.Add(1) })
+		var last *quic.Stream
+		for range streamCount {
+			last, err = conn.OpenStream()
+			require.NoError(t, err)
+		}
+		require.NoError(t, last.Close()) // One frame opens all lower streams.
+	}
+	c.waitUntil("the excess connections are closed", func() bool {
+		require.Less(t, c.sumMetric(config.Token, "go_goroutines"), float64(streamCount))
+		return closedCount.Load() >= connectionCount-waitingLimit
+	})
+	c.runCommand("", "pipeline", "list")
+}

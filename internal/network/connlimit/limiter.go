@@ -29,6 +29,9 @@ type connection struct {
 	// authenticated.
 	timer        *time.Timer
 	stopWatching func() bool
+	// streamCount and admission belong to AdmitStream, and the same mutex guards them. admission is set while a stream waits.
+	streamCount int
+	admission   chan struct{}
 }
 
 type connectionKey struct{}
@@ -51,6 +54,7 @@ func MarkAuthenticated(request, validity context.Context) {
 	c.limiter.runLocked(func() {
 		if c.timer != nil {
 			c.stopTracking()
+			c.admitWaitingStream()
 			c.stopWatching = context.AfterFunc(validity, func() { c.limiter.runLocked(c.handleRevocation) })
 		}
 	})
@@ -62,18 +66,18 @@ func (l *Limiter) runLocked(function func()) {
 	function()
 }
 
-func (l *Limiter) selectEvicted() *connection {
+func selectEvicted(candidates []*connection) *connection {
 	counts := map[string]int{}
-	for _, c := range l.pending {
+	for _, c := range candidates {
 		counts[c.host]++
 	}
-	return slices.MaxFunc(l.pending, func(a, b *connection) int { return counts[a.host] - counts[b.host] })
+	return slices.MaxFunc(candidates, func(a, b *connection) int { return counts[a.host] - counts[b.host] })
 }
 
 func (c *connection) markPending() {
 	l := c.limiter
 	if len(l.pending) >= l.MaxCount {
-		l.selectEvicted().closeIfPending()
+		selectEvicted(l.pending).closeIfPending()
 	}
 	l.pending = append(l.pending, c)
 	c.timer = time.AfterFunc(l.Timeout, func() { l.runLocked(c.closeIfPending) })

@@ -49,3 +49,19 @@ func TestTimeoutAppliesWithoutAValidToken(t *testing.T) {
 		require.Error(t, authenticated.Err())
 	})
 }
+
+func TestAuthenticationAdmitsWaitingStreams(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection, admittedCount := openConnection(t.Context(), &Limiter{MaxCount: 4, Timeout: time.Minute}, 1), 0
+		go func() {
+			for admittedCount < 100 && AdmitStream(connection) != nil {
+				admittedCount++
+			}
+		}()
+		synctest.Wait()
+		require.Equal(t, maxStreamCount, admittedCount)
+		MarkAuthenticated(connection, context.Background())
+		synctest.Wait()
+		require.Equal(t, 100, admittedCount)
+	})
+}

@@ -5,12 +5,14 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"net"
 	"net/http"
+	"sync"
 
 	"github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/http3"
+
+	"furrow.example/furrow/internal/network/connlimit"
 )
 
 // maxHeaderBytes replaces the default of 1 MiB. quic-go allocates the announced size of each stream's headers before it
@@ -19,8 +21,11 @@ const maxHeaderBytes = 8 << 10
 
 // HTTP3Server serves HTTP/3 on one socket.
 type HTTP3Server struct {
-	endpoint *Endpoint
-	server   *http3.Server
+	endpoint    *Endpoint
+	handler     http.Handler
+	connContext func(context.Context, *quic.Conn) context.Context
+	cancel      context.CancelFunc
+	running     sync.WaitGroup
 }
 
 // ServeHTTP3 serves handler on socket in the background, until Close. It never closes socket. connContext, if not nil,
@@ -29,31 +34,67 @@ func ServeHTTP3(
 	socket net.PacketConn, tlsConfig *tls.Config, handler http.Handler, connContext func(context.Context, *quic.Conn) context.Context,
 ) (*HTTP3Server, error) {
 	s := &HTTP3Server{
-		endpoint: NewEndpoint(socket, Options{ResetKey: deriveResetKey(tlsConfig)}),
-		server:   &http3.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ConnContext: connContext},
+		endpoint:    NewEndpoint(socket, Options{ResetKey: deriveResetKey(tlsConfig)}),
+		handler:     handler,
+		connContext: connContext,
 	}
 	if err := s.endpoint.Listen(withHTTP3Protocol(tlsConfig)); err != nil {
 		return nil, err
 	}
-	// ServeListener returns only when the server or the socket is closed.
-	go func() { _ = s.server.ServeListener(http3Listener{s.endpoint}) }()
+	ctx, cancel := context.WithCancel(context.Background())
+	s.cancel = cancel
+	s.running.Go(func() {
+		for conn, err := s.endpoint.Accept(ctx); err == nil; conn, err = s.endpoint.Accept(ctx) {
+			s.running.Go(func() { s.serveConnection(ctx, conn.Conn) })
+		}
+	})
 	return s, nil
 }
 
-// Close ends all connections, notifies their clients, and waits for the handlers to return.
-func (s *HTTP3Server) Close() error { return errors.Join(s.server.Close(), s.endpoint.Close()) }
-
-// http3Listener implements http3.QUICListener.
-type http3Listener struct{ *Endpoint }
-
-func (l http3Listener) Addr() net.Addr { return l.socket.LocalAddr() }
-
-func (l http3Listener) Accept(ctx context.Context) (*quic.Conn, error) {
-	conn, err := l.Endpoint.Accept(ctx)
-	if err != nil {
-		return nil, err
+// serveConnection replaces the loop of http3.Server, which starts a goroutine for every stream at once.
+func (s *HTTP3Server) serveConnection(serverCtx context.Context, conn *quic.Conn) {
+	closeConnection := func() { _ = conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeNoError), "") }
+	defer closeConnection()
+	defer context.AfterFunc(serverCtx, closeConnection)()
+	ctx := conn.Context()
+	if s.connContext != nil {
+		ctx = s.connContext(ctx, conn)
 	}
-	return conn.Conn, nil
+	server := &http3.Server{Handler: s.handler, MaxHeaderBytes: maxHeaderBytes, ConnContext: func(context.Context, *quic.Conn) context.Context { return ctx }}
+	httpConn, err := server.NewRawServerConn(conn)
+	if err != nil {
+		return
+	}
+	s.running.Go(func() {
+		for {
+			stream, err := conn.AcceptUniStream(ctx)
+			if err != nil {
+				return
+			}
+			go httpConn.HandleUnidirectionalStream(stream)
+		}
+	})
+	for {
+		stream, err := conn.AcceptStream(ctx)
+		if err != nil {
+			return
+		}
+		release := connlimit.AdmitStream(ctx)
+		if release == nil {
+			return
+		}
+		s.running.Go(func() {
+			defer release()
+			httpConn.HandleRequestStream(stream)
+		})
+	}
+}
+
+// Close ends all connections, notifies their clients, and waits for the handlers to return.
+func (s *HTTP3Server) Close() error {
+	s.cancel()
+	s.running.Wait()
+	return s.endpoint.Close()
 }
 
 func withHTTP3Protocol(tlsConfig *tls.Config) *tls.Config {

@@ -72,3 +72,11 @@ func TestStalledUploadsReturnTheirReservations(t *testing.T) {
 		require.NoError(t, <-results)
 	})
 }
+
+func TestElementsOfAPackedListCountAsFields(t *testing.T) {
+	encoded, err := (&furrowv1.GetProducerRequest{MinRunIds: make([]uint64, maxRequestFieldCount+1)}).MarshalVT()
+	require.NoError(t, err)
+	request := &furrowv1.GetProducerRequest{}
+	require.NoError(t, requestCodec{protoCodecName, maxRequestFieldCount}.Unmarshal(encoded, request))
+	require.Equal(t, errcode.TooLarge, errcode.Of(findDecodingError(request)))
+}

@@ -83,7 +83,9 @@ func countProtoFields(data []byte, descriptor protoreflect.MessageDescriptor) (c
 		if length < 0 {
 			break
 		}
-		if field := descriptor.Fields().ByNumber(number); wireType == protowire.BytesType && field != nil && field.Message() != nil {
+		if field := descriptor.Fields().ByNumber(number); wireType == protowire.BytesType && field != nil && field.IsPacked() {
+			count += length // Each element has at least one byte.
+		} else if wireType == protowire.BytesType && field != nil && field.Message() != nil {
 			_, _, tagLength := protowire.ConsumeTag(data)
 			content, _ := protowire.ConsumeBytes(data[tagLength:])
 			count += countProtoFields(content, field.Message())
