@@ -16,3 +16,11 @@ fail programs with slow input. A hash for each message needs unbounded state.
 **What remains.** A program that ignores this still blocks.
 
 **Test.** `TestIsRepeatingEndsWithTheStoredMessages` covers the mitigation.
+
+## Why no fix exists
+
+`done(nil)` says that this message is stored. To say so for each of N repeated messages before the next is known, a verifier must tell every prefix from a different
+one, which takes state proportional to N. The messages are trimmed, and existing producers have only their last hash, so that information is gone.
+
+The client also cannot tell a caller that waits for `done` from one that waits for its input. A timeout would give the first an error, with which it still could
+not finish, and would break the second, which works today.

@@ -27,3 +27,9 @@ now marks such a task, and the deletion applies to the rest before it fails: "de
 
 The same tester noticed that a retry then prepared a new scope, which could cover a reused name. It now keeps the first index of
 each task (`TestRetriedDeletionKeepsItsFirstScope`).
+
+## Why a deletion without a scope cannot be protected
+
+The node receives the same bytes in the same state, whether they are a late copy or the operator's deliberate second deletion. The released request has no id
+and no time, and the node cannot ask that client anything. It must execute both or refuse both. Refusing both breaks `consumer delete` and `producer delete` of
+the released clients on every use, also during a rolling upgrade, to prevent a fault that needs a delayed request and a reused name.
