@@ -115,14 +115,17 @@ func (q *partitionProducer) run() {
 // sendMessages returns the error that stops the partition.
 func (q *partitionProducer) sendMessages() error {
 	p := q.producer
-	for retries := (retrySchedule{client: p.client}); q.confirmRepetition(); {
+	retries := retrySchedule{client: p.client}
+	for isFirst := true; q.confirmRepetition(); isFirst = false {
 		supervisor := streamSupervisor{client: p.client, runAttempt: q.runAttempt, onRetry: q.recordRetry, hasBackup: true}
 		mismatch := supervisor.run(p.lifetime)
 		if errcode.Of(mismatch) != errcode.ProducerMismatch {
 			return mismatch
 		}
-		if err := retries.waitForRetry(p.lifetime, mismatch); err != nil {
-			return err
+		if !isFirst { // An expired run id is routine.
+			if err := retries.waitForRetry(p.lifetime, mismatch); err != nil {
+				return err
+			}
 		}
 		if err := q.resolveMismatch(mismatch); err != nil {
 			return err

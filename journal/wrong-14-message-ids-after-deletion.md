@@ -32,3 +32,5 @@ not above it. A producer that has not finished cannot have been evicted, so it r
 only an unbounded set of names could tell them apart, and a refusal of both would stop every released client.
 
 **Test.** `TestLateMessageOfEvictedProducerIsNotStoredAgain`, `TestCheckpointKeepsEvictedRunIDs`, and "producers continue after an eviction" in `TestClients`.
+
+**Regression.** An independent model tester found that `furrow publish` printed the routine refusal as a retry. The first mismatch of a partition is now resolved at once and silently.

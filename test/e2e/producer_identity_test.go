@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"furrow.example/furrow/client"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
@@ -50,8 +52,17 @@ func testPublishAfterEviction(t *testing.T, f *clientFixture) {
 	for _, producer := range idleProducers {
 		require.NoError(t, producer.publishMessages(newFrames(1, 1, 0), true))
 	}
+	config := client.Config{Addresses: f.config.Addresses, Token: f.config.Token, Authority: f.config.Authority}
+	config.OnRetry = func(err error) { assert.NotContains(t, err.Error(), "PRODUCER_MISMATCH") }
+	connection, err := client.New(config)
+	require.NoError(t, err)
+	defer connection.Close()
+	observed, err := connection.NewProducer(f.newBoundedContext(), client.ProducerConfig{Pipeline: f.config.Pipeline})
+	require.NoError(t, err)
+	require.NoError(t, observed.Publish(f.newBoundedContext(), client.Message{Key: string(newFrames(1, 1, 0)[0].Key)}, nil))
+	require.NoError(t, observed.Close(f.newBoundedContext()))
 	require.ErrorContains(t, publish(&furrowv1.PublishRequest{Producer: "finished", FirstSequence: 1, RunId: 1}), "evicted")
-	require.Len(t, f.receiveAllResults(), workerCount*requestCount+len(idleProducers))
+	require.Len(t, f.receiveAllResults(), workerCount*requestCount+len(idleProducers)+1)
 }
 
 func testDeletedProducerIsRefused(t *testing.T, f *clientFixture) {
