@@ -23,12 +23,15 @@ now includes a count of releases (`TestMessagesThatAreHeldAfterAReleaseGetAnothe
 
 ## A repetition after the report was discarded
 
-**Fix.** At the discovery of the fault, each producer on the disk is marked. Its first repetition afterwards raises the report again, and so is held
-(`TestRepetitionAfterADiscardedReportAddsNoDuplicate`). That costs one more report, even if the producer had lost nothing.
+**Fix.** The number of uploaded messages that the disk lacks bounds each producer's duplicates. A repetition below that bound raises the report again, and so is held.
+Other producers inflate the bound, so a release ends it (`TestRepetitionAfterADiscardedReportAddsNoDuplicate`, `TestRepetitionIsHeldUntilTheOperatorReleasesIt`).
+That costs a further report and a release, even if the producer had lost nothing.
+
+**Failed attempt.** A mark that the producer's first batch cleared. An independent model tester got duplicates by discarding the report during a repetition.
 
 **What remains, and why.**
 
-- A name that only the lost disk knew, or a repetition that had been only partial at the discard. Neither the node nor the task has anything that tells
+- A name that only the lost disk knew, and that first returns after the discard. Neither the node nor the task has anything that tells
   it from new input, so holding it means holding every new producer of that vehicle for ever. The task would need the position of every name that any
   vehicle has used. That is unbounded, and at the limit of 10,000 producers it would stop uploads that work today.
 - A client without `mayRepeat`. Its requests equal those of an appending camera, which the manual promises to upload.

@@ -261,6 +261,8 @@ func TestRepetitionAfterADiscardedReportAddsNoDuplicate(t *testing.T) {
 	c.discardReports()
 	c.reboot()
 	c.repeatInput(15)
+	c.requireFrames(uploaded)
+	c.discardReports()
 	c.repeatInput(20)
 	c.requireFrames(uploaded)
 	c.discardReports()
@@ -332,4 +334,26 @@ func TestRetryOfAnUploadedRequestAfterARollbackIsHeld(t *testing.T) {
 	spoolInRun(6, 10)
 	c.requireFrames(confirmed, unanswered, spoolInRun(11, 15))
 	require.Len(t, c.listSpools(spool.StateHeld), 1)
+}
+
+func TestRepetitionIsHeldUntilTheOperatorReleasesIt(t *testing.T) {
+	c := startCamera(t)
+	uploaded := append(c.repeatInput(10), c.capture(30, 0)...)
+	c.requireFrames(uploaded)
+	c.drone.WipeDisk()
+	c.drone.Start()
+	uploaded = append(uploaded, c.capture(1, 0)...)
+	for _, frameCount := range []int{5, 10} {
+		c.requireFrames(uploaded)
+		c.repeatInput(frameCount)
+		c.requireFrames(uploaded)
+		require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Discard, c.listSpools(spool.StateHeld)[0]))
+		c.discardReports()
+	}
+	released := c.repeatInput(12)[10:]
+	c.requireFrames(uploaded)
+	require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Release, c.listSpools(spool.StateHeld)[0]))
+	c.requireFrames(uploaded, released)
+	c.discardReports()
+	c.requireFrames(uploaded, c.repeatInput(15)[10:])
 }

@@ -124,7 +124,8 @@ func (s *Service) appendMessages(request Request) (_ Position, err error) {
 	if err != nil {
 		return Position{}, err
 	}
-	request.MayRepeat = request.MayRepeat || mayBeRetry
+	isRepeating := request.MayRepeat
+	request.MayRepeat = isRepeating || mayBeRetry
 	batches, err := s.buildBatches(request, producer)
 	if err == nil {
 		err = s.checkSpace(batches)
@@ -133,7 +134,7 @@ func (s *Service) appendMessages(request Request) (_ Position, err error) {
 		return Position{}, err
 	}
 	if len(batches) > 0 {
-		producer = s.ensureOpenSpool(request).appendBatches(batches)
+		producer = s.ensureOpenSpool(request).appendBatches(batches, isRepeating)
 	}
 	if request.IsFinal && producer != nil {
 		s.ensureOpenSpool(request).finishProducer(producer)
@@ -243,17 +244,16 @@ func (s *Service) checkSpace(batches []*spoolpb.Batch) (err error) {
 }
 
 // appendBatches returns the producer of batches.
-func (s *spool) appendBatches(batches []*spoolpb.Batch) *spoolpb.Producer {
+func (s *spool) appendBatches(batches []*spoolpb.Batch, isRepeating bool) *spoolpb.Producer {
 	producer := s.advanceProducer(batches[len(batches)-1].Producer)
-	if producer.IsPositionUncertain && batches[0].MayRepeat && !s.mayBeRepetition(s.nextBatch, batches[0]) {
-		s.reportLostPositions("repetition", s.nextBatch, "producer %q repeats its input for the first time since a fault of the disk of node %s",
-			producer.Name, s.env.Self.Name)
+	uncertainSequence := producer.UncertainSequence
+	if isRepeating {
+		s.holdUncertainRepetition(producer, batches[0])
 	}
 	for _, batch := range batches {
 		s.writeBatch(s.nextBatch, batch)
 	}
-	if producer.IsPositionUncertain {
-		producer.IsPositionUncertain = false
+	if producer.UncertainSequence != uncertainSequence {
 		s.writeProducer(producer)
 	}
 	s.control.DiskMarks().NoteWrite()

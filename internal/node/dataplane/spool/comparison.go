@@ -98,14 +98,15 @@ func (c *comparison) resolveDifferences() {
 	if slices.Equal(c.positions, c.stored) {
 		return
 	}
-	var storedCount uint64
+	var storedCount, uncertainCount uint64
 	for partition, stored := range c.stored {
 		storedCount += stored.sequence
+		uncertainCount += stored.sequence - min(stored.sequence, c.spool.state.Partitions[partition].Position.GetSequence())
 		if c.positions[partition] != stored {
 			c.adoptStoredPosition(partition)
 		}
 	}
-	c.spool.markUncertainPositions()
+	c.spool.markUncertainPositions(uncertainCount)
 	c.spool.reportLostPositions("upload", c.firstUnsentBatch, "the stage has %d messages from the spool of node %s, and they are not those that "+
 		"its disk knows: the disk was probably lost, damaged or rolled back, and messages that were spooled after them may be lost",
 		storedCount, c.spool.env.Self.Name)

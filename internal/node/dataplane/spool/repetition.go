@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -19,17 +20,41 @@ func (s *spool) reportLostPositions(kind string, firstBatch uint64, format strin
 	s.writeState()
 }
 
-// markUncertainPositions lets the producers that have yet to repeat their input be held after the report has been discarded.
-func (s *spool) markUncertainPositions() {
-	hasSpooled := map[*spoolpb.Producer]bool{}
-	for _, batch := range s.batches {
-		hasSpooled[batch.producer] = batch.number >= s.uploader.firstUnsentBatch
+// markUncertainPositions lets repetitions be held after the report has been discarded. Any producer may have sent all
+// uncertainCount messages that the tasks have beyond the trimmed batches.
+func (s *spool) markUncertainPositions(uncertainCount uint64) {
+	s.state.UncertainCount = uncertainCount
+	firstSequences := map[*spoolpb.Producer]uint64{}
+	for _, batch := range slices.Backward(s.batches) {
+		firstSequences[batch.producer] = batch.firstSequence
 	}
 	for _, producer := range platform.ListSortedValues(s.producers) {
-		if !producer.IsFinished && !hasSpooled[producer] {
-			producer.IsPositionUncertain = true
+		if !producer.IsFinished {
+			trimmedCount := cmp.Or(firstSequences[producer], producer.Position.GetSequence()+1) - 1
+			producer.UncertainSequence = max(producer.UncertainSequence, trimmedCount+uncertainCount)
 			s.writeProducer(producer)
 		}
+	}
+}
+
+// holdUncertainRepetition precedes the write of first, which starts a request of producer.
+func (s *spool) holdUncertainRepetition(producer *spoolpb.Producer, first *spoolpb.Batch) {
+	previousSequence := first.Producer.Position.Sequence - uint64(len(first.Messages))
+	switch isHeld := s.mayBeRepetition(s.nextBatch, first); {
+	case isHeld && previousSequence == 0:
+		producer.UncertainSequence = s.state.UncertainCount
+	case !isHeld && first.MayRepeat && previousSequence < producer.UncertainSequence:
+		s.reportLostPositions("repetition", s.nextBatch, "producer %q may repeat input from before a fault of the disk of node %s, "+
+			"until you release one of its held spools", producer.Name, s.env.Self.Name)
+	}
+}
+
+// confirmPosition takes the release of held as proof that the last of its producers has reached new input.
+func (s *spool) confirmPosition(held *spool) {
+	last := held.readBatch(held.batches[len(held.batches)-1].number)
+	if producer := s.producers[last.GetProducer().GetName()]; producer.GetUncertainSequence() != 0 {
+		producer.UncertainSequence = 0
+		s.writeProducer(producer)
 	}
 }
 

@@ -85,6 +85,7 @@ func (s *Service) Release(id string, done func(error)) {
 				s.env.Self.Name, held.state.Target.GetPipeline(), held.state.Target.GetStage())
 		}
 		if open := s.findOpenSpool(ident.PipelineID(held.state.Target.PipelineId), held.state.Target.Stage); open != nil {
+			open.confirmPosition(held)
 			open.state.ReleaseCount++
 			open.writeState()
 		}

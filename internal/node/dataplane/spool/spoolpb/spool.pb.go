@@ -159,9 +159,11 @@ type State struct {
 	// Unless the disk was rolled back, no batch from this number has been sent. It is absent during an upload.
 	FirstDiscardableBatch *uint64 `protobuf:"varint,10,opt,name=first_discardable_batch,json=firstDiscardableBatch,proto3,oneof" json:"first_discardable_batch,omitempty"`
 	// Counts the releases of the spools that were split from this one. A released id is never used again.
-	ReleaseCount  uint64 `protobuf:"varint,11,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReleaseCount uint64 `protobuf:"varint,11,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
+	// The messages that the tasks had beyond the positions of partitions, at the latest disk fault.
+	UncertainCount uint64 `protobuf:"varint,12,opt,name=uncertain_count,json=uncertainCount,proto3" json:"uncertain_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -267,6 +269,13 @@ func (x *State) GetFirstDiscardableBatch() uint64 {
 func (x *State) GetReleaseCount() uint64 {
 	if x != nil {
 		return x.ReleaseCount
+	}
+	return 0
+}
+
+func (x *State) GetUncertainCount() uint64 {
+	if x != nil {
+		return x.UncertainCount
 	}
 	return 0
 }
@@ -394,10 +403,10 @@ type Producer struct {
 	LostSequence uint64 `protobuf:"varint,7,opt,name=lost_sequence,json=lostSequence,proto3" json:"lost_sequence,omitempty"`
 	// A run that does not count on that message has started since.
 	IsLossAccepted bool `protobuf:"varint,8,opt,name=is_loss_accepted,json=isLossAccepted,proto3" json:"is_loss_accepted,omitempty"`
-	// A disk fault may have lowered position, and the producer has spooled nothing since.
-	IsPositionUncertain bool `protobuf:"varint,9,opt,name=is_position_uncertain,json=isPositionUncertain,proto3" json:"is_position_uncertain,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// After a disk fault, the tasks may have the producer's messages up to this number from the lost disk.
+	UncertainSequence uint64 `protobuf:"varint,9,opt,name=uncertain_sequence,json=uncertainSequence,proto3" json:"uncertain_sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Producer) Reset() {
@@ -486,11 +495,11 @@ func (x *Producer) GetIsLossAccepted() bool {
 	return false
 }
 
-func (x *Producer) GetIsPositionUncertain() bool {
+func (x *Producer) GetUncertainSequence() uint64 {
 	if x != nil {
-		return x.IsPositionUncertain
+		return x.UncertainSequence
 	}
-	return false
+	return 0
 }
 
 // Batch is consecutive messages of one producer. It is immutable, and names its target in case State is damaged.
@@ -602,7 +611,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\":\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\x90\x04\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xb9\x04\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\x06target\x18\x02 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12\x1b\n" +
@@ -620,7 +629,8 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x11repetition_ranges\x18\t \x03(\v2\x1b.furrow.spool.v1.BatchRangeR\x10repetitionRanges\x12;\n" +
 	"\x17first_discardable_batch\x18\n" +
 	" \x01(\x04H\x00R\x15firstDiscardableBatch\x88\x01\x01\x12#\n" +
-	"\rrelease_count\x18\v \x01(\x04R\freleaseCountB\x1a\n" +
+	"\rrelease_count\x18\v \x01(\x04R\freleaseCount\x12'\n" +
+	"\x0funcertain_count\x18\f \x01(\x04R\x0euncertainCountB\x1a\n" +
 	"\x18_first_discardable_batch\"4\n" +
 	"\n" +
 	"BatchRange\x12\x14\n" +
@@ -628,7 +638,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"r\n" +
 	"\tPartition\x125\n" +
 	"\bposition\x18\x01 \x01(\v2\x19.furrow.spool.v1.PositionR\bposition\x12.\n" +
-	"\x13first_certain_batch\x18\x02 \x01(\x04R\x11firstCertainBatch\"\x94\x03\n" +
+	"\x13first_certain_batch\x18\x02 \x01(\x04R\x11firstCertainBatch\"\x8f\x03\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\bposition\x18\x02 \x01(\v2\x19.furrow.spool.v1.PositionR\bposition\x12>\n" +
@@ -638,8 +648,8 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\vis_finished\x18\x06 \x01(\bR\n" +
 	"isFinished\x12#\n" +
 	"\rlost_sequence\x18\a \x01(\x04R\flostSequence\x12(\n" +
-	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\x122\n" +
-	"\x15is_position_uncertain\x18\t \x01(\bR\x13isPositionUncertain\"\xc9\x02\n" +
+	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\x12-\n" +
+	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\"\xc9\x02\n" +
 	"\x05Batch\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +

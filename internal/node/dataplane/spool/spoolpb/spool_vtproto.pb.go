@@ -149,6 +149,11 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncertainCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainCount))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.ReleaseCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleaseCount))
 		i--
@@ -372,13 +377,8 @@ func (m *Producer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsPositionUncertain {
-		i--
-		if m.IsPositionUncertain {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.UncertainSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncertainSequence))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -641,6 +641,9 @@ func (m *State) SizeVT() (n int) {
 	if m.ReleaseCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleaseCount))
 	}
+	if m.UncertainCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncertainCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -711,8 +714,8 @@ func (m *Producer) SizeVT() (n int) {
 	if m.IsLossAccepted {
 		n += 2
 	}
-	if m.IsPositionUncertain {
-		n += 2
+	if m.UncertainSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncertainSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1281,6 +1284,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainCount", wireType)
+			}
+			m.UncertainCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncertainCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1730,9 +1752,9 @@ func (m *Producer) UnmarshalVT(dAtA []byte) error {
 			m.IsLossAccepted = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPositionUncertain", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertainSequence", wireType)
 			}
-			var v int
+			m.UncertainSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1742,12 +1764,11 @@ func (m *Producer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.UncertainSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.IsPositionUncertain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
