@@ -147,8 +147,12 @@ func (h *hotReplay) scheduleAdvance() { h.advanceAlarm.FireWithin(0) }
 func (*hotReplay) logEvent(string, ...any) {}
 
 func (h *hotReplay) restartReplay() {
-	h.standby.stopHotReplay()
-	h.standby.minStartIndex = 0
+	s := h.standby
+	s.stopHotReplay()
+	if s.replica.FindCheckpointIndex() >= s.minStartIndex { // Waiting for the next tick would add its steps to the catch-up.
+		s.downlink.queueCatchUp(s)
+	}
+	s.minStartIndex = 0
 }
 
 // abandonReplay leaves the standby cold until it has a later checkpoint than the one from which this replay started.
