@@ -6,5 +6,6 @@
   the old ones had reported it, and so counted as new.
 - **Fix:** a task counts the results of deleted stages only once those reports are complete.
 - **Rejected:** delaying the subscription until then, which would stop running consumers without a quorum.
-- **Cost:** a consumer that first subscribes during an update is not told of the results of stages that were deleted before it.
+- **Regression:** a tester of the fix showed that a consumer which first subscribed meanwhile was never told. Its count is now added afterwards.
+- **Cost:** that consumer is told only at its next subscription, and not if an old task has reported it already.
 - **Test:** `TestConsumerThatSubscribesBeforeItsInheritanceHasMissedNothing`.

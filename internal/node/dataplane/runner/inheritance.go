@@ -56,6 +56,7 @@ func (r *router) advanceInheritance() {
 				// The consumer is older than this record, so no prepared deletion may exempt it.
 				registerConsumer(task, &steplogpb.Cursor{Edge: uint32(edge), Consumer: consumer.Name, Scope: consumer.Scope, StartIndex: 1})
 			}
+			r.addDeletedCounts(edge, placeholder)
 			appendCursor(task, &steplogpb.Cursor{Edge: uint32(edge), Consumer: placeholder, IsDeleted: true})
 		}
 	}
@@ -112,6 +113,18 @@ func (r *router) reportIfOrphaned(cursor steplog.Cursor, isDeleted bool) {
 	}
 	if consumer := encodeConsumer(cursor); r.graph.IsOrphaned(task.id.StageIndex(), consumer) {
 		task.releaser.queueOperation(controlstate.SetOrphanedConsumer{Task: task.id, Consumer: consumer, IsDeleted: isDeleted})
+	}
+}
+
+// addDeletedCounts completes the cursors that were created after placeholder, while their consumers might have been inherited.
+func (r *router) addDeletedCounts(edge steplog.Edge, placeholder string) {
+	state := r.task.writer.State()
+	start, _ := state.Cursor(edge, placeholder)
+	for _, cursor := range listConsumerCursors(state) {
+		isNew := cursor.StartIndex > start.StartIndex || start.Sequence == 0 && len(r.getHistory().Inheritances) == 1
+		if count := r.countDeletedMessages(edge, cursor.Consumer, cursor.Scope); cursor.Edge == edge && isNew && count > cursor.DeletedCount {
+			appendCursor(r.task, &steplogpb.Cursor{Edge: uint32(edge), Consumer: cursor.Consumer, Position: cursor.Encode(), DeletedCount: count})
+		}
 	}
 }
 

@@ -180,4 +180,9 @@ func TestConsumerThatSubscribesBeforeItsInheritanceHasMissedNothing(t *testing.T
 	f.updatePipeline(chain)
 	f.World.RunFor(300 * time.Millisecond)
 	require.Zero(t, f.registerConsumer(f.findTask("sink"), gateway.OutputResults, "consumer"))
+	f.registerConsumer(f.findTask("sink"), gateway.OutputResults, "new")
+	f.World.RunFor(10 * time.Second)
+	for consumer, expected := range map[string]uint64{"consumer": 0, "new": 10} {
+		require.Equal(t, expected, f.registerConsumer(f.findTask("sink"), gateway.OutputResults, consumer), consumer)
+	}
 }
