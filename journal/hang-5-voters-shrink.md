@@ -26,16 +26,18 @@ Commands take two round trips there instead of one. A fleet still cannot resume 
 **A regression, found by an independent model tester of the fix.** Three live nodes with retained voters needed each of the three,
 so a new node could not replace the next one that left. `005bf5f` had shrunk to three voters, of which two continue.
 
-- With one retained voter, that is fixed. The scheduler moves it to the end of the configuration, and two unrestarted voters of the
-  first three are then a quorum after 7 s. Such a pair intersects every other pair and any three of the four.
+- With one retained voter, an attempt failed. The scheduler moved that voter to the end of the configuration, and two unrestarted voters of
+  the first three were a quorum after 7 s. Such a pair intersects any three of the four, but in one voter only. An independent model tester
+  rolled that one back, and restarted it beside the other two, which are most of its mark observers. Both sides then acknowledged
+  submissions. Distrusting such a voter would give up the resumption without one node, for which the fourth is retained. The attempt was reverted.
 - With two, no fix is possible. Let A, B and C be live, and D and E absent. To resume without any two nodes, C, D and E must decide
   without A and B. They cannot tell whether those are off or out of range. So A and B must never decide without one of
   C, D and E, who do not know of any new node. Majorities of five are a maximal quorum system: each further quorum is disjoint from one of them.
 - Rejected: releasing D and E after some time, or when C stops cleanly, gives up the resumption. Counting a voter that returns
   with an empty disk is unsafe, because it may have completed the other quorum before the wipe.
 - A new node replaces an absent voter within two seconds, so the fleet stops only if it falls to two live nodes. It then
-  resumes with any of the three missing voters, or after a forced recovery.
+  resumes with any of the missing voters, or after a forced recovery.
 
-**Tests.** `TestNewNodeReplacesTheSecondLostVoterOfFour`, `TestThreeLiveNodesAreReplacedOneByOne`, the expected failure
+**Tests.** `TestThreeLiveNodesAreReplacedOneByOne`, the expected failures `TestNewNodeReplacesTheSecondLostVoterOfFour` and
 `TestNewNodeReplacesTheThirdLostVoterOfFive`, `TestFleetResumesWithoutAnyTwoNodesAfterShutdownNodeByNode`, `TestFiveNodesSurviveTwoLostDisksAfterAnAbsence`,
 `TestOnlyDrainAndRevocationReduceVotersBelowFive`.

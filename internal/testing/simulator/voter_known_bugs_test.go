@@ -15,3 +15,12 @@ func TestNewNodeReplacesTheThirdLostVoterOfFive(t *testing.T) {
 	c.AddNode()
 	knownbug.ExpectFailure(t, "HANG-5", c.WaitUntilHealthy() == nil)
 }
+
+func TestNewNodeReplacesTheSecondLostVoterOfFour(t *testing.T) {
+	c := startChain(t, 1, 4)
+	names := c.listNodes()
+	c.crashNodesInTurn(15*time.Second, names[3])
+	c.crashNodes(names[2])
+	c.AddNode()
+	knownbug.ExpectFailure(t, "HANG-5", c.WaitUntilHealthy() == nil)
+}

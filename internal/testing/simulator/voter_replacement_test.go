@@ -8,23 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestNewNodeReplacesTheSecondLostVoterOfFour(t *testing.T) {
-	for seed := range uint64(12) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			c := startChain(t, seed, 4)
-			first := c.listNodes()[seed%4]
-			second := excludeNames(c.listNodes(), first)[seed/4]
-			c.crashNodesInTurn(15*time.Second, first)
-			c.crashNodes(second)
-			c.AddNode()
-			c.requireDelivery()
-			require.NoError(t, c.WaitUntilHealthy())
-			c.startNodes(first, second)
-			require.NoError(t, c.WaitUntilHealthy())
-		})
-	}
-}
-
 // Each departure follows the arrival of a fourth live node by two seconds, and no node returns.
 func TestThreeLiveNodesAreReplacedOneByOne(t *testing.T) {
 	for _, nodeCount := range []int{4, 5, 7} {

@@ -7,7 +7,6 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/control/view"
-	"furrow.example/furrow/internal/node/controlplane/epaxos"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -136,14 +135,10 @@ func (u *uplink) searchParent() {
 }
 
 func (u *uplink) getQuality() linkQuality {
-	isPresent := func(voter ident.Member) bool {
-		_, hasReplied := u.voterTicks[voter]
-		return hasReplied || voter == u.env.Self
-	}
 	switch {
 	case u.findVoterIndex() < 0:
 		return u.parentQuality
-	case epaxos.HasMajority(u.state.Voters(), isPresent, u.state.IsDown):
+	case len(u.voterTicks)+1 > len(u.state.Voters())/2:
 		return linkIdeal
 	default:
 		// There are few voters, so they can afford the fastest search.

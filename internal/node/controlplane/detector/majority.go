@@ -3,9 +3,7 @@ package detector
 import (
 	"time"
 
-	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/controlplane/epaxos"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -64,11 +62,13 @@ func (c *majorityCheck) isConfirmed(now time.Duration) bool {
 }
 
 func (c *majorityCheck) hearsMajority(now time.Duration) bool {
-	window := c.getWindow()
-	return epaxos.HasMajority(c.state.Voters(), func(voter ident.Member) bool {
-		repliedAt, found := c.repliedAt[voter.Name]
-		return voter == c.env.Self || found && now-repliedAt <= window
-	}, c.state.IsDown)
+	window, replyCount := c.getWindow(), 0
+	for _, voter := range c.state.Voters() {
+		if repliedAt, found := c.repliedAt[voter.Name]; voter == c.env.Self || found && now-repliedAt <= window {
+			replyCount++
+		}
+	}
+	return 2*replyCount > len(c.state.Voters())
 }
 
 // hasFailed reports whether a majority has had the time to reply, and has not.

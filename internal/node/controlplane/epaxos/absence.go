@@ -21,7 +21,7 @@ const (
 // can have lost state. Each of those probes needs the replies of the same majority: a voter that is itself isolated
 // proves nothing. There are three exceptions to the quorum sizes:
 //
-//   - Two of three unrestarted voters are a quorum. So are two of the first three of four, if the last one is Down.
+//   - Two of three unrestarted voters are a regular quorum.
 //   - Absent voters complete an enlarged quorum as wiped ones do, if disk marks leave a regular quorum of intact
 //     responders. Only as many are counted as are missing, so every decision needs every responder.
 //   - So do the voters that consensus has marked Down, if all others answer. A configuration of up to TolerantVoterCount
@@ -41,9 +41,7 @@ type absenceCheck struct {
 
 // start is called while instances stay uncommitted, or a restarted voter finds no quorum.
 func (c *absenceCheck) start() {
-	q := c.replica.quorums
-	mayNeedPair := q.pair == 0 && (q.regular > q.majority || IsSpareVoterDown(c.replica.config.Voters, c.group.application.IsDown))
-	if (mayNeedPair || c.hasRestartedVoter) && !c.isProbing {
+	if q := c.replica.quorums; (q.regular > q.majority || c.hasRestartedVoter) && !c.isProbing {
 		c.isProbing = true
 		c.group.probeAllVoters(c.replica.config, newFixedTimeout(absenceProbeTimeout), c.handleProbeResult)
 	}
@@ -55,17 +53,16 @@ func (c *absenceCheck) handleProbeResult(result *probeResult) {
 	if responders := result.listResponders(); !slices.Equal(responders, c.responders) {
 		c.responders, c.probeCount, q.absent = responders, 0, 0
 	}
-	hasPair := c.group.hasUnrestartedMajority(result)
-	if r.isClosed || len(c.responders) < q.majority && !hasPair || q.isQuorum(result.responders) {
+	if r.isClosed || len(c.responders) < q.majority || q.isQuorum(result.responders) {
 		return
 	}
 	intactCount := c.countIntactResponders(result) // The observers are queried during all probes.
 	c.probeCount = min(c.probeCount+1, absenceProbeCount)
 	switch hasWaited := c.probeCount == absenceProbeCount; {
+	case hasWaited && result.responders.unrestarted.count() >= q.majority:
+		q.regular = q.majority
 	case hasWaited && (intactCount >= max(q.majority, maxRollbacks+1) || c.areOnlyRetainedVotersSilent(result)):
 		q.completeWithAbsentVoters(result.responders.all)
-	case hasWaited && hasPair:
-		q.pair = result.responders.unrestarted
 	default:
 		c.start()
 		return
@@ -117,6 +114,6 @@ func (c *absenceCheck) noteMessage(sender ident.Member, isRestarted, isProbeRepl
 	c.hasRestartedVoter = c.hasRestartedVoter || isRestarted
 	if !slices.Contains(c.responders, sender) && (isProbeReply || c.probeCount == absenceProbeCount) {
 		q := &c.replica.quorums
-		c.probeCount, q.pair, q.absent = 0, 0, 0
+		c.probeCount, q.regular, q.absent = 0, newQuorums(len(c.replica.config.Voters)).regular, 0
 	}
 }

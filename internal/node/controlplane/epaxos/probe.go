@@ -17,8 +17,8 @@ func (g *Group) CheckQuorum(timeout time.Duration, done func(hasQuorum bool)) {
 
 // CountResponders is CheckQuorum that also waits for minCount voters.
 func (g *Group) CountResponders(minCount int, timeout time.Duration, done func(responderCount int, hasQuorum bool)) {
-	isSufficient := func(result *probeResult) bool { return g.hasQuorum(result) && len(result.replies) >= minCount }
-	g.beginProbe(g.Config, newFixedTimeout(timeout), isSufficient, func(result *probeResult) { done(len(result.replies), g.hasQuorum(result)) })
+	isSufficient := func(result *probeResult) bool { return result.hasQuorum() && len(result.replies) >= minCount }
+	g.beginProbe(g.Config, newFixedTimeout(timeout), isSufficient, func(result *probeResult) { done(len(result.replies), result.hasQuorum()) })
 }
 
 // FindSilentVoters is CheckQuorum that also waits for each voter that isExpected, and reports those without a reply.
@@ -32,7 +32,7 @@ func (g *Group) FindSilentVoters(isExpected func(ident.Member) bool, timeout tim
 		for _, member := range result.listResponders() {
 			hasRepliedByDisk[member.Disk] = true
 		}
-		hasQuorum = hasQuorum || g.hasQuorum(result)
+		hasQuorum = hasQuorum || result.hasQuorum()
 		return hasQuorum && !slices.ContainsFunc(listSilent(), isExpected)
 	}
 	g.beginProbe(g.Config, newFixedTimeout(timeout), isSufficient, func(*probeResult) { done(listSilent(), hasQuorum) })
@@ -68,13 +68,10 @@ func (r *probeResult) listResponders() (members []ident.Member) {
 	return members
 }
 
-func (g *Group) hasQuorum(result *probeResult) bool {
-	return len(result.replies) > 0 && newQuorums(len(result.config.Voters)).isQuorum(result.responders) || g.hasUnrestartedMajority(result)
-}
-
-func (g *Group) hasUnrestartedMajority(result *probeResult) bool {
-	responders := result.listResponders()
-	return HasMajority(result.config.Voters, func(voter ident.Member) bool { return slices.Contains(responders, voter) }, g.application.IsDown)
+func (r *probeResult) hasQuorum() bool {
+	sizes := newQuorums(len(r.config.Voters))
+	sizes.regular = sizes.majority
+	return len(r.replies) > 0 && sizes.isQuorum(r.responders)
 }
 
 // probe polls the voters of a configuration until their replies suffice or its deadline passes.

@@ -1,10 +1,6 @@
 package epaxos
 
-import (
-	"math/bits"
-
-	"furrow.example/furrow/internal/model/ident"
-)
+import "math/bits"
 
 // maxRollbacks is the number of voters of one configuration that may lose fsynced state.
 const maxRollbacks = 2
@@ -31,31 +27,6 @@ type quorums struct {
 	// wiped and absent are the voters that count towards an enlarged quorum without answering; see wiped.go and
 	// absence.go. Together they are at most enlarged-majority.
 	wiped, absent voterSet
-	// pair, unless it is empty, holds two unrestarted voters that are a quorum by themselves; see absence.go.
-	pair voterSet
-}
-
-// EvenVoterCount is the only useful even size of a configuration. A quorum has three voters, so the fourth is a spare.
-const EvenVoterCount = maxRollbacks + 2
-
-// HasMajority reports whether isPresent holds for a majority of voters. The last of EvenVoterCount voters need not be
-// counted while isDown holds for it. Nodes may disagree on that, because two of the first three voters intersect any three of all.
-func HasMajority(voters []ident.Member, isPresent func(ident.Member) bool, isDown func(name string) bool) bool {
-	hasMajorityOf := func(members []ident.Member) bool {
-		presentCount := 0
-		for _, member := range members {
-			if isPresent(member) {
-				presentCount++
-			}
-		}
-		return 2*presentCount > len(members)
-	}
-	return hasMajorityOf(voters) || IsSpareVoterDown(voters, isDown) && hasMajorityOf(voters[:EvenVoterCount-1])
-}
-
-// IsSpareVoterDown reports whether there are EvenVoterCount voters, and isDown holds for the last one.
-func IsSpareVoterDown(voters []ident.Member, isDown func(name string) bool) bool {
-	return len(voters) == EvenVoterCount && isDown(voters[EvenVoterCount-1].Name)
 }
 
 // newQuorums chooses the smallest fast quorum for which recovery can always decide.
@@ -73,8 +44,7 @@ func newQuorums(voterCount int) quorums {
 }
 
 func (q quorums) isQuorum(voters tally) bool {
-	return voters.unrestarted.count() >= q.regular || (voters.all|q.wiped|q.absent).count() >= q.enlarged ||
-		q.pair != 0 && voters.unrestarted&q.pair == q.pair
+	return voters.unrestarted.count() >= q.regular || (voters.all|q.wiped|q.absent).count() >= q.enlarged
 }
 
 // completeWithAbsentVoters makes responders, which must be a majority, an enlarged quorum with no voter to spare.

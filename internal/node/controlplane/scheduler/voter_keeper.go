@@ -6,7 +6,6 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/detector"
-	"furrow.example/furrow/internal/node/controlplane/epaxos"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -78,15 +77,7 @@ func (k *voterKeeper) reviewVoters() {
 
 func (k *voterKeeper) findNewVoters() (voters []ident.Member, isChanged bool) {
 	voters = chooseVoters(k.state, k.getCondition, k.history.estimateUptime)
-	isChanged = !slices.Equal(voters, slices.SortedFunc(slices.Values(k.state.Voters()), ident.Member.Compare))
-	downIndex := slices.IndexFunc(voters, func(voter ident.Member) bool { return k.state.IsDown(voter.Name) })
-	if len(voters) != epaxos.EvenVoterCount || downIndex < 0 {
-		return voters, isChanged
-	}
-	// With the absent voter last, the other three tolerate a further loss; see epaxos.HasMajority.
-	lastIndex := len(voters) - 1
-	voters[downIndex], voters[lastIndex] = voters[lastIndex], voters[downIndex]
-	return voters, isChanged || !epaxos.IsSpareVoterDown(k.state.Voters(), k.state.IsDown)
+	return voters, !slices.Equal(voters, slices.SortedFunc(slices.Values(k.state.Voters()), ident.Member.Compare))
 }
 
 // shouldDefer reports whether the quorum would survive the loss of another voter, and there is a reason to wait:

@@ -16,6 +16,8 @@ import (
 const (
 	// minVoterCount is the least that a cluster which has reached it keeps, draining and revoked voters included.
 	minVoterCount = 3
+	// evenVoterCount is the only useful even count. A quorum has at least three voters, so a fourth is a spare.
+	evenVoterCount = 4
 	// Up to smallClusterVoterCount, as many nodes as possible vote. Beyond it, one in nodesPerVoter does.
 	smallClusterVoterCount = 9
 	nodesPerVoter          = 3
@@ -35,10 +37,10 @@ const (
 	voterLabelKey, preferredVoterLabelValue = "voter", "preferred"
 )
 
-// CountVoters returns the number of voters of a cluster that has grown to nodeCount nodes. It is odd, or epaxos.EvenVoterCount.
+// CountVoters returns the number of voters of a cluster that has grown to nodeCount nodes. It is odd, or evenVoterCount.
 func CountVoters(nodeCount int) int {
 	count := max(1, min(nodeCount, max(smallClusterVoterCount, nodeCount/nodesPerVoter), maxVoterCount))
-	if count == epaxos.EvenVoterCount {
+	if count == evenVoterCount {
 		return count
 	}
 	return count - (1 - count%2)
