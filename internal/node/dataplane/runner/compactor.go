@@ -24,6 +24,8 @@ type compactor struct {
 	targetBatchIndex uint64
 	// maxLiveBytes bounds the state while a disk is nearly full.
 	maxLiveBytes int64
+	// refusedBytes is the size of the next copy, if that was not admitted.
+	refusedBytes int64
 }
 
 // followCheckpoint follows the last record of the checkpoint at index, or the adoption of a log that has it.
@@ -95,8 +97,10 @@ func (c *compactor) hasExcessGarbage() bool {
 }
 
 // isLogCompact reports whether neither a consumer nor garbage retains much of a keyed log before its last checkpoint.
+// Garbage behind a value that is too large to be copied does not count, because only a step can delete that value.
 func (c *compactor) isLogCompact() bool {
-	return !c.isActive() || c.task.outbox.FindRetainIndex() >= c.checkpointIndex && !c.hasExcessGarbage()
+	isStalled := c.refusedBytes > 0 && c.refusedBytes > c.task.log.MeasureDiskSpace().FreeBytes+c.task.log.CountReservedBytes()
+	return !c.isActive() || c.task.outbox.FindRetainIndex() >= c.checkpointIndex && (isStalled || !c.hasExcessGarbage())
 }
 
 // isUrgent reports whether the scan must continue without credit.
@@ -139,11 +143,13 @@ func (c *compactor) copyLiveValues(records []steplog.Record) {
 	}
 	content := &steplogpb.Record{KeyedStartIndex: nextIndex}
 	if !task.checkpointer.admitBytes(int64(content.SizeVT()) + measureKeyedWrites(live)) {
+		c.refusedBytes = measureKeyedWrites(live)
 		if task.throttle.isBlocked { // A smaller copy may fit.
 			c.creditBytes = min(c.creditBytes, keyedstate.RecordBytes)
 		}
 		return
 	}
+	c.refusedBytes = 0
 	task.keyed.appendRecord(content, live)
 	task.log.AddLoad(measureKeyedWrites(live))
 	task.writer.AfterCommit(func() { c.allowTrim(nextIndex) })
