@@ -23,7 +23,9 @@
   until its replica shows a stable owner.
 - **Cost:** from a task's third owner on, a custom handler that was not running on the standby is launched only after the log has been
   read. A factory that exits because the node holds its port keeps an isolated task `failed`.
-- **Remains:** the standbys of the first two owners, and the start check of an update, run the handler in their nodes. Isolating every
+- **Remains:** the standbys of the first two owners run the handler in their nodes. Isolating every
   launch would end the purpose of in-process handlers.
 - **Test:** `TestFatalFactoryEndsNoNodeFromTheThirdOwnerOn`, `TestFatalErrorOfAFactoryDoesNotFallBackToTheNode`. `TestHandlerRunsInProcessIfItsProgramBlocks` refutes the lead that a
   program which blocks before `agent.Main` never falls back.
+- **Start check:** a tester of this fix ended seven of nine nodes with one repeated update. The check now uses a child process, and the node
+  only after 5 s (`TestStartCheckRunsAHandlerInTheNodeOnlyIfItsProcessBlocks`). A slower factory thus needs 5 s more of `--timeout`.

@@ -134,3 +134,38 @@ func TestFatalFactoryEndsNoNodeFromTheThirdOwnerOn(t *testing.T) {
 		require.Equal(t, runner.StateRunning, f.GetTaskStatus(f.middle).State, settings)
 	}
 }
+
+// blockedLauncher never reports the end of a launch.
+type blockedLauncher struct{ executor.Launcher }
+
+func (l blockedLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, _ func(executor.Traits, error)) executor.Instance {
+	return l.Launcher.Launch(id, pipeline, func(executor.Traits, error) {})
+}
+
+func TestStartCheckRunsAHandlerInTheNodeOnlyIfItsProcessBlocks(t *testing.T) {
+	for _, isBlocked := range []bool{false, true} {
+		hasRunInNode := false
+		factory := task.Stateless(func(task.Context, task.Message) error { return nil })
+		options := simulator.Options{Seed: 1, NodeCount: 3, Handlers: task.Registry{"custom": func(config task.Config) (task.Task, error) {
+			hasRunInNode = true
+			return factory(config)
+		}}}
+		options.WrapLauncher = func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
+			isolated := executor.NewSimulatedLauncher(clock, task.Registry{"custom": factory})
+			if isBlocked {
+				isolated = blockedLauncher{isolated}
+			}
+			return executor.IsolatingLauncher{Launcher: launcher, Isolated: isolated, Handlers: []string{"custom"}}
+		}
+		cluster, err := simulator.StartCluster(options)
+		require.NoError(t, err)
+		pipeline, isFinished := &furrowv1.PipelineSpec{Stages: []*furrowv1.StageSpec{{Handler: "custom"}}}, false
+		for range 8 {
+			isFinished, _, err = cluster.Node("n1").Runner.CheckStart(1, pipeline)
+			cluster.World.RunFor(time.Second)
+		}
+		require.NoError(t, err)
+		require.True(t, isFinished)
+		require.Equal(t, isBlocked, hasRunInNode)
+	}
+}

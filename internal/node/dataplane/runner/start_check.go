@@ -12,6 +12,9 @@ import (
 // startCheckTimeout is how long a check lasts after the last call of CheckStart.
 const startCheckTimeout = 5 * time.Second
 
+// isolatedStartTimeout is how long a check waits for a handler in a child process, before it starts it in the node.
+const isolatedStartTimeout = 5 * time.Second
+
 // startCheck is an instance that is started only to see whether it can. It receives no message.
 type startCheck struct {
 	instance   executor.Instance
@@ -30,10 +33,23 @@ func (s *Service) CheckStart(checkID uint64, pipeline *furrowv1.PipelineSpec) (i
 			check.instance.Close()
 			delete(s.startChecks, checkID)
 		})
-		check.instance = s.launcher.Launch(ident.NewTaskID(ident.NewPipelineID(checkID), 0, 0), pipeline, func(traits executor.Traits, err error) {
-			check.isFinished, check.traits, check.err = true, traits, err
-			check.instance.Close()
-		})
+		launchCode := func(launcher executor.Launcher) {
+			check.instance = launcher.Launch(ident.NewTaskID(ident.NewPipelineID(checkID), 0, 0), pipeline, func(traits executor.Traits, err error) {
+				check.isFinished, check.traits, check.err = true, traits, err
+				check.instance.Close()
+			})
+		}
+		if isolated := s.findIsolatedLauncher(pipeline.Stages[0].Handler); isolated == nil {
+			launchCode(s.launcher)
+		} else {
+			launchCode(isolated)
+			s.env.Clock.AfterFunc(isolatedStartTimeout, func() {
+				if !check.isFinished && s.startChecks[checkID] == check {
+					check.instance.Close()
+					launchCode(s.launcher)
+				}
+			})
+		}
 		s.startChecks[checkID] = check
 	}
 	check.expiry.Reset(startCheckTimeout)
