@@ -22,3 +22,5 @@ state, so the messages that it forwards can precede that checkpoint.
 - **Remains:** a partition whose log lacks the kind runs the other code: after a detour with `--skip-start-check`, or if it never ran the earlier code.
 - **Cost:** one record per task. `--skip-start-check` no longer changes the kind of a stage without state; rename it instead.
 - **Test:** `TestRevertFromStatefulToKeyedCodeResumesEveryPartition`, `TestRevertFromKeyedToStatefulCodeResumesEveryPartition`.
+- **Sources:** a tester of this fix found that a rescaled source passed on no kind (`TestRescaledSourcePassesOnItsCodeKind`). Only the first
+  marker of each predecessor now counts, because a failover repeats it.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
@@ -38,4 +39,24 @@ func TestRescaleToStatefulCodeWithARandomInitialStateCanBeReverted(t *testing.T)
 	}
 	f.publish(1, 0)
 	require.Equal(t, []string{"1", "2"}, f.takePayloads(0, 2))
+}
+
+func TestRescaledSourcePassesOnItsCodeKind(t *testing.T) {
+	countMessage := func(_ task.Context, count *int, _ task.Message) error {
+		*count++
+		return nil
+	}
+	cluster, err := simulator.StartCluster(simulator.Options{
+		Seed: 1, NodeCount: 5, Handlers: task.Registry{"keyed": task.Keyed(countMessage), "stateful": task.Stateful(countMessage)},
+	})
+	require.NoError(t, err)
+	f := &fixture{Cluster: cluster, t: t}
+	f.pipeline, err = f.Submit("{name: single, stages: [{name: source, handler: keyed, parallelism: 2}]}")
+	require.NoError(t, err)
+	f.World.RunFor(3 * time.Second)
+	f.updatePipeline("{name: single, stages: [{name: source, handler: stateful, parallelism: 3}]}")
+	f.World.RunFor(time.Second)
+	for _, id := range simulator.ListTasks(f.GetPipeline(f.pipeline.ID), 1) {
+		require.Contains(t, f.waitForState(id, runner.StateFailed).Reason, "between keyed and stateful code")
+	}
 }

@@ -159,7 +159,8 @@ func (p *processor) consumeControl(pending *pendingStep) {
 	switch state := pending.control.GetState(); {
 	case pending.control.GetEndVersion() != 0:
 		pending.step.GetUpstream().EndVersion = pending.control.GetEndVersion()
-		if kind := pending.control.GetCodeKind(); kind == steplogpb.CodeKind_CODE_KIND_KEYED && kind != p.task.writer.State().GetCodeKind() {
+		isRepeated := p.task.writer.State().GetEndVersion(ident.TaskID(pending.step.GetUpstream().Task)) != 0
+		if kind := pending.control.GetCodeKind(); kind == steplogpb.CodeKind_CODE_KIND_KEYED && kind != p.task.writer.State().GetCodeKind() && !isRepeated {
 			p.task.writer.Append(&steplogpb.Record{CodeKind: kind})
 		}
 	case state == nil:

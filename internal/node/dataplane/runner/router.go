@@ -172,7 +172,8 @@ func (r *router) switchVersion(version uint64) {
 // newMarker returns an end marker for all tasks of the stage at receiverIndex.
 func (r *router) newMarker(receiverIndex int, version uint64) *steplogpb.Output {
 	control := &steplogpb.Control{Kind: &steplogpb.Control_EndVersion{EndVersion: version}}
-	if version == r.getHistory().HandoverVersion && spec.GetDefinedName(r.task.pipeline.Spec.Stages[receiverIndex]) == spec.GetDefinedName(r.task.getStage()) {
+	if r.isForwarding() && layout.GetRevision(version) == layout.GetRevision(r.getHistory().HandoverVersion) &&
+		spec.GetDefinedName(r.task.pipeline.Spec.Stages[receiverIndex]) == spec.GetDefinedName(r.task.getStage()) {
 		control.CodeKind = r.task.writer.State().GetCodeKind()
 	}
 	marker := newControlOutput(control)
