@@ -344,8 +344,8 @@ var catalog = []defect{
 	{
 		name:     "P1 report messages as spooled before their fsync",
 		file:     "internal/node/dataplane/spool/append.go",
-		original: "s.env.Store.Sync(func() {\n\t\tif err != nil ||",
-		mutated:  "s.env.Clock.AfterFunc(0, func() {\n\t\tif true ||",
+		original: "commit := s.commitBatches",
+		mutated:  "commit := func(done func()) { s.env.Clock.AfterFunc(0, done) }",
 		check:    check{"internal/testing/simulator", "TestSpoolUnderRandomFaults", "are missing without a report|an intact spool has reported"},
 	},
 }

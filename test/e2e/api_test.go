@@ -87,7 +87,15 @@ func testJSONRequests(t *testing.T, c *cluster) {
 		require.Equal(t, expected, string(fetched.Results[0].Payload))
 		c.postJSON(token, "Acknowledge", fmt.Sprintf(`{"pipeline": "json", "consumer": "c", "cursors": %s}`, fetched.Cursors), http.StatusOK)
 	}
-	require.JSONEq(t, `{}`, c.postJSON(token, "Fetch", `{"pipeline": "json", "consumer": "c"}`, http.StatusOK))
+	requireEmptyFetch(t, c.postJSON(token, "Fetch", `{"pipeline": "json", "consumer": "c"}`, http.StatusOK))
+}
+
+// requireEmptyFetch requires the JSON response of Fetch to have no field but the identity of the consumer's cursors.
+func requireEmptyFetch(t *testing.T, response string) {
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal([]byte(response), &fields))
+	require.Len(t, fields, 1)
+	require.Contains(t, fields, "cursorIndexes")
 }
 
 func testInvalidRequests(t *testing.T, c *cluster) {

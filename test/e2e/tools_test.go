@@ -49,5 +49,5 @@ func requireRoundTrip(t *testing.T, pipeline string, call func(procedure, body s
 	require.Len(t, fetched.Results, 1)
 	require.Equal(t, "1 hi", string(fetched.Results[0].Payload))
 	call("Acknowledge", fmt.Sprintf(`{"pipeline": %q, "consumer": "c", "cursors": %s}`, pipeline, fetched.Cursors))
-	require.JSONEq(t, "{}", call("Fetch", fmt.Sprintf(`{"pipeline": %q, "consumer": "c"}`, pipeline)))
+	requireEmptyFetch(t, call("Fetch", fmt.Sprintf(`{"pipeline": %q, "consumer": "c"}`, pipeline)))
 }
