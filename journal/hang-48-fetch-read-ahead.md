@@ -24,3 +24,6 @@ the fastest from filling the response. The streams of a stage share 32 MiB.
 **Cost.** Up to three more round trips for a backlog of small results in many partitions. Partitions that do not fit share the calls equally only on average.
 
 **Test.** `TestFetchAdmitsOnlyThePartitionsWhoseResultsFit`, `TestDeferredSubscriptionPullsNoResultBeforeResume`, `TestFetchReturnsTheResultsOfManyPartitions`.
+
+**Long round trips.** An independent model tester found that every `Fetch` failed at a round trip of 1.1 s. Without results, it now waits 6 s instead of 2 s for a partition with a live
+owner (`TestFetchWaitsForALivePartitionWithLongRoundTrips`). Three of four nodes then return the result, so a client that changes nodes progresses. The failure of the fourth was not traced.

@@ -17,3 +17,6 @@ released them. A `Fetch` or a reconnection of the deleted one also recreated its
 request: its late copy equals that of a new consumer, and creates a cursor that `consumer list` shows. It releases nothing.
 
 **Test.** "deleted consumer cannot move its successor" and "deleted consumer cannot recreate its cursor" in `TestClients`.
+
+**After an update.** An independent model tester found that a refused `Fetch` created cursors in the tasks of a rescale. It now checks a known cursor first ("deleted consumer gets
+no cursor in new tasks"). A deleted consumer that still runs does subscribe to new tasks if it uses streams, or if all its known tasks are gone. Nothing is lost, and a second deletion removes it.

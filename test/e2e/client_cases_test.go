@@ -44,6 +44,7 @@ func TestClients(t *testing.T) {
 		{"result of a deleted pipeline moves no cursor", identity, testStaleAcknowledgement, []string{"CLI"}},
 		{"deleted consumer cannot move its successor", identity, testAcknowledgementOfDeletedConsumer, []string{"CLI", "JSON"}},
 		{"deleted consumer cannot recreate its cursor", identity, testFetchOfDeletedConsumer, []string{"Go", "CLI", "JSON"}},
+		{"deleted consumer gets no cursor in new tasks", identity, testFetchOfDeletedConsumerAfterRescale, []string{"Go", "CLI", "JSON"}},
 		{"dead letters have their own cursor", decodeHex, testDeadLetterCursor, nil},
 		{"dead letter moves no result cursor", decodeHex, testDeadLetterAsResult, []string{"CLI"}},
 		{"binary keys and payloads survive", decodeHex, testBinaryResults, nil},

@@ -173,3 +173,13 @@ func testEstablishedConsumerWithUnplacedStage(t *testing.T, f *clientFixture) {
 	_, err := consumer.receiveResults(1)
 	require.NoError(t, err)
 }
+
+func testFetchOfDeletedConsumerAfterRescale(t *testing.T, f *clientFixture) {
+	deleted, _ := f.receiveBeforeConsumerDeletion()
+	f.updateStages("{name: stage, handler: identity, parallelism: 8}")
+	f.runOnFirstNode("", "consume", f.config.Pipeline, "--consumer", "other", "--count", "0") // The new tasks run after this.
+	_, err := deleted.receiveResults(1)
+	require.Error(t, err)
+	f.runOnFirstNode("", "consume", f.config.Pipeline, "--consumer", "other", "--count", "0")
+	require.NotContains(t, f.runOnFirstNode("", "consumer", "list", f.config.Pipeline), "reader")
+}

@@ -27,6 +27,8 @@ const (
 	maxFetchWait            = time.Minute
 	// partitionTimeout is how long an unavailable partition delays the results of the others.
 	partitionTimeout = 2 * time.Second
+	// livePartitionTimeout replaces it for a partition with a live owner, while the others have no results.
+	livePartitionTimeout = 3 * partitionTimeout
 )
 
 // fetchedPartition is one partition's part of a Fetch.
@@ -82,6 +84,9 @@ func (s *server) Fetch(
 	}
 	// The first partitions get what does not divide equally, which is everything if max_count is 1.
 	rand.Shuffle(len(tasks), func(a, b int) { tasks[a], tasks[b] = tasks[b], tasks[a] })
+	if err := s.checkKnownCursor(ctx, request.Msg, tasks, hasLiveOwner); err != nil {
+		return nil, err
+	}
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -112,6 +117,28 @@ func (s *server) Fetch(
 		err = cmp.Or(err, f.checkRegistration(consumer))
 	}
 	return buildResponse(f.response, cmp.Or(err, s.checkFetchedRevision(ctx, f, pipeline)))
+}
+
+// checkKnownCursor keeps a deleted consumer from subscribing to the tasks that an update has added since its last request.
+func (s *server) checkKnownCursor(ctx context.Context, request *furrowv1.FetchRequest, tasks []ident.TaskID, hasLiveOwner map[ident.TaskID]bool) error {
+	output := selectOutput(request.GetDeadLetters())
+	getCursorIndex := func(task ident.TaskID) uint64 {
+		return request.GetCursorIndexes()[gateway.FormatResultIDPrefix(task, output)]
+	}
+	knownIndex := slices.IndexFunc(tasks, func(task ident.TaskID) bool { return hasLiveOwner[task] && getCursorIndex(task) != 0 })
+	if knownIndex < 0 || !slices.ContainsFunc(tasks, func(task ident.TaskID) bool { return getCursorIndex(task) == 0 }) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, partitionTimeout)
+	defer cancel()
+	history := gateway.ConsumerHistory{CursorIndex: getCursorIndex(tasks[knownIndex])}
+	err := s.awaitCompletion(ctx, func(done func(error)) func() {
+		return s.node.Gateway.AcknowledgeCursor(tasks[knownIndex], output, request.GetConsumer(), history, 0, done)
+	})
+	if code := errcode.Of(err); code == errcode.NotFound || code == errcode.Conflict {
+		return err
+	}
+	return nil
 }
 
 // checkFetchedRevision keeps a fetch from succeeding if its tasks were replaced by others, at which it has not registered the consumer.
@@ -182,12 +209,16 @@ func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Du
 			if hasCaughtUp || len(f.response.GetResults()) > 0 {
 				return nil
 			}
-			if !slices.ContainsFunc(f.partitions, func(p fetchedPartition) bool { return p.queue.isReceivingFirstResult(partitionTimeout) }) {
+			if !slices.ContainsFunc(f.partitions, f.mayStillDeliver) {
 				return errcode.New(errcode.Unavailable, "some partitions did not answer within %v, and the others have no results", timeout)
 			}
 			extension += partitionTimeout
 		}
 	}
+}
+
+func (f *fetch) mayStillDeliver(p fetchedPartition) bool {
+	return p.queue.isReceivingFirstResult(partitionTimeout) || p.hasLiveOwner && !p.queue.hasCaughtUp() && time.Since(f.startTime) < livePartitionTimeout
 }
 
 // waitForPartitions keeps the partitions that answer first from filling every response of a lagging consumer.

@@ -2,6 +2,8 @@ package api
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -21,4 +23,19 @@ func TestFetchAdmitsOnlyThePartitionsWhoseResultsFit(t *testing.T) {
 		}
 		require.Equal(t, expectedCount, admittedCount, "resultBytes %d", resultBytes)
 	}
+}
+
+func TestFetchWaitsForALivePartitionWithLongRoundTrips(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, changed := &resultQueue{}, newSignal()
+		f := &fetch{remainingCount: 1, remainingBytes: 1, startTime: time.Now()}
+		f.partitions = []fetchedPartition{{queue: queue, hasLiveOwner: true, isResumed: true, taken: &fetchShare{}}}
+		time.AfterFunc(3500*time.Millisecond, func() {
+			queue.mutex.Lock()
+			defer queue.mutex.Unlock()
+			queue.hasStarted = true
+			changed.notify()
+		})
+		require.NoError(t, f.waitForResults(t.Context(), changed, 0))
+	})
 }
