@@ -30,17 +30,22 @@ func TestHealth(t *testing.T) {
 	})
 
 	hasSurvivingTask := slices.ContainsFunc(c.listTasks("counted"), func(task taskStatus) bool { return task.Node == "node1" })
+	killTime := time.Now()
 	c.signalNodes(syscall.SIGKILL, "node2", "node3")
 	require.Regexp(t, `Nodes: +1 live of 3\n +silent: node2,node3\n`, c.runCommand("", "cluster", "status"))
 	const unknownRow = `(?m)^counted +1 +no +3 +3 +unknown +-$`
 	if hasSurvivingTask {
 		// That task is stalled after the timeout of its followers. Until then, the only valid health is unknown.
 		const stallTimeout = 10 * time.Second
-		stalledRow, deadline := regexp.MustCompile(`(?m)^counted +1 +no +3 +3 +stalled +0s$`), time.Now().Add(stallTimeout)
+		stalledRow, deadline := regexp.MustCompile(`(?m)^counted +1 +no +3 +3 +stalled +(\d+s)$`), time.Now().Add(stallTimeout)
 		c.waitUntil("the pipeline is stalled", func() bool {
 			isOverdue := time.Now().After(deadline) // The duration of a slow command does not count.
 			output := c.runCommand("", "pipeline", "list")
-			if stalledRow.MatchString(output) {
+			if match := stalledRow.FindStringSubmatch(output); match != nil {
+				// The pipeline has no backlog, so its lag is the duration of the stall.
+				lag, err := time.ParseDuration(match[1])
+				require.NoError(t, err)
+				require.LessOrEqual(t, lag, time.Since(killTime).Round(time.Second))
 				return true
 			}
 			require.Regexp(t, unknownRow, output)
