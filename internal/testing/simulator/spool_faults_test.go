@@ -331,6 +331,8 @@ func TestRetryOfAnUploadedRequestAfterARollbackIsHeld(t *testing.T) {
 	c.requireFrames(confirmed, unanswered)
 	c.drone.RestoreDisk(image)
 	c.drone.Start()
+	_, _, err := c.spoolNamed(spool.Request{RunID: 7}, 0, -1) // It reads the acknowledged count.
+	require.NoError(t, err)
 	spoolInRun(6, 10)
 	c.requireFrames(confirmed, unanswered, spoolInRun(11, 15))
 	require.Len(t, c.listSpools(spool.StateHeld), 1)

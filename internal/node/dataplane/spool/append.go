@@ -81,6 +81,9 @@ func (s *Service) checkRun(request Request) (mayBeRetry bool, _ error) {
 	if found && current != request.RunID && len(request.Messages) > 0 {
 		return false, errcode.New(errcode.Conflict, "another run of producer %q has read its position since run_id %d did", request.Producer, request.RunID)
 	}
+	if !found && request.FirstSequence == 0 { // The client only reads a count, and may still retry its messages.
+		return false, nil
+	}
 	if len(s.currentRuns) >= maxCurrentRuns {
 		clear(s.currentRuns)
 	}
