@@ -81,6 +81,11 @@ func (p *Path) BytesInFlight() int { return p.bytesInFlight }
 // WindowBytes returns the size of the path's window.
 func (p *Path) WindowBytes() int { return p.window.size }
 
+// CountUsableWindowBytes returns the part of the path's window that the uplink's window admits.
+func (p *Path) CountUsableWindowBytes() int {
+	return min(p.window.size, max(guaranteedBytes, p.uplink.foregroundLimit()))
+}
+
 // IsStalled returns the last value of SetStalled.
 func (p *Path) IsStalled() bool { return p.isStalled }
 

@@ -197,7 +197,7 @@ func (p *peer) addQueuedBytes(delta int) {
 
 func (p *peer) hasDataBacklog() bool {
 	windowCount := max(minQueuedWindowCount, int(minQueueDuration/p.estimateRTT()))
-	return int64(p.lanes[laneData].countUnsentBytes()) > int64(windowCount)*int64(p.path.WindowBytes())
+	return int64(p.lanes[laneData].countUnsentBytes()) > int64(windowCount)*int64(p.path.CountUsableWindowBytes())
 }
 
 // hasAlmostFullLane applies the limits of enqueueMessage with a margin.

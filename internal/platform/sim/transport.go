@@ -93,7 +93,7 @@ func (p *peer) isIdle() bool { return p.window.BytesInFlight() == 0 && p.countUn
 
 func (p *peer) hasDataBacklog() bool {
 	unsentBytes := p.lanes[platform.ClassData].unsentBytes
-	return unsentBytes > 0 && unsentBytes > max(minQueuedWindowCount, int(minQueueDuration/p.estimateRTT()))*p.window.WindowBytes()
+	return unsentBytes > 0 && unsentBytes > max(minQueuedWindowCount, int(minQueueDuration/p.estimateRTT()))*p.window.CountUsableWindowBytes()
 }
 
 func (p *peer) hasAlmostFullLane() bool {
