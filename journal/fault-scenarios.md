@@ -17,3 +17,22 @@ One run each on a 32-core VM, with the scenarios' own seeds and limits. The firs
 
 This host was saturated by 300 nodes, so the last two rows say nothing about failover time. The profiles of 12 nodes show no added
 CPU time. Single runs cannot tell whether the fixes caused either failure.
+
+## Both failures, traced
+
+| Scenario | Commit | Busiest host | Outcome |
+| --- | --- | --- | --- |
+| `small_disks`, both commits together | `3cd1378` | 62% | Passed, with 8 s to spare. |
+| | `005bf5f` | 61% | **Failed**: 35 of 240,340 results were missing at the deadline. |
+| `dropout` at half size, alone | `3cd1378` | 100% | **Failed** with 44 violations. None of 190 submissions was accepted, and a join took 71 s. Two more runs, stopped early, looked the same. |
+| The same, on another VM, with counters of control messages | `9da7ba8` | 96% | Passed. 74 of 177 submissions were accepted, and a join took 4 s. |
+| `keyed_state`, `out_of_range`, `quorum_loss`, `gray_variant.sh all`; up to three at once | `c14c979` | 87% | Passed. |
+| `overload`, partly beside unit tests | `c14c979` | 52% | Passed; goodput ratios 1.00, 0.11 and 1.55. |
+
+Both commits drain `small_disks` at the same rate, and the busiest pipeline ends it alone at about 190 results a second. Its results are late, not lost.
+
+In `dropout`, the voters' links overflowed with 3.4 GB of control messages. About 70% of the executed operations were resends that several voters
+had proposed. That is HANG-59; its fix leaves 1.0 GB and 10%. The first host also lagged before any fault, so it may have been slower.
+
+That run also reported P3, as `field_half` had. The node's log shows a hot standby that replayed from an older checkpoint while the owner ran, and was promoted
+8 s later. The checker compared its start with the checkpoint at its first step instead of at its restore, and [was corrected](changed-tests.md).

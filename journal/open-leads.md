@@ -4,41 +4,39 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 
 ## Loss or wrong answer
 
-- `consume` acknowledges what the reader of a TCP socket has not read (seen once).
-- A Go start step may reset keyed state that a rescale has moved.
-- If a `flush` inside a generator that `publish_all` reads times out, the next `flush` succeeds without the generator's rest.
-- A late `OpenCursor` can recreate a deleted cursor, as can a consumer that is still running. A late `Acknowledge` can move a recreated one.
-- A salvage can take the bounds of a replica that followed a manifest which no survivor knows.
-- A client or node with the old layout can subscribe for the first time after the new tasks run, and is then not inherited.
-- After an interrupted run without append, `stored_count` is a sum over partitions. A different repetition may store messages before it fails.
-- After a rollback, the count of a deleted pipeline can satisfy `--min-spooled`. Spool producers do not fence earlier runs.
-- An empty node adopts whichever cluster polls it first.
-- The P3 report of `005bf5f` in [`field_half`](fault-scenarios.md) was not traced.
+- A Go consumer with `StopAtEnd` on a node with a stale layout may succeed without a cursor (the stream form of LOSS-41).
+- A consumer of an earlier release, or one that misses two forced recoveries, may skip results (LOSS-43).
+- A forced recovery may undo a change of stages, or be followed by another update under the same revision number.
+- A spool also evicts finished producers after 1,024, so a late first batch may be stored again (WRONG-14).
+- After a rollback, the count of a deleted pipeline satisfies an equal `--min-spooled` (LOSS-40).
+- A program of subprocess protocol 3 that numbers its replies, instead of copying the step's number, has WRONG-25.
+- Missed counts were too low in 2 of 12 random histories of changes. One is unexplained, and may be the checker's fault.
+- An empty node that reaches only the remnant of an earlier cluster for 3 s adopts it (HANG-61).
 
 ## Hang
 
-- Fixed timeouts and assumed rates on links of 500 kbit/s: `replog/progress.go`, `control/publisher.go`, artifact uploads and state exports.
-- A fleet on a saturated host [recovers slowly](fault-scenarios.md).
-- With unequal zones, the loss of the large one may keep the quorum but no witness majority.
-- `hasStateGrown` may block timers that delete state. A much lower `disk-limit` with one large segment was not tried.
-- An isolated handler that blocks before `agent.Main` may never fall back. Matching the records of threads can take quadratic time.
-- An update that a forced recovery undoes may strand tasks. Sixteen restarts of a voter in one configuration leave its disk unverified.
+- A keyed step can store a value that is larger than the space left to copy it. Compaction then stalls, unless a timer deletes it.
+- A batch that starts with a timer and does not fit on the disk is not requeued, so expiry timers wait behind it.
+- At 500 kbit/s and 400 ms, an import of 1.2 MB took 237 s, and the client sent 8 MB. `--timeout` and health see no progress within
+  one slow message, and health then advises more disk. Relayed routes and the Python client were not run on such links.
+- In the simulated radio, followers were still replaced at 8 and 20 KiB/s; `replog/slow_link_test.go` starts at 32 KiB/s.
+- Python's `_resolve_mismatch` asks all partitions, so an unavailable one can block a publish to another.
+- `Fetch` limits its senders per task group, so many final stages with large results may overload a node.
+- Matching the records of threads can take quadratic time.
 
 ## Security
 
-- Without a token, each connection can hold 8 MiB and 4,096 streams. Streams have no shared budget, and packed lists are not counted.
-- The authority has no name constraints, and the list of revoked nodes is unsigned.
+- Without a token, each connection can fill its receive window of 8 MiB. Authenticated streams have no shared budget.
+- An artifact with `TOKEN=furrow1…` is not refused.
+- The authority has no name constraints, and the list of revoked nodes is unsigned. Either change needs the offline key or the hosts in advance.
 
 ## Tests
 
-- `TestFailoverEntryNamesItsTasksAndTheWholeOutage` fails on 5 of 40 other seeds, because it also measures the wait for the assignment.
-- `TestOwnerIsReplacedForEachGrayFault/slow_cpu` fails on 2 of 8 other seeds, and `TestNothingMovesWhenAllNodesAreEquallySlow` on 1 of 24.
-- The simulator's `checkHealth` ignores zones, and can demand seven voters where five are correct.
-- The testbed's checker misses a restart after a ballot increase without a step, and accepts a ballot of 0.
-- `TestSpoolUnderRandomFaults` fails on seed 30259, alone among 2,000. The producer gets `SPOOL_LOST` for a damaged batch and
-  starts a new run. The disk is lost 18 ms after its start, before the upload has told the operator, and the checker counts only that report.
-- No tester has run anything against the fixes of SECURITY-1 to 3, LOSS-17, LOSS-23 to 25, LOSS-35, HANG-1 to 4, HANG-36, HANG-38,
-  WRONG-24 to 27, OTHER-9 and OTHER-10. Many others were only read, and so were the repairs of regressions.
+- `TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair` times out on one of seven other seeds.
+- The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
+- [Untraced reports](changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
+- No tester has run anything against the fixes of SECURITY-3, 8 and 9, HANG-36, 38, 60 and 63 to 75, LOSS-37, WRONG-25 and 27, and OTHER-9, 10, 14, 23, 25
+  and 26, except for a few runs of HANG-64. No tester's run reached the restart of HANG-12. The repairs of the latest finds were rerun only with their own scripts.
 
 ## Reproducers that need an adaptation
 
