@@ -14,8 +14,9 @@ const (
 	maxEventCount = 100
 	// moveMergeInterval joins the planned moves of one rebalancing step into one event.
 	moveMergeInterval = 2 * time.Second
-	// connectionCheckInterval is how often a timeline checks that it has a quorum.
-	connectionCheckInterval = 2 * time.Second
+	// connectionCheckInterval is how often a timeline checks that it has a quorum. Only two consecutive failures count,
+	// because a new voter is not connected until its first polls are answered.
+	connectionCheckInterval = time.Second
 	// reconnectionPeriod is how long after the return of a quorum the failures of the time without one are still recorded.
 	reconnectionPeriod = 10 * time.Second
 )
@@ -52,19 +53,23 @@ type timeline struct {
 	departedNodes map[string]bool
 	// Events before delayedUntil may have happened much earlier.
 	delayedUntil time.Duration
+	// wasDisconnected is the result of the last connection check. The time before the start counts as a failed one.
+	wasDisconnected bool
 }
 
 func newTimeline(env platform.Env, state *controlstate.State) *timeline {
-	t := &timeline{env: env, state: state, absentNodes: absentNodes{}, departedNodes: map[string]bool{}}
+	t := &timeline{env: env, state: state, absentNodes: absentNodes{}, departedNodes: map[string]bool{}, wasDisconnected: true}
 	t.recordChange(controlstate.Change{})
 	return t
 }
 
 func (t *timeline) watchConnection(control Control) {
 	t.env.Clock.AfterFunc(connectionCheckInterval, func() { t.watchConnection(control) })
-	if !control.IsConnected() && len(t.state.Pipelines()) > 0 {
+	isDisconnected := !control.IsConnected() && len(t.state.Pipelines()) > 0
+	if isDisconnected && t.wasDisconnected {
 		t.delayedUntil = t.env.Clock.Now() + reconnectionPeriod
 	}
+	t.wasDisconnected = isDisconnected
 }
 
 func (t *timeline) recordChange(change controlstate.Change) {
