@@ -15,6 +15,9 @@ only because it had a failover. A run on real processes showed that.
 
 **Cost.** One position for each output in the checkpoints of a recovered cluster.
 
-**What remains.** Clients of earlier releases send no epoch. A consumer that was away during two recoveries is compared only with the second.
+**What remains.** Clients of earlier releases send no epoch.
+
+**Variants.** An independent model tester skipped results across two recoveries, and with a Python fetch before an older acknowledgement. The task now keeps the start of every generation, and
+Python sends the epoch of the acknowledged result (`TestResultStaysReplacedAfterASecondRecovery`, `test_acknowledgement_has_the_epoch_of_its_own_fetch`).
 
 **Test.** `TestReconnectingConsumerDoesNotSkipRecoveredResults`.

@@ -39,7 +39,8 @@ class Consumer:
         # They keep a late request from recreating a deleted cursor, or from moving its successor.
         self._cursor_indexes: dict[str, str] = {}
         # They keep results that a forced recovery has replaced from acknowledging their replacements.
-        self._received_epochs: dict[str, int] = {}
+        # By id prefix and epoch, the highest sequence that a fetch has returned.
+        self._received_sequences: dict[str, dict[int, int]] = {}
         self.missed_count = 0
         """The results that the other consumers had acknowledged before this one first subscribed."""
 
@@ -60,7 +61,8 @@ class Consumer:
             self._cursor_indexes.update(response.get("cursorIndexes", {}))
             for cursor in response.get("cursors", []):
                 prefix, epoch = _get_id_prefix(cursor.get("resultId", "")), int(cursor.get("receivedEpoch", 0))
-                self._received_epochs[prefix] = max(self._received_epochs.get(prefix, 0), epoch)
+                sequences = self._received_sequences.setdefault(prefix, {})
+                sequences[epoch] = max(sequences.get(epoch, 0), int(cursor["sequence"]))
             if (missed_count := int(response.get("missedCount", 0))) > self.missed_count:
                 self.missed_count = missed_count
                 warnings.warn(
@@ -81,11 +83,15 @@ class Consumer:
                 "sequence": item.sequence,
                 "resultId": item.id,
                 "cursorIndex": self._cursor_indexes.get(_get_id_prefix(item.id), "0"),
-                "receivedEpoch": str(self._received_epochs.get(_get_id_prefix(item.id), 0)),
+                "receivedEpoch": str(self._find_received_epoch(item)),
             }
             for item in results
         ]
         self._connection.call_procedure("Acknowledge", {**self._target, "cursors": cursors})
+
+    def _find_received_epoch(self, result: Result) -> int:
+        sequences = self._received_sequences.get(_get_id_prefix(result.id), {})
+        return max((epoch for epoch, sequence in sequences.items() if sequence >= result.sequence), default=0)
 
 
 def _get_id_prefix(result_id: str) -> str:

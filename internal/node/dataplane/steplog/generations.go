@@ -1,15 +1,25 @@
 package steplog
 
-import "furrow.example/furrow/internal/node/controlplane/controlstate"
+import (
+	"slices"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
+)
 
 func (s *State) recordGenerationStart(edge Edge, position Position) {
-	if edge.IsClientEdge() && controlstate.GenerationOf(position.Epoch) > controlstate.GenerationOf(s.generationStarts[edge].Epoch) {
-		s.generationStarts[edge] = position
+	generation := controlstate.GenerationOf(position.Epoch)
+	if edge.IsClientEdge() && generation > 0 && !slices.ContainsFunc(s.generationStarts, func(start *steplogpb.EdgePosition) bool {
+		return Edge(start.Edge) == edge && controlstate.GenerationOf(start.Position.GetEpoch()) >= generation
+	}) {
+		s.generationStarts = append(s.generationStarts, &steplogpb.EdgePosition{Edge: uint32(edge), Position: position.Encode()})
 	}
 }
 
 // IsReplaced reports whether a forced recovery has given the sequence number of a message of epoch to another message.
 func (s *State) IsReplaced(edge Edge, sequence, epoch uint64) bool {
-	start := s.generationStarts[edge]
-	return epoch != 0 && sequence >= start.Sequence && controlstate.GenerationOf(epoch) < controlstate.GenerationOf(start.Epoch)
+	return epoch != 0 && slices.ContainsFunc(s.generationStarts, func(start *steplogpb.EdgePosition) bool {
+		return Edge(start.Edge) == edge && sequence >= start.Position.GetSequence() &&
+			controlstate.GenerationOf(epoch) < controlstate.GenerationOf(start.Position.GetEpoch())
+	})
 }

@@ -38,3 +38,12 @@ func TestCheckpointKeepsEvictedRunIDs(t *testing.T) {
 	}
 	require.EqualValues(t, 5, state.GetMaxEvictedRunID())
 }
+
+func TestResultStaysReplacedAfterASecondRecovery(t *testing.T) {
+	state := decodeState(nil)
+	state.recordGenerationStart(ResultEdge, Position{Sequence: 6, Epoch: 1 << 32})
+	state.recordGenerationStart(ResultEdge, Position{Sequence: 14, Epoch: 2 << 32})
+	state = decodeState(state.encode())
+	require.True(t, state.IsReplaced(ResultEdge, 10, 100))
+	require.False(t, state.IsReplaced(ResultEdge, 10, 1<<32))
+}

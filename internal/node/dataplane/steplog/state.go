@@ -23,8 +23,8 @@ type State struct {
 	acknowledged map[Edge]Position
 	failures     map[string]*steplogpb.Failure
 	deadLetters  deadLetterCopies
-	// generationStarts holds the first message of each client edge after a forced recovery.
-	generationStarts map[Edge]Position
+	// generationStarts holds the first message of each client edge after each forced recovery.
+	generationStarts []*steplogpb.EdgePosition
 
 	hasStarted              bool
 	inputCount, outputCount uint64

@@ -21,7 +21,7 @@ func (s *State) encode() *steplogpb.State {
 		MaxEvictedRunId:       s.producers.maxEvictedRunID,
 		Timers:                s.ListTimers(),
 		Acknowledged:          encodeEdgePositions(s.acknowledged),
-		GenerationStarts:      encodeEdgePositions(s.generationStarts),
+		GenerationStarts:      slices.Clone(s.generationStarts),
 		Failures:              platform.ListSortedValues(s.failures),
 		HasStarted:            s.hasStarted,
 		InputCount:            s.inputCount,
@@ -77,7 +77,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		reportedVersion: encoded.GetReportedVersion(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}
-	state.generationStarts = decodeEdgePositions(encoded.GetGenerationStarts())
+	state.generationStarts = slices.Clone(encoded.GetGenerationStarts())
 	for _, input := range encoded.GetInputs() {
 		state.applyInput(input)
 	}

@@ -1969,7 +1969,7 @@ type State struct {
 	MaxEvictedIncarnation uint64 `protobuf:"varint,42,opt,name=max_evicted_incarnation,json=maxEvictedIncarnation,proto3" json:"max_evicted_incarnation,omitempty"`
 	// The highest forgotten_index of the evicted producers.
 	MaxEvictedRunId uint64 `protobuf:"varint,43,opt,name=max_evicted_run_id,json=maxEvictedRunId,proto3" json:"max_evicted_run_id,omitempty"`
-	// The first message of each client edge after the latest forced recovery that has one.
+	// The first message of each client edge after each forced recovery that has one.
 	GenerationStarts []*EdgePosition `protobuf:"bytes,44,rep,name=generation_starts,json=generationStarts,proto3" json:"generation_starts,omitempty"`
 	DeadLetters      []*DeadLetter   `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
 	LayoutVersion    uint64          `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
