@@ -17,3 +17,4 @@ host is known.
 
 **TCP.** There `SIOCOUTQ` falls to zero when the peer's kernel has the bytes. TCP has no receipt for a read, so the writer sees the same packets whether or not the reader
 has read them, until that closes. Waiting for the close would acknowledge nothing under `--follow`, and hang with a reader that waits for the exit.
+`TestUnreadResultsInATCPSocketAreNotAcknowledged` shows this open case on a loopback connection, as an expected failure.
