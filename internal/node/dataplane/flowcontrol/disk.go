@@ -94,13 +94,26 @@ func (d Disk) CountQuotaBytes(log LogSize) int64 {
 // remains available to purpose.
 //
 // The working sets of many blocked logs take the headroom of repairs. A small repair may therefore share their space, of which
-// it leaves half of its own size.
+// it leaves half of its own size. Of the last 1/32 of the capacity in that space, it leaves twice its size.
 func (d Disk) CountGrowthBytes(purpose Purpose, storedBytes int64) int64 {
-	growthBytes := (shareFactor*d.CountAvailableBytes(purpose) - storedBytes) / (shareFactor + 1)
-	if purpose == PurposeRepair {
-		return max(growthBytes, (2*d.CountAvailableBytes(PurposeWorkingSet)-storedBytes)/3)
+	growthBytes := d.countGrowthBeforeHeadroom(purpose, storedBytes)
+	if purpose != PurposeRepair {
+		return growthBytes
 	}
-	return growthBytes
+	sharedBytes := d.CountAvailableBytes(PurposeWorkingSet)
+	maxBytes := max(sharedBytes-d.CapacityBytes>>(PurposeWorkingSet+1), (sharedBytes-2*storedBytes)/3)
+	return max(growthBytes, min((2*sharedBytes-storedBytes)/3, maxBytes))
+}
+
+func (d Disk) countGrowthBeforeHeadroom(purpose Purpose, storedBytes int64) int64 {
+	return (shareFactor*d.CountAvailableBytes(purpose) - storedBytes) / (shareFactor + 1)
+}
+
+// AdmitsRepair reports whether a replica of storedBytes may add byteCount of its missingBytes. It shares the space of
+// working sets only if all missingBytes fit, because an incomplete copy would keep that space without restoring a replica.
+func (d Disk) AdmitsRepair(storedBytes, byteCount, missingBytes int64) bool {
+	return byteCount <= d.countGrowthBeforeHeadroom(PurposeRepair, storedBytes) ||
+		max(byteCount, missingBytes) <= d.CountGrowthBytes(PurposeRepair, storedBytes)
 }
 
 // CountSpoolBytes returns how much a spool may add. It leaves the two copies that a chain requires for a message of

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/node/dataplane/flowcontrol"
+	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -112,11 +113,38 @@ func (d *diskAdmission) admitsSteps() bool {
 }
 
 // admitsBytes is the limit that a replica of storedBytes enforces, whatever its owner believes about the disk.
-func admitsBytes(disk flowcontrol.Disk, class platform.Class, storedBytes int64, byteCount int) bool {
+// missingBytes is the rest of its repair, or 0 if that is unknown.
+func admitsBytes(disk flowcontrol.Disk, class platform.Class, storedBytes int64, byteCount int, missingBytes int64) bool {
 	if class == platform.ClassBulk {
-		return int64(byteCount) <= disk.CountGrowthBytes(flowcontrol.PurposeRepair, storedBytes)
+		return disk.AdmitsRepair(storedBytes, int64(byteCount), missingBytes)
 	}
 	return int64(byteCount) <= disk.CountWritableBytes()
+}
+
+// estimateRepairBytes returns the size of the closed entries that held lacks, at the mean size of the local entries.
+func (c *content) estimateRepairBytes(held manifest.Extents) int64 {
+	var localCount, missingCount uint64
+	for _, extent := range c.localExtents() {
+		localCount += extent.Last - extent.First + 1
+	}
+	openIndex := c.layout.LastSegment().FirstIndex
+	for index := c.layout.FindMissing(held, c.findRepairStart()); index < openIndex; {
+		endIndex := min(c.layout.FindHeld(held, index), openIndex)
+		missingCount += endIndex - index
+		index = c.layout.FindMissing(held, endIndex)
+	}
+	return c.local.ByteCount() / int64(max(1, localCount)) * int64(missingCount)
+}
+
+// admitsWrite is admitsBytes for the disk of f. The rest of a repair is at most the size that fitsCopy requires, or else
+// a follower could be chosen and replaced in turn.
+func (d *diskAdmission) admitsWrite(f *follower, class platform.Class, byteCount int) bool {
+	localBytes := d.content.local.ByteCount()
+	storedBytes, missingBytes := min(f.storedBytes, localBytes), int64(0)
+	if class == platform.ClassBulk {
+		missingBytes = min(d.content.estimateRepairBytes(f.held), localBytes-storedBytes)
+	}
+	return admitsBytes(d.session.peers.get(f.member.Name).usage, class, storedBytes, byteCount, missingBytes)
 }
 
 // isFull reports whether another follower would help the log, or the disk of f.

@@ -78,7 +78,7 @@ func (f *fetcher) startRead(from uint64, maxBytes int, done func([]Entry)) {
 }
 
 func (f *fetcher) canStore(byteCount int) bool {
-	return admitsBytes(f.disk.measure(), platform.ClassBulk, f.local.ByteCount(), byteCount)
+	return admitsBytes(f.disk.measure(), platform.ClassBulk, f.local.ByteCount(), byteCount, f.estimateRepairBytes(f.localExtents()))
 }
 
 func (f *fetcher) cancelAll() { f.fetches = nil }

@@ -48,7 +48,7 @@ func (l *Log) allowsForwarding(f *follower) bool {
 // canForward reports whether extent is what target must be sent next, and fits on its disk.
 func (l *Log) canForward(target *follower, extent manifest.Extent, byteCount int) bool {
 	return l.layout.FindMissing(target.sent, l.commitIndex+1) == extent.First &&
-		admitsBytes(l.peers.get(target.member.Name).usage, platform.ClassData, target.storedBytes, target.tail.byteCount+byteCount)
+		l.disks.admitsWrite(target, platform.ClassData, target.tail.byteCount+byteCount)
 }
 
 func (l *Log) recordForwardedWrite(target *follower, write sentWrite) {

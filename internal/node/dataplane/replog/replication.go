@@ -142,7 +142,7 @@ func (l *Log) sendEntries(f, target *follower, class platform.Class, firstIndex,
 		}
 		// The reported usage includes this log's own reservation.
 		isReserved := class == platform.ClassData && l.disks.reservation.isGranted()
-		if !isReserved && !admitsBytes(l.peers.get(name).usage, class, min(f.storedBytes, l.RetainedBytes()), queue.byteCount+byteCount) {
+		if !isReserved && !l.disks.admitsWrite(f, class, queue.byteCount+byteCount) {
 			l.RefreshDiskUsage()
 			return true
 		}

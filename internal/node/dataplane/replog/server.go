@@ -112,7 +112,7 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	target.Trim(write.FirstIndex)
 	class := platform.Class(write.Class)
 	reply := &replogpb.WriteReply{Counter: write.Counter}
-	reply.IsRefused = byteCount > 0 && !admitsBytes(s.disk.measureFor(origin.task), class, target.ByteCount(), byteCount)
+	reply.IsRefused = byteCount > 0 && !admitsBytes(s.disk.measureFor(origin.task), class, target.ByteCount(), byteCount, 0)
 	if !reply.IsRefused {
 		storeEntries(target, write.Entries)
 	}
