@@ -26,6 +26,8 @@ before its upgrade. Raising the protocol version at once was rejected: a returni
 
 After a recovery that an earlier release has run, an upgraded replica replaces its bounds at an old owner's manifest, or once its view shows that the salvage has ended.
 No new code takes part when such a cluster admits a node of an earlier release.
+Its state names no founder of the generation, so that node's log messages are still accepted, and its discarded trims can erase the log
+(expected failure: `TestNodeOfAnEarlierReleaseIsIgnoredAfterARecoveryByAnEarlierRelease` in `control`).
 
 **Tests.** `TestReturningNodesDiscardTheLogsOfTheirGeneration` and `TestDiscardedTaskDoesNotStopItsRecoveredUpstreamTask` in `internal/testing/simulator`;
 `recovery_release_test.go` in `control`; `TestOwnerOfProtocolVersion2ReplacesTheBoundsOfADiscardedGeneration` in `replog`.

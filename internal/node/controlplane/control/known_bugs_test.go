@@ -2,6 +2,9 @@ package control
 
 import (
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -29,4 +32,19 @@ func TestRetryIsRecognizedAfterManyOtherRequests(t *testing.T) {
 	}
 	setPaused(1, true)
 	knownbug.ExpectFailure(t, "WRONG-20", !state.Pipelines()[0].IsPaused)
+}
+
+func TestNodeOfAnEarlierReleaseIsIgnoredAfterARecoveryByAnEarlierRelease(t *testing.T) {
+	c := startMixedCluster(t)
+	c.crashNodes("n3")
+	c.mustForceRecovery("n0")
+	recovered := c.services["n0"]
+	c.clearGenerationFounder(recovered.state)
+	recovered.peerFilter.header = nil // The cached header has the hash of the founder.
+
+	c.startNodes("n3")
+	c.RunFor(20 * time.Second)
+	require.Equal(t, recovered.state.Generation(), c.services["n3"].state.Generation())
+	require.Empty(t, recovered.state.GenerationFounder())
+	knownbug.ExpectFailure(t, "LOSS-17", !c.isLogMessageDelivered(c.Host("n3").Env().Network, "n0"))
 }

@@ -21,6 +21,15 @@ func (c *testCluster) isLogMessageDelivered(network platform.Network, to string)
 	return isDelivered
 }
 
+// clearGenerationFounder converts state to the result of a forced recovery by an earlier release.
+func (c *testCluster) clearGenerationFounder(state *controlstate.State) {
+	snapshot := state.Encode()
+	snapshot.GenerationFounder = ""
+	decoded, err := controlstate.DecodeState(snapshot)
+	require.NoError(c, err)
+	state.Replace(decoded)
+}
+
 func TestNodeOfEarlierClusterLeavesQuorumIntact(t *testing.T) {
 	c := startCluster(t, 1, 5, 5)
 	for range 3 { // The earlier cluster gets the higher configuration epoch.
@@ -71,11 +80,7 @@ func TestGenerationWithoutAuthorizationIsIgnored(t *testing.T) {
 			service := c.services["n5"]
 			service.view.Fork(func(state *controlstate.State) {
 				state.StartGeneration(1, service.joiner.node)
-				snapshot := state.Encode()
-				snapshot.GenerationFounder = ""
-				decoded, err := controlstate.DecodeState(snapshot)
-				require.NoError(c, err)
-				state.Replace(decoded)
+				c.clearGenerationFounder(state)
 			})
 			service.announceChange()
 		},
