@@ -12,3 +12,6 @@
 
 **Gap.** An independent model tester of connectors wrote 99,000 entries under a key of 4 KiB, which took over 1.5 GiB. The log repeats the
 key in each write and timer, so the limit of 128 MiB now counts it too (`TestKeyOfEachKeyedTimerCountsTowardTheStepSize`).
+
+**What remains.** Each subscription that reads the log decodes its own copy of a large output, so memory grows with the number of
+reading stages (expected failure: `TestReadingStagesShareTheMemoryOfALargeOutput` in `proxy`).
