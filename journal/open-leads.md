@@ -5,12 +5,13 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 ## Loss or wrong answer
 
 - A Go consumer with `StopAtEnd` on a node with a stale layout may succeed without a cursor (the stream form of LOSS-41).
-- A consumer of an earlier release, or one that misses two forced recoveries, may skip results (LOSS-43).
+- A consumer of an earlier release may skip results after a forced recovery (LOSS-43).
 - A forced recovery may undo a change of stages, or be followed by another update under the same revision number.
 - A spool also evicts finished producers after 1,024, so a late first batch may be stored again (WRONG-14).
 - After a rollback, the count of a deleted pipeline satisfies an equal `--min-spooled` (LOSS-40).
 - A program of subprocess protocol 3 that numbers its replies, instead of copying the step's number, has WRONG-25.
 - Missed counts were too low in 2 of 12 random histories of changes. One is unexplained, and may be the checker's fault.
+  A consumer that first subscribes during an update can get no warning (WRONG-36).
 - An empty node that reaches only the remnant of an earlier cluster for 3 s adopts it (HANG-61).
 
 ## Hang
@@ -22,6 +23,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - In the simulated radio, followers were still replaced at 8 and 20 KiB/s; `replog/slow_link_test.go` starts at 32 KiB/s.
 - Python's `_resolve_mismatch` asks all partitions, so an unavailable one can block a publish to another.
 - `Fetch` limits its senders per task group, so many final stages with large results may overload a node.
+- A few large entries can inflate the estimate of a repair, and delay it on a nearly full disk (HANG-75).
 - Matching the records of threads can take quadratic time.
 
 ## Security
@@ -33,6 +35,8 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 ## Tests
 
 - `TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair` times out on one of seven other seeds.
+- `checkHealth` counts degraded nodes as eligible voters. That failed seed 41575 of `TestGraphChangesUnderRandomFaults` on `c14c979`,
+  in which four nodes stayed degraded for an unknown reason.
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
 - [Untraced reports](changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
 - No tester has run anything against the fixes of SECURITY-3, 8 and 9, HANG-36, 38, 60 and 63 to 75, LOSS-37, WRONG-25 and 27, and OTHER-9, 10, 14, 23, 25
