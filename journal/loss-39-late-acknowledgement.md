@@ -20,3 +20,4 @@ request: its late copy equals that of a new consumer, and creates a cursor that 
 
 **After an update.** An independent model tester found that a refused `Fetch` created cursors in the tasks of a rescale. It now checks a known cursor first ("deleted consumer gets
 no cursor in new tasks"). A deleted consumer that still runs does subscribe to new tasks if it uses streams, or if all its known tasks are gone. Nothing is lost, and a second deletion removes it.
+`TestDeletedStreamingConsumerGetsNoCursorInNewTasks` shows the open case of `consume --follow` and an added stage, as an expected failure.
