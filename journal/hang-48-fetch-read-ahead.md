@@ -27,3 +27,4 @@ the fastest from filling the response. The streams of a stage share 32 MiB.
 
 **Long round trips.** An independent model tester found that every `Fetch` failed at a round trip of 1.1 s. Without results, it now waits 6 s instead of 2 s for a partition with a live
 owner (`TestFetchWaitsForALivePartitionWithLongRoundTrips`). Three of four nodes then return the result, so a client that changes nodes progresses. The failure of the fourth was not traced.
+A `Fetch` still fails if a live owner takes more than 6 s in total, which `TestFetchWaitsForALivePartitionBeyondTheFixedTimeout` shows in virtual time, as an expected failure.
