@@ -6,6 +6,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 
 - A Go consumer with `StopAtEnd` on a node with a stale layout may succeed without a cursor (the stream form of LOSS-41).
 - A consumer of an earlier release may skip results after a forced recovery (LOSS-43).
+- Results that replace lost ones after a forced recovery may reuse their ids, so a consumer that deduplicates would drop them.
 - A forced recovery may undo a change of stages, or be followed by another update under the same revision number.
 - A spool also evicts finished producers after 1,024, so a late first batch may be stored again (WRONG-14).
 - After a rollback, the count of a deleted pipeline satisfies an equal `--min-spooled` (LOSS-40).
@@ -24,6 +25,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - Python's `_resolve_mismatch` asks all partitions, so an unavailable one can block a publish to another.
 - `Fetch` limits its senders per task group, so many final stages with large results may overload a node.
 - A few large entries can inflate the estimate of a repair, and delay it on a nearly full disk (HANG-75).
+- Disk reservations omit former followers, so a full one may stall a log until its witnesses return (HANG-21).
 - Matching the records of threads can take quadratic time.
 
 ## Security
@@ -40,7 +42,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
 - [Untraced reports](changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
 - No tester has run anything against the fixes of SECURITY-3, 8 and 9, HANG-36, 38, 60 and 63 to 75, LOSS-37, WRONG-25 and 27, and OTHER-9, 10, 14, 23, 25
-  and 26, except for a few runs of HANG-64. No tester's run reached the restart of HANG-12. The repairs of the latest finds were rerun only with their own scripts.
+  and 26, except for a few runs of HANG-64 and random histories. No tester's run reached the restart of HANG-12. The repairs of the latest finds were rerun only with their own scripts.
 
 ## Reproducers that need an adaptation
 
