@@ -39,6 +39,8 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - `TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair` times out on one of seven other seeds.
 - `checkHealth` counts degraded nodes as eligible voters. That failed seed 41575 of `TestGraphChangesUnderRandomFaults` on `c14c979`,
   in which four nodes stayed degraded for an unknown reason.
+- No test covers the daemon's restart in HANG-12. `TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas` also passes without
+  the replicas' manifests; only `replog`'s salvage test needs them.
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
 - [Untraced reports](changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
 - No tester has run anything against the fixes of SECURITY-3, 8 and 9, HANG-36, 38, 60 and 63 to 75, LOSS-37, WRONG-25 and 27, and OTHER-9, 10, 14, 23, 25

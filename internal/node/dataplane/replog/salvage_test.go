@@ -102,3 +102,25 @@ func TestSalvageResumesFromARestartedReplicaThatFollowedALaterOwner(t *testing.T
 		third.requireComplete()
 	}
 }
+
+func TestWriteOfProtocolVersion2BeforeTheViewKeepsDiscardedBoundsReplaceable(t *testing.T) {
+	const recoveredEpoch = 1<<32 + 1
+	c, owner := startLog(t, 3, 10)
+	owner.trim(11)
+	c.RunFor(time.Second)
+
+	follower := c.nodes["n1"]
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		require.False(t, packet.From.Name == "n1" && packet.To == "n2", "n1 has replied with discarded bounds: %v", message)
+		return true
+	})
+	entries := &replogpb.Entries{Epoch: recoveredEpoch, FirstIndex: 1, Data: [][]byte{{1}}}
+	write := &replogpb.Write{Incarnation: follower.env.Self.Incarnation, FirstIndex: 1, Entries: entries}
+	origin := request{from: "n2", task: owner.history.task, epoch: recoveredEpoch}
+	follower.service.server.serveWrite(origin, write)
+	c.RunFor(5*testSyncDelay + testRoundTrip)
+
+	write.ReplacesEarlierBounds = true
+	follower.service.server.serveWrite(origin, write)
+	require.Equal(t, 1, c.countEntries("n1"))
+}

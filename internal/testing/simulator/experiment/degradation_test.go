@@ -47,12 +47,9 @@ func TestNothingMovesWhenAllNodesAreEquallySlow(t *testing.T) {
 	for _, fault := range grayFaults {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()
-			// Two adjacent fades, or one with lost heartbeats around it, can exceed the detector's timeout.
 			moveCount, failedNodes := runFleetFault(t, loadTinyScenario(t), fault.Fault)
-			require.LessOrEqual(t, len(failedNodes), 1)
-			if len(failedNodes) == 0 {
-				require.Zero(t, moveCount)
-			}
+			require.Empty(t, failedNodes)
+			require.Zero(t, moveCount)
 
 			withoutFades := loadTinyScenario(t)
 			withoutFades.Network.Fades = nil
