@@ -39,6 +39,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - `TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair` times out on one of seven other seeds.
 - `checkHealth` counts degraded nodes as eligible voters. That failed seed 41575 of `TestGraphChangesUnderRandomFaults` on `c14c979`,
   in which four nodes stayed degraded for an unknown reason.
+- No test fails if `Fetch` stops deferring its partitions (HANG-48); on three nodes it reads local replicas, so sent bytes show nothing.
 - No test covers the daemon's restart in HANG-12. `TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas` also passes without
   the replicas' manifests; only `replog`'s salvage test needs them.
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
