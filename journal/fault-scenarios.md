@@ -28,11 +28,14 @@ CPU time. Single runs cannot tell whether the fixes caused either failure.
 | The same, on another VM, with counters of control messages | `9da7ba8` | 96% | Passed. 74 of 177 submissions were accepted, and a join took 4 s. |
 | `keyed_state`, `out_of_range`, `quorum_loss`, `gray_variant.sh all`; up to three at once | `c14c979` | 87% | Passed. |
 | `overload`, partly beside unit tests | `c14c979` | 52% | Passed; goodput ratios 1.00, 0.11 and 1.55. |
+| `small_disks` | `49acf56` | 35% | Passed. |
+| `dropout` at half size, alone, on a third VM | `49acf56` | 99% | **Failed** with 13 violations: 5,353 of 376,410 results were missing at the deadline. 34 of 201 submissions were accepted, and a join took 16 s. |
 
 Both commits drain `small_disks` at the same rate, and the busiest pipeline ends it alone at about 190 results a second. Its results are late, not lost.
 
 In `dropout`, the voters' links overflowed with 3.4 GB of control messages. About 70% of the executed operations were resends that several voters
 had proposed. That is HANG-59; its fix leaves 1.0 GB and 10%. The first host also lagged before any fault, so it may have been slower.
+In the last run, all tasks ran at the end, and 497 pipelines were complete. The other three had a backlog before `yield_map`, whose cause was not traced.
 
 That run also reported P3, as `field_half` had. The node's log shows a hot standby that replayed from an older checkpoint while the owner ran, and was promoted
 8 s later. The checker compared its start with the checkpoint at its first step instead of at its restore, and [was corrected](changed-tests.md).

@@ -17,6 +17,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 
 ## Hang
 
+- A fleet on a saturated host still [recovers slowly](fault-scenarios.md).
 - A keyed step can store a value that is larger than the space left to copy it. Compaction then stalls, unless a timer deletes it.
 - A batch that starts with a timer and does not fit on the disk is not requeued, so expiry timers wait behind it.
 - At 500 kbit/s and 400 ms, an import of 1.2 MB took 237 s, and the client sent 8 MB. `--timeout` and health see no progress within
