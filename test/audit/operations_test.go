@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -54,6 +55,18 @@ func (i *injector) moveTask(gateway *node, task *furrowv1.TaskStatus, target *no
 	return gateway.direct.MoveTask(ctx, task.GetPipeline(), task.GetStage(), task.GetPartition(), target.Name)
 }
 
+// moveTaskAfterProbation repeats a move while target is degraded, as it can be after an earlier fault or a stall of the machine.
+func (i *injector) moveTaskAfterProbation(gateway *node, task *furrowv1.TaskStatus, target *node) (err error) {
+	i.waitForSuccess(func(context.Context) error {
+		err = i.moveTask(gateway, task, target)
+		if errcode.Of(err) == errcode.InvalidArgument && strings.HasSuffix(err.Error(), fmt.Sprintf("node %q is degraded", target.Name)) {
+			return err
+		}
+		return nil
+	})
+	return err
+}
+
 // moveEveryTask alternates between targets with and without a replica. The rebalancer may end a move with CONFLICT.
 func (i *injector) moveEveryTask() {
 	gateway, movedCount := i.Nodes[i.random.IntN(len(i.Nodes))], 0
@@ -63,7 +76,7 @@ func (i *injector) moveEveryTask() {
 		i.random.Shuffle(len(targets), func(a, b int) { targets[a], targets[b] = targets[b], targets[a] })
 		isPreferred := func(member *node) bool { return slices.Contains(before.GetReplicas(), member.Name) == (index%2 == 0) }
 		target := targets[max(0, slices.IndexFunc(targets, isPreferred))]
-		if err := i.moveTask(gateway, before, target); errcode.Of(err) != errcode.Conflict {
+		if err := i.moveTaskAfterProbation(gateway, before, target); errcode.Of(err) != errcode.Conflict {
 			require.NoError(i.t, err)
 			after := i.listTasks(gateway, i.pipeline)[index]
 			require.Equal(i.t, target.Name, after.GetNode(), "owner after the move of %v", before)

@@ -68,6 +68,8 @@ type Monitor struct {
 	alarm    *platform.Alarm
 
 	sampleCount int
+	// joinCount is that of this node at the last sample. A node can be Down and join again between two samples.
+	joinCount uint64
 	// laggingCount is the number of samples with sustained lag in the present episode.
 	laggingCount int
 	lastReport   *degradationpb.LagReport
@@ -111,10 +113,13 @@ func (m *Monitor) findOwnRecord() (*controlstate.Node, bool) {
 func (m *Monitor) takeSample() {
 	m.alarm.Reset(sampleInterval)
 	own, found := m.findOwnRecord()
-	if !found {
+	if !found || own.JoinCount != m.joinCount {
 		m.peers.peers, m.judge.excessLag = nil, 0 // Pending echoes would measure the outage.
+	}
+	if !found {
 		return
 	}
+	m.joinCount = own.JoinCount
 	taken := sample{
 		time: m.env.Clock.Now(), diskLag: m.disk.measureLag(), echoLag: m.peers.measureLag(),
 		lossRate: m.detector.GetRecentLossRate(), fadeTimeout: m.getFadeTimeout(),
