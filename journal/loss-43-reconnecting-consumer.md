@@ -15,9 +15,21 @@ only because it had a failover. A run on real processes showed that.
 
 **Cost.** One position for each output in the checkpoints of a recovered cluster.
 
-**What remains.** Clients of earlier releases send no epoch.
-
 **Variants.** An independent model tester skipped results across two recoveries, and with a Python fetch before an older acknowledgement. The task now keeps the start of every generation, and
 Python sends the epoch of the acknowledged result (`TestResultStaysReplacedAfterASecondRecovery`, `test_acknowledgement_has_the_epoch_of_its_own_fetch`).
 
 **Test.** `TestReconnectingConsumerDoesNotSkipRecoveredResults`.
+
+## Clients that send no epoch
+
+**Symptom.** On real processes, `furrow consume` of both releases skipped five results, and so did JSON acknowledgements.
+
+**Fix.** The node takes the epoch from the `resultId`, or from the last result that it has sent on the stream. Without either, a request may not pass
+the first result of a generation that the cursor has not passed, unless it is an acknowledgement of a consumer that has subscribed at this owner.
+
+**Cost.** Such a client can get a needless `CONFLICT` if it reconnects, or its task fails over, between its first recovered result and the acknowledgement of that.
+
+**What remains, and why.** A client without `resultId`, as in `53e6b59`, that fetches again and then acknowledges a batch from before the recovery.
+That request equals the acknowledgement of the new batch in every byte.
+
+**Tests.** `TestConsumerWithoutEpochsDoesNotSkipRecoveredResults`, `TestDiscardedResultIsNotAcknowledgedWithoutItsIDAfterAnotherFetch` (expected failure).

@@ -10,6 +10,7 @@ import (
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -39,6 +40,9 @@ func (s *server) Acknowledge(
 	}
 	err = s.awaitTasks(ctx, slices.Collect(maps.Keys(cursors)), func(task ident.TaskID, done func(error)) func() {
 		history := gateway.ConsumerHistory{CursorIndex: cursors[task].GetCursorIndex(), ReceivedEpoch: cursors[task].GetReceivedEpoch()}
+		if id := cursors[task].GetResultId(); id != "" && history.ReceivedEpoch == 0 {
+			history.ReceivedEpoch = steplog.ParseIDEpoch(id)
+		}
 		return s.node.Gateway.AcknowledgeCursor(task, selectOutput(deadLetters), consumer, history, cursors[task].GetSequence(), done)
 	})
 	return buildResponse(&furrowv1.AcknowledgeResponse{}, err)

@@ -68,7 +68,7 @@ func findCursorTask(pipeline *controlstate.Pipeline, cursor *furrowv1.Cursor, de
 	}
 	for _, stageIndex := range stageIndexes {
 		task := ident.NewTaskID(pipeline.ID, stageIndex, int(cursor.GetPartition()%ident.MaxParallelism))
-		if id := cursor.GetResultId(); id == "" || id == gateway.FormatResultID(task, selectOutput(deadLetters), cursor.GetSequence()) {
+		if id := cursor.GetResultId(); id == "" || gateway.IsResultID(id, task, selectOutput(deadLetters), cursor.GetSequence()) {
 			return findOutputTask(pipeline, stageIndex, cursor.GetPartition(), deadLetters)
 		}
 	}

@@ -121,7 +121,7 @@ func (r *recovery) finish() {
 		r.fail(errcode.Conflict, "the nodes %v run an earlier release; upgrade them first", outdated)
 		return
 	}
-	report.Generation += 1 + r.env.Random.Uint64N(maxGenerationStep)
+	report.Generation = max(report.Generation+1, controlstate.MinTaggedGeneration) + r.env.Random.Uint64N(maxGenerationStep)
 	r.env.Logger.Warn("forcing recovery", "generation", report.Generation, "missing_voters", report.MissingVoters)
 	r.view.Fork(func(state *controlstate.State) {
 		// The next voters are chosen among the nodes that are Up, and too many absent ones would lose the quorum again.

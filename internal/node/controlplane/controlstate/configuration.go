@@ -9,6 +9,13 @@ import (
 // generationShift positions the cluster generation in configuration epochs and task epochs.
 const generationShift = 32
 
+// MinTaggedGeneration is the lowest cluster generation that message ids include. Earlier releases, whose messages must
+// keep their ids, stay below it for at least 64 forced recoveries. The value is part of the disk format.
+const MinTaggedGeneration = 1 << 18
+
+// MaxUntaggedEpoch is the last epoch before MinTaggedGeneration.
+const MaxUntaggedEpoch = MinTaggedGeneration<<generationShift - 1
+
 // ClusterID returns the random id that was drawn at bootstrap, or 0 if this state knows no cluster.
 func (s *State) ClusterID() uint64 { return s.clusterID }
 
@@ -31,8 +38,11 @@ func (s *State) AncestorGenerations() []uint64 { return s.ancestorGenerations }
 // GenerationOf returns the cluster generation of a configuration epoch, task epoch or witness generation.
 func GenerationOf(epoch uint64) uint64 { return epoch >> generationShift }
 
+// GetFirstEpoch returns the lowest epoch of a cluster generation.
+func GetFirstEpoch(generation uint64) uint64 { return generation << generationShift }
+
 // TruncateToGeneration returns the value that precedes all epochs of the same cluster generation as epoch.
-func TruncateToGeneration(epoch uint64) uint64 { return GenerationOf(epoch) << generationShift }
+func TruncateToGeneration(epoch uint64) uint64 { return GetFirstEpoch(GenerationOf(epoch)) }
 
 // Voters returns the voters of the consensus configuration, in the configuration's order.
 func (s *State) Voters() []ident.Member { return s.voters }

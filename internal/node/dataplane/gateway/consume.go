@@ -40,9 +40,9 @@ func FormatResultIDPrefix(task ident.TaskID, output Output) string {
 	return string(steplog.NewMessageIDPrefix(task, steplog.Edge(output)))
 }
 
-// FormatResultID returns the ID of the result with the given sequence number.
-func FormatResultID(task ident.TaskID, output Output, sequence uint64) string {
-	return steplog.NewMessageIDPrefix(task, steplog.Edge(output)).FormatID(sequence)
+// IsResultID reports whether id belongs to a result with the given sequence number, in any cluster generation.
+func IsResultID(id string, task ident.TaskID, output Output, sequence uint64) bool {
+	return id == steplog.NewMessageIDPrefix(task, steplog.Edge(output)).FormatID(sequence, steplog.ParseIDEpoch(id))
 }
 
 // ConsumerHistory is what a consumer knows from earlier subscriptions. A request fails with CONFLICT if the task contradicts a field that is not 0.
@@ -191,7 +191,7 @@ func (s *Subscription) receiveBatch(batch proxy.Batch) {
 		s.hasEnded = s.transfer.stream.HasEnded()
 		results := make([]Result, len(batch.Messages))
 		for index, message := range batch.Messages {
-			id := s.idPrefix.FormatID(message.Sequence)
+			id := s.idPrefix.FormatID(message.Sequence, message.Epoch)
 			results[index] = Result{Sequence: message.Sequence, ID: id, Key: message.Key, Payload: message.Payload, Epoch: message.Epoch}
 		}
 		s.endSequence = max(s.endSequence, s.transfer.stream.EndSequence())

@@ -164,7 +164,7 @@ func (b *Inbox) TakeFrom(upstream ident.TaskID) (Input, bool) {
 	message, byteCount := in.buffer.pop(1)
 	in.position = message.Position
 	in.subscription.GrantCredit(byteCount)
-	return Input{Message: message, Upstream: upstream, ID: in.idPrefix.FormatID(message.Sequence)}, true
+	return Input{Message: message, Upstream: upstream, ID: in.idPrefix.FormatID(message.Sequence, message.Epoch)}, true
 }
 
 // IsExhausted reports whether every message that an upstream task is known to have committed was taken.

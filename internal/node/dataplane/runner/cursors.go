@@ -8,6 +8,11 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
+type cursorName struct {
+	edge     steplog.Edge
+	consumer string
+}
+
 // openCursor answers with the position from which a consumer subscribes. By then the consumer's cursor has committed,
 // so no other consumer's acknowledgement can trim what it is about to read.
 func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
@@ -38,6 +43,10 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 		c.failIfOwner(newReplacedResultsError(task, edge, request.Consumer))
 		return
 	}
+	if c.request.ReceivedEpoch == 0 && state.MayBeReplaced(edge, request.GetAfterSequence(), cursor.Sequence) {
+		c.failIfOwner(newUnverifiedResultsError(task, edge, request.Consumer))
+		return
+	}
 	// A late acknowledgement of the consumer's previous run may have released what this one was about to read.
 	isReleasedByConsumer := after != nil && cursor.MissedCount <= *after && *after < acknowledged.Sequence
 	if after != nil && !isReleasedByConsumer {
@@ -55,6 +64,7 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	}
 
 	registerConsumer(task, &steplogpb.Cursor{Edge: request.Edge, Consumer: request.Consumer, Scope: request.Scope, DeletedCount: cursor.DeletedCount})
+	task.openedCursors[cursorName{edge, request.Consumer}] = true
 	reply := &proxypb.Reply{Position: start.Encode(), EndSequence: end.Sequence, CursorIndex: task.writer.GetNextIndex() - 1}
 	if cursor.Sequence == cursor.MissedCount { // Until it acknowledges, the consumer may not have received an earlier reply.
 		reply.MissedCount = cursor.MissedCount + cursor.DeletedCount
@@ -77,6 +87,7 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 	case request.IsDeleted:
 		if cursor.StartIndex <= getMaxStartIndex(task, c) {
 			appendCursor(task, request)
+			delete(task.openedCursors, cursorName{edge, request.Consumer})
 			if isRegistered {
 				task.router.reportIfOrphaned(cursor, true)
 			}
@@ -89,6 +100,10 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 		return
 	case task.writer.State().IsReplaced(edge, sequence, c.request.ReceivedEpoch):
 		c.failIfOwner(newReplacedResultsError(task, edge, request.Consumer))
+		return
+	case c.request.ReceivedEpoch == 0 && !task.openedCursors[cursorName{edge, request.Consumer}] &&
+		task.writer.State().MayBeReplaced(edge, sequence, cursor.Sequence):
+		c.failIfOwner(newUnverifiedResultsError(task, edge, request.Consumer))
 		return
 	case sequence > end.Sequence:
 		c.failIfOwner(errcode.New(errcode.InvalidArgument, "consumer %q acknowledged sequence %d, but the %s of task %s end at %d",
@@ -108,6 +123,11 @@ func newDeletedCursorError(task *ownedTask, edge steplog.Edge, consumer string) 
 func newReplacedResultsError(task *ownedTask, edge steplog.Edge, consumer string) error {
 	return errcode.New(errcode.Conflict, "consumer %q has received %s of task %s that a forced recovery has replaced; start it again to read the new ones",
 		consumer, edge, task.id)
+}
+
+func newUnverifiedResultsError(task *ownedTask, edge steplog.Edge, consumer string) error {
+	return errcode.New(errcode.Conflict, "consumer %q sent no received_epoch, and may have %s of task %s that a forced recovery has replaced; "+
+		"start it again to read from its cursor", consumer, edge, task.id)
 }
 
 // checkConsumer reports whether a request names a consumer of a client edge. If not, it answers c.

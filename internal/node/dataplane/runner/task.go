@@ -41,6 +41,8 @@ type ownedTask struct {
 	throttle     *throttle
 	token        *fencingToken
 	isolation    *handlerIsolation
+	// openedCursors holds the consumers that have subscribed in this epoch, and so read this log and not a discarded one.
+	openedCursors map[cursorName]bool
 	// export and stateImport are the latest transfers of state, if any.
 	export      *stateExport
 	stateImport *stateImport
@@ -64,7 +66,7 @@ type ownedTask struct {
 // at once and runs beside it: neighbors are contacted, the instance starts, and the local entries are replayed.
 func startTask(shared *dependencies, record *controlstate.Task, pipeline *controlstate.Pipeline, prepared preparation) *ownedTask {
 	t := &ownedTask{dependencies: shared, id: record.ID, epoch: record.Epoch, pipeline: pipeline, inbox: prepared.inbox}
-	t.minRevision = record.MinRevision
+	t.minRevision, t.openedCursors = record.MinRevision, map[cursorName]bool{}
 	t.directory = t.directories.takeDirectory(t.id)
 	t.acquisitionTime = t.env.Clock.Now()
 	t.advanceAlarm = platform.NewAlarm(t.env.Clock, t.advanceTask)

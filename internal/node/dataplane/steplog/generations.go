@@ -23,3 +23,11 @@ func (s *State) IsReplaced(edge Edge, sequence, epoch uint64) bool {
 			controlstate.GenerationOf(epoch) < controlstate.GenerationOf(start.Position.GetEpoch())
 	})
 }
+
+// MayBeReplaced is IsReplaced for a message whose epoch is unknown. Its reader has the messages of this log up to cursor.
+func (s *State) MayBeReplaced(edge Edge, sequence, cursor uint64) bool {
+	return slices.ContainsFunc(s.generationStarts, func(start *steplogpb.EdgePosition) bool {
+		first := DecodePosition(start.Position)
+		return Edge(start.Edge) == edge && cursor < first.Sequence && first.Sequence <= sequence && first.Epoch > controlstate.MaxUntaggedEpoch
+	})
+}

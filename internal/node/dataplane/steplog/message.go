@@ -8,8 +8,10 @@ package steplog
 
 import (
 	"strconv"
+	"strings"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
@@ -56,9 +58,24 @@ func NewMessageIDPrefix(sender ident.TaskID, edge Edge) MessageIDPrefix {
 	return MessageIDPrefix(sender.String() + "/" + edge.String() + "/")
 }
 
-// FormatID returns the id of the message with the given sequence number.
-func (p MessageIDPrefix) FormatID(sequence uint64) string {
-	return string(p) + strconv.FormatUint(sequence, 10)
+// generationTag precedes the cluster generation in an id. It has no slash, at which clients split off the prefix.
+const generationTag = "-r"
+
+// FormatID returns the id of the message that was created in epoch. A forced recovery reuses the sequence numbers of
+// lost messages, so later ids include its generation.
+func (p MessageIDPrefix) FormatID(sequence, epoch uint64) string {
+	id := string(p) + strconv.FormatUint(sequence, 10)
+	if epoch > controlstate.MaxUntaggedEpoch {
+		id += generationTag + strconv.FormatUint(controlstate.GenerationOf(epoch), 10)
+	}
+	return id
+}
+
+// ParseIDEpoch returns an epoch for which FormatID returns id, if id is valid. Its generation is not below the message's.
+func ParseIDEpoch(id string) uint64 {
+	_, tag, _ := strings.Cut(id[strings.LastIndexByte(id, '/')+1:], generationTag)
+	generation, _ := strconv.ParseUint(tag, 10, 32)
+	return max(controlstate.GetFirstEpoch(generation), controlstate.MaxUntaggedEpoch)
 }
 
 // Position names a message of an edge. The zero Position precedes the first message.
