@@ -23,8 +23,22 @@ the fastest from filling the response. The streams of a stage share 32 MiB.
 
 **Cost.** Up to three more round trips for a backlog of small results in many partitions. Partitions that do not fit share the calls equally only on average.
 
-**Test.** `TestFetchAdmitsOnlyThePartitionsWhoseResultsFit`, `TestDeferredSubscriptionPullsNoResultBeforeResume`, `TestFetchReturnsTheResultsOfManyPartitions`.
+**Test.** `TestFetchOfOneResultStartsFewTransfers`, `TestFetchAdmitsOnlyThePartitionsWhoseResultsFit`, `TestDeferredSubscriptionPullsNoResultBeforeResume`, `TestFetchReturnsTheResultsOfManyPartitions`.
 
-**Long round trips.** An independent model tester found that every `Fetch` failed at a round trip of 1.1 s. Without results, it now waits 6 s instead of 2 s for a partition with a live
-owner (`TestFetchWaitsForALivePartitionWithLongRoundTrips`). Three of four nodes then return the result, so a client that changes nodes progresses. The failure of the fourth was not traced.
-A `Fetch` still fails if a live owner takes more than 6 s in total, which `TestFetchWaitsForALivePartitionBeyondTheFixedTimeout` shows in virtual time, as an expected failure.
+## Long round trips
+
+**Found by** an independent model tester: every `Fetch` failed at a round trip of 1.1 s. A first fix waited 6 s instead of 2 s for a partition with a live owner,
+but only without results. One node of four still failed.
+
+**Cause.** A trace showed that this node had the result after one round trip, and stopped waiting at 2 s. Opening a remote cursor takes two round trips,
+so the check that all partitions retain results for a new consumer then refused the response. The 6 s were also a total, not a limit for each step.
+
+**Wrong guess.** The failing node was taken for the slowest one. It was the fastest.
+
+**Fix.** A `Fetch` that must register its consumer waits for the cursors of all partitions with live owners. The 6 s count from the latest
+opening or first delivery of any partition.
+
+**Cost.** Such a `Fetch` fails after 6 s instead of 2 s if an owner is live but does not answer.
+
+**Test.** `TestFirstFetchWithAResultWaitsForTheCursorsOfDistantPartitions`, `TestFetchWaitsForALivePartitionBeyondTheFixedTimeout`.
+The reproducer's 16 requests on four nodes all succeeded in two runs.

@@ -11,3 +11,18 @@
 **Cost.** One retry.
 
 **Test.** `TestFirstFetchOnAStaleNodeRegistersWithTheNewTasks`.
+
+## The same with streams
+
+**Found by** a model developer, by reading, and reproduced on a simulated node.
+
+**Symptom.** `furrow consume`, or a Go consumer with `StopAtEnd`, could succeed on such a node without a result or a cursor.
+
+**Cause.** A stream polls the layout every 250 ms, so it could report the end of the deleted task before the update. The client subscribes to
+further tasks only until that first report.
+
+**Fix.** The stream reads the layout again before it reports a deleted task, and sends both in one response. That also serves released clients.
+
+**Cost.** One event on the node's loop.
+
+**Test.** `TestEndOfADeletedTaskComesWithTheLayoutThatReplacesIt`.

@@ -56,16 +56,26 @@ func (s *server) ConsumeStream(
 	if err != nil {
 		return err
 	}
-	if err := authorizeConsumer(ctx, first.GetConsumer()); err != nil {
+	c, err := s.openConsumeSession(ctx, first)
+	if err != nil {
 		return err
+	}
+	defer c.results.unsubscribe()
+	go c.commitCursor()
+	return serveStream(c.session, stream, c, first)
+}
+
+func (s *server) openConsumeSession(ctx context.Context, first *furrowv1.ConsumeStreamRequest) (*consumeSession, error) {
+	if err := authorizeConsumer(ctx, first.GetConsumer()); err != nil {
+		return nil, err
 	}
 	pipeline, err := s.findPipelineByID(ctx, ident.PipelineID(first.GetTask().GetPipelineId()))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	task, err := findStreamTask(pipeline, first.GetTask(), first.GetDeadLetters())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c := &consumeSession{
 		session: s.newSession(ctx, task, s.node.Gateway.SelectConsumerNodes), consumer: first.GetConsumer(),
@@ -75,9 +85,7 @@ func (s *server) ConsumeStream(
 	windowBytes := stageWindowBytes / max(1, int(pipeline.Spec.GetStages()[task.StageIndex()].GetParallelism()))
 	history := gateway.ConsumerHistory{CursorIndex: first.GetCursorIndex(), ReceivedEpoch: first.GetReceivedEpoch()}
 	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), history, first.AfterSequence, windowBytes, false, c.changed, c.fail)
-	defer c.results.unsubscribe()
-	go c.commitCursor()
-	return serveStream(c.session, stream, c, first)
+	return c, nil
 }
 
 func (c *consumeSession) handleRequest(request *furrowv1.ConsumeStreamRequest) error {
@@ -139,6 +147,10 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 	}
 	if !c.hasSentEnd && c.results.hasEnded() {
 		response.HasEnded, c.hasSentEnd = true, true
+	}
+	// The polled layout may predate the deletion, and a client subscribes to the successors only with the task's first response.
+	if !wire.IsKeepalive(response) && c.results.isTaskDeleted() && c.loop.Call(c.ctx, c.routes.updateRoute) != nil {
+		return &furrowv1.ConsumeStreamResponse{Route: route}, true
 	}
 	response.MissedCount, response.Layout = c.results.takeMissedCount(), c.takeLayout()
 	return response, wire.IsKeepalive(response)

@@ -27,7 +27,8 @@ const (
 	maxFetchWait            = time.Minute
 	// partitionTimeout is how long an unavailable partition delays the results of the others.
 	partitionTimeout = 2 * time.Second
-	// livePartitionTimeout replaces it for a partition with a live owner, while the others have no results.
+	// livePartitionTimeout replaces it for a partition with a live owner, while the response needs it. It counts from the
+	// latest progress of any partition.
 	livePartitionTimeout = 3 * partitionTimeout
 )
 
@@ -58,6 +59,9 @@ type fetch struct {
 	remainingCount int
 	remainingBytes int
 	startTime      time.Time
+	// progressCount counts the open cursors and the first deliveries. It last grew at progressOffset after startTime.
+	progressCount  int
+	progressOffset time.Duration
 }
 
 func (s *server) Fetch(
@@ -108,13 +112,13 @@ func (s *server) Fetch(
 		f.partitions = append(f.partitions, fetchedPartition{queue, cursor, idPrefix, task.StageIndex(), hasLiveOwner[task], &fetchShare{}, false})
 	}
 	err = f.waitForResults(ctx, changed, wait)
+	if err == nil && len(request.Msg.GetCursorIndexes()) == 0 { // Otherwise an earlier request has registered the consumer, and new tasks inherit it.
+		err = f.waitForRegistration(ctx, changed, consumer)
+	}
 	for _, partition := range f.partitions {
 		f.response.MissedCount += partition.queue.takeMissedCount()
 		partition.cursor.CursorIndex = partition.queue.getCursorIndex()
 		f.response.CursorIndexes[partition.idPrefix] = partition.cursor.GetCursorIndex()
-	}
-	if len(request.Msg.GetCursorIndexes()) == 0 { // Otherwise an earlier request has registered the consumer, and new tasks inherit it.
-		err = cmp.Or(err, f.checkRegistration(consumer))
 	}
 	return buildResponse(f.response, cmp.Or(err, s.checkFetchedRevision(ctx, f, pipeline)))
 }
@@ -154,6 +158,36 @@ func (s *server) checkFetchedRevision(ctx context.Context, f *fetch, fetched *co
 	return err
 }
 
+// waitForRegistration is checkRegistration after the partitions have had time to answer, if all have a live owner.
+func (f *fetch) waitForRegistration(ctx context.Context, changed signal, consumer string) error {
+	isUnavailable := func(p fetchedPartition) bool { return !p.hasLiveOwner && !p.queue.isRegistered() }
+	for {
+		err := f.checkRegistration(consumer)
+		if err == nil || slices.ContainsFunc(f.partitions, isUnavailable) {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(livePartitionTimeout - time.Since(f.updateProgressTime())):
+			return err
+		}
+	}
+}
+
+// updateProgressTime returns when a call last found that a partition had opened its cursor or made its first delivery.
+func (f *fetch) updateProgressTime() time.Time {
+	count := 0
+	for _, p := range f.partitions {
+		count += p.queue.countProgress()
+	}
+	if count > f.progressCount {
+		f.progressCount, f.progressOffset = count, time.Since(f.startTime)
+	}
+	return f.startTime.Add(f.progressOffset)
+}
+
 // checkRegistration keeps a new consumer from succeeding before all partitions retain results for it. One that has
 // acknowledged a result continues to read the available partitions.
 func (f *fetch) checkRegistration(consumer string) error {
@@ -186,6 +220,7 @@ func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Du
 	for {
 		f.takeResults()
 		f.resumePartitions()
+		progressTime := f.updateProgressTime()
 		hasCaughtUp := !slices.ContainsFunc(f.listServedPartitions(), func(p fetchedPartition) bool { return !p.queue.hasCaughtUp() })
 		timeout := time.Duration(0)
 		if len(f.response.GetResults()) == 0 {
@@ -209,7 +244,7 @@ func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Du
 			if hasCaughtUp || len(f.response.GetResults()) > 0 {
 				return nil
 			}
-			if !slices.ContainsFunc(f.partitions, f.mayStillDeliver) {
+			if !slices.ContainsFunc(f.partitions, func(p fetchedPartition) bool { return p.mayStillDeliver(progressTime) }) {
 				return errcode.New(errcode.Unavailable, "some partitions did not answer within %v, and the others have no results", timeout)
 			}
 			extension += partitionTimeout
@@ -217,8 +252,8 @@ func (f *fetch) waitForResults(ctx context.Context, changed signal, wait time.Du
 	}
 }
 
-func (f *fetch) mayStillDeliver(p fetchedPartition) bool {
-	return p.queue.isReceivingFirstResult(partitionTimeout) || p.hasLiveOwner && !p.queue.hasCaughtUp() && time.Since(f.startTime) < livePartitionTimeout
+func (p fetchedPartition) mayStillDeliver(progressTime time.Time) bool {
+	return p.queue.isReceivingFirstResult(partitionTimeout) || p.hasLiveOwner && !p.queue.hasCaughtUp() && time.Since(progressTime) < livePartitionTimeout
 }
 
 // waitForPartitions keeps the partitions that answer first from filling every response of a lagging consumer.

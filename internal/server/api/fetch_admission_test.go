@@ -39,3 +39,32 @@ func TestFetchWaitsForALivePartitionWithLongRoundTrips(t *testing.T) {
 		require.NoError(t, f.waitForResults(t.Context(), changed, 0))
 	})
 }
+
+func TestFetchWaitsForALivePartitionBeyondTheFixedTimeout(t *testing.T) {
+	// Opening the cursor and the first transfer each take responseDelay. Only their sum exceeds livePartitionTimeout.
+	const responseDelay = livePartitionTimeout * 3 / 4
+	synctest.Test(t, func(t *testing.T) {
+		queue, changed := &resultQueue{}, newSignal()
+		f := &fetch{remainingCount: 1, remainingBytes: 1, startTime: time.Now()}
+		f.partitions = []fetchedPartition{{queue: queue, hasLiveOwner: true, isResumed: true, taken: &fetchShare{}}}
+		for delay, flag := range map[time.Duration]*bool{responseDelay: &queue.isOpen, 2 * responseDelay: &queue.hasStarted} {
+			time.AfterFunc(delay, func() {
+				queue.mutex.Lock()
+				defer queue.mutex.Unlock()
+				*flag = true
+				changed.notify()
+			})
+		}
+		require.NoError(t, f.waitForResults(t.Context(), changed, 0))
+	})
+}
+
+func TestFetchFailsWhenALivePartitionMakesNoProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fetch{remainingCount: 1, remainingBytes: 1, startTime: time.Now()}
+		f.partitions = []fetchedPartition{{queue: &resultQueue{}, hasLiveOwner: true, isResumed: true, taken: &fetchShare{}}}
+		require.ErrorContains(t, f.waitForRegistration(t.Context(), newSignal(), "reader"), "has not confirmed")
+		require.ErrorContains(t, f.waitForResults(t.Context(), newSignal(), 0), "did not answer")
+		require.LessOrEqual(t, time.Since(f.startTime), livePartitionTimeout+partitionTimeout)
+	})
+}

@@ -93,6 +93,19 @@ func (q *resultQueue) isRegistered() bool {
 	return q.isOpen || q.hasLast
 }
 
+// countProgress returns 1 once the cursor is open, and 2 from the first delivery.
+func (q *resultQueue) countProgress() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch {
+	case q.hasStarted:
+		return 2
+	case q.isOpen:
+		return 1
+	}
+	return 0
+}
+
 // isTaskDeleted reports whether the task was deleted before the cursor was open.
 func (q *resultQueue) isTaskDeleted() bool {
 	q.mutex.Lock()
