@@ -12,6 +12,9 @@
 
 **Cost.** After a recreation, a program whose stored count lags must drop it once.
 
-**What remains.** If both counts are equal, the count proves nothing, and the rollback is that of [LOSS-29](loss-29-idle-vehicle.md).
+**What remains, and why.** If both counts are equal, the count proves nothing, and the rollback is that of [LOSS-29](loss-29-idle-vehicle.md).
+The restored disk and the request are then the same, byte for byte, as those of a camera that has spooled nothing since the recreation, so a node can only accept both or
+refuse both. Counts that continue across a recreation would differ, but a program uses its count as an index into its input.
+`TestEqualCountOfADeletedPipelineDoesNotHideARollback` shows it, as an expected failure.
 
 **Test.** `TestCountOfADeletedPipelineDoesNotHideARollback`.

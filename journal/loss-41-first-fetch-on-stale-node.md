@@ -14,7 +14,7 @@
 
 ## The same with streams
 
-**Found by** a model developer, by reading, and reproduced on a simulated node.
+**Found by** a model developer, by reading, and reproduced on a simulated node. 18 attempts with real processes missed the interval of 250 ms.
 
 **Symptom.** `furrow consume`, or a Go consumer with `StopAtEnd`, could succeed on such a node without a result or a cursor.
 

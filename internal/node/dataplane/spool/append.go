@@ -18,6 +18,8 @@ const (
 	// maxFinishedProducers is how many finished producers a spool remembers, so that a delayed retry adds no duplicates.
 	maxFinishedProducers = 1024
 	maxCurrentRuns       = 1 << 16
+	// evictedRunID replaces the run id of an evicted producer. No request has it.
+	evictedRunID = 0
 )
 
 // Request is one call of a client. Without messages, it reads the position of its producer.
@@ -77,18 +79,39 @@ func (s *Service) checkRun(request Request) (mayBeRetry bool, _ error) {
 		return false, nil
 	}
 	key := hashProducerPath(request.Pipeline, request.Stage, request.Producer)
-	current, found := s.currentRuns[key]
+	current, found := s.findRun(key)
 	if found && current != request.RunID && len(request.Messages) > 0 {
 		return false, errcode.New(errcode.Conflict, "another run of producer %q has read its position since run_id %d did", request.Producer, request.RunID)
 	}
 	if !found && request.FirstSequence == 0 { // The client only reads a count, and may still retry its messages.
 		return false, nil
 	}
-	if len(s.currentRuns) >= maxCurrentRuns {
-		clear(s.currentRuns)
-	}
-	s.currentRuns[key] = request.RunID
+	s.setRun(key, request.RunID)
 	return !found, nil
+}
+
+func (s *Service) findRun(key uint64) (runID uint64, found bool) {
+	if runID, found = s.currentRuns[key]; !found {
+		runID, found = s.previousRuns[key]
+	}
+	return runID, found
+}
+
+// setRun keeps runID for at least maxCurrentRuns further producers.
+func (s *Service) setRun(key, runID uint64) {
+	if len(s.currentRuns) >= maxCurrentRuns {
+		s.previousRuns, s.currentRuns = s.currentRuns, map[uint64]uint64{}
+	}
+	s.currentRuns[key] = runID
+}
+
+// evictProducer also ends the producer's run, because a late copy of its first request would look like a new producer's.
+func (s *spool) evictProducer(name string) {
+	s.deleteProducer(name)
+	key := hashProducerPath(s.state.Target.GetPipeline(), s.state.Target.GetStage(), name)
+	if _, found := s.findRun(key); found {
+		s.setRun(key, evictedRunID)
+	}
 }
 
 func (s *Service) checkSpooledCount(request Request, spooledCount uint64) error {
@@ -285,7 +308,7 @@ func (s *spool) finishProducer(producer *spoolpb.Producer) {
 	s.writeProducer(producer)
 	if s.finishedProducers = append(s.finishedProducers, producer.Name); len(s.finishedProducers) > maxFinishedProducers {
 		if oldest := s.finishedProducers[0]; s.producers[oldest].GetIsFinished() {
-			s.deleteProducer(oldest)
+			s.evictProducer(oldest)
 		}
 		s.finishedProducers = s.finishedProducers[1:]
 	}

@@ -46,7 +46,8 @@ type Service struct {
 	hasJoined bool
 	markAlarm *platform.Alarm
 	// currentRuns holds the Request.RunID that has last read a position, by hashProducerPath. No request outlives the process.
-	currentRuns map[uint64]uint64
+	// When it is full, it becomes previousRuns.
+	currentRuns, previousRuns map[uint64]uint64
 }
 
 // New loads the stored spools, which may hold limitBytes together, and resumes their upload.
