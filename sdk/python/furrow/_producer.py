@@ -203,7 +203,7 @@ class Producer:
 
     def _resolve_mismatch(self, partition: _Partition) -> bool:
         """Adopt messages that an earlier run had in flight, and that have committed since. Return False otherwise."""
-        stored, run_id, max_deleted_run_id = self._get_stored_positions()[partition.index]
+        stored, run_id, max_deleted_run_id = self._get_stored_positions(partition=partition.index)[partition.index]
         if partition.run_id <= max_deleted_run_id:
             return False
         positions = partition.list_positions()
@@ -217,8 +217,11 @@ class Producer:
         partition.stored, partition.run_id = stored, max(partition.run_id, run_id)
         return True
 
-    def _get_stored_positions(self, min_run_ids: Iterable[int] = ()) -> list[_RunStart]:
+    def _get_stored_positions(self, min_run_ids: Iterable[int] = (), partition: int | None = None) -> list[_RunStart]:
+        """Return the answers of all partitions. If partition is given, only that one is asked, and is meaningful."""
         request = {**self._target, "minRunIds": list(map(str, min_run_ids))}
+        if partition is not None:
+            request["partition"] = partition
         response = self._connection.call_procedure("GetProducer", request)
         # A node before protocol version 3 returns neither the source nor runs. Id 1 precedes all others.
         self._target.update({name: response[name] for name in ("stage", "groupIndex") if name in response})

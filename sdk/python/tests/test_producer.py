@@ -9,6 +9,7 @@ from unittest import mock
 from furrow._connection import FurrowError
 from furrow._producer import Producer
 from furrow._spool import SpoolProducer
+from furrow._xxhash import compute_hash
 
 
 class FakeConnection:
@@ -122,6 +123,22 @@ class ProducerTest(unittest.TestCase):
                     self.assertRaisesRegex(FurrowError, "^CONFLICT.* first 1 messages", producer.flush)
                     send_all([("", "99")])
                     self.assertEqual([0, 99], list(map(int, connection.payloads)))
+
+    def test_mismatch_is_resolved_while_another_partition_is_unavailable(self) -> None:
+        connection = FakeConnection(partition_count=2)
+        producer = Producer(connection, "survey", "", "camera", True)
+        call_procedure, refusals = connection.call_procedure, [FurrowError("PRODUCER_MISMATCH", "run_id is too old")]
+
+        def call_one_partition(procedure: str, request: dict[str, Any]) -> Any:
+            if procedure == "GetProducer" and request.get("partition") != compute_hash(b"plot") % 2:
+                raise FurrowError("UNAVAILABLE", "the other partition has no owner")
+            if procedure == "Publish" and refusals:
+                raise refusals.pop()
+            return call_procedure(procedure, request)
+
+        with mock.patch.object(connection, "call_procedure", call_one_partition):
+            producer.publish("1", key="plot")
+        self.assertEqual([b"1"], connection.payloads)
 
     def test_incomplete_repetition_stores_nothing(self) -> None:
         connection = FakeConnection(partition_count=8)
