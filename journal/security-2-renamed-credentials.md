@@ -14,4 +14,7 @@ keep working.
 
 **Cost.** An upload decompresses its archive once more.
 
-**Test.** `TestArtifactWithRenamedCredentialsIsRefused`, `TestConcatenatedCredentialsAreFound`.
+**Tokens in other files.** A model tester noted that only a YAML field `token` was recognized, and not `TOKEN=…` in a script. Now any token with
+a signature is. A task that needs one must read it from a file on its node.
+
+**Test.** `TestTokenIsFoundInAnyKindOfFile`, `TestArtifactWithRenamedCredentialsIsRefused`, `TestConcatenatedCredentialsAreFound`.

@@ -18,11 +18,11 @@ const (
 	nodeBlockCount      = 3
 )
 
-// configTokenPattern matches the token of a client configuration, in any style of YAML.
-var configTokenPattern = regexp.MustCompile(`(?m)(^\W*|[{,]\s*["']?)token["']?\s*:[\s"'|>-]*furrow1\.\S+\.[A-Z2-7]+\.`)
+// tokenPattern matches an API token. A signature has about 95 characters, so the placeholders of a manual do not match.
+var tokenPattern = regexp.MustCompile(`furrow1\.[\w~-]+\.[A-Z2-7]+\.[\w-]{64}`)
 
-// CheckNoCredentials refuses a valid archive that holds secrets which `furrow init`, `node enroll` or `dev` wrote, under any
-// name. They default to the working directory, so `artifact: .` would copy them to the nodes.
+// CheckNoCredentials refuses a valid archive that holds secrets which `furrow init`, `node enroll`, `token create` or `dev` wrote,
+// under any name. They default to the working directory, so `artifact: .` would copy them to the nodes.
 func CheckNoCredentials(archive []byte) error {
 	_, err := visitEntries(bytes.NewReader(archive), func(header *tar.Header, reader io.Reader) error {
 		if header.Size > maxCredentialFileBytes {
@@ -49,5 +49,5 @@ func holdsCredentials(content []byte) bool {
 			return true
 		}
 	}
-	return bytes.Contains(content, []byte("furrow1.")) && configTokenPattern.Match(content)
+	return tokenPattern.Match(content)
 }
