@@ -19,5 +19,13 @@ request: its late copy equals that of a new consumer, and creates a cursor that 
 **Test.** "deleted consumer cannot move its successor" and "deleted consumer cannot recreate its cursor" in `TestClients`.
 
 **After an update.** An independent model tester found that a refused `Fetch` created cursors in the tasks of a rescale. It now checks a known cursor first ("deleted consumer gets
-no cursor in new tasks"). A deleted consumer that still runs does subscribe to new tasks if it uses streams, or if all its known tasks are gone. Nothing is lost, and a second deletion removes it.
-`TestDeletedStreamingConsumerGetsNoCursorInNewTasks` shows the open case of `consume --follow` and an added stage, as an expected failure.
+no cursor in new tasks").
+
+A stream does the same before it sends the layout of a new revision, as an independent model reviewer proposed. The check runs beside the sender,
+so keepalives continue. It costs one request for each stream and update, and delays the layout by that, or by 2 s if the task does not answer.
+`TestOnlyAStreamWhoseCursorWasDeletedGetsNoNewLayout` covers it. Five pipelines on real processes also no longer showed the bug.
+
+**What remains after an update.** If all tasks that the consumer knows are gone or unavailable, none can report the deletion, and the consumer subscribes
+to the new ones. Nothing is lost, and a second deletion removes it. A new task could refuse each running consumer that it has not inherited. That is no proof of a
+deletion: an update before protocol 3 passes on no consumers, and an unfinished inheritance would have to stop consumers without a quorum.
+`TestDeletedConsumerGetsNoCursorAfterAllItsTasksAreGone` shows the case, as an expected failure.

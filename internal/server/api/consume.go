@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
@@ -81,6 +82,23 @@ func (s *server) DeleteConsumer(
 		err = s.deleteOrphanedConsumer(ctx, pipeline.ID, request.Msg)
 	}
 	return buildResponse(&furrowv1.DeleteConsumerResponse{}, cmp.Or(err, checkScopeComplete(request.Msg.GetScope())))
+}
+
+// checkCursor returns an error only if task reports within partitionTimeout that the cursor with cursorIndex was deleted.
+func (s *server) checkCursor(ctx context.Context, task ident.TaskID, output gateway.Output, consumer string, cursorIndex uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, partitionTimeout)
+	defer cancel()
+	err := s.awaitCompletion(ctx, func(done func(error)) func() {
+		return s.node.Gateway.AcknowledgeCursor(task, output, consumer, gateway.ConsumerHistory{CursorIndex: cursorIndex}, 0, done)
+	})
+	if isCursorRefusal(err) {
+		return err
+	}
+	return nil
+}
+
+func isCursorRefusal(err error) bool {
+	return errcode.Of(err) == errcode.NotFound || errcode.Of(err) == errcode.Conflict
 }
 
 // awaitTasks runs one operation per task, concurrently, and returns the first error.

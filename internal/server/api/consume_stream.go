@@ -37,6 +37,8 @@ type consumeSession struct {
 	durableSequence   atomic.Uint64
 	// sentEpoch is that of the last result sent. It replaces receivedEpoch for a client that sends none.
 	sentEpoch atomic.Uint64
+	// checkedRevision is the newest revision whose layout the client may receive. See mayReceiveLayout.
+	checkedRevision atomic.Uint64
 	// cursorChanged wakes commitCursor.
 	cursorChanged signal
 
@@ -47,6 +49,9 @@ type consumeSession struct {
 	hasSentEnd        bool
 	seenPipeline      *controlstate.Pipeline
 	sentLayout        *furrowv1.PipelineLayout
+	// clientCursorIndex is the cursor index that the client had before the current response, or 0.
+	clientCursorIndex uint64
+	checkingRevision  uint64
 }
 
 func (s *server) ConsumeStream(
@@ -80,8 +85,9 @@ func (s *server) openConsumeSession(ctx context.Context, first *furrowv1.Consume
 	c := &consumeSession{
 		session: s.newSession(ctx, task, s.node.Gateway.SelectConsumerNodes), consumer: first.GetConsumer(),
 		output: selectOutput(first.GetDeadLetters()), cursorChanged: newSignal(), followsLayout: first.GetTask().GroupIndex != nil,
-		afterSequence: first.AfterSequence,
+		afterSequence: first.AfterSequence, clientCursorIndex: first.GetCursorIndex(),
 	}
+	c.checkedRevision.Store(first.GetTask().GetLayoutRevision())
 	windowBytes := stageWindowBytes / max(1, int(pipeline.Spec.GetStages()[task.StageIndex()].GetParallelism()))
 	history := gateway.ConsumerHistory{CursorIndex: first.GetCursorIndex(), ReceivedEpoch: first.GetReceivedEpoch()}
 	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), history, first.AfterSequence, windowBytes, false, c.changed, c.fail)
@@ -153,13 +159,14 @@ func (c *consumeSession) takeResponse(route *furrowv1.Route) (response *furrowv1
 		return &furrowv1.ConsumeStreamResponse{Route: route}, true
 	}
 	response.MissedCount, response.Layout = c.results.takeMissedCount(), c.takeLayout()
+	c.clientCursorIndex = cmp.Or(c.clientCursorIndex, response.GetCursorIndex())
 	return response, wire.IsKeepalive(response)
 }
 
 // takeLayout returns the pipeline's layout, if the client does not have it yet.
 func (c *consumeSession) takeLayout() *furrowv1.PipelineLayout {
 	pipeline := c.routes.pipeline.Load()
-	if pipeline == c.seenPipeline || pipeline.Layout == nil && pipeline.Revision <= 1 {
+	if pipeline == c.seenPipeline || pipeline.Layout == nil && pipeline.Revision <= 1 || !c.mayReceiveLayout(pipeline.Revision) {
 		return nil
 	}
 	c.seenPipeline = pipeline
@@ -175,6 +182,32 @@ func (c *consumeSession) takeLayout() *furrowv1.PipelineLayout {
 		return layout
 	}
 	return nil
+}
+
+// mayReceiveLayout keeps a deleted consumer from subscribing to the tasks of a new revision. It starts a check of the
+// cursor, without delaying keepalives, and returns false until that has ended.
+func (c *consumeSession) mayReceiveLayout(revision uint64) bool {
+	checked, cursorIndex := c.checkedRevision.Load(), c.clientCursorIndex
+	switch failure := context.Cause(c.ctx); {
+	case revision <= checked:
+		return true
+	case cursorIndex == 0 || !c.followsLayout:
+		c.checkedRevision.Store(revision)
+		return true
+	case failure != nil: // If each stream to this task fails at once, the client must still learn of the others.
+		return !isCursorRefusal(failure)
+	case c.checkingRevision <= checked:
+		c.checkingRevision = revision
+		go func() {
+			if err := c.checkCursor(c.ctx, c.task, c.output, c.consumer, cursorIndex); err != nil {
+				c.fail(err)
+			} else if c.ctx.Err() == nil {
+				c.checkedRevision.Store(revision)
+				c.changed.notify()
+			}
+		}()
+	}
+	return false
 }
 
 func (c *consumeSession) isSettled() bool { return c.sentSequence >= c.requestedSequence.Load() }

@@ -133,16 +133,7 @@ func (s *server) checkKnownCursor(ctx context.Context, request *furrowv1.FetchRe
 	if knownIndex < 0 || !slices.ContainsFunc(tasks, func(task ident.TaskID) bool { return getCursorIndex(task) == 0 }) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, partitionTimeout)
-	defer cancel()
-	history := gateway.ConsumerHistory{CursorIndex: getCursorIndex(tasks[knownIndex])}
-	err := s.awaitCompletion(ctx, func(done func(error)) func() {
-		return s.node.Gateway.AcknowledgeCursor(tasks[knownIndex], output, request.GetConsumer(), history, 0, done)
-	})
-	if code := errcode.Of(err); code == errcode.NotFound || code == errcode.Conflict {
-		return err
-	}
-	return nil
+	return s.checkCursor(ctx, tasks[knownIndex], output, request.GetConsumer(), getCursorIndex(tasks[knownIndex]))
 }
 
 // checkFetchedRevision keeps a fetch from succeeding if its tasks were replaced by others, at which it has not registered the consumer.

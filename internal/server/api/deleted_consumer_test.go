@@ -1,0 +1,110 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/server/api/wire"
+	"furrow.example/furrow/internal/testing/knownbug"
+	"furrow.example/furrow/internal/testing/virtualtime"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+)
+
+const addedStageFile = "{name: survey, stages: [{name: a, handler: identity}, {name: b, inputs: [a], handler: identity}, {name: c, inputs: [a], handler: identity}]}"
+
+func updatePipeline(ctx context.Context, t *testing.T, s *server, id ident.PipelineID, pipelineFile string) {
+	file, err := spec.Parse([]byte(pipelineFile))
+	require.NoError(t, err)
+	require.NoError(t, s.submitOperation(ctx, 1, controlstate.UpdatePipeline{ID: id, Revision: 1, Spec: file.Pipeline}))
+}
+
+func deleteReader(ctx context.Context, t *testing.T, s *server) {
+	_, err := s.DeleteConsumer(ctx, connect.NewRequest(&furrowv1.DeleteConsumerRequest{Pipeline: "survey", Consumer: "reader"}))
+	require.NoError(t, err)
+}
+
+// findResponse takes the responses of session as serveStream does, and returns the first that matches, or nil if the session fails before.
+func findResponse(t *testing.T, session *consumeSession, isMatch func(*furrowv1.ConsumeStreamResponse) bool) *furrowv1.ConsumeStreamResponse {
+	for deadline := time.Now().Add(time.Minute); ; {
+		require.True(t, time.Now().Before(deadline), "no response matches")
+		hasFailed := session.ctx.Err() != nil
+		if response, _ := session.takeResponse(session.routes.takeChange()); isMatch(response) {
+			return response
+		}
+		if hasFailed {
+			return nil
+		}
+		select {
+		case <-session.changed:
+		case <-session.ctx.Done():
+		case <-time.After(wire.KeepaliveInterval):
+		}
+	}
+}
+
+func TestOnlyAStreamWhoseCursorWasDeletedGetsNoNewLayout(t *testing.T) {
+	for _, state := range []string{"deleted", "present", "unreachable"} {
+		for _, reconnects := range []bool{false, true} {
+			t.Run(fmt.Sprint(state, ", reconnects ", reconnects), func(t *testing.T) {
+				virtualtime.RunTest(t, func(t *testing.T) {
+					cluster, pipeline := startTwoStagePipeline(t, 1)
+					ctx, s := serveInVirtualTime(t, cluster)
+					first := &furrowv1.ConsumeStreamRequest{
+						Consumer: "reader", Task: &furrowv1.TaskReference{PipelineId: uint64(pipeline.ID), Stage: "b", GroupIndex: new(uint32(1))},
+					}
+					session, err := s.openConsumeSession(ctx, first)
+					require.NoError(t, err)
+					first.CursorIndex = findResponse(t, session, (*furrowv1.ConsumeStreamResponse).GetIsRegistered).GetCursorIndex()
+					switch state {
+					case "deleted":
+						deleteReader(ctx, t, s)
+					case "unreachable":
+						s.loop.Post(func() {
+							cluster.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceGateway }
+						})
+					}
+					updatePipeline(ctx, t, s, pipeline.ID, addedStageFile)
+					if reconnects {
+						session, err = s.openConsumeSession(ctx, first)
+						require.NoError(t, err)
+					}
+
+					response := findResponse(t, session, func(response *furrowv1.ConsumeStreamResponse) bool { return response.GetLayout() != nil })
+					if state == "deleted" {
+						require.Nil(t, response)
+						require.True(t, isCursorRefusal(context.Cause(session.ctx)))
+					} else {
+						require.Len(t, response.GetLayout().GetGroups(), 3)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestDeletedConsumerGetsNoCursorAfterAllItsTasksAreGone(t *testing.T) {
+	var err error
+	virtualtime.RunTest(t, func(t *testing.T) {
+		cluster, pipeline := startTwoStagePipeline(t, 1)
+		ctx, s := serveInVirtualTime(t, cluster)
+		request := &furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader"}
+		response, firstErr := s.Fetch(ctx, connect.NewRequest(request))
+		require.NoError(t, firstErr)
+		request.CursorIndexes = response.Msg.GetCursorIndexes()
+		deleteReader(ctx, t, s)
+		updatePipeline(ctx, t, s, pipeline.ID, fmt.Sprintf(twoStageFormat, 2))
+		time.Sleep(10 * time.Second)
+		_, err = s.Fetch(ctx, connect.NewRequest(request))
+	})
+	knownbug.ExpectFailure(t, "LOSS-39", isCursorRefusal(err))
+}
