@@ -130,3 +130,6 @@ Snapshots of 256 MiB add about 250 ms in both languages, which was not traced. A
 
 `TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair` took 9.06 s instead of 7.6 after an unrelated change. A later checkpoint had
 ended the standby's replay, and the next began only at a tick, up to 2 s later. It now begins at once. Polling for the first checkpoint was a wrong guess.
+
+The same test timed out on 1 of 24 seeds, through its own fault. Its first checkpoint could start just after the test had reset the count, so it
+crashed the owner before any standby was hot, and waited for a promotion that could not occur. It now waits for that checkpoint, and passes on all 24.

@@ -162,6 +162,7 @@ func TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair(t *testing.T)
 	const stateBytes = 4 << 20
 	f := startSlowChain(t, stateBytes, simulator.TaskDelays{StepTime: 5 * time.Millisecond})
 	f.publish(40, 4000)
+	f.waitUntil("the first checkpoint starts", func() bool { return f.snapshotCount > 0 }) // The standby cannot be hot before it.
 	f.waitUntilStandbyIsReady()
 	f.snapshotCount = 0
 	f.publishUntil("a periodic checkpoint starts", 0, func() bool { return f.snapshotCount > 0 })
