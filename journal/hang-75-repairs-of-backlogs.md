@@ -9,5 +9,7 @@
 - **Rejected.** Without any share, [repairs starved](disk-admission.md) among many blocked logs.
 - **Cost.** On disks with less than about 1/8 free, some logs wait longer for their third replica. An owner with a few large
   entries can overestimate the rest, and then waits for more free space than it needs. `small_disks` was not run again.
+- **The estimate,** by reading. For a follower, it is capped by the difference of the two replicas' sizes. Only an owner's own repair can
+  overestimate, which costs it only the share: `AdmitsRepair` admits it without any estimate above the documented 1/8.
 - **Tests.** `TestRepairsThatDoNotFitLeaveSpaceToAnotherPipeline`: 2 s of messages took up to 13 s.
   They now take at most 3.6 s. `TestSuccessiveRepairsLeaveAQuotaToAnEmptyLog` and `TestRepairSharesTheSpaceOfWorkingSetsOnlyIfItCanFinish` cover the two rules.

@@ -52,7 +52,11 @@ func startSharedDisks(t *testing.T, seed uint64) *simulator.Cluster {
 
 // addPipeline submits a source and laterStages, without a consumer.
 func addPipeline(t *testing.T, cluster *simulator.Cluster, name, laterStages string) *chain {
-	pipeline, err := cluster.Submit("name: " + name + "\nstages:\n- {name: source, handler: identity}\n" + laterStages)
+	return submitWithoutConsumer(t, cluster, "name: "+name+"\nstages:\n- {name: source, handler: identity}\n"+laterStages)
+}
+
+func submitWithoutConsumer(t *testing.T, cluster *simulator.Cluster, definition string) *chain {
+	pipeline, err := cluster.Submit(definition)
 	require.NoError(t, err)
 	cluster.World.RunFor(3 * time.Second)
 	c := &chain{Cluster: cluster, t: t, pipeline: pipeline, source: ident.NewTaskID(pipeline.ID, 0, 0)}

@@ -148,3 +148,17 @@ func TestRepairLeavesAFullFollowerForAnyDiskOnWhichItFits(t *testing.T) {
 		require.Contains(t, owner.listReplicas(), others[targetIndex])
 	}
 }
+
+func TestStepLeavesTheReservationOfACheckpointUnlessItsSpareBytesAreFree(t *testing.T) {
+	const checkpointBytes = smallDiskBytes / 4
+	c, owner := startLog(t, 3, 1)
+	limitDisks(c, smallDiskBytes)
+	owner.commitEntries(1, 100)
+	c.waitUntil(time.Second, "the reservation is granted", func() bool { return owner.log.ReserveSpace(checkpointBytes, 0) })
+	for _, stepBytes := range []int64{checkpointBytes / 2, 2 * checkpointBytes} {
+		require.False(t, owner.log.ReserveSpace(stepBytes, smallDiskBytes))
+		require.GreaterOrEqual(t, owner.log.CountReservedBytes(), int64(checkpointBytes))
+	}
+	require.Zero(t, owner.log.CountReservedStepBytes())
+	require.True(t, owner.log.ReserveSpace(checkpointBytes/2, checkpointBytes))
+}

@@ -18,10 +18,11 @@ const (
 
 // diskAdmission applies the rules of flowcontrol.Disk to the three disks of a log.
 type diskAdmission struct {
-	session   *session
-	content   *content
-	local     *localDisk
-	followers *[]*follower
+	session *session
+	content *content
+	local   *localDisk
+	// listFollowers returns the followers that receive new entries, which can include former ones.
+	listFollowers func() []*follower
 
 	workingSetBytes, checkpointBytes int64
 	reservation                      reservation
@@ -68,7 +69,7 @@ func (l *Log) IsDiskPressured() bool { return l.disks.measureSpace().QuotaBytes 
 // RefreshDiskUsage keeps the usage of the followers' disks current while the caller waits for space on them.
 func (l *Log) RefreshDiskUsage() {
 	l.alarm.FireWithin(diskPollInterval)
-	for _, f := range l.followers {
+	for _, f := range l.listWrittenFollowers() {
 		if observed := l.peers.get(f.member.Name); l.env.Clock.Now()-max(observed.usageTime, observed.probeTime) >= diskPollInterval/2 {
 			l.peers.sendProbe(f.member.Name)
 		}
@@ -100,7 +101,7 @@ func (d *diskAdmission) measureSpace() DiskSpace {
 		space.releaseBytes = min(space.releaseBytes, disk.CountReleaseBytes()-d.content.uncommittedBytes)
 	}
 	addDisk(d.session.env.Self.Name, d.local.measure())
-	for _, f := range *d.followers {
+	for _, f := range d.listFollowers() {
 		addDisk(f.member.Name, d.session.peers.get(f.member.Name).usage.WithBytes(d.content.uncommittedBytes))
 	}
 	return space

@@ -7,9 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 func (o *testOwner) startChangeTo(spare string) {
@@ -79,4 +81,49 @@ func TestSuccessorThatFencesOnlyAFormerFollowerStopsTheOwner(t *testing.T) {
 	second.commitEntries(1, 100)
 	first.log.ConfirmOwnership(func() { t.Error("the replaced owner was confirmed") })
 	requireNoCommit(t, first)
+}
+
+// startChangeWithoutWitnesses returns an owner that reaches only its followers and the one that it is replacing.
+func startChangeWithoutWitnesses(t *testing.T) (c *cluster, owner *testOwner, former string) {
+	c, owner, spare := startWithClaims(t)
+	replicas := owner.listReplicas()
+	owner.startChangeTo(spare)
+	for _, name := range c.listOtherNodes(append([]string{spare}, replicas...)...) {
+		c.Isolate(name)
+	}
+	owner.commitEntries(1, 100)
+	require.False(t, owner.log.isSegmentDurable())
+	return c, owner, slices.DeleteFunc(replicas, func(name string) bool { return slices.Contains(owner.listReplicas(), name) })[0]
+}
+
+func TestBacklogLeavesSpaceOnTheDiskOfAFormerFollower(t *testing.T) {
+	const capacityBytes, lastIndex = 4 << 20, 400
+	c, owner, former := startChangeWithoutWitnesses(t)
+	c.Host(former).DiskCapacity = capacityBytes
+	owner.commitEntries(1, 100)
+	owner.appendWhileWritable(lastIndex, 16<<10)
+	runWithinCapacity(c, 10*time.Second)
+	require.Equal(t, owner.log.LastIndex(), owner.commitIndex)
+	require.Equal(t, errcode.Backpressure, owner.log.Status().Code)
+	require.Contains(t, owner.log.Status().Reason, former)
+	require.False(t, c.RunUntil(time.Second, func() bool { return owner.log.ReserveSpace(capacityBytes, 0) }))
+
+	for owner.commitIndex < lastIndex {
+		commitIndex := owner.commitIndex
+		owner.trim(commitIndex)
+		c.waitUntil(5*time.Second, "the trim frees space", func() bool { return owner.commitIndex > commitIndex })
+		c.RunFor(time.Second)
+	}
+	require.False(t, owner.log.isSegmentDurable())
+}
+
+func TestOwnerCommitsWithoutItsFormerFollowerAndMostWitnesses(t *testing.T) {
+	c, owner, former := startChangeWithoutWitnesses(t)
+	c.Isolate(former)
+	owner.appendEntries(1, 100)
+	c.RunFor(30 * time.Second)
+	hasCommitted := owner.commitIndex == owner.log.LastIndex()
+	c.Heal()
+	owner.waitUntilCommitted(10 * time.Second)
+	knownbug.ExpectFailure(t, "HANG-21", hasCommitted)
 }

@@ -93,7 +93,7 @@ func newLog(service *Service, task *controlstate.Task, epoch uint64, observer Ob
 	l.alarm = platform.NewAlarm(l.env.Clock, l.scheduleAdvance)
 	l.witnesses = newWitnessClient(&l.session, task, service.proposer)
 	l.fetcher = &fetcher{session: &l.session, content: &l.content, disk: service.disk, listSources: l.listSources, getSourceHealth: l.getSourceHealth}
-	l.disks = diskAdmission{session: &l.session, content: &l.content, local: service.disk, followers: &l.followers}
+	l.disks = diskAdmission{session: &l.session, content: &l.content, local: service.disk, listFollowers: l.listWrittenFollowers}
 	l.selector = followerSelector{
 		session: &l.session, content: &l.content, disks: &l.disks, witnesses: l.witnesses,
 		control: service.control, placement: service.placement, reviewAlarm: service.reviewAlarm, addFollower: l.addFollower,

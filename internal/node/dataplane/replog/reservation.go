@@ -28,13 +28,17 @@ type reservation struct {
 
 func (r *reservation) isGranted() bool { return r.request != nil && r.grantCount == len(r.nodes) }
 
+// hasSpareBytes distinguishes the request of a step from that of work which frees space, such as a checkpoint.
+func (r *reservation) hasSpareBytes() bool { return r.request.GetSpareBytes() > 0 }
+
 // ReserveSpace reports whether entries of byteCount may be appended because all three disks have space for all of them,
 // and spareBytes beyond that. It ignores the quota. If byteCount exceeds DiskSpace.UnreservedBytes, the disks must grant
 // it first; Observer.OnWritable announces that. A caller for which the space does not exist must ask again later.
 func (l *Log) ReserveSpace(byteCount, spareBytes int64) bool {
 	held, space := &l.disks.reservation, l.disks.measureSpace()
+	isSameKind := held.hasSpareBytes() == (spareBytes > 0)
 	switch {
-	case held.isGranted() && byteCount <= held.remainingBytes:
+	case held.isGranted() && byteCount <= held.remainingBytes && (isSameKind || byteCount+spareBytes <= space.FreeBytes+held.remainingBytes):
 		held.idleDeadline = l.env.Clock.Now() + diskPollInterval
 		return true
 	case byteCount <= space.UnreservedBytes && byteCount+spareBytes <= space.FreeBytes:
@@ -44,7 +48,9 @@ func (l *Log) ReserveSpace(byteCount, spareBytes int64) bool {
 		l.disks.requestReservation(addFraming(byteCount), spareBytes)
 		l.alarm.FireWithin(0)
 	default:
-		l.disks.releaseReservation()
+		if isSameKind { // Otherwise its requester has yet to use it.
+			l.disks.releaseReservation()
+		}
 		l.RefreshDiskUsage()
 	}
 	return false
@@ -58,18 +64,26 @@ func (l *Log) IsReservationPending() bool {
 // CountReservedBytes returns the space that the disks have granted, and appends have not used yet.
 func (l *Log) CountReservedBytes() int64 { return l.disks.reservation.remainingBytes }
 
+// CountReservedStepBytes is CountReservedBytes for a reservation with spare bytes, and 0 for any other.
+func (l *Log) CountReservedStepBytes() int64 {
+	if !l.disks.reservation.hasSpareBytes() {
+		return 0
+	}
+	return l.CountReservedBytes()
+}
+
 // addFraming bounds the size of the entries that hold byteCount.
 func addFraming(byteCount int64) int64 { return byteCount + byteCount/256 + 256 }
 
 func (d *diskAdmission) requestReservation(byteCount, spareBytes int64) {
 	nodes := []string{d.session.env.Self.Name}
-	for _, f := range *d.followers {
+	for _, f := range d.listFollowers() {
 		nodes = append(nodes, f.member.Name)
 	}
 	slices.Sort(nodes)
 	id := d.reservation.lastID + 1
 	request := &replogpb.Reservation{Id: id, ByteCount: byteCount, SpareBytes: spareBytes}
-	d.reservation = reservation{request: request, lastID: id, followers: slices.Clone(*d.followers), nodes: nodes}
+	d.reservation = reservation{request: request, lastID: id, followers: slices.Clone(d.listFollowers()), nodes: nodes}
 }
 
 func (d *diskAdmission) releaseReservation() {
@@ -119,7 +133,7 @@ func (l *Log) advanceReservation() {
 	if l.uncommittedBytes > 0 {
 		r.idleDeadline = l.env.Clock.Now() + diskPollInterval
 	}
-	if r.request != nil && !slices.Equal(r.followers, l.followers) || r.isGranted() && l.hasPassed(r.idleDeadline) {
+	if r.request != nil && !slices.Equal(r.followers, d.listFollowers()) || r.isGranted() && l.hasPassed(r.idleDeadline) {
 		d.releaseReservation()
 		d.hasNewAnswer = true
 	}

@@ -84,7 +84,7 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 
 // findFollowerWithoutSpace returns the name of a follower whose disk cannot take the uncommitted entries, or "".
 func (l *Log) findFollowerWithoutSpace() string {
-	for _, f := range l.followers {
+	for _, f := range l.listWrittenFollowers() {
 		if f.isWaitingForDisk {
 			return f.member.Name
 		}

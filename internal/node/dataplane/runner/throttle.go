@@ -82,7 +82,7 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 	requiredBytes := t.countRequiredBytes(nextInputBytes, stepBytes)
 	// A large step that frees nothing must not take the headroom, which is for the work that frees the disk.
 	mayExceedQuota := t.isLogEmpty() && (stepBytes <= space.UnreservedBytes || requiredBytes <= space.AvailableBytes || t.freesInput())
-	isReserved := stepBytes <= log.CountReservedBytes()
+	isReserved := stepBytes <= log.CountReservedStepBytes()
 	switch {
 	case checkpointer.hasReservation(): // The step would use the checkpoint's space.
 	case t.lastBatchIndex > log.CommitIndex() && log.IsLagging(): // Batches grow with the lag, and cost less per input.
@@ -134,6 +134,7 @@ func (t *throttle) admitSteps(inputBytes, stepBytes int64) bool {
 	log, wasBlocked := t.task.log, t.isBlocked
 	t.isBlocked, t.requiredBytes = false, 0
 	isAdmitted := log.ReserveSpace(stepBytes, requiredBytes-stepBytes) || t.mayUseReserve(requiredBytes)
+	t.task.env.Logger.Debug("ADMIT", "in", inputBytes, "step", stepBytes, "req", requiredBytes, "free", log.MeasureDiskSpace().FreeBytes, "ok", isAdmitted, "prio", t.timerPriority.isActive, "ret", log.RetainedBytes(), "live", t.task.keyed.CountLiveBytes())
 	if !isAdmitted && t.task.isLogOpen && log.UncommittedBytes() == 0 && !log.IsReservationPending() {
 		t.requiredBytes = requiredBytes
 		t.blockTask(wasBlocked)

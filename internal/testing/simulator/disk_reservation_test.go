@@ -1,0 +1,59 @@
+package simulator_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/testing/simulator"
+	"furrow.example/furrow/task"
+)
+
+// startSingleStage runs newTask as the only stage on three nodes with large disks, and starts its consumer.
+func startSingleStage(t *testing.T, newTask task.Factory) *chain {
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 3, Handlers: task.Registry{"only": newTask}})
+	require.NoError(t, err)
+	c := submitWithoutConsumer(t, cluster, "name: single\nstages:\n- {name: source, handler: only}")
+	c.setDiskCapacity(1 << 30)
+	c.startConsumer()
+	return c
+}
+
+// setFreeBytes sets the capacity of all disks to freeBytes more than the fullest one stores, and lets the nodes report it.
+func (c *chain) setFreeBytes(freeBytes int64) {
+	c.setDiskCapacity(c.measureLiveBytes() + freeBytes)
+	c.World.RunFor(3 * time.Second)
+}
+
+func (c *chain) publishPayload(key, payload string) {
+	c.published = append(c.published, payload)
+	c.producer.Publish(key, []byte(payload))
+}
+
+// paddedTask emits each message, and has a snapshot of snapshotBytes.
+type paddedTask struct{ snapshotBytes int }
+
+func (paddedTask) Process(context task.Context, message task.Message) error {
+	context.Emit(message.Key, message.Payload)
+	return nil
+}
+
+func (p paddedTask) Snapshot(w io.Writer) error {
+	_, err := w.Write(make([]byte, p.snapshotBytes))
+	return err
+}
+
+func (paddedTask) Restore(io.Reader) error { return nil }
+
+func TestStepsDoNotUseTheReservationOfACheckpoint(t *testing.T) {
+	c := startSingleStage(t, func(task.Config) (task.Task, error) { return paddedTask{snapshotBytes: 1_000_000}, nil })
+	c.publish(10, 20_000)
+	c.requireDelivery()
+	c.World.RunFor(10 * time.Second)
+	c.setFreeBytes(2_000_000)
+	c.publish(120, 20_000)
+	c.waitForResults(len(c.published))
+	c.requireDelivery()
+}
