@@ -15,3 +15,5 @@ key in each write and timer, so the limit of 128 MiB now counts it too (`TestKey
 
 **What remains.** Each subscription that reads the log decodes its own copy of a large output, so memory grows with the number of
 reading stages (expected failure: `TestReadingStagesShareTheMemoryOfALargeOutput` in `proxy`).
+Two small changes were rejected without an implementation. Sharing decoded payloads leaves each feed's own buffer for the field in progress. Queuing a whole
+committed record beyond the credit helps only readers that have caught up, and lets a stalled one retain 128 MiB. A fix needs one decoder for several feeds.

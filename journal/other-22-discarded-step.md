@@ -4,5 +4,7 @@
 
 **Cause.** The instance is ahead of the log, so it cannot take the checkpoint that would free the step's space. Waiting would never end.
 
+A task of any kind is also restarted to [split a batch](hang-77-batch-exceeds-disk.md).
+
 **Rejected, without an implementation.** A checkpoint before each step that might not fit would be one before every step, because the size of outputs is unknown.
 A second instance could replay the log and take the checkpoint. It needs twice the memory, and runs the same replay as the restart; it would save only the second run of one uncommitted step.

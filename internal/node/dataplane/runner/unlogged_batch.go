@@ -9,9 +9,11 @@ const discardTimeout = 10 * time.Second
 type unloggedBatch struct {
 	inputBytes, stepBytes, firstStepBytes int64
 	// isOversized means that the batch would not have been started if its size had been known.
-	isOversized     bool
-	discardDeadline time.Duration
-	appendSteps     func()
+	isOversized bool
+	// mayNeedLessSpace means that another run would start with less: with only its first step, or as a timer with priority.
+	mayNeedLessSpace bool
+	discardDeadline  time.Duration
+	appendSteps      func()
 	// messages is the batch, if it has only messages and none has failed.
 	messages []*pendingStep
 }
@@ -31,11 +33,12 @@ func (p *processor) appendWhenAdmitted(batch []*pendingStep, snapshotBytes int, 
 		}
 	}
 	p.unlogged.isOversized = p.task.throttle.exceedsAdmission(p.unlogged.inputBytes, p.unlogged.stepBytes)
+	p.unlogged.mayNeedLessSpace = len(batch) > 1 ||
+		batch[0].step.GetTimer() != nil && p.task.compactor.countSpareBytes() > 0
 	p.advanceUnloggedBatch()
 }
 
-// advanceUnloggedBatch keeps a batch that does not fit in memory. If that lasts for an oversized one, and a checkpoint would
-// free space, it discards the batch with its instance, which cannot take a snapshot while it is ahead of the log.
+// advanceUnloggedBatch keeps a batch that does not fit in memory, until it fits or is discarded.
 func (p *processor) advanceUnloggedBatch() {
 	batch, task := p.unlogged, p.task
 	switch {
@@ -47,15 +50,27 @@ func (p *processor) advanceUnloggedBatch() {
 		p.unlogged, task.throttle.discardedBytes = nil, batch.firstStepBytes
 		p.inputs.requeueMessages(batch.messages)
 		task.scheduleAdvance()
+	case p.needsDiscard():
+		task.env.Logger.Warn("steps discarded for lack of disk space", "task", task.id.String(), "step_bytes", batch.stepBytes)
+		task.throttle.discardedBytes = batch.firstStepBytes
+		task.supervisor.stop()
 	case p.instance.traits.IsStateless:
 		if checkpointer := task.checkpointer; task.throttle.isBlocked && checkpointer.canStart() && checkpointer.isDue(p.backlog) &&
 			checkpointer.admitBytes(checkpointer.checkpointBytes) {
 			p.appendCheckpoint(nil, snapshot{})
 		}
-	case batch.isOversized && task.throttle.isBlocked && task.env.Clock.Now() >= batch.discardDeadline &&
-		task.outbox.NeedsCheckpointToTrim() && !task.throttle.isLogEmpty():
-		task.env.Logger.Warn("steps discarded for lack of disk space", "task", task.id.String(), "step_bytes", batch.stepBytes)
-		task.throttle.discardedBytes = batch.firstStepBytes
-		task.supervisor.stop()
 	}
+}
+
+// needsDiscard reports whether the unlogged batch must run again in a new instance, whose first batch has one step. Either
+// the log has no more space to free, or it needs a snapshot, which an instance cannot take while it is ahead of the log.
+func (p *processor) needsDiscard() bool {
+	batch, task := p.unlogged, p.task
+	switch {
+	case !batch.isOversized || !task.throttle.isBlocked || task.env.Clock.Now() < batch.discardDeadline:
+		return false
+	case task.throttle.isLogEmpty():
+		return batch.mayNeedLessSpace
+	}
+	return !p.instance.traits.IsStateless && task.outbox.NeedsCheckpointToTrim()
 }

@@ -1,0 +1,114 @@
+package simulator_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/testing/knownbug"
+	"furrow.example/furrow/task"
+)
+
+func TestBatchThatExceedsTheDiskRunsInSmallerOnes(t *testing.T) {
+	const messageCount, outputBytes = 24, admissionDiskBytes / 17
+	expandMessage := task.Func(func(context task.Context, message task.Message) error {
+		if string(message.Payload) == "expand" {
+			message.Payload = make([]byte, outputBytes)
+		}
+		context.Emit(message.Key, message.Payload)
+		return nil
+	})
+	for kind, handler := range map[string]task.Task{
+		"stateless": expandMessage,
+		"stateful":  struct{ task.Task }{expandMessage},
+		"keyed": task.KeyedFunc(func(context task.Context, entries task.Entries, message task.Message) error {
+			entries.Put("value", message.Payload)
+			return expandMessage(context, message)
+		}),
+	} {
+		t.Run(kind, func(t *testing.T) {
+			c := startSingleStage(t, func(task.Config) (task.Task, error) { return handler, nil })
+			c.setDiskCapacity(admissionDiskBytes)
+			c.requireDelivery() // The batches grow during these small steps.
+			for index := range messageCount {
+				c.publishPayload(fmt.Sprint("key", index), "expand")
+			}
+			c.waitForResults(len(c.published))
+			c.World.RunFor(time.Second)
+			require.Len(t, c.consumer.Results, len(c.published))
+		})
+	}
+}
+
+const timerDelay = time.Minute
+
+// startTimerStage runs a keyed stage. The payload "timer:NAME" sets that timer, and "expand" emits 4 MB. See also storeValue.
+func startTimerStage(t *testing.T) *chain {
+	return startSingleStage(t, task.KeyedEntries(func(context task.Context, entries task.Entries, message task.Message) error {
+		var name string
+		switch _, err := fmt.Sscanf(string(message.Payload), "timer:%s", &name); {
+		case message.Timer == "expiry":
+			entries.Delete("value")
+		case message.Timer == "flush":
+			value, _ := entries.Get("value")
+			context.Emit(message.Key, value)
+			entries.Delete("value")
+		case message.Timer == "store":
+			entries.Put("value", make([]byte, 700_000))
+		case string(message.Payload) == "expand":
+			message.Payload = make([]byte, 4_000_000)
+		case err == nil:
+			context.SetTimer(name, timerDelay)
+		}
+		if message.Timer != "" {
+			return nil
+		}
+		return storeValue(context, entries, message)
+	}))
+}
+
+// storeUntilExpiry stores keyCount values of 100 KB, whose timers expire 30 s after a timer named firstTimer.
+func (c *chain) storeUntilExpiry(keyCount int, firstTimer string) {
+	c.publishToKeys(keyCount, "100000")
+	c.publishPayload("first", "timer:"+firstTimer)
+	c.World.RunFor(timerDelay / 2)
+	c.publishToKeys(keyCount, "timer:expiry")
+	c.requireDelivery()
+}
+
+func TestExpiryTimersPrecedeTheMessagesInTheBatchOfATimer(t *testing.T) {
+	c := startTimerStage(t)
+	c.storeUntilExpiry(20, "empty")
+	capacityBytes := c.measureLiveBytes() + 3_500_000
+	c.setFreeBytes(0) // The timer and the message wait, and then share a batch.
+	c.World.RunFor(timerDelay / 2)
+	c.publishPayload("large", "expand")
+	c.World.RunFor(time.Second)
+	c.setDiskCapacity(capacityBytes)
+	c.World.RunFor(timerDelay)
+	c.waitForResults(len(c.published))
+}
+
+func TestTimerThatDeletesAValueNeedsNoSpaceToCopyIt(t *testing.T) {
+	c := startTimerStage(t)
+	c.publishPayload("large", "700000")
+	c.publishPayload("large", "timer:flush")
+	c.requireDelivery()
+	c.World.RunFor(3 * time.Second)
+	c.setFreeBytes(1_000_000)
+	c.World.RunFor(timerDelay)
+	c.waitForResults(len(c.published) + 1)
+}
+
+func TestExpiryTimersPrecedeATimerThatDoesNotFit(t *testing.T) {
+	c := startTimerStage(t)
+	c.storeUntilExpiry(50, "store")
+	c.setFreeBytes(500_000)
+	c.World.RunFor(3 * timerDelay)
+	retainedBytes := c.GetTaskStatus(c.sink).RetainedBytes
+	c.setDiskCapacity(1 << 30)
+	c.requireDelivery()
+	knownbug.ExpectFailure(t, "HANG-78", retainedBytes < 4_000_000)
+}

@@ -1,0 +1,11 @@
+# HANG-77: a batch that exceeded the disk blocked its task, although each step fitted
+
+- **Found by** a model developer, in the simulator, from a lead about timers.
+- **Symptom.** After small steps, 24 small messages with outputs of 1/17 of the disk left a task `blocked` for good on empty disks.
+  A keyed task also stayed blocked if such a batch began with a timer, or if a timer that deleted a value left no space to copy that value.
+- **Cause.** The size of a batch follows from earlier steps, and a batch is admitted as a whole. Only a stateful task discarded it, and only for a checkpoint.
+  A timer got its [priority](hang-64-timers-on-a-full-disk.md) only before it ran.
+- **Fix.** If the log is empty and the batch has waited 10 s, it is discarded with its instance. The next instance starts with one step, so each restart follows progress.
+- **Rejected.** Appending the finished steps one by one would bypass the quota. Requeuing them needs an instance that has no state and has not failed.
+- **Cost.** A pause of 10 s, a restart of the task's code, and a second run of those uncommitted steps.
+- **Tests.** `oversized_batch_test.go` in `simulator`.
