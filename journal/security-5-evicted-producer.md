@@ -12,7 +12,8 @@ proves a loss.
 
 **Rejected.** Reporting no loss after the first eviction, which would have ended this check for most long-lived tasks.
 
-**Cost.** A few bytes in each publish and reply.
+**Cost.** A few bytes in each publish and reply. Once producers have been evicted, one whose messages were all lost, which takes three losses
+or a forced recovery, looks evicted too. It gets `PRODUCER_MISMATCH`, and the task does not stop. So does one from before protocol 3 that lost any.
 
 **Test.** `TestReuseOfEvictedNameIsNoDataLoss`.
 
