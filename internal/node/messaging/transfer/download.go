@@ -12,6 +12,9 @@ import (
 // ChunkBytes is the size of every chunk but the last. It is part of the disk and wire formats.
 const ChunkBytes = 64 << 10
 
+// maxChunkInterval bounds how long the progress of the source's link postpones a timeout. It may be that of other messages.
+const maxChunkInterval = time.Minute
+
 // Config connects a Download to its user.
 type Config struct {
 	// WindowChunks bounds how far requests may precede the first missing chunk.
@@ -28,6 +31,7 @@ type Config struct {
 type Download struct {
 	config  Config
 	network platform.Network
+	clock   platform.Clock
 	alarm   *platform.Alarm
 
 	isRunning                  bool
@@ -41,11 +45,17 @@ type Download struct {
 	hasArrived  map[uint64]bool
 	// nextIndex is the first chunk that the current attempt has not considered.
 	nextIndex uint64
+
+	// progressTime is that of the last new chunk, or of Start. hasProbed means that sendProbe has run since.
+	progressTime time.Duration
+	hasProbed    bool
+	// probedIndex is the chunk of the last probe, or 0.
+	probedIndex uint64
 }
 
 // NewDownload returns a stopped Download of an unknown number of chunks.
 func NewDownload(env platform.Env, config Config) *Download {
-	d := &Download{config: config, network: env.Network, chunkCount: math.MaxUint64, hasArrived: map[uint64]bool{}}
+	d := &Download{config: config, network: env.Network, clock: env.Clock, chunkCount: math.MaxUint64, hasArrived: map[uint64]bool{}}
 	d.alarm = platform.NewAlarm(env.Clock, d.handleTimeout)
 	return d
 }
@@ -54,6 +64,7 @@ func NewDownload(env platform.Env, config Config) *Download {
 // of a chunk, and gives up after attemptCount consecutive timeouts.
 func (d *Download) Start(attemptTimeout time.Duration, attemptCount int) {
 	d.isRunning, d.attemptTimeout, d.attemptCount, d.timeoutCount, d.nextIndex = true, attemptTimeout, attemptCount, 0, 0
+	d.progressTime, d.hasProbed, d.probedIndex = d.clock.Now(), false, 0
 	d.requestChunks()
 }
 
@@ -76,10 +87,13 @@ func (d *Download) AcceptChunk(index uint64) bool {
 	for d.hasArrived[index] = true; d.hasArrived[d.prefixCount]; d.prefixCount++ {
 		delete(d.hasArrived, d.prefixCount)
 	}
-	d.timeoutCount = 0
+	d.timeoutCount, d.progressTime, d.hasProbed = 0, d.clock.Now(), false
 	if d.IsComplete() {
 		d.stop()
 	} else if d.isRunning {
+		if index == d.probedIndex { // The source answers in order, so the earlier requests were lost.
+			d.requestMissingChunks(d.prefixCount, index)
+		}
 		d.requestChunks()
 	}
 	return true
@@ -96,16 +110,35 @@ func (d *Download) getWindowEnd() uint64 {
 }
 
 func (d *Download) requestChunks() {
-	for d.nextIndex = max(d.nextIndex, d.prefixCount); d.nextIndex < d.getWindowEnd(); d.nextIndex++ {
-		if !d.hasArrived[d.nextIndex] {
-			d.config.RequestChunk(d.nextIndex)
-		}
-	}
+	d.requestMissingChunks(max(d.nextIndex, d.prefixCount), d.getWindowEnd())
+	d.nextIndex = max(d.nextIndex, d.getWindowEnd())
 	d.alarm.Reset(d.attemptTimeout)
 }
 
+func (d *Download) requestMissingChunks(startIndex, endIndex uint64) {
+	for index := startIndex; index < endIndex; index++ {
+		if !d.hasArrived[index] {
+			d.config.RequestChunk(index)
+		}
+	}
+}
+
+// sendProbe repeats only the last unanswered request, so that a slow link carries at most one duplicate per chunk.
+func (d *Download) sendProbe() {
+	for index := d.getWindowEnd(); index > d.prefixCount && !d.hasProbed; index-- {
+		if !d.hasArrived[index-1] {
+			d.hasProbed, d.probedIndex = true, index-1
+			d.config.RequestChunk(d.probedIndex)
+		}
+	}
+}
+
 func (d *Download) handleTimeout() {
-	if idleTime := d.network.MeasureProgress(d.config.GetSource(), platform.ClassBulk).ReceiveIdleTime; idleTime < d.attemptTimeout {
+	idleTime, waitTime := d.network.MeasureProgress(d.config.GetSource(), platform.ClassBulk).ReceiveIdleTime, d.clock.Now()-d.progressTime
+	if idleTime < d.attemptTimeout && waitTime < maxChunkInterval {
+		if waitTime >= 2*d.attemptTimeout {
+			d.sendProbe()
+		}
 		d.alarm.Reset(d.attemptTimeout - idleTime)
 		return
 	}

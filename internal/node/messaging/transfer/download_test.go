@@ -56,3 +56,40 @@ func TestDownloadRequestsOnlyMissingChunksFromEachSource(t *testing.T) {
 	download.Start(time.Second, 1)
 	requireRequests(0, 1, 2)
 }
+
+// busyNetwork always receives a bulk message.
+type busyNetwork struct{ platform.Network }
+
+func (busyNetwork) MeasureProgress(string, platform.Class) platform.Progress {
+	return platform.Progress{}
+}
+
+func TestOtherBulkMessagesDoNotHideLostRequests(t *testing.T) {
+	world := sim.NewWorld(1)
+	host := world.AddHost("receiver", func(platform.Env) {})
+	host.Start()
+	env := host.Env()
+	env.Network = busyNetwork{}
+	var requests []uint64
+	timeoutCount := 0
+	download := transfer.NewDownload(env, transfer.Config{
+		WindowChunks: 3,
+		RequestChunk: func(index uint64) { requests = append(requests, index) },
+		GetSource:    func() string { return "source" },
+		OnTimeout:    func() { timeoutCount++ },
+	})
+	download.Start(time.Second, 1)
+	world.RunFor(3 * time.Second)
+	require.Equal(t, []uint64{0, 1, 2, 2}, requests)
+
+	requests = nil
+	require.True(t, download.AcceptChunk(2))
+	require.Equal(t, []uint64{0, 1}, requests, "the requests before the answered probe")
+
+	requests = nil
+	world.RunFor(55 * time.Second)
+	require.Equal(t, []uint64{1}, requests, "one probe per chunk")
+	require.Zero(t, timeoutCount)
+	world.RunFor(10 * time.Second)
+	require.Equal(t, 1, timeoutCount)
+}
