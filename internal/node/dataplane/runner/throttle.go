@@ -134,7 +134,6 @@ func (t *throttle) admitSteps(inputBytes, stepBytes int64) bool {
 	log, wasBlocked := t.task.log, t.isBlocked
 	t.isBlocked, t.requiredBytes = false, 0
 	isAdmitted := log.ReserveSpace(stepBytes, requiredBytes-stepBytes) || t.mayUseReserve(requiredBytes)
-	t.task.env.Logger.Debug("ADMIT", "in", inputBytes, "step", stepBytes, "req", requiredBytes, "free", log.MeasureDiskSpace().FreeBytes, "ok", isAdmitted, "prio", t.timerPriority.isActive, "ret", log.RetainedBytes(), "live", t.task.keyed.CountLiveBytes())
 	if !isAdmitted && t.task.isLogOpen && log.UncommittedBytes() == 0 && !log.IsReservationPending() {
 		t.requiredBytes = requiredBytes
 		t.blockTask(wasBlocked)
