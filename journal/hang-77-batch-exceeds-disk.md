@@ -3,6 +3,7 @@
 - **Found by** a model developer, in the simulator, from a lead about timers.
 - **Symptom.** After small steps, 24 small messages with outputs of 1/17 of the disk left a task `blocked` for good on empty disks.
   A keyed task also stayed blocked if such a batch began with a timer, or if a timer that deleted a value left no space to copy that value.
+  On three real nodes of 64 MiB, a Python stage with outputs of 1 MB delivered none of 120 in 60 s. It now takes 21 s, as on `005bf5f`, which restarted stateless tasks too.
 - **Cause.** The size of a batch follows from earlier steps, and a batch is admitted as a whole. Only a stateful task discarded it, and only for a checkpoint.
   A timer got its [priority](hang-64-timers-on-a-full-disk.md) only before it ran.
 - **Fix.** If the log is empty and the batch has waited 10 s, it is discarded with its instance. The next instance starts with one step, so each restart follows progress.
