@@ -27,6 +27,10 @@ type exchange struct {
 	lastHeard sharedTime
 	// uploadTime is the time.Duration that the last request of minLargeUploadBytes took, or is assumed to take.
 	uploadTime atomic.Int64
+	// uploadStart is set while a stream sends such a request.
+	uploadStart atomic.Pointer[time.Time]
+	// isSlowUploadPending is set from the end of a slow upload until the stream's next acknowledgement.
+	isSlowUploadPending atomic.Bool
 }
 
 // minLargeUploadBytes is the size of a request that can delay the probes behind it by seconds.
@@ -110,6 +114,25 @@ func (e *exchange) getUploadTimeout() time.Duration {
 		return min(uploadTime, radioquic.StallTimeout)
 	}
 	return 0
+}
+
+// startUpload precedes a request of minLargeUploadBytes on a stream. The caller calls finish when it has been sent.
+func (e *exchange) startUpload() (finish func()) {
+	startTime := time.Now()
+	e.uploadStart.Store(&startTime)
+	return func() {
+		e.uploadTime.Store(int64(time.Since(startTime)))
+		if e.getUploadTimeout() > 0 {
+			e.isSlowUploadPending.Store(true)
+		}
+		e.uploadStart.Store(nil)
+	}
+}
+
+// hasSlowUpload reports whether another stream would have to repeat an upload that has taken maxSilenceTimeout.
+func (e *exchange) hasSlowUpload() bool {
+	startTime := e.uploadStart.Load()
+	return startTime != nil && time.Since(*startTime) >= maxSilenceTimeout || e.isSlowUploadPending.Load()
 }
 
 func (e *exchange) recordFirstResponse() {

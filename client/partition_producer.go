@@ -164,7 +164,12 @@ func (q *partitionProducer) runAttempt(attempt *streamAttempt) error {
 		sentSequence = request.GetPrevious().GetSequence() + uint64(len(request.GetMessages()))
 		return request
 	}
-	return runStream(attempt, q.producer.client.rpc.PublishStream, first, nextRequest, q.handleResponse)
+	return runStream(attempt, q.producer.client.rpc.PublishStream, first, nextRequest, func(response *furrowv1.PublishStreamResponse) error {
+		if response.GetAcknowledgedSequence() > 0 {
+			attempt.isSlowUploadPending.Store(false)
+		}
+		return q.handleResponse(response)
+	})
 }
 
 // waitForBatch returns the pending messages that follow sentSequence, or nil when ctx ends. A batch is whatever

@@ -10,6 +10,7 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/base/backoff"
+	"furrow.example/furrow/internal/network/radioquic"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -96,7 +97,8 @@ func (s *streamSupervisor) runUntilFailure(ctx context.Context) error {
 	for {
 		var recheck <-chan time.Time
 		if address := s.findBetterAddress(); address != "" && s.candidate == nil {
-			if s.client.endpoints.isExcluded(address) || time.Now().Before(s.nextSearch) {
+			canForwardUpload := !s.route.GetIsDetached() && s.current.hasSlowUpload()
+			if s.client.endpoints.isExcluded(address) || time.Now().Before(s.nextSearch) || canForwardUpload {
 				recheck = time.After(minExclusion)
 			} else {
 				s.activateStream(ctx, &s.candidate, address)
@@ -184,6 +186,9 @@ func (s *streamSupervisor) rejectCandidate() {
 func (s *streamSupervisor) setRoute(route *furrowv1.Route) {
 	if !route.GetIsDetached() {
 		s.searchDelay, s.nextSearch = 0, time.Time{}
+	} else if !s.route.GetIsDetached() && s.current.hasSlowUpload() {
+		// The upload fills the node's link, which can detach it briefly, and would start again on any other stream.
+		s.nextSearch = time.Now().Add(radioquic.StallTimeout)
 	}
 	if !s.client.config.DisableDiscovery {
 		s.route = route
@@ -231,12 +236,10 @@ func runStream[Request, Response any, ResponsePointer interface {
 	stream := open(ctx)
 	var sender sync.WaitGroup
 	sendRequest := func(request *Request) error {
-		startTime := time.Now()
-		err := stream.Send(request)
 		if sized, hasSize := any(request).(interface{ SizeVT() int }); hasSize && sized.SizeVT() >= minLargeUploadBytes {
-			attempt.uploadTime.Store(int64(time.Since(startTime)))
+			defer attempt.startUpload()()
 		}
-		return err
+		return stream.Send(request)
 	}
 	sender.Go(func() {
 		// Receive reports the cause of a failed Send.
