@@ -33,6 +33,9 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 			request.Consumer, revision, request.Revision))
 		return
 	}
+	if !isRegistered && task.router.deferSubscription(c, edge, request.Scope) {
+		return
+	}
 	if !isRegistered {
 		cursor = steplog.Cursor{Position: acknowledged, MissedCount: acknowledged.Sequence}
 		cursor.DeletedCount = task.router.countDeletedMessages(edge, request.Consumer, request.Scope)
@@ -82,7 +85,7 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 	cursor, isRegistered := task.writer.State().Cursor(edge, request.Consumer)
 	switch {
 	case request.IsDeleted && len(task.router.listPendingInheritances()) > 0: // They could register the consumer again.
-		task.router.deferredDeletions = append(task.router.deferredDeletions, c)
+		task.router.deferredCalls = append(task.router.deferredCalls, c)
 		return
 	case request.IsDeleted:
 		if cursor.StartIndex <= getMaxStartIndex(task, c) {

@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
@@ -13,6 +15,9 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
+
+// maxSubscriptionDeferral allows for a report through consensus, and is below the 2 s that a Fetch waits for a partition.
+const maxSubscriptionDeferral = 1500 * time.Millisecond
 
 // placeholderPrefix starts the name of the cursor that retains an output for the consumers of an incomplete
 // inheritance. It is longer than any name that the API accepts.
@@ -61,11 +66,10 @@ func (r *router) advanceInheritance() {
 		}
 	}
 	pending := r.listPendingInheritances()
-	if deferred := r.deferredDeletions; len(pending) == 0 {
-		r.deferredDeletions = nil
-		for _, c := range deferred {
-			task.requests.executeCall(c)
-		}
+	if len(pending) == 0 {
+		r.deferralAlarm.Stop()
+		r.hasDeferralExpired = false
+		r.executeDeferredCalls()
 	}
 	missing := r.graph.ListMissingReports(task.id)
 	r.isInheritanceComplete = len(pending) == 0 && len(missing) == 0
@@ -81,6 +85,32 @@ func (r *router) advanceInheritance() {
 			r.reportConsumers(target)
 		}
 	}
+}
+
+// deferSubscription delays the creation of a cursor until the task can tell whether its consumer has missed the messages
+// of deleted tasks. maxSubscriptionDeferral bounds that, so that consumers continue without a quorum.
+func (r *router) deferSubscription(c *call, edge steplog.Edge, scope furrowv1.ConsumerScope) (isDeferred bool) {
+	if r.hasDeferralExpired || !r.awaitsReports(edge) || r.graph.CountDeletedOutputs(r.task.id, edge == steplog.DeadLetterEdge, scope) == 0 {
+		return false
+	}
+	r.deferredCalls = append(r.deferredCalls, c)
+	r.deferralAlarm.FireWithin(maxSubscriptionDeferral)
+	return true
+}
+
+func (r *router) executeDeferredCalls() {
+	deferred := r.deferredCalls
+	r.deferredCalls = nil
+	for _, c := range deferred {
+		r.task.requests.executeCall(c)
+	}
+}
+
+// awaitsReports reports whether other tasks have yet to name consumers of edge that the task inherits.
+func (r *router) awaitsReports(edge steplog.Edge) bool {
+	return slices.ContainsFunc(r.listPendingInheritances(), func(inheritance *controlstatepb.Inheritance) bool {
+		return len(inheritance.Origins) > 0 && inheritance.IsDeadLetters == (edge == steplog.DeadLetterEdge)
+	})
 }
 
 // lacksLog reports whether a task of the stage has yet to create its log.
@@ -130,11 +160,19 @@ func (r *router) addDeletedCounts(edge steplog.Edge, placeholder string) {
 
 // countDeletedMessages returns the messages of deleted tasks that a consumer without a cursor has missed.
 func (r *router) countDeletedMessages(edge steplog.Edge, consumer string, scope furrowv1.ConsumerScope) uint64 {
-	for _, inheritance := range r.listPendingInheritances() {
-		mayBeReported := len(inheritance.Origins) > 0 && inheritance.IsDeadLetters == (edge == steplog.DeadLetterEdge)
-		if mayBeReported || slices.ContainsFunc(inheritance.Consumers, func(inherited *controlstatepb.InheritedConsumer) bool { return inherited.Name == consumer }) {
-			return 0
+	isInherited := slices.ContainsFunc(r.listPendingInheritances(), func(inheritance *controlstatepb.Inheritance) bool {
+		return slices.ContainsFunc(inheritance.Consumers, func(inherited *controlstatepb.InheritedConsumer) bool { return inherited.Name == consumer })
+	})
+	if isInherited || r.awaitsReports(edge) {
+		return 0
+	}
+	id, isDeadLetters := r.task.id, edge == steplog.DeadLetterEdge
+	// The successor of a rescaled task counts nothing for the consumers that this one has yet to report to it.
+	for _, target := range r.graph.ListMissingReports(id) {
+		isSuccessor := spec.GetDefinedName(r.task.pipeline.Spec.Stages[target.StageIndex]) == spec.GetDefinedName(r.task.getStage())
+		if isSuccessor && target.IsDeadLetters == isDeadLetters && target.Version > r.task.writer.State().GetReportedVersion() {
+			id = ident.NewTaskID(id.Pipeline(), int(target.StageIndex), id.Partition())
 		}
 	}
-	return r.graph.CountDeletedOutputs(r.task.id, edge == steplog.DeadLetterEdge, scope)
+	return r.graph.CountDeletedOutputs(id, isDeadLetters, scope)
 }

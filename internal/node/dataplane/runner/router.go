@@ -35,8 +35,11 @@ type router struct {
 	isInheritanceComplete bool
 	// reported holds the inheritances for which this owner has reported the task's consumers.
 	reported []layout.InheritanceID
-	// deferredDeletions holds the deletions of consumers that wait for an inheritance.
-	deferredDeletions []*call
+	// deferredCalls holds the subscriptions and deletions of consumers that wait for an inheritance, in their order.
+	deferredCalls []*call
+	// deferralAlarm ends the wait of the subscriptions, and sets hasDeferralExpired until the inheritances are complete.
+	deferralAlarm      *platform.Alarm
+	hasDeferralExpired bool
 }
 
 type readingStage struct {
@@ -50,6 +53,10 @@ func newRouter(task *ownedTask) *router {
 	r.releaseAlarm = platform.NewAlarm(task.env.Clock, func() {
 		task.outbox.RequestRelease(true)
 		task.scheduleAdvance()
+	})
+	r.deferralAlarm = platform.NewAlarm(task.env.Clock, func() {
+		r.hasDeferralExpired = true
+		r.executeDeferredCalls()
 	})
 	r.followPipeline()
 	return r

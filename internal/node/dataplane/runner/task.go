@@ -309,6 +309,7 @@ func (t *ownedTask) close() {
 	if t.timerClock != nil {
 		t.timerClock.alarm.Stop()
 		t.router.releaseAlarm.Stop()
+		t.router.deferralAlarm.Stop()
 		t.checkpointer.unsent.discard()
 	}
 	t.supervisor.stop()

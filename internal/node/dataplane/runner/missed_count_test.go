@@ -1,0 +1,72 @@
+package runner_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/testing/knownbug"
+)
+
+// The task groups of the sink, after one and after two rescales.
+const secondSinkIndex, thirdSinkIndex = 3, 4
+
+// startSecondRescale rescales the sink twice. Its first tasks were deleted after 10 results. The second ones retain unreadCount.
+func startSecondRescale(t *testing.T, unreadCount int) *fixture {
+	f := startChain(t, 1, "handler: number")
+	f.publish(10, 0)
+	f.requireResults()
+	chain := formatChain("handler: number")
+	f.updatePipeline(chain[:len(chain)-1] + ", parallelism: 2}")
+	f.waitUntil("the old task is deleted", func() bool { return f.GetTask(f.sink) == nil })
+	f.publish(unreadCount, 0)
+	f.World.RunFor(5 * time.Second)
+	f.updatePipeline(chain)
+	return f
+}
+
+// sumMissedCounts subscribes to each remaining task of the given task groups.
+func (f *fixture) sumMissedCounts(consumer string, stageIndexes ...int) (count uint64) {
+	for _, stageIndex := range stageIndexes {
+		for _, id := range f.GetPipeline(f.pipeline.ID).GetGraph().ListTasks(stageIndex) {
+			if f.GetTask(id) != nil {
+				count += f.registerConsumer(id, gateway.OutputResults, consumer)
+			}
+		}
+	}
+	return count
+}
+
+func TestConsumerThatFirstSubscribesDuringARescaleIsToldOnce(t *testing.T) {
+	for _, unreadCount := range []int{0, 3} {
+		for delay := time.Duration(0); delay < time.Second; delay += 300 * time.Millisecond {
+			f := startSecondRescale(t, unreadCount)
+			f.World.RunFor(delay)
+			require.EqualValues(t, 10, f.sumMissedCounts("new", secondSinkIndex, thirdSinkIndex), "unreadCount %d, delay %v", unreadCount, delay)
+			require.Zero(t, f.sumMissedCounts("consumer", secondSinkIndex, thirdSinkIndex), "unreadCount %d, delay %v", unreadCount, delay)
+		}
+	}
+}
+
+// startUnfinishedRescale ends the quorum after the new task has started, and before it has inherited the consumers.
+func startUnfinishedRescale(t *testing.T) *fixture {
+	f := startSecondRescale(t, 3)
+	id := f.findTask("sink")
+	require.True(t, f.World.RunUntil(time.Minute, func() bool { return f.GetTask(id).Witnesses.Generation != 0 }))
+	f.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceConsensus }
+	f.World.RunFor(5 * time.Second)
+	require.NotEmpty(t, f.GetPipeline(f.pipeline.ID).GetGraph().Stages[thirdSinkIndex].Inheritances[0].Origins)
+	return f
+}
+
+func TestConsumerSubscribesWhileItsInheritanceLacksAQuorum(t *testing.T) {
+	require.Zero(t, startUnfinishedRescale(t).sumMissedCounts("consumer", secondSinkIndex, thirdSinkIndex))
+}
+
+func TestNewConsumerIsToldWhileTheInheritanceLacksAQuorum(t *testing.T) {
+	knownbug.ExpectFailure(t, "WRONG-36", startUnfinishedRescale(t).sumMissedCounts("new", secondSinkIndex, thirdSinkIndex) == 10)
+}
