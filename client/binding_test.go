@@ -21,9 +21,13 @@ func answerAfterRecreation[Response any](pipelineID uint64) (*connect.Response[R
 	return nil, wire.EncodeError(errcode.New(errcode.NotFound, "pipeline with id %d was deleted", pipelineID))
 }
 
-func (*fakeNode) SetPipelinePaused(
+func (n *fakeNode) SetPipelinePaused(
 	_ context.Context, request *connect.Request[furrowv1.SetPipelinePausedRequest],
 ) (*connect.Response[furrowv1.SetPipelinePausedResponse], error) {
+	if n.onMutation != nil {
+		n.onMutation(request.Msg.GetRequestEpoch())
+		return connect.NewResponse(&furrowv1.SetPipelinePausedResponse{}), nil
+	}
 	return answerAfterRecreation[furrowv1.SetPipelinePausedResponse](request.Msg.GetId())
 }
 

@@ -111,12 +111,24 @@ func callSelectedNode[Request, Response any](
 func callMutation[Request, Response any](
 	ctx context.Context, c *Client, send procedure[Request, Response], request *Request,
 ) (*Response, error) {
+	return callMutationAtEpoch(ctx, c, send, request, func(uint64) {})
+}
+
+// callMutationAtEpoch is callMutation for a request that has a request_epoch. It calls setEpoch before each attempt until
+// one may have been proposed, so the stale epoch of a node that has refused the request does not make it expire.
+func callMutationAtEpoch[Request, Response any](
+	ctx context.Context, c *Client, send procedure[Request, Response], request *Request, setEpoch func(uint64),
+) (*Response, error) {
 	var unknownOutcome error
 	wasRefused := false
 	for retries := (retrySchedule{client: c}); ; {
 		var response *Response
-		address, err := c.FindLiveNode(ctx)
+		node := c.probeNodes(ctx)
+		address, err := node.address, node.err
 		if err == nil {
+			if unknownOutcome == nil {
+				setEpoch(node.requestEpoch)
+			}
 			response, err = callNode(ctx, c, address, send, request)
 			if _, isUnanswered := errors.AsType[unansweredError](err); isUnanswered {
 				err = errcode.New(errcode.OutcomeUnknown, "node at %s did not answer; the request may still take effect", address)

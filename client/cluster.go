@@ -53,13 +53,15 @@ func (c *Client) ListMembers(ctx context.Context) ([]*furrowv1.Node, error) {
 
 // DrainNode starts to move all work off the named node. It does not wait for the moves.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
-	_, err := callMutation(ctx, c, c.rpc.DrainNode, &furrowv1.DrainNodeRequest{Name: name, RequestId: rand.Text()})
+	request := &furrowv1.DrainNodeRequest{Name: name, RequestId: rand.Text()}
+	_, err := callMutationAtEpoch(ctx, c, c.rpc.DrainNode, request, func(epoch uint64) { request.RequestEpoch = epoch })
 	return err
 }
 
 // CancelDrain makes the named node eligible for work again. Its tasks return by rebalancing.
 func (c *Client) CancelDrain(ctx context.Context, name string) error {
-	_, err := callMutation(ctx, c, c.rpc.CancelDrain, &furrowv1.CancelDrainRequest{Name: name, RequestId: rand.Text()})
+	request := &furrowv1.CancelDrainRequest{Name: name, RequestId: rand.Text()}
+	_, err := callMutationAtEpoch(ctx, c, c.rpc.CancelDrain, request, func(epoch uint64) { request.RequestEpoch = epoch })
 	return err
 }
 

@@ -17,9 +17,10 @@ const (
 )
 
 type probeResult struct {
-	address     string
-	isConnected bool
-	err         error
+	address      string
+	isConnected  bool
+	requestEpoch uint64
+	err          error
 }
 
 // FindLiveNode returns the address of a node that has just answered. It probes the known nodes in order of
@@ -99,7 +100,7 @@ func (c *Client) probeNode(ctx context.Context, address string) probeResult {
 	if len(response.GetAddresses()) >= discoveryCount {
 		c.endpoints.recordDiscovery()
 	}
-	return probeResult{address: address, isConnected: !response.GetIsDetached()}
+	return probeResult{address: address, isConnected: !response.GetIsDetached(), requestEpoch: response.GetRequestEpoch()}
 }
 
 // callDiscover asks the node of the exchange for addressCount addresses, and applies the revocations that it reports.

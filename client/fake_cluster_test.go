@@ -67,7 +67,10 @@ type fakeNode struct {
 	address string
 	radio   *radio.Radio
 
-	isDetached  atomic.Bool
+	isDetached   atomic.Bool
+	requestEpoch uint64
+	// onMutation receives the request_epoch of a pause, a drain or its cancellation.
+	onMutation  func(epoch uint64)
 	streamCount int
 	onSubmit    func(*furrowv1.SubmitPipelineRequest) error
 	// prefersItself overrides preferredNode in this node's routes, like a standby that suspects the owner.
@@ -141,7 +144,9 @@ func (n *fakeNode) Discover(
 	addresses := []string{n.nodes[0].address, n.nodes[1].address, n.nodes[2].address}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return connect.NewResponse(&furrowv1.DiscoverResponse{IsDetached: n.isDetached.Load(), Addresses: addresses, RevokedNodes: n.revokedNodes}), nil
+	return connect.NewResponse(&furrowv1.DiscoverResponse{
+		IsDetached: n.isDetached.Load(), Addresses: addresses, RevokedNodes: n.revokedNodes, RequestEpoch: n.requestEpoch,
+	}), nil
 }
 
 func (n *fakeNode) SubmitPipeline(

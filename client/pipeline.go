@@ -4,6 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/server/api/wire"
@@ -11,16 +15,47 @@ import (
 )
 
 // SubmitPipeline creates a pipeline. After NO_QUORUM the submission never takes effect. After OUTCOME_UNKNOWN it may,
-// and a call with the same requestID is safe. An empty requestID selects a random one.
+// and a call with the result of GetRetryID is safe; so is one with the same requestID, unless the pipeline was deleted
+// since. An empty requestID selects a random one.
 func (c *Client) SubmitPipeline(ctx context.Context, spec *furrowv1.PipelineSpec, requestID string) (*furrowv1.Pipeline, error) {
-	request := &furrowv1.SubmitPipelineRequest{Spec: spec, RequestId: cmp.Or(requestID, rand.Text())}
-	return callMutation(ctx, c, c.rpc.SubmitPipeline, request)
+	return c.submitPipeline(ctx, spec, requestID, false)
 }
 
 // SubmitPausedPipeline is SubmitPipeline for a pipeline that runs no step before ResumePipeline. See ImportState.
 func (c *Client) SubmitPausedPipeline(ctx context.Context, spec *furrowv1.PipelineSpec, requestID string) (*furrowv1.Pipeline, error) {
-	request := &furrowv1.SubmitPipelineRequest{Spec: spec, RequestId: cmp.Or(requestID, rand.Text()), IsPaused: true}
-	return callMutation(ctx, c, c.rpc.SubmitPipeline, request)
+	return c.submitPipeline(ctx, spec, requestID, true)
+}
+
+// retryIDSeparator is between the request_id and the request_epoch in a result of GetRetryID.
+const retryIDSeparator = "@request-epoch-"
+
+// unknownSubmissionError is the OUTCOME_UNKNOWN of a submission.
+type unknownSubmissionError struct {
+	error
+	retryID string
+}
+
+func (e unknownSubmissionError) Unwrap() error { return e.error }
+
+// GetRetryID returns the requestID that repeats a submission whose err is OUTCOME_UNKNOWN, and "" for any other err.
+// A call with it never creates the pipeline a second time, even after its deletion.
+func GetRetryID(err error) string {
+	unknown, _ := errors.AsType[unknownSubmissionError](err)
+	return unknown.retryID
+}
+
+func (c *Client) submitPipeline(ctx context.Context, spec *furrowv1.PipelineSpec, requestID string, isPaused bool) (*furrowv1.Pipeline, error) {
+	request := &furrowv1.SubmitPipelineRequest{Spec: spec, RequestId: cmp.Or(requestID, rand.Text()), IsPaused: isPaused}
+	prefix, suffix, _ := strings.Cut(requestID, retryIDSeparator)
+	var firstEpoch uint64
+	if epoch, err := strconv.ParseUint(suffix, 10, 64); err == nil {
+		request.RequestId, firstEpoch = prefix, epoch
+	}
+	pipeline, err := callMutationAtEpoch(ctx, c, c.rpc.SubmitPipeline, request, func(epoch uint64) { request.RequestEpoch = cmp.Or(firstEpoch, epoch) })
+	if errcode.Of(err) == errcode.OutcomeUnknown {
+		err = unknownSubmissionError{err, fmt.Sprintf("%s%s%d", request.GetRequestId(), retryIDSeparator, request.GetRequestEpoch())}
+	}
+	return pipeline, err
 }
 
 // UpdateOptions overrides the refusals of an update.
@@ -93,7 +128,7 @@ func (c *Client) setPipelinePaused(ctx context.Context, name string, isPaused bo
 		return err
 	}
 	request := &furrowv1.SetPipelinePausedRequest{Name: name, Id: current.GetId(), IsPaused: isPaused, RequestId: rand.Text()}
-	_, err = callMutation(ctx, c, c.rpc.SetPipelinePaused, request)
+	_, err = callMutationAtEpoch(ctx, c, c.rpc.SetPipelinePaused, request, func(epoch uint64) { request.RequestEpoch = epoch })
 	return err
 }
 

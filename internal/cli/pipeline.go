@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"maps"
@@ -131,14 +130,13 @@ func newSubmitCommand(connector *connector) *cobra.Command {
 	command := addJSONFlag(&cobra.Command{
 		Use: "submit FILE", Short: "Create a pipeline from a file, or from standard input for -", Args: requireArguments(1),
 		RunE: connector.withDefinition(func(ctx context.Context, in *invocation, definition *furrowv1.PipelineSpec) error {
-			requestID = cmp.Or(requestID, rand.Text())
 			submit := in.client.SubmitPipeline
 			if isPaused {
 				submit = in.client.SubmitPausedPipeline
 			}
 			pipeline, err := submit(ctx, definition, requestID)
 			if errcode.Of(err) == errcode.OutcomeUnknown {
-				return fmt.Errorf("%w\nIt is safe to repeat the command with --request-id %s", err, requestID)
+				return fmt.Errorf("%w\nIt is safe to repeat the command with --request-id %s", err, client.GetRetryID(err))
 			} else if err != nil {
 				return err
 			}

@@ -84,8 +84,22 @@ func testReusedRequestID(t *testing.T, c *cluster) {
 	submit := func(name, requestID string) (*furrowv1.Pipeline, error) {
 		return connection.SubmitPipeline(ctx, &furrowv1.PipelineSpec{Name: name, Stages: []*furrowv1.StageSpec{{Name: "stage", Handler: "identity"}}}, requestID)
 	}
+	token := c.createToken("admin")
+	var discovered struct{ RequestEpoch string }
+	require.NoError(t, json.Unmarshal([]byte(c.postJSON(token, "Discover", "{}", http.StatusOK)), &discovered))
+	postAtEpoch := func(procedure, fields string, expectedStatus int) string {
+		return c.postJSON(token, procedure, fmt.Sprintf(`{%s, "requestId": "late", "requestEpoch": %q}`, fields, discovered.RequestEpoch), expectedStatus)
+	}
 	kept, err := submit("kept", "kept")
 	require.NoError(t, err)
+	const pauseFields = `"name": "kept", "isPaused": true`
+	postAtEpoch("SetPipelinePaused", pauseFields, http.StatusOK)
+	require.NoError(t, connection.ResumePipeline(ctx, "kept"))
+	unchanged, err := submit("unchanged", "unchanged")
+	require.NoError(t, err)
+	_, err = submit("removed", "removed")
+	require.NoError(t, err)
+	require.NoError(t, connection.DeletePipeline(ctx, "removed"))
 	deleted, err := submit("reused", "reused")
 	require.NoError(t, err)
 	require.NoError(t, connection.DeletePipeline(ctx, "reused"))
@@ -105,6 +119,20 @@ func testReusedRequestID(t *testing.T, c *cluster) {
 	repeated, err := submit("kept", "kept")
 	require.NoError(t, err)
 	require.Equal(t, kept.GetId(), repeated.GetId())
+
+	// A request_epoch from before the eviction keeps each retry from executing.
+	require.Contains(t, postAtEpoch("SetPipelinePaused", pauseFields, http.StatusConflict), "too old")
+	for _, procedure := range []string{"DrainNode", "CancelDrain"} {
+		require.Contains(t, postAtEpoch(procedure, fmt.Sprintf(`"name": %q`, c.nodes[0].Name), http.StatusConflict), "too old")
+	}
+	epochSuffix := "@request-epoch-" + discovered.RequestEpoch
+	c.requireFailure("too old", fmt.Sprintf(identityPipeline, "removed"), "pipeline", "submit", "-", "--request-id", "removed"+epochSuffix)
+	repeated, err = submit("unchanged", "unchanged"+epochSuffix)
+	require.NoError(t, err)
+	require.Equal(t, unchanged.GetId(), repeated.GetId())
+	kept, err = connection.GetPipeline(ctx, "kept")
+	require.NoError(t, err)
+	require.False(t, kept.GetIsPaused())
 }
 
 func testPythonEnqueue(t *testing.T, c *cluster) {

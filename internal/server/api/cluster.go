@@ -26,6 +26,7 @@ func (s *server) Discover(
 	err := s.loop.Call(ctx, func() {
 		state := s.node.Control.State()
 		response.IsDetached, response.RevokedNodes, nodes = !s.node.Control.IsConnected(), state.RevokedNames(), state.Nodes()
+		response.RequestEpoch = state.ConfigEpoch()
 	})
 	if err != nil {
 		return nil, err
@@ -86,7 +87,9 @@ func (s *server) DrainNode(
 ) (*connect.Response[furrowv1.DrainNodeResponse], error) {
 	name := request.Msg.GetName()
 	requestID := hashRequestID("drain "+name, request.Msg.GetRequestId())
-	err := s.changeMember(ctx, name, requestID, func(member ident.Member) controlstate.Operation { return controlstate.Drain{Member: member} })
+	err := s.changeMember(ctx, name, requestID, request.Msg.GetRequestEpoch(), func(member ident.Member) controlstate.Operation {
+		return controlstate.Drain{Member: member}
+	})
 	return respondToMutation(&furrowv1.DrainNodeResponse{}, err)
 }
 
@@ -97,13 +100,15 @@ func (s *server) CancelDrain(
 	requestID := hashRequestID("cancel drain "+name, request.Msg.GetRequestId())
 	err := s.requireProtocolVersion(ctx, controlstate.CancelDrainProtocolVersion, "cancellation of a drain")
 	if err == nil {
-		err = s.changeMember(ctx, name, requestID, func(member ident.Member) controlstate.Operation { return controlstate.CancelDrain{Member: member} })
+		err = s.changeMember(ctx, name, requestID, request.Msg.GetRequestEpoch(), func(member ident.Member) controlstate.Operation {
+			return controlstate.CancelDrain{Member: member}
+		})
 	}
 	return respondToMutation(&furrowv1.CancelDrainResponse{}, err)
 }
 
 // changeMember submits an operation on the current incarnation of the named node.
-func (s *server) changeMember(ctx context.Context, name string, requestID uint64, newOperation func(ident.Member) controlstate.Operation) error {
+func (s *server) changeMember(ctx context.Context, name string, requestID, epoch uint64, newOperation func(ident.Member) controlstate.Operation) error {
 	if err := s.syncMissingNode(ctx, name); err != nil {
 		return err
 	}
@@ -116,7 +121,7 @@ func (s *server) changeMember(ctx context.Context, name string, requestID uint64
 		return node, nil
 	})
 	if node != nil {
-		err = s.submitOperation(ctx, requestID, newOperation(node.Member))
+		err = s.submitOperationAtEpoch(ctx, requestID, epoch, newOperation(node.Member))
 	}
 	return err
 }

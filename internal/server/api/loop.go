@@ -68,9 +68,17 @@ func hashRequestID(scope, requestID string) uint64 {
 
 // submitOperation executes a user's operation through consensus, at most once per requestID.
 func (s *server) submitOperation(ctx context.Context, requestID uint64, operation controlstate.Operation, further ...controlstate.Operation) error {
+	return s.submitOperationAtEpoch(ctx, requestID, 0, operation, further...)
+}
+
+// submitOperationAtEpoch is submitOperation for an operation whose second execution could undo a later one. epoch is the
+// client's request_epoch.
+func (s *server) submitOperationAtEpoch(
+	ctx context.Context, requestID, epoch uint64, operation controlstate.Operation, further ...controlstate.Operation,
+) error {
 	setUsedPipeline(ctx, nil)
 	err := s.awaitCompletion(ctx, func(done func(error)) func() {
-		s.node.Control.Submit(requestID, append([]controlstate.Operation{operation}, further...), submitTimeout, func(results []error, err error) {
+		s.node.Control.SubmitAtEpoch(requestID, epoch, append([]controlstate.Operation{operation}, further...), submitTimeout, func(results []error, err error) {
 			done(cmp.Or(err, cmp.Or(results...)))
 		})
 		return nil

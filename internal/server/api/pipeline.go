@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -44,8 +45,8 @@ func (s *server) SubmitPipeline(
 	if request.Msg.GetIsPaused() {
 		pause = append(pause, controlstate.SetPaused{ID: id, IsPaused: true})
 	}
-	result := s.submitOperation(ctx, requestID, controlstate.CreatePipeline{ID: id, Spec: definition}, pause...)
-	if result != nil && errcode.Of(result) != errcode.AlreadyExists {
+	result := s.submitOperationAtEpoch(ctx, requestID, request.Msg.GetRequestEpoch(), controlstate.CreatePipeline{ID: id, Spec: definition}, pause...)
+	if result != nil && errcode.Of(result) != errcode.AlreadyExists && !errors.Is(result, controlstate.ErrRequestExpired) {
 		return nil, result
 	}
 
@@ -145,8 +146,8 @@ func (s *server) setPipelinePaused(ctx context.Context, request *furrowv1.SetPip
 	if err != nil {
 		return err
 	}
-	err = s.submitOperation(ctx, requestID, controlstate.SetPaused{ID: pipeline.ID, IsPaused: isPaused}, restart...)
-	if errcode.Of(err) == errcode.Conflict {
+	err = s.submitOperationAtEpoch(ctx, requestID, request.GetRequestEpoch(), controlstate.SetPaused{ID: pipeline.ID, IsPaused: isPaused}, restart...)
+	if errcode.Of(err) == errcode.Conflict && !errors.Is(err, controlstate.ErrRequestExpired) {
 		return nil // A concurrent update has restarted the tasks.
 	}
 	return err

@@ -85,8 +85,11 @@ type DiscoverResponse struct {
 	// Send nothing to a server whose certificate has one of these common names. Empty if the request has the same hash.
 	RevokedNodes   []string `protobuf:"bytes,4,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty"`
 	RevocationHash uint64   `protobuf:"fixed64,5,opt,name=revocation_hash,json=revocationHash,proto3" json:"revocation_hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Copy it into the first attempt of a request, and keep it in retries. Once the cluster may have forgotten the
+	// request_id, a retry then fails with CONFLICT instead of executing again.
+	RequestEpoch  uint64 `protobuf:"varint,6,opt,name=request_epoch,json=requestEpoch,proto3" json:"request_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiscoverResponse) Reset() {
@@ -150,6 +153,13 @@ func (x *DiscoverResponse) GetRevokedNodes() []string {
 func (x *DiscoverResponse) GetRevocationHash() uint64 {
 	if x != nil {
 		return x.RevocationHash
+	}
+	return 0
+}
+
+func (x *DiscoverResponse) GetRequestEpoch() uint64 {
+	if x != nil {
+		return x.RequestEpoch
 	}
 	return 0
 }
@@ -897,9 +907,11 @@ func (x *Node) GetVersion() string {
 }
 
 type DrainNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// See DiscoverResponse.request_epoch.
+	RequestEpoch  uint64 `protobuf:"varint,3,opt,name=request_epoch,json=requestEpoch,proto3" json:"request_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -948,6 +960,13 @@ func (x *DrainNodeRequest) GetRequestId() string {
 	return ""
 }
 
+func (x *DrainNodeRequest) GetRequestEpoch() uint64 {
+	if x != nil {
+		return x.RequestEpoch
+	}
+	return 0
+}
+
 type DrainNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -985,9 +1004,11 @@ func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
 }
 
 type CancelDrainRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	RequestId     string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	RequestId string                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// See DiscoverResponse.request_epoch.
+	RequestEpoch  uint64 `protobuf:"varint,3,opt,name=request_epoch,json=requestEpoch,proto3" json:"request_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1055,13 @@ func (x *CancelDrainRequest) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *CancelDrainRequest) GetRequestEpoch() uint64 {
+	if x != nil {
+		return x.RequestEpoch
+	}
+	return 0
 }
 
 type CancelDrainResponse struct {
@@ -1256,14 +1284,15 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/spool_api.proto\"_\n" +
 	"\x0fDiscoverRequest\x12#\n" +
 	"\raddress_count\x18\x01 \x01(\rR\faddressCount\x12'\n" +
-	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\xb3\x01\n" +
+	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\xd8\x01\n" +
 	"\x10DiscoverResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vis_detached\x18\x02 \x01(\bR\n" +
 	"isDetached\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12#\n" +
 	"\rrevoked_nodes\x18\x04 \x03(\tR\frevokedNodes\x12'\n" +
-	"\x0frevocation_hash\x18\x05 \x01(\x06R\x0erevocationHash\"\x12\n" +
+	"\x0frevocation_hash\x18\x05 \x01(\x06R\x0erevocationHash\x12#\n" +
+	"\rrequest_epoch\x18\x06 \x01(\x04R\frequestEpoch\"\x12\n" +
 	"\x10BootstrapRequest\"\x13\n" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +
@@ -1339,16 +1368,18 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x12\n" +
 	"\x10_disk_used_bytesB\x16\n" +
 	"\x14_disk_capacity_bytesB\x1a\n" +
-	"\x18_disk_backpressure_bytes\"E\n" +
+	"\x18_disk_backpressure_bytes\"j\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\x13\n" +
-	"\x11DrainNodeResponse\"G\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12#\n" +
+	"\rrequest_epoch\x18\x03 \x01(\x04R\frequestEpoch\"\x13\n" +
+	"\x11DrainNodeResponse\"l\n" +
 	"\x12CancelDrainRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\x15\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\x12#\n" +
+	"\rrequest_epoch\x18\x03 \x01(\x04R\frequestEpoch\"\x15\n" +
 	"\x13CancelDrainResponse\"F\n" +
 	"\x11RevokeNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +

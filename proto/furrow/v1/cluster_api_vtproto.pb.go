@@ -93,6 +93,11 @@ func (m *DiscoverResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestEpoch))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RevocationHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RevocationHash))
@@ -885,6 +890,11 @@ func (m *DrainNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -964,6 +974,11 @@ func (m *CancelDrainRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequestEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestEpoch))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
@@ -1218,6 +1233,9 @@ func (m *DiscoverResponse) SizeVT() (n int) {
 	}
 	if m.RevocationHash != 0 {
 		n += 9
+	}
+	if m.RequestEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1541,6 +1559,9 @@ func (m *DrainNodeRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RequestEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1568,6 +1589,9 @@ func (m *CancelDrainRequest) SizeVT() (n int) {
 	l = len(m.RequestId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequestEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1874,6 +1898,25 @@ func (m *DiscoverResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevocationHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestEpoch", wireType)
+			}
+			m.RequestEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3841,6 +3884,25 @@ func (m *DrainNodeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequestId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestEpoch", wireType)
+			}
+			m.RequestEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4007,6 +4069,25 @@ func (m *CancelDrainRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequestId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestEpoch", wireType)
+			}
+			m.RequestEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -136,7 +136,9 @@ type SubmitPipelineRequest struct {
 	// Any unique string. While the pipeline exists, a repeated request returns it and creates no second one.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Create the pipeline paused, so that state can be imported before its first step.
-	IsPaused      bool `protobuf:"varint,60,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	IsPaused bool `protobuf:"varint,60,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
+	// See DiscoverResponse.request_epoch.
+	RequestEpoch  uint64 `protobuf:"varint,4,opt,name=request_epoch,json=requestEpoch,proto3" json:"request_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +199,13 @@ func (x *SubmitPipelineRequest) GetIsPaused() bool {
 		return x.IsPaused
 	}
 	return false
+}
+
+func (x *SubmitPipelineRequest) GetRequestEpoch() uint64 {
+	if x != nil {
+		return x.RequestEpoch
+	}
+	return 0
 }
 
 type UpdatePipelineRequest struct {
@@ -754,7 +763,9 @@ type SetPipelinePausedRequest struct {
 	IsPaused  bool                   `protobuf:"varint,2,opt,name=is_paused,json=isPaused,proto3" json:"is_paused,omitempty"`
 	RequestId string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// If not zero, the request applies only to the pipeline with this id, and fails with NOT_FOUND once that is deleted.
-	Id            uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	// See DiscoverResponse.request_epoch.
+	RequestEpoch  uint64 `protobuf:"varint,5,opt,name=request_epoch,json=requestEpoch,proto3" json:"request_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +824,13 @@ func (x *SetPipelinePausedRequest) GetRequestId() string {
 func (x *SetPipelinePausedRequest) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *SetPipelinePausedRequest) GetRequestEpoch() uint64 {
+	if x != nil {
+		return x.RequestEpoch
 	}
 	return 0
 }
@@ -1086,13 +1104,14 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\x04spec\x18\x05 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12%\n" +
 	"\x0eis_unconfirmed\x18\x06 \x01(\bR\risUnconfirmed\x121\n" +
 	"\x06layout\x18< \x01(\v2\x19.furrow.v1.PipelineLayoutR\x06layout\x12)\n" +
-	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\x94\x01\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xb9\x01\n" +
 	"\x15SubmitPipelineRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x12\n" +
 	"\x04yaml\x18\x02 \x01(\tR\x04yaml\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x1b\n" +
-	"\tis_paused\x18< \x01(\bR\bisPaused\"\xf8\x01\n" +
+	"\tis_paused\x18< \x01(\bR\bisPaused\x12#\n" +
+	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xf8\x01\n" +
 	"\x15UpdatePipelineRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.furrow.v1.PipelineSpecR\x04spec\x12\x12\n" +
 	"\x04yaml\x18\x02 \x01(\tR\x04yaml\x12\x1d\n" +
@@ -1143,13 +1162,14 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\f_input_countB\x0f\n" +
 	"\r_output_countB\x10\n" +
 	"\x0e_backlog_countB\x11\n" +
-	"\x0f_retained_bytes\"z\n" +
+	"\x0f_retained_bytes\"\x9f\x01\n" +
 	"\x18SetPipelinePausedRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_paused\x18\x02 \x01(\bR\bisPaused\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\x04R\x02id\"\x1b\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\x12#\n" +
+	"\rrequest_epoch\x18\x05 \x01(\x04R\frequestEpoch\"\x1b\n" +
 	"\x19SetPipelinePausedResponse\"p\n" +
 	"\x15DeletePipelineRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +

@@ -164,6 +164,11 @@ func (m *SubmitPipelineRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.RequestEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.RequestId) > 0 {
 		i -= len(m.RequestId)
 		copy(dAtA[i:], m.RequestId)
@@ -721,6 +726,11 @@ func (m *SetPipelinePausedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestEpoch))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Id != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
@@ -1034,6 +1044,9 @@ func (m *SubmitPipelineRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RequestEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestEpoch))
+	}
 	if m.IsPaused {
 		n += 3
 	}
@@ -1262,6 +1275,9 @@ func (m *SetPipelinePausedRequest) SizeVT() (n int) {
 	}
 	if m.Id != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
+	}
+	if m.RequestEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1747,6 +1763,25 @@ func (m *SubmitPipelineRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequestId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestEpoch", wireType)
+			}
+			m.RequestEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsPaused", wireType)
@@ -3211,6 +3246,25 @@ func (m *SetPipelinePausedRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Id |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestEpoch", wireType)
+			}
+			m.RequestEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

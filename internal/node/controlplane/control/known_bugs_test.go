@@ -19,7 +19,7 @@ func TestWipedIsolatedFounderRefusesAnotherBootstrap(t *testing.T) {
 	knownbug.ExpectFailure(t, "WRONG-12", c.bootstrap("n0") != nil)
 }
 
-func TestRetryIsRecognizedAfterManyOtherRequests(t *testing.T) {
+func TestRetryWithoutAnEpochIsRecognizedAfterManyOtherRequests(t *testing.T) {
 	state := controlstate.NewState()
 	state.Apply(newCreation(1))
 	setPaused := func(requestID uint64, isPaused bool) {

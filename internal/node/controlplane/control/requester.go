@@ -245,6 +245,10 @@ func (r *requester) completeExecutedCalls() {
 // a forced recovery can continue.
 func (r *requester) completeRequest(c *call) {
 	results, _ := r.state.FindResults(c.Request)
+	if c.sendCount > 1 && slices.Contains(results, controlstate.ErrRequestExpired) { // The view may have skipped its first execution.
+		r.abandonRequest(c, "expired while it was resent")
+		return
+	}
 	if !c.needsCopies {
 		r.finishRequest(c, results, nil)
 		return

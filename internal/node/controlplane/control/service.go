@@ -128,7 +128,12 @@ func (s *Service) Propose(requestID uint64, operations []controlstate.Operation,
 // definite NO_QUORUM or INSUFFICIENT_REPLICAS, and it reports results only when three nodes have fsynced them.
 // With requestID 0, no caller can repeat the request, so it evicts no id from the history of submissions.
 func (s *Service) Submit(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error)) {
-	request := controlstate.Request{ID: requestID, IsSubmission: requestID != 0, Operations: slices.Clone(operations)}
+	s.SubmitAtEpoch(requestID, 0, operations, timeout, done)
+}
+
+// SubmitAtEpoch is Submit with the Epoch of controlstate.Request.
+func (s *Service) SubmitAtEpoch(requestID, epoch uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error)) {
+	request := controlstate.Request{ID: requestID, IsSubmission: requestID != 0, Epoch: epoch, Operations: slices.Clone(operations)}
 	s.requester.startRequest(request, true, timeout, done)
 }
 

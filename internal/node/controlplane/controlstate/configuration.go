@@ -70,10 +70,9 @@ func (s *State) Reconfigure(voters []ident.Member) {
 			}
 		}
 	}
+	s.closeRequestHistories()
 	s.configEpoch = ident.ComputeNextConfigEpoch(s.configEpoch, len(voters))
 	s.voters = slices.Clip(slices.Clone(voters))
-	s.proposals.closeEpoch()
-	s.submissions.closeEpoch()
 	s.pruneFencedAddresses()
 	s.protocolVersion = max(s.protocolVersion, s.findLowestProtocolVersion())
 	s.change.Voters = true

@@ -43,6 +43,7 @@ const (
 	witnessesChanged
 	nodeOutdated
 	importSuperseded
+	requestExpired
 )
 
 var failures = [...]errcode.Error{
@@ -61,11 +62,15 @@ var failures = [...]errcode.Error{
 	witnessesChanged: {Code: errcode.Conflict, Message: "the task has reached that witness generation with another set"},
 	nodeOutdated:     {Code: errcode.Conflict, Message: "the cluster uses a later protocol version; upgrade the node"},
 	importSuperseded: {Code: errcode.Conflict, Message: "the pipeline is not paused, or another import has started"},
+	requestExpired:   {Code: errcode.Conflict, Message: "the request is too old to tell whether it was executed; check the state before you send a new one"},
 }
 
 func explainVerdict(operation Operation, result verdict) error {
-	if result == succeeded {
+	switch result {
+	case succeeded:
 		return nil
+	case requestExpired:
+		return ErrRequestExpired
 	}
 	return errcode.New(failures[result].Code, "%s: %s", operation, failures[result].Message)
 }

@@ -11,8 +11,14 @@ type Request struct {
 	ID uint64
 	// IsSubmission distinguishes a user's request from the cluster's own.
 	IsSubmission bool
-	Operations   []Operation
+	// Epoch, if not 0, is a ConfigEpoch that was read before the first attempt. Only that configuration or a later one
+	// can have executed the request.
+	Epoch      uint64
+	Operations []Operation
 }
+
+// ErrRequestExpired is the result of each operation of a request whose Epoch the history no longer covers.
+var ErrRequestExpired error = &failures[requestExpired]
 
 // ListConflictKeys returns the keys of a command that consists of requests, sorted and without duplicates.
 // Retries of one request conflict with each other, so all nodes agree on which of them executes.
@@ -32,12 +38,18 @@ func (s *State) Apply(operations ...Operation) ([]error, Change) {
 	return explainVerdicts(operations, s.applyOperations(operations)), s.TakeChange()
 }
 
-// Execute executes request, unless a request with its ID was executed before.
+// Execute executes request, unless a request with its ID was executed before. If the history cannot tell, it
+// records ErrRequestExpired.
 func (s *State) Execute(request Request) {
 	if s.HasExecuted(request.ID) {
 		return
 	}
-	verdicts := s.applyOperations(request.Operations)
+	var verdicts verdictList
+	if request.Epoch != 0 && request.Epoch <= s.submissions.evictedEpoch {
+		verdicts = verdictList(bytes.Repeat([]verdict{requestExpired}, len(request.Operations)))
+	} else {
+		verdicts = s.applyOperations(request.Operations)
+	}
 	switch {
 	case request.ID == 0:
 	case request.IsSubmission:
@@ -97,9 +109,17 @@ const RetainedRequestCount = 2048
 // diverge. They agree on the set at each barrier, so the history evicts whole configurations, and only at a barrier.
 type requestHistory struct {
 	verdicts map[uint64]verdictList
-	// closedIDs holds the request ids of earlier configurations, oldest first.
-	closedIDs  [][]uint64
+	// closed holds the earlier configurations, oldest first.
+	closed     []closedConfiguration
 	currentIDs []uint64
+	// evictedEpoch is the highest epoch of an evicted configuration.
+	evictedEpoch uint64
+}
+
+// closedConfiguration holds the request ids of one configuration. epoch is 0 if it is not recorded.
+type closedConfiguration struct {
+	epoch uint64
+	ids   []uint64
 }
 
 func (h *requestHistory) find(id uint64) (verdictList, bool) {
@@ -115,16 +135,30 @@ func (h *requestHistory) add(id uint64, verdicts verdictList) {
 	h.currentIDs = append(h.currentIDs, id)
 }
 
-func (h *requestHistory) closeEpoch() {
+// requestEpochProtocolVersion introduced the epochs in the history of submissions, which earlier releases drop from a snapshot.
+const requestEpochProtocolVersion = 3
+
+// closeRequestHistories must precede the changes of configEpoch and protocolVersion at a barrier.
+func (s *State) closeRequestHistories() {
+	var epoch uint64
+	if s.ProtocolVersion() >= requestEpochProtocolVersion {
+		epoch = s.configEpoch
+	}
+	s.proposals.closeEpoch(0)
+	s.submissions.closeEpoch(epoch)
+}
+
+func (h *requestHistory) closeEpoch(epoch uint64) {
 	if len(h.currentIDs) == 0 {
 		return
 	}
-	h.closedIDs, h.currentIDs = append(h.closedIDs, h.currentIDs), nil
-	for len(h.verdicts)-len(h.closedIDs[0]) >= RetainedRequestCount {
-		for _, id := range h.closedIDs[0] {
+	h.closed, h.currentIDs = append(h.closed, closedConfiguration{epoch, h.currentIDs}), nil
+	for len(h.verdicts)-len(h.closed[0].ids) >= RetainedRequestCount {
+		for _, id := range h.closed[0].ids {
 			delete(h.verdicts, id)
 		}
-		h.closedIDs = slices.Delete(h.closedIDs, 0, 1)
+		h.evictedEpoch = max(h.evictedEpoch, h.closed[0].epoch)
+		h.closed = slices.Delete(h.closed, 0, 1)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 
 // Encode returns the wire form of r.
 func (r Request) Encode() *controlstatepb.Request {
-	encoded := &controlstatepb.Request{Id: r.ID, IsSubmission: r.IsSubmission}
+	encoded := &controlstatepb.Request{Id: r.ID, IsSubmission: r.IsSubmission, RequestEpoch: r.Epoch}
 	for _, operation := range r.Operations {
 		encoded.Operations = append(encoded.Operations, operation.encode())
 	}
@@ -18,7 +18,7 @@ func (r Request) Encode() *controlstatepb.Request {
 
 // DecodeRequest is the inverse of Request.Encode.
 func DecodeRequest(encoded *controlstatepb.Request) (Request, error) {
-	request := Request{ID: encoded.GetId(), IsSubmission: encoded.GetIsSubmission()}
+	request := Request{ID: encoded.GetId(), IsSubmission: encoded.GetIsSubmission(), Epoch: encoded.GetRequestEpoch()}
 	for index, encodedOperation := range encoded.GetOperations() {
 		operation := decodeOperation(encodedOperation)
 		if operation == nil {

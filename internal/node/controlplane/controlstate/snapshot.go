@@ -27,6 +27,8 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 
 		GenerationFounder:   s.generationFounder,
 		AncestorGenerations: s.ancestorGenerations,
+
+		EvictedSubmissionEpoch: s.submissions.evictedEpoch,
 	}
 	for _, node := range s.nodes.values {
 		snapshot.Nodes = append(snapshot.Nodes, node.encode())
@@ -77,6 +79,7 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	); err != nil {
 		return nil, fmt.Errorf("decode control state: %w", err)
 	}
+	state.submissions.evictedEpoch = snapshot.GetEvictedSubmissionEpoch()
 	state.change = Change{}
 	return state, nil
 }
@@ -114,8 +117,8 @@ func (s *State) decodePipelines(snapshot *controlstatepb.Snapshot) error {
 // encode returns one element per closed configuration, and a last one for the current configuration.
 func (h *requestHistory) encode() []*controlstatepb.ExecutedRequests {
 	var epochs []*controlstatepb.ExecutedRequests
-	for _, ids := range append(slices.Clip(h.closedIDs), h.currentIDs) {
-		epoch := &controlstatepb.ExecutedRequests{Ids: slices.Sorted(slices.Values(ids))}
+	for _, configuration := range append(slices.Clip(h.closed), closedConfiguration{ids: h.currentIDs}) {
+		epoch := &controlstatepb.ExecutedRequests{Ids: slices.Sorted(slices.Values(configuration.ids)), ConfigEpoch: configuration.epoch}
 		for _, id := range epoch.Ids {
 			epoch.Verdicts = append(epoch.Verdicts, []byte(h.verdicts[id]))
 		}
@@ -126,8 +129,10 @@ func (h *requestHistory) encode() []*controlstatepb.ExecutedRequests {
 
 func (h *requestHistory) decode(epochs []*controlstatepb.ExecutedRequests) error {
 	isUnknown := func(result verdict) bool { return int(result) >= len(failures) }
+	var previousEpoch uint64
 	for _, epoch := range epochs {
-		h.closeEpoch()
+		h.closeEpoch(previousEpoch)
+		previousEpoch = epoch.GetConfigEpoch()
 		ids, verdicts := epoch.GetIds(), epoch.GetVerdicts()
 		if len(ids) != len(verdicts) {
 			return fmt.Errorf("%d request ids have %d verdict lists", len(ids), len(verdicts))

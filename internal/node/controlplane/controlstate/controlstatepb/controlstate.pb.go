@@ -70,10 +70,12 @@ func (x *Batch) GetRequests() []*Request {
 
 // Request is the encoding of controlstate.Request.
 type Request struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	IsSubmission  bool                   `protobuf:"varint,2,opt,name=is_submission,json=isSubmission,proto3" json:"is_submission,omitempty"`
-	Operations    []*Operation           `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	IsSubmission bool                   `protobuf:"varint,2,opt,name=is_submission,json=isSubmission,proto3" json:"is_submission,omitempty"`
+	Operations   []*Operation           `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	// It has no effect below protocol version 3, so nodes that drop it decide alike.
+	RequestEpoch  uint64 `protobuf:"varint,4,opt,name=request_epoch,json=requestEpoch,proto3" json:"request_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *Request) GetOperations() []*Operation {
 		return x.Operations
 	}
 	return nil
+}
+
+func (x *Request) GetRequestEpoch() uint64 {
+	if x != nil {
+		return x.RequestEpoch
+	}
+	return 0
 }
 
 // Operation is the encoding of controlstate.Operation.
@@ -1730,7 +1739,9 @@ type ExecutedRequests struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ids   []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	// For each id, one verdict byte per operation, without trailing zeros.
-	Verdicts      [][]byte `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Verdicts [][]byte `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// Set for the submissions of a closed configuration, from protocol version 3.
+	ConfigEpoch   uint64 `protobuf:"varint,3,opt,name=config_epoch,json=configEpoch,proto3" json:"config_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1779,6 +1790,13 @@ func (x *ExecutedRequests) GetVerdicts() [][]byte {
 	return nil
 }
 
+func (x *ExecutedRequests) GetConfigEpoch() uint64 {
+	if x != nil {
+		return x.ConfigEpoch
+	}
+	return 0
+}
+
 // Snapshot is the encoding of controlstate.State.
 type Snapshot struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1803,8 +1821,10 @@ type Snapshot struct {
 	AncestorGenerations []uint64 `protobuf:"varint,15,rep,packed,name=ancestor_generations,json=ancestorGenerations,proto3" json:"ancestor_generations,omitempty"`
 	// The members that were draining when their records were removed, by name. Empty below protocol version 3.
 	DrainedMembers []*identpb.Member `protobuf:"bytes,16,rep,name=drained_members,json=drainedMembers,proto3" json:"drained_members,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest config_epoch that was evicted from submissions. 0 below protocol version 3.
+	EvictedSubmissionEpoch uint64 `protobuf:"varint,20,opt,name=evicted_submission_epoch,json=evictedSubmissionEpoch,proto3" json:"evicted_submission_epoch,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1947,6 +1967,13 @@ func (x *Snapshot) GetDrainedMembers() []*identpb.Member {
 		return x.DrainedMembers
 	}
 	return nil
+}
+
+func (x *Snapshot) GetEvictedSubmissionEpoch() uint64 {
+	if x != nil {
+		return x.EvictedSubmissionEpoch
+	}
+	return 0
 }
 
 type SetWitnesses_Change struct {
@@ -2215,13 +2242,14 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	")furrow/controlstate/v1/controlstate.proto\x12\x16furrow.controlstate.v1\x1a#furrow/controlstate/v1/layout.proto\x1a\x1bfurrow/ident/v1/ident.proto\x1a\x18furrow/v1/pipeline.proto\"D\n" +
 	"\x05Batch\x12;\n" +
-	"\brequests\x18\x01 \x03(\v2\x1f.furrow.controlstate.v1.RequestR\brequests\"\x81\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x1f.furrow.controlstate.v1.RequestR\brequests\"\xa6\x01\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
 	"\ris_submission\x18\x02 \x01(\bR\fisSubmission\x12A\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
-	"operations\"\xab\f\n" +
+	"operations\x12#\n" +
+	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xab\f\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2388,10 +2416,11 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\vis_log_only\x18\r \x01(\bR\tisLogOnly\x12!\n" +
 	"\fformer_owner\x18\x0e \x01(\tR\vformerOwner\x12<\n" +
 	"\brecovery\x18\v \x01(\v2 .furrow.controlstate.v1.RecoveryR\brecovery\x12!\n" +
-	"\fmin_revision\x18\x0f \x01(\x04R\vminRevision\"@\n" +
+	"\fmin_revision\x18\x0f \x01(\x04R\vminRevision\"c\n" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
-	"\bverdicts\x18\x02 \x03(\fR\bverdicts\"\xad\x06\n" +
+	"\bverdicts\x18\x02 \x03(\fR\bverdicts\x12!\n" +
+	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\xe7\x06\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -2410,7 +2439,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x10protocol_version\x18\r \x01(\rR\x0fprotocolVersion\x12-\n" +
 	"\x12generation_founder\x18\x0e \x01(\tR\x11generationFounder\x121\n" +
 	"\x14ancestor_generations\x18\x0f \x03(\x04R\x13ancestorGenerations\x12@\n" +
-	"\x0fdrained_members\x18\x10 \x03(\v2\x17.furrow.ident.v1.MemberR\x0edrainedMembersBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
+	"\x0fdrained_members\x18\x10 \x03(\v2\x17.furrow.ident.v1.MemberR\x0edrainedMembers\x128\n" +
+	"\x18evicted_submission_epoch\x18\x14 \x01(\x04R\x16evictedSubmissionEpochBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once

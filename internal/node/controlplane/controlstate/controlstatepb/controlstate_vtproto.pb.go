@@ -98,6 +98,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequestEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Operations) > 0 {
 		for iNdEx := len(m.Operations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Operations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2148,6 +2153,11 @@ func (m *ExecutedRequests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigEpoch))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Verdicts) > 0 {
 		for iNdEx := len(m.Verdicts) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Verdicts[iNdEx])
@@ -2198,6 +2208,13 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EvictedSubmissionEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvictedSubmissionEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.DrainedMembers) > 0 {
 		for iNdEx := len(m.DrainedMembers) - 1; iNdEx >= 0; iNdEx-- {
@@ -2418,6 +2435,9 @@ func (m *Request) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RequestEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3328,6 +3348,9 @@ func (m *ExecutedRequests) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ConfigEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3430,6 +3453,9 @@ func (m *Snapshot) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.EvictedSubmissionEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EvictedSubmissionEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3613,6 +3639,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestEpoch", wireType)
+			}
+			m.RequestEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8126,6 +8171,25 @@ func (m *ExecutedRequests) UnmarshalVT(dAtA []byte) error {
 			m.Verdicts = append(m.Verdicts, make([]byte, postIndex-iNdEx))
 			copy(m.Verdicts[len(m.Verdicts)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigEpoch", wireType)
+			}
+			m.ConfigEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8704,6 +8768,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EvictedSubmissionEpoch", wireType)
+			}
+			m.EvictedSubmissionEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EvictedSubmissionEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
