@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,11 @@ type BootstrapOptions struct {
 	EarlierAddresses []string
 	// IsForced skips the client's checks. The founder still asks its join addresses.
 	IsForced bool
+	// BeforeRequest, if set, runs once the checks have passed and the founder has answered. Its error prevents the request.
+	// Store the next call's EarlierAddresses here, because the request may succeed without an answer.
+	BeforeRequest func() error
+	// OnRefusal, if set, runs if the founder answers the request with an error, which proves that it had no effect.
+	OnRefusal func()
 }
 
 // Bootstrap founds the cluster on the node at address. It never moves to another node, which could found a second one,
@@ -42,8 +48,17 @@ func (c *Client) BootstrapWithOptions(ctx context.Context, address string, autho
 	if err == nil && !options.IsForced {
 		err = c.checkNoOtherCluster(ctx, address, options.EarlierAddresses)
 	}
-	if err == nil {
-		_, err = callNode(founderCtx, c, address, c.rpc.Bootstrap, &furrowv1.BootstrapRequest{})
+	if err == nil && options.BeforeRequest != nil {
+		if _, err = callNode(founderCtx, c, address, c.rpc.Discover, &furrowv1.DiscoverRequest{}); err == nil {
+			err = options.BeforeRequest()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	_, err = callNode(founderCtx, c, address, c.rpc.Bootstrap, &furrowv1.BootstrapRequest{})
+	if _, isUnanswered := errors.AsType[unansweredError](err); err != nil && !isUnanswered && options.OnRefusal != nil {
+		options.OnRefusal()
 	}
 	return err
 }

@@ -13,11 +13,26 @@ records each bootstrap beside the authority's key, and repeats it only on positi
 A missing record at first counted as proof of a first bootstrap, although no cluster of an earlier release has one. `furrow init` now writes
 an empty record, and only that, in a writable directory, allows a bootstrap without evidence.
 
-**Remains.** A copy of the directory from before the bootstrap, a wiped node and no other node in reach are the same inputs as those of
-the first bootstrap, which must succeed. So no program can refuse them. Go's `Client.Bootstrap` has no directory; its caller passes `EarlierAddresses`.
-
 **Cost.** A founder that restarts before the cluster has three voters, also after a forced recovery, needs `cluster bootstrap`
 again. A bootstrap takes 3 s longer if a configured address is silent. A first one without `bootstrap.json` needs three empty nodes or `--force`.
 
 **Tests.** `TestRolledBackFounderTrustsNoPeerThatLostItsState`, `TestBootstrapNeedsEvidenceThatNoOtherClusterRuns`,
 `TestForcedRecoveryAndSecondBootstrapAreGuarded`.
+
+## An interrupted first bootstrap
+
+**Found by** an independent model reviewer of the open bugs. The CLI replaced the empty record only after an answer. A lost answer, a timeout or a signal thus left
+a running cluster and a record that allowed a second one.
+
+**Fix.** The CLI writes the addresses after the founder has answered a probe, and before the request. It restores the empty record only if the founder refuses the request.
+Writing them at the start was rejected: a script that retries until its node is up would then need `--force`.
+
+**Cost.** One round trip and one fsync. If an interrupted request had no effect, the next bootstrap needs three empty nodes or `--force`.
+
+**Test.** `TestFirstBootstrapIsRecordedUnlessItHadNoEffect`.
+
+## What remains, and why
+
+Take a copy of the directory from before the bootstrap, or a Go program without `EarlierAddresses`, and a wiped node that reaches no other. Every party then has the inputs
+of the first bootstrap, which must succeed, so no program can refuse them. Expected failures: `TestBootstrapWithAnEarlierCopyOfTheRecordIsRefused` for the client, and
+`TestWipedIsolatedFounderRefusesAnotherBootstrap` for the node.

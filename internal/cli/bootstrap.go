@@ -69,10 +69,22 @@ func bootstrapCluster(ctx context.Context, in *invocation, location *authorityFl
 	if !isRecorded || len(earlierAddresses) == 0 && saveBootstrapRecord(path, record) != nil {
 		earlierAddresses = addresses
 	}
-	err = in.client.BootstrapWithOptions(ctx, address, authority.Encode(), client.BootstrapOptions{EarlierAddresses: earlierAddresses, IsForced: isForced})
-	if err == nil || errcode.Of(err) == errcode.AlreadyExists && len(record[fingerprint]) == 0 {
+	hasAddresses := len(record[fingerprint]) > 0
+	saveAddresses := func(addresses []string) error {
 		record[fingerprint] = addresses
-		if err := saveBootstrapRecord(path, record); err != nil {
+		return saveBootstrapRecord(path, record)
+	}
+	options := client.BootstrapOptions{EarlierAddresses: earlierAddresses, IsForced: isForced}
+	isRefused := false
+	if len(earlierAddresses) == 0 { // The empty list must not outlast a request whose answer is lost.
+		options.BeforeRequest = func() error { return saveAddresses(addresses) }
+		options.OnRefusal = func() { isRefused = true }
+	}
+	err = in.client.BootstrapWithOptions(ctx, address, authority.Encode(), options)
+	if isRefused && errcode.Of(err) != errcode.AlreadyExists {
+		err = errors.Join(err, saveAddresses([]string{}))
+	} else if err == nil || errcode.Of(err) == errcode.AlreadyExists && !hasAddresses {
+		if err := saveAddresses(addresses); err != nil {
 			in.PrintErrln("furrow: warning: the bootstrap is not recorded:", err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/internal/testing/knownbug"
 )
 
+// The request is that of a client without a record of the first bootstrap.
 func TestWipedIsolatedFounderRefusesAnotherBootstrap(t *testing.T) {
 	c := startCluster(t, 1, 3, 3)
 	c.Host("n0").WipeDisk()
