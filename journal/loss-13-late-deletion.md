@@ -31,5 +31,9 @@ each task (`TestRetriedDeletionKeepsItsFirstScope`).
 ## Why a deletion without a scope cannot be protected
 
 The node receives the same bytes in the same state, whether they are a late copy or the operator's deliberate second deletion. The released request has no id
-and no time, and the node cannot ask that client anything. It must execute both or refuse both. Refusing both breaks `consumer delete` and `producer delete` of
-the released clients on every use, also during a rolling upgrade, to prevent a fault that needs a delayed request and a reused name.
+and no time, and the documented curl call does not retry. The node must execute both or refuse both, and a refusal breaks every such call to prevent a fault that
+needs a delayed request and a reused name. An acknowledgement of an earlier release likewise names only the result, and not the cursor.
+
+This file first claimed that a node can ask no released client anything. An independent model reviewer corrected that: the released Go client and CLI retry
+`UNAVAILABLE`. A node could prepare a scope, keep it with the QUIC connection, refuse once, and execute only a repetition that arrives after the refusal. That was not built.
+It covers neither JSON nor acknowledgements, and the deletion would succeed only if the retry reached the same node, which those clients avoid after that error.

@@ -25,9 +25,14 @@ A forced recovery is therefore refused while a reachable node runs an earlier re
 before its upgrade. Raising the protocol version at once was rejected: a returning majority could not read the view, and would continue as a second cluster.
 
 After a recovery that an earlier release has run, an upgraded replica replaces its bounds at an old owner's manifest, or once its view shows that the salvage has ended.
-No new code takes part when such a cluster admits a node of an earlier release.
-Its state names no founder of the generation, so that node's log messages are still accepted, and its discarded trims can erase the log
+The state of such a cluster names no founder of the generation, so it still accepts the log messages of a returning node of an earlier release, whose discarded trims can erase the log
 (expected failure: `TestNodeOfAnEarlierReleaseIsIgnoredAfterARecoveryByAnEarlierRelease` in `control`).
+
+**What can and cannot be fixed there.** This file first claimed that no new code takes part. An independent model reviewer corrected that: in the test, an upgraded node accepts the
+messages, and `005bf5f` already records the addresses that missed the recovery. Upgraded nodes could ignore a sender without an origin at such an address, and refuse its join.
+A prototype of the first half ended the expected failure, but that overstates it. A voter of an earlier release can still admit the node, and the next barrier then prunes its address.
+Until that barrier, the upgraded nodes would ignore a member, which can stall its logs. The prototype also missed nodes whose records were removed, so it was not adopted.
+No fix exists where the admitting voter or the owner runs an earlier release: a manifest with discarded bounds is then a valid one of the current owner, and equals a real trim.
 
 **Tests.** `TestReturningNodesDiscardTheLogsOfTheirGeneration` and `TestDiscardedTaskDoesNotStopItsRecoveredUpstreamTask` in `internal/testing/simulator`;
 `recovery_release_test.go` in `control`; `TestOwnerOfProtocolVersion2ReplacesTheBoundsOfADiscardedGeneration` in `replog`.
