@@ -10,11 +10,23 @@ gone.
 **Fix.** `SIOCOUTQ` bounds the unread bytes of a socket. It is zero after the reader has closed, so the socket's error counts as
 unread data.
 
-**Cost.** The kernel counts its overhead, so results are acknowledged later than in a pipe. For TCP only the receipt by the other
-host is known.
+**Cost.** The kernel counts its overhead, so results are acknowledged later than in a pipe.
 
 **Test.** `TestStandardStreamsAndFiles/UnreadResultsInASocketAreNotAcknowledged`.
 
-**TCP.** There `SIOCOUTQ` falls to zero when the peer's kernel has the bytes. TCP has no receipt for a read, so the writer sees the same packets whether or not the reader
-has read them, until that closes. Waiting for the close would acknowledge nothing under `--follow`, and hang with a reader that waits for the exit.
-`TestUnreadResultsInATCPSocketAreNotAcknowledged` shows this open case on a loopback connection, as an expected failure.
+## TCP
+
+**Cause.** There `SIOCOUTQ` falls to zero when the peer's kernel has the bytes. An independent model reviewer of the open bugs showed that, on one host, the kernel also reports the peer's receive queue.
+
+**Fix.** An exact `NETLINK_SOCK_DIAG` query for the reversed address pair adds that queue. A peer that was found and then disappears has left its bytes unread, because it is gone before its reset
+arrives; one that has read everything and closed stays visible for a minute. The kernel answers with a listener if it has no such connection, which is no peer.
+
+**Rejected.** `SocketGet` of `vishvananda/netlink`: it dumps the socket table, compares only the ports, and misses the dual-stack peer of an IPv4 socket.
+
+**Cost.** One query per inspection. A reader that waits for the exit gets the failure after 20 s, as with a pipe.
+
+**Tests.** `TestUnreadBytesOfALocalTCPPeerAreCounted`, `TestListenerIsNoTCPPeer`, `TestUnreadResultsInATCPSocketAreNotAcknowledged`.
+
+**What remains, and why.** A peer on another host, or in another network namespace, which an unprivileged process cannot query. Its kernel sends the same acknowledgements whether or not the
+reader has read, until that closes. Waiting for the close would acknowledge nothing under `--follow`, and hang with a reader that waits for the exit
+(expected failure: `TestUnreadResultsOfARemoteTCPPeerAreNotAcknowledged` in `test/audit`).

@@ -67,6 +67,8 @@ type resultPrinter struct {
 	readBytes      int64
 	// hasUnfinishedWrite is set during a write, and after one that has failed.
 	hasUnfinishedWrite bool
+	// hasLocalPeer is set once the TCP peer of rawOutput was found on this host.
+	hasLocalPeer atomic.Bool
 	// stallStart is when the command began to wait for readBytes to grow, or zero.
 	stallStart time.Time
 }
@@ -245,7 +247,7 @@ func (p *resultPrinter) acknowledgeReadResults() error {
 		p.unacknowledged = nil // Linux reports a write error to only one fsync, so a later success proves nothing.
 		return err
 	}
-	pipe := inspectPipe(p.rawOutput)
+	pipe := p.inspectPipe()
 	if pipe.hasHungUp && p.hasUnfinishedWrite { // The write may have cleared the error that reports unread bytes.
 		return p.newUnreadError()
 	}

@@ -32,7 +32,7 @@ func (w outputWriter) Write(data []byte) (int, error) {
 	for {
 		select {
 		case err := <-result:
-			if w.hasUnfinishedWrite = err != nil; errors.Is(err, syscall.EPIPE) && inspectPipe(w.rawOutput).isPipe {
+			if w.hasUnfinishedWrite = err != nil; errors.Is(err, syscall.EPIPE) && w.inspectPipe().isPipe {
 				err = cmp.Or(w.acknowledgeReadResults(), err)
 			}
 			return len(data), err
@@ -46,7 +46,7 @@ func (w outputWriter) Write(data []byte) (int, error) {
 
 func (p *resultPrinter) writeChunks(data []byte) error {
 	chunkBytes := max(1, len(data))
-	if inspectPipe(p.rawOutput).isPipe {
+	if p.inspectPipe().isPipe {
 		chunkBytes = writeChunkBytes
 	}
 	for chunk := range slices.Chunk(data, chunkBytes) {

@@ -2,16 +2,15 @@ package cli
 
 import (
 	"errors"
-	"io"
 	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
-// inspectPipe returns the zero value unless output is a pipe or a socket.
-func inspectPipe(output io.Writer) (state pipeState) {
-	file, isFile := output.(*os.File)
+// inspectPipe returns the zero value unless rawOutput is a pipe or a socket.
+func (p *resultPrinter) inspectPipe() (state pipeState) {
+	file, isFile := p.rawOutput.(*os.File)
 	if !isFile {
 		return state
 	}
@@ -26,9 +25,15 @@ func inspectPipe(output io.Writer) (state pipeState) {
 		state.isPipe = true
 		// This is an upper bound. A reader that closes discards its unread bytes, after it has set the error.
 		unreadBytes, _ := unix.IoctlGetUint32(int(file.Fd()), unix.SIOCOUTQ)
+		// TCP moves bytes from that queue to the peer's, so this order misses none. A peer is gone before its reset arrives.
+		receivedBytes, isPeerFound := queryLocalTCPPeer(int(file.Fd()))
+		if isPeerFound {
+			p.hasLocalPeer.Store(true)
+		}
 		events := pollEvents(file)
 		state.hasHungUp = events&unix.POLLHUP != 0
-		if state.unreadBytes, state.isClosed = int64(unreadBytes), events&unix.POLLERR != 0; state.isClosed {
+		state.isClosed = events&unix.POLLERR != 0 || !isPeerFound && p.hasLocalPeer.Load()
+		if state.unreadBytes = int64(unreadBytes) + int64(receivedBytes); state.isClosed {
 			state.unreadBytes = math.MaxInt64
 		}
 	}

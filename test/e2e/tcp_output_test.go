@@ -1,13 +1,13 @@
 package e2e
 
 import (
+	"io"
 	"net"
 	"os"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 // openTCPSocketPair returns both ends of a loopback connection.
@@ -27,14 +27,25 @@ func openTCPSocketPair(t *testing.T) (reader, writer *os.File) {
 }
 
 func TestUnreadResultsInATCPSocketAreNotAcknowledged(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reports the receive queue of a TCP peer")
+	}
 	t.Parallel()
 	const lineCount = 10
 	c := startCluster(t, 3)
 	reader, writer := openTCPSocketPair(t)
 	// reader reads one byte and stays open until the exit, so no reset races with the acknowledgement.
-	if c.waitForExitCode(c.startConsumerWithReader("tcp", lineCount, reader, writer)) != 0 {
-		require.Contains(t, c.readFile("tcp.log"), "results unread")
-	}
+	command := c.startConsumerWithReader("tcp", lineCount, reader, writer)
+	require.NoError(t, command.Process.Signal(os.Interrupt))
+	require.NotZero(t, c.waitForExitCode(command))
+	c.requireResults("tcp", 1, lineCount)
+
+	reader, writer = openTCPSocketPair(t)
+	command = c.startConsumerWithReader("read", lineCount, reader, writer)
 	_, expected := formatLines(1, lineCount)
-	knownbug.ExpectFailure(t, "LOSS-32", c.runCommand("", "consume", "tcp", "--consumer", "test") == expected)
+	_, err := io.ReadFull(reader, make([]byte, len(expected)-1))
+	require.NoError(t, err)
+	require.NoError(t, reader.Close())
+	require.Zero(t, c.waitForExitCode(command))
+	require.Empty(t, c.runCommand("", "consume", "read", "--consumer", "test"))
 }
