@@ -8,6 +8,6 @@ with the code that ran it, and only the operator still has that definition.
 
 **Change.** The task's status says to repeat the update, after which it resumes with all its messages.
 
-**Not tried.** An undone change of stages. A different update under the same revision number is taken for the undone one.
+**Variants.** [A change of stages](loss-45-undone-change-of-stages.md), and [other code under the same revision](wrong-39-other-code-under-an-undone-revision.md).
 
 **Test.** `TestTaskResumesWhenAnUndoneUpdateIsRepeated`.

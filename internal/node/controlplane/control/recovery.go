@@ -156,7 +156,8 @@ func (r *recovery) buildReport() RecoveryReport {
 	}
 	report.PossibleLosses = []string{
 		fmt.Sprintf("Submissions, updates, deletions and revocations that none of the %d reachable nodes has seen are undone. "+
-			"The stored messages of a pipeline whose submission is undone are deleted.", len(report.ReachableNodes)),
+			"The stored messages of a pipeline whose submission is undone are deleted. Repeat undone updates before any other.",
+			len(report.ReachableNodes)),
 		"A task whose last witness change is undone may resume from an older log, without its latest acknowledged messages.",
 		"A task that has lost all three replicas, or whose recovered log lacks messages that a connected consumer or " +
 			"producer has seen, stays data_unavailable.",

@@ -43,6 +43,7 @@ type Outbox struct {
 	scheduled  []*session
 	flushAlarm *platform.Alarm
 
+	areTaskEdgesStopped   bool
 	isTrimSuspended       bool
 	checkpointIndex       uint64
 	nextNoticeTime        time.Duration
@@ -117,6 +118,9 @@ func (o *Outbox) ProbeNode(name string) {
 		}
 	}
 }
+
+// StopTaskEdges ends the deliveries to other tasks for the rest of this epoch.
+func (o *Outbox) StopTaskEdges() { o.areTaskEdgesStopped = true }
 
 // Close ends all sessions. Subscribers continue when they learn of the task's next owner.
 func (o *Outbox) Close() {
@@ -207,7 +211,7 @@ func (o *Outbox) flushSessions() {
 	o.scheduled = nil
 	for _, session := range scheduled {
 		session.isScheduled = false
-		if o.state != nil && !session.isClosed {
+		if o.state != nil && !session.isClosed && (!o.areTaskEdgesStopped || session.edge.id.IsClientEdge()) {
 			session.advanceDelivery()
 		}
 	}

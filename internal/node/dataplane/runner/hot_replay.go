@@ -117,7 +117,7 @@ func (h *hotReplay) advanceReplay() {
 		return
 	}
 	replay.inbox.FollowLayout()
-	code, err := selectReplayCode(pipeline, replay.id, replay.history.StepRevisions)
+	code, err := selectReplayCode(pipeline, replay.id, replay.history)
 	switch {
 	case err != nil || !replay.instance.adoptCode(code):
 		h.abandonReplay("the log has steps of other code")

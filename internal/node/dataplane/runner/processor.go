@@ -55,7 +55,7 @@ func newProcessor(task *ownedTask, instance *instance, replayed backlog) *proces
 	return &processor{
 		task:       task,
 		instance:   instance,
-		encoder:    stepEncoder{router: task.router, instance: instance},
+		encoder:    stepEncoder{router: task.router, instance: instance, codeChecksum: computeCodeChecksum(instance.stage)},
 		inputs:     newInputSelector(task, instance),
 		backlog:    replayed,
 		batchSteps: 1,

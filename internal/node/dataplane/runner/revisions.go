@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -9,6 +10,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -32,12 +34,30 @@ func (c *stageCode) adoptCode(next stageCode) bool {
 	return isEquivalent
 }
 
-// selectReplayCode returns the code that replays steps of the given revisions: the current code if it may, and otherwise
-// that of the last step. One code suffices, because a checkpoint separates the steps of different code.
-func selectReplayCode(pipeline *controlstate.Pipeline, id ident.TaskID, stepRevisions []uint64) (stageCode, error) {
+// computeCodeChecksum covers what spec.HasSameCode compares, and is never 0. It is part of the disk format.
+func computeCodeChecksum(stage *furrowv1.StageSpec) uint32 {
+	return max(1, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q%q%q%q", stage.GetHandler(), stage.GetCommand(), stage.GetArtifact(), stage.GetConfig())))
+}
+
+// selectReplayCode returns the code that replays the steps of history, which may be nil: the current code if it may, and
+// otherwise that of the last step. One code suffices, because a checkpoint separates the steps of different code.
+func selectReplayCode(pipeline *controlstate.Pipeline, id ident.TaskID, history *steplog.History) (stageCode, error) {
+	var stepRevisions []uint64
+	if history != nil {
+		stepRevisions = history.StepRevisions
+	}
+	isUndone := false
+	hasRun := func(stage *furrowv1.StageSpec, revision uint64) bool {
+		recorded, checksum := pipeline.FindCode(id.StageIndex(), revision), history.CodeChecksums[slices.Index(stepRevisions, revision)]
+		if recorded != nil && checksum != 0 && checksum != computeCodeChecksum(recorded) {
+			isUndone = true
+			return checksum == computeCodeChecksum(stage)
+		}
+		return spec.HasSameCode(stage, recorded)
+	}
 	mayReplay := func(stage *furrowv1.StageSpec) bool {
 		return stage != nil && !slices.ContainsFunc(stepRevisions, func(revision uint64) bool {
-			return revision > stage.ReplaysRevision && !spec.HasSameCode(stage, pipeline.FindCode(id.StageIndex(), revision))
+			return revision > stage.ReplaysRevision && !hasRun(stage, revision)
 		})
 	}
 	current := getCurrentCode(pipeline, id)
@@ -47,6 +67,10 @@ func selectReplayCode(pipeline *controlstate.Pipeline, id ident.TaskID, stepRevi
 	revision := slices.Max(stepRevisions)
 	retired := pipeline.FindCode(id.StageIndex(), revision)
 	if !mayReplay(retired) {
+		if isUndone {
+			return stageCode{}, fmt.Errorf("the log has steps of an update that a forced recovery has undone, and revision %d now has other code; "+
+				"update the stage with the code of that update, or, %s", revision, describeReplayOverride(revision))
+		}
 		return stageCode{}, fmt.Errorf("the log has steps of revision %d, whose code was replaced before all nodes had protocol version %d; %s",
 			stepRevisions[0], controlstate.RetiredCodeProtocolVersion, describeReplayOverride(revision))
 	}

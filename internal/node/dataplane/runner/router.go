@@ -65,6 +65,7 @@ func newRouter(task *ownedTask) *router {
 // followPipeline follows a change of the pipeline's record.
 func (r *router) followPipeline() {
 	r.graph, r.isInheritanceComplete = r.task.pipeline.GetGraph(), false
+	r.checkLoggedReaders()
 	r.task.outbox.ReleaseDeletedConsumers()
 	r.selectInputs()
 	r.selectOutputs()
@@ -163,7 +164,7 @@ func (r *router) switchVersion(version uint64) {
 		registerConsumers(task, steplog.DeadLetterEdge, history.Consumers.GetDeadLetters())
 	}
 	r.addPlaceholders()
-	step := &steplogpb.Step{LayoutVersion: version}
+	step := &steplogpb.Step{LayoutVersion: version, LayoutReaders: r.encodeReaders(version)}
 	for _, connection := range r.graph.ListClosedOutputs(task.id.StageIndex(), previous, version) {
 		step.Outputs = append(step.Outputs, r.newMarker(int(connection.ReceiverIndex), connection.CloseVersion))
 	}

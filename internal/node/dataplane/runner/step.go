@@ -73,6 +73,8 @@ func decodeStep(record steplog.Record, message task.Message) executor.Step {
 type stepEncoder struct {
 	router   *router
 	instance *instance
+	// codeChecksum is that of the instance, whose code never changes.
+	codeChecksum uint32
 }
 
 // encodeResult completes step, which has only its input. It omits what only a replay would read, if there is none.
@@ -94,6 +96,9 @@ func (e stepEncoder) encodeResult(step *steplogpb.Step, call executor.Step, resu
 	}
 
 	step.NeedsReplay, step.Revision, step.Seed = true, e.instance.revision, call.Seed
+	if step.Revision > 1 { // The first revision is undone only with its pipeline.
+		step.CodeChecksum = e.codeChecksum
+	}
 	encodeEvidence(step, result.Evidence, e.instance.traits.Runtime)
 	for _, record := range result.Records {
 		step.RecordedValues = append(step.RecordedValues, &steplogpb.RecordedValue{Value: record.Value, Error: []byte(record.Error)})

@@ -114,11 +114,7 @@ func (s *supervisor) prepareReplayCode() bool {
 	if s.isPipelineStale() {
 		return false
 	}
-	var stepRevisions []uint64
-	if replay.history != nil {
-		stepRevisions = replay.history.StepRevisions
-	}
-	code, err := selectReplayCode(task.pipeline, task.id, stepRevisions)
+	code, err := selectReplayCode(task.pipeline, task.id, replay.history)
 	switch {
 	case replay.history.IsContinuous() && (err != nil || !s.instance.adoptCode(code)):
 		s.restartReplay()
@@ -210,12 +206,13 @@ func (s *supervisor) advanceInstance() {
 		s.replayer, s.trials, s.state, s.reason = nil, replayTrials{}, "", ""
 		s.processor.advanceProcessing()
 	}
-	if s.processor != nil {
+	// The repetition of an undone change is accepted only with the kind of the code.
+	if s.processor != nil || task.router.awaitsUndoneChange() && s.instance != nil && s.instance.isReady {
 		s.recordCodeKind(s.instance.revision, s.instance.traits.IsKeyed, s.instance.traits.IsStateless)
 	}
 }
 
-// recordCodeKind requires that the code of revision has reached the end of the log.
+// recordCodeKind requires that the code of revision has reached the end of the log, or waits for an undone change of stages.
 func (s *supervisor) recordCodeKind(revision uint64, isKeyed, isStateless bool) {
 	switch {
 	case isKeyed:

@@ -30,6 +30,8 @@ type History struct {
 	Steps []Record
 	// StepRevisions holds the distinct pipeline revisions of Steps, in log order.
 	StepRevisions []uint64
+	// CodeChecksums holds the Step.code_checksum of those revisions, or 0.
+	CodeChecksums []uint32
 	// MaxRevision is the highest revision whose code took the snapshot or ran one of Steps, or whose layout the task has used.
 	// It is at least the revision before which the task has released its code.
 	MaxRevision uint64
@@ -151,6 +153,7 @@ func (h *History) addStep(record Record) error {
 	h.Steps = append(h.Steps, record)
 	if !slices.Contains(h.StepRevisions, step.Revision) {
 		h.StepRevisions, h.MaxRevision = append(h.StepRevisions, step.Revision), max(h.MaxRevision, step.Revision)
+		h.CodeChecksums = append(h.CodeChecksums, step.CodeChecksum)
 	}
 	return nil
 }

@@ -20,9 +20,10 @@ type State struct {
 	timers    timerTable
 	cursors   map[cursorKey]Cursor
 	// acknowledged is, for each client edge, the highest position that all its consumers have ever reached together.
-	acknowledged map[Edge]Position
-	failures     map[string]*steplogpb.Failure
-	deadLetters  deadLetterCopies
+	acknowledged  map[Edge]Position
+	failures      map[string]*steplogpb.Failure
+	deadLetters   deadLetterCopies
+	layoutReaders *steplogpb.LayoutReaders
 	// generationStarts holds the first message of each client edge after each forced recovery.
 	generationStarts []*steplogpb.EdgePosition
 
@@ -99,6 +100,9 @@ func (s *State) GetCodeKind() steplogpb.CodeKind { return s.codeKind }
 // ImportPhase returns the progress of the last import of the task's state.
 func (s *State) ImportPhase() steplogpb.ImportPhase { return s.importPhase }
 
+// GetLayoutReaders returns the immutable readers that were logged with LayoutVersion, or nil.
+func (s *State) GetLayoutReaders() *steplogpb.LayoutReaders { return s.layoutReaders }
+
 // GetEndVersion returns the layout version of the last end marker that the task has consumed from upstream, or 0.
 func (s *State) GetEndVersion(upstream ident.TaskID) uint64 { return s.endVersions[upstream] }
 
@@ -145,7 +149,9 @@ func (s *State) apply(record Record) {
 func (s *State) applyStep(record Record) {
 	step := record.Step
 	s.hasStarted = s.hasStarted || step.Input != nil && !step.HasControlInput
-	s.layoutVersion = max(s.layoutVersion, step.LayoutVersion)
+	if step.LayoutVersion > s.layoutVersion {
+		s.layoutVersion, s.layoutReaders = step.LayoutVersion, step.LayoutReaders
+	}
 	delete(s.failures, step.RetriedMessageId)
 	switch input := step.Input.(type) {
 	case *steplogpb.Step_Upstream:

@@ -630,12 +630,16 @@ type Step struct {
 	TimerChanges    []*TimerChange   `protobuf:"bytes,8,rep,name=timer_changes,json=timerChanges,proto3" json:"timer_changes,omitempty"`
 	// The pipeline revision whose code ran the step.
 	Revision uint64 `protobuf:"varint,9,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Identifies that code from revision 2 on, except in earlier releases. A forced recovery can undo a revision, whose number is then reused.
+	CodeChecksum uint32 `protobuf:"fixed32,14,opt,name=code_checksum,json=codeChecksum,proto3" json:"code_checksum,omitempty"`
 	// False if the step cannot have changed the task's state: the task is stateless, or the input is a dead letter.
 	NeedsReplay bool `protobuf:"varint,10,opt,name=needs_replay,json=needsReplay,proto3" json:"needs_replay,omitempty"`
 	// The id of the input, if earlier attempts failed. The step deletes their Failure.
 	RetriedMessageId string `protobuf:"bytes,11,opt,name=retried_message_id,json=retriedMessageId,proto3" json:"retried_message_id,omitempty"`
 	// If not 0, later steps route their outputs by this version of the layout. The step has no input.
 	LayoutVersion uint64 `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	// Set with layout_version, except by earlier releases: the readers at that version.
+	LayoutReaders *LayoutReaders `protobuf:"bytes,62,opt,name=layout_readers,json=layoutReaders,proto3" json:"layout_readers,omitempty"`
 	// The input is an end marker or moved state.
 	HasControlInput bool `protobuf:"varint,61,opt,name=has_control_input,json=hasControlInput,proto3" json:"has_control_input,omitempty"`
 	// The executor.Evidence of a step that needs replay, and the CRC-32 of its executor.Traits.Runtime.
@@ -757,6 +761,13 @@ func (x *Step) GetRevision() uint64 {
 	return 0
 }
 
+func (x *Step) GetCodeChecksum() uint32 {
+	if x != nil {
+		return x.CodeChecksum
+	}
+	return 0
+}
+
 func (x *Step) GetNeedsReplay() bool {
 	if x != nil {
 		return x.NeedsReplay
@@ -776,6 +787,13 @@ func (x *Step) GetLayoutVersion() uint64 {
 		return x.LayoutVersion
 	}
 	return 0
+}
+
+func (x *Step) GetLayoutReaders() *LayoutReaders {
+	if x != nil {
+		return x.LayoutReaders
+	}
+	return nil
 }
 
 func (x *Step) GetHasControlInput() bool {
@@ -849,6 +867,60 @@ func (*Step_Published) isStep_Input() {}
 
 func (*Step_Timer) isStep_Input() {}
 
+// LayoutReaders lists the stages that read a task. A forced recovery can undo a version, whose stage indexes are then reused.
+type LayoutReaders struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Current []*LayoutReaders_Stage `protobuf:"bytes,1,rep,name=current,proto3" json:"current,omitempty"`
+	// The readers at earlier versions, unless they have been deleted.
+	Former        []*LayoutReaders_Stage `protobuf:"bytes,2,rep,name=former,proto3" json:"former,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LayoutReaders) Reset() {
+	*x = LayoutReaders{}
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LayoutReaders) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LayoutReaders) ProtoMessage() {}
+
+func (x *LayoutReaders) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LayoutReaders.ProtoReflect.Descriptor instead.
+func (*LayoutReaders) Descriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LayoutReaders) GetCurrent() []*LayoutReaders_Stage {
+	if x != nil {
+		return x.Current
+	}
+	return nil
+}
+
+func (x *LayoutReaders) GetFormer() []*LayoutReaders_Stage {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
 // Input refers to a message in the log of an upstream task.
 type Input struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -862,7 +934,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +946,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +959,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{6}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Input) GetTask() uint64 {
@@ -941,7 +1013,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1025,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1038,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{7}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Producer) GetName() string {
@@ -1058,7 +1130,7 @@ type ProducerFence struct {
 
 func (x *ProducerFence) Reset() {
 	*x = ProducerFence{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1142,7 @@ func (x *ProducerFence) String() string {
 func (*ProducerFence) ProtoMessage() {}
 
 func (x *ProducerFence) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1155,7 @@ func (x *ProducerFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerFence.ProtoReflect.Descriptor instead.
 func (*ProducerFence) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProducerFence) GetName() string {
@@ -1121,7 +1193,7 @@ type Published struct {
 
 func (x *Published) Reset() {
 	*x = Published{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1205,7 @@ func (x *Published) String() string {
 func (*Published) ProtoMessage() {}
 
 func (x *Published) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1218,7 @@ func (x *Published) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Published.ProtoReflect.Descriptor instead.
 func (*Published) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{9}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Published) GetProducer() *Producer {
@@ -1188,7 +1260,7 @@ type RecordedValue struct {
 
 func (x *RecordedValue) Reset() {
 	*x = RecordedValue{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1272,7 @@ func (x *RecordedValue) String() string {
 func (*RecordedValue) ProtoMessage() {}
 
 func (x *RecordedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1285,7 @@ func (x *RecordedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedValue.ProtoReflect.Descriptor instead.
 func (*RecordedValue) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecordedValue) GetValue() []byte {
@@ -1244,7 +1316,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1328,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1341,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Output) GetKey() []byte {
@@ -1311,7 +1383,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1395,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1408,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Route) GetEdge() uint32 {
@@ -1367,7 +1439,7 @@ type TimerChange struct {
 
 func (x *TimerChange) Reset() {
 	*x = TimerChange{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1451,7 @@ func (x *TimerChange) String() string {
 func (*TimerChange) ProtoMessage() {}
 
 func (x *TimerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1464,7 @@ func (x *TimerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerChange.ProtoReflect.Descriptor instead.
 func (*TimerChange) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TimerChange) GetName() string {
@@ -1441,7 +1513,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1525,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1538,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Timer) GetName() string {
@@ -1532,7 +1604,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1616,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1629,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cursor) GetEdge() uint32 {
@@ -1632,7 +1704,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1716,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1729,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Failure) GetMessageId() string {
@@ -1719,7 +1791,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1803,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1816,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Checkpoint) GetState() *State {
@@ -1793,7 +1865,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1877,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1890,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotChunk) GetCheckpointIndex() uint64 {
@@ -1846,7 +1918,7 @@ type EdgePosition struct {
 
 func (x *EdgePosition) Reset() {
 	*x = EdgePosition{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1930,7 @@ func (x *EdgePosition) String() string {
 func (*EdgePosition) ProtoMessage() {}
 
 func (x *EdgePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1943,7 @@ func (x *EdgePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgePosition.ProtoReflect.Descriptor instead.
 func (*EdgePosition) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EdgePosition) GetEdge() uint32 {
@@ -1900,7 +1972,7 @@ type DeadLetter struct {
 
 func (x *DeadLetter) Reset() {
 	*x = DeadLetter{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1984,7 @@ func (x *DeadLetter) String() string {
 func (*DeadLetter) ProtoMessage() {}
 
 func (x *DeadLetter) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1997,7 @@ func (x *DeadLetter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadLetter.ProtoReflect.Descriptor instead.
 func (*DeadLetter) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeadLetter) GetPosition() *Position {
@@ -1973,6 +2045,7 @@ type State struct {
 	GenerationStarts []*EdgePosition `protobuf:"bytes,44,rep,name=generation_starts,json=generationStarts,proto3" json:"generation_starts,omitempty"`
 	DeadLetters      []*DeadLetter   `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
 	LayoutVersion    uint64          `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	LayoutReaders    *LayoutReaders  `protobuf:"bytes,63,opt,name=layout_readers,json=layoutReaders,proto3" json:"layout_readers,omitempty"`
 	ImportPhase      ImportPhase     `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
 	// The task has released the code of earlier revisions, which must not run another step.
 	MinRevision uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
@@ -1993,7 +2066,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2078,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2091,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *State) GetInputs() []*Input {
@@ -2147,6 +2220,13 @@ func (x *State) GetLayoutVersion() uint64 {
 	return 0
 }
 
+func (x *State) GetLayoutReaders() *LayoutReaders {
+	if x != nil {
+		return x.LayoutReaders
+	}
+	return nil
+}
+
 func (x *State) GetImportPhase() ImportPhase {
 	if x != nil {
 		return x.ImportPhase
@@ -2203,6 +2283,66 @@ func (x *State) GetCodeKind() CodeKind {
 	return CodeKind_CODE_KIND_UNSPECIFIED
 }
 
+type LayoutReaders_Stage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Parallelism   uint32                 `protobuf:"varint,3,opt,name=parallelism,proto3" json:"parallelism,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LayoutReaders_Stage) Reset() {
+	*x = LayoutReaders_Stage{}
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LayoutReaders_Stage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LayoutReaders_Stage) ProtoMessage() {}
+
+func (x *LayoutReaders_Stage) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LayoutReaders_Stage.ProtoReflect.Descriptor instead.
+func (*LayoutReaders_Stage) Descriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *LayoutReaders_Stage) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LayoutReaders_Stage) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LayoutReaders_Stage) GetParallelism() uint32 {
+	if x != nil {
+		return x.Parallelism
+	}
+	return 0
+}
+
 var File_furrow_steplog_v1_steplog_proto protoreflect.FileDescriptor
 
 const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
@@ -2250,7 +2390,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xf8\x06\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xe6\a\n" +
 	"\x04Step\x126\n" +
 	"\bupstream\x18\x01 \x01(\v2\x18.furrow.steplog.v1.InputH\x00R\bupstream\x12<\n" +
 	"\tpublished\x18\x02 \x01(\v2\x1c.furrow.steplog.v1.PublishedH\x00R\tpublished\x120\n" +
@@ -2260,11 +2400,13 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0frecorded_values\x18\x06 \x03(\v2 .furrow.steplog.v1.RecordedValueR\x0erecordedValues\x123\n" +
 	"\aoutputs\x18\a \x03(\v2\x19.furrow.steplog.v1.OutputR\aoutputs\x12C\n" +
 	"\rtimer_changes\x18\b \x03(\v2\x1e.furrow.steplog.v1.TimerChangeR\ftimerChanges\x12\x1a\n" +
-	"\brevision\x18\t \x01(\x04R\brevision\x12!\n" +
+	"\brevision\x18\t \x01(\x04R\brevision\x12#\n" +
+	"\rcode_checksum\x18\x0e \x01(\aR\fcodeChecksum\x12!\n" +
 	"\fneeds_replay\x18\n" +
 	" \x01(\bR\vneedsReplay\x12,\n" +
 	"\x12retried_message_id\x18\v \x01(\tR\x10retriedMessageId\x12%\n" +
-	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12*\n" +
+	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12G\n" +
+	"\x0elayout_readers\x18> \x01(\v2 .furrow.steplog.v1.LayoutReadersR\rlayoutReaders\x12*\n" +
 	"\x11has_control_input\x18= \x01(\bR\x0fhasControlInput\x12%\n" +
 	"\x0esnapshot_count\x18\x14 \x01(\rR\rsnapshotCount\x12)\n" +
 	"\x10effects_checksum\x18\x15 \x01(\aR\x0feffectsChecksum\x12%\n" +
@@ -2272,7 +2414,14 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x10runtime_checksum\x18\x17 \x01(\aR\x0fruntimeChecksum\x124\n" +
 	"\x16partial_state_checksum\x18\x16 \x01(\aR\x14partialStateChecksum\x12!\n" +
 	"\ftoken_offset\x18\x0f \x01(\x04R\vtokenOffsetB\a\n" +
-	"\x05input\"u\n" +
+	"\x05input\"\xe6\x01\n" +
+	"\rLayoutReaders\x12@\n" +
+	"\acurrent\x18\x01 \x03(\v2&.furrow.steplog.v1.LayoutReaders.StageR\acurrent\x12>\n" +
+	"\x06former\x18\x02 \x03(\v2&.furrow.steplog.v1.LayoutReaders.StageR\x06former\x1aS\n" +
+	"\x05Stage\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
+	"\vparallelism\x18\x03 \x01(\rR\vparallelism\"u\n" +
 	"\x05Input\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1f\n" +
@@ -2368,7 +2517,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xaa\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\xf3\n" +
 	"\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
@@ -2391,7 +2540,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x12max_evicted_run_id\x18+ \x01(\x04R\x0fmaxEvictedRunId\x12L\n" +
 	"\x11generation_starts\x18, \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\x10generationStarts\x12@\n" +
 	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12%\n" +
-	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12A\n" +
+	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12G\n" +
+	"\x0elayout_readers\x18? \x01(\v2 .furrow.steplog.v1.LayoutReadersR\rlayoutReaders\x12A\n" +
 	"\fimport_phase\x18= \x01(\x0e2\x1e.furrow.steplog.v1.ImportPhaseR\vimportPhase\x12!\n" +
 	"\fmin_revision\x18> \x01(\x04R\vminRevision\x12*\n" +
 	"\x11keyed_start_index\x18\x1e \x01(\x04R\x0fkeyedStartIndex\x12'\n" +
@@ -2424,78 +2574,84 @@ func file_furrow_steplog_v1_steplog_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_steplog_v1_steplog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
-	(CodeKind)(0),         // 0: furrow.steplog.v1.CodeKind
-	(ImportPhase)(0),      // 1: furrow.steplog.v1.ImportPhase
-	(*Entry)(nil),         // 2: furrow.steplog.v1.Entry
-	(*Fragment)(nil),      // 3: furrow.steplog.v1.Fragment
-	(*Record)(nil),        // 4: furrow.steplog.v1.Record
-	(*KeyedWrite)(nil),    // 5: furrow.steplog.v1.KeyedWrite
-	(*Position)(nil),      // 6: furrow.steplog.v1.Position
-	(*Step)(nil),          // 7: furrow.steplog.v1.Step
-	(*Input)(nil),         // 8: furrow.steplog.v1.Input
-	(*Producer)(nil),      // 9: furrow.steplog.v1.Producer
-	(*ProducerFence)(nil), // 10: furrow.steplog.v1.ProducerFence
-	(*Published)(nil),     // 11: furrow.steplog.v1.Published
-	(*RecordedValue)(nil), // 12: furrow.steplog.v1.RecordedValue
-	(*Output)(nil),        // 13: furrow.steplog.v1.Output
-	(*Route)(nil),         // 14: furrow.steplog.v1.Route
-	(*TimerChange)(nil),   // 15: furrow.steplog.v1.TimerChange
-	(*Timer)(nil),         // 16: furrow.steplog.v1.Timer
-	(*Cursor)(nil),        // 17: furrow.steplog.v1.Cursor
-	(*Failure)(nil),       // 18: furrow.steplog.v1.Failure
-	(*Checkpoint)(nil),    // 19: furrow.steplog.v1.Checkpoint
-	(*SnapshotChunk)(nil), // 20: furrow.steplog.v1.SnapshotChunk
-	(*EdgePosition)(nil),  // 21: furrow.steplog.v1.EdgePosition
-	(*DeadLetter)(nil),    // 22: furrow.steplog.v1.DeadLetter
-	(*State)(nil),         // 23: furrow.steplog.v1.State
-	(v1.ConsumerScope)(0), // 24: furrow.v1.ConsumerScope
+	(CodeKind)(0),               // 0: furrow.steplog.v1.CodeKind
+	(ImportPhase)(0),            // 1: furrow.steplog.v1.ImportPhase
+	(*Entry)(nil),               // 2: furrow.steplog.v1.Entry
+	(*Fragment)(nil),            // 3: furrow.steplog.v1.Fragment
+	(*Record)(nil),              // 4: furrow.steplog.v1.Record
+	(*KeyedWrite)(nil),          // 5: furrow.steplog.v1.KeyedWrite
+	(*Position)(nil),            // 6: furrow.steplog.v1.Position
+	(*Step)(nil),                // 7: furrow.steplog.v1.Step
+	(*LayoutReaders)(nil),       // 8: furrow.steplog.v1.LayoutReaders
+	(*Input)(nil),               // 9: furrow.steplog.v1.Input
+	(*Producer)(nil),            // 10: furrow.steplog.v1.Producer
+	(*ProducerFence)(nil),       // 11: furrow.steplog.v1.ProducerFence
+	(*Published)(nil),           // 12: furrow.steplog.v1.Published
+	(*RecordedValue)(nil),       // 13: furrow.steplog.v1.RecordedValue
+	(*Output)(nil),              // 14: furrow.steplog.v1.Output
+	(*Route)(nil),               // 15: furrow.steplog.v1.Route
+	(*TimerChange)(nil),         // 16: furrow.steplog.v1.TimerChange
+	(*Timer)(nil),               // 17: furrow.steplog.v1.Timer
+	(*Cursor)(nil),              // 18: furrow.steplog.v1.Cursor
+	(*Failure)(nil),             // 19: furrow.steplog.v1.Failure
+	(*Checkpoint)(nil),          // 20: furrow.steplog.v1.Checkpoint
+	(*SnapshotChunk)(nil),       // 21: furrow.steplog.v1.SnapshotChunk
+	(*EdgePosition)(nil),        // 22: furrow.steplog.v1.EdgePosition
+	(*DeadLetter)(nil),          // 23: furrow.steplog.v1.DeadLetter
+	(*State)(nil),               // 24: furrow.steplog.v1.State
+	(*LayoutReaders_Stage)(nil), // 25: furrow.steplog.v1.LayoutReaders.Stage
+	(v1.ConsumerScope)(0),       // 26: furrow.v1.ConsumerScope
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	4,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
 	3,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
 	7,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
-	19, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
-	20, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
-	17, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
-	18, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
-	10, // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	20, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
+	21, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
+	18, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
+	19, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
+	11, // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
 	5,  // 8: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
 	1,  // 9: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
 	0,  // 10: furrow.steplog.v1.Record.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	8,  // 11: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
-	11, // 12: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
-	16, // 13: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
-	12, // 14: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
-	13, // 15: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
-	15, // 16: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
-	6,  // 17: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
-	9,  // 18: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
-	9,  // 19: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	14, // 20: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	6,  // 21: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	24, // 22: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
-	23, // 23: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	6,  // 24: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	6,  // 25: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	8,  // 26: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	21, // 27: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	9,  // 28: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	16, // 29: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	17, // 30: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	21, // 31: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	18, // 32: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	10, // 33: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	21, // 34: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
-	22, // 35: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	1,  // 36: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	0,  // 37: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	9,  // 11: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
+	12, // 12: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
+	17, // 13: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
+	13, // 14: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
+	14, // 15: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
+	16, // 16: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
+	8,  // 17: furrow.steplog.v1.Step.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
+	25, // 18: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	25, // 19: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	6,  // 20: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
+	10, // 21: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
+	10, // 22: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	15, // 23: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	6,  // 24: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	26, // 25: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
+	24, // 26: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	6,  // 27: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	6,  // 28: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	9,  // 29: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	22, // 30: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	10, // 31: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	17, // 32: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	18, // 33: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	22, // 34: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	19, // 35: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	11, // 36: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	22, // 37: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
+	23, // 38: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	8,  // 39: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
+	1,  // 40: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	0,  // 41: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -2518,7 +2674,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_steplog_v1_steplog_proto_rawDesc), len(file_furrow_steplog_v1_steplog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

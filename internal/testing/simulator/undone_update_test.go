@@ -1,0 +1,158 @@
+package simulator_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/gateway"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/testing/simulator"
+)
+
+func formatChainWithOptions(sourceOptions, sinkOptions string) string {
+	return fmt.Sprintf("name: chain\nstages:\n- {name: source, %s}\n- {name: sink, inputs: [source], handler: identity, %s}", sourceOptions, sinkOptions)
+}
+
+func formatScaledChain(sourceParallelism, sinkParallelism int) string {
+	return formatChainWithOptions(fmt.Sprint("handler: identity, parallelism: ", sourceParallelism), fmt.Sprint("parallelism: ", sinkParallelism))
+}
+
+func formatCountingSource(version string) string {
+	return formatChainWithOptions("handler: count, config: {version: "+version+"}", "parallelism: 1")
+}
+
+func (c *chain) updateThrough(name, pipelineFile string) {
+	file, err := spec.Parse([]byte(pipelineFile))
+	require.NoError(c.t, err)
+	revision := c.GetPipeline(c.pipeline.ID).Revision
+	require.NoError(c.t, c.Execute(c.Node(name), controlstate.UpdatePipeline{ID: c.pipeline.ID, Revision: revision, Spec: file.Pipeline}))
+	c.World.RunFor(time.Second)
+}
+
+func (c *chain) publishToDistinctKeys() {
+	for range 12 {
+		payload := fmt.Sprint(len(c.published))
+		c.published = append(c.published, payload)
+		c.producer.Publish("key"+payload, []byte(payload))
+	}
+	c.waitUntil("all messages are acknowledged", func() bool { return c.producer.PendingCount() == 0 })
+}
+
+// startChainWithUndoneUpdate returns a recovered chain whose source has run updates that no survivor has received.
+func startChainWithUndoneUpdate(t *testing.T, original string, undone ...string) (c *chain, survivor string) {
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 9})
+	require.NoError(t, err)
+	pipeline, err := cluster.Submit(original)
+	require.NoError(t, err)
+	c = &chain{Cluster: cluster, t: t, pipeline: pipeline, source: ident.NewTaskID(pipeline.ID, 0, 0), sink: ident.NewTaskID(pipeline.ID, 1, 0)}
+	c.World.RunFor(3 * time.Second)
+	require.NoError(t, c.WaitUntilHealthy())
+	c.producer = c.NewProducer(c.source, "producer")
+
+	owner := c.getOwner(c.source)
+	survivors := excludeNames(c.GetTaskStatus(c.source).Replicas, owner)
+	survivors = append(survivors, excludeNames(append(c.GetTaskStatus(c.sink).Replicas, c.listNodes()...), owner, survivors[0], survivors[1])[0])
+	c.freezeViews(survivors...)
+	for _, pipelineFile := range undone {
+		c.updateThrough(owner, pipelineFile)
+		c.publishToDistinctKeys()
+	}
+	c.crashNodes(excludeNames(c.listNodes(), survivors...)...)
+	c.World.Intercept = nil
+	c.forceRecovery()
+	c.World.RunFor(time.Minute)
+	require.Contains(t, c.GetTaskStatus(c.source).Reason, "repeat")
+	return c, survivors[0]
+}
+
+// consumeSinks returns the payloads that all tasks of the sink have within 30 s.
+func (c *chain) consumeSinks() (payloads []string) {
+	var consumers []*simulator.Consumer
+	pipeline := c.GetPipeline(c.pipeline.ID)
+	for index, stage := range pipeline.Spec.Stages {
+		for _, id := range pipeline.GetGraph().ListTasks(index) {
+			if spec.GetDefinedName(stage) == "sink" {
+				consumers = append(consumers, c.NewConsumer(id, gateway.OutputResults, "consumer"))
+			}
+		}
+	}
+	c.World.RunFor(30 * time.Second)
+	for _, consumer := range consumers {
+		payloads = slices.Concat(payloads, consumer.ListPayloads())
+		consumer.Close()
+	}
+	return payloads
+}
+
+func TestTaskResumesWhenAnUndoneRescaleIsRepeated(t *testing.T) {
+	for _, rescaled := range []string{formatScaledChain(1, 3), formatScaledChain(3, 1)} {
+		c, survivor := startChainWithUndoneUpdate(t, formatScaledChain(1, 1), rescaled)
+		require.EqualValues(t, 1, c.GetTaskStatus(c.source).StatelessRevision, "the API refuses a rescale without it")
+		c.updateThrough(survivor, rescaled)
+		c.publishToDistinctKeys()
+		require.ElementsMatch(t, c.published, c.consumeSinks())
+	}
+}
+
+func TestTaskStopsWhenAnotherUpdateReplacesAnUndoneRescale(t *testing.T) {
+	for _, parallelism := range []int{1, 2, 4} {
+		c, survivor := startChainWithUndoneUpdate(t, formatScaledChain(1, 1), formatScaledChain(1, 3))
+		require.Contains(t, c.GetTaskStatus(c.source).Reason, `sends to "sink" with parallelism 3`)
+		c.updateThrough(survivor, formatScaledChain(1, parallelism))
+		require.Empty(t, c.consumeSinks())
+		require.Equal(t, runner.StateDataUnavailable, c.GetTaskStatus(c.source).State)
+
+		c.updateThrough(survivor, formatScaledChain(1, 3))
+		owner := c.getOwner(c.source)
+		c.crashNodes(owner)
+		c.startNodes(owner)
+		c.World.RunFor(30 * time.Second)
+		require.Empty(t, c.consumeSinks())
+		require.Contains(t, c.GetTaskStatus(c.source).Reason, "other updates have replaced")
+	}
+}
+
+func TestOtherCodeDoesNotReplayTheStepsOfAnUndoneUpdate(t *testing.T) {
+	c, survivor := startChainWithUndoneUpdate(t, formatCountingSource("original"), formatCountingSource("undone"))
+	c.updateThrough(survivor, formatCountingSource("other"))
+	c.World.RunFor(30 * time.Second)
+	require.Equal(t, runner.StateFailed, c.GetTaskStatus(c.source).State)
+	require.Contains(t, c.GetTaskStatus(c.source).Reason, "revision 2 now has other code")
+
+	c.updateThrough(survivor, formatCountingSource("undone"))
+	c.publishToDistinctKeys()
+	require.Len(t, c.consumeSinks(), len(c.published))
+	owner := c.getOwner(c.source)
+	c.crashNodes(owner)
+	c.startNodes(owner)
+	c.publishToDistinctKeys()
+}
+
+func TestReplaysRevisionResumesTheStepsOfAnUndoneUpdate(t *testing.T) {
+	c, survivor := startChainWithUndoneUpdate(t, formatCountingSource("original"), formatCountingSource("undone"))
+	c.updateThrough(survivor, formatCountingSource("other"))
+	c.updateThrough(survivor, formatChainWithOptions("handler: count, replays_revision: 2", "parallelism: 1"))
+	c.publishToDistinctKeys()
+	require.Len(t, c.consumeSinks(), len(c.published))
+}
+
+func TestTaskChecksEachOfTwoUndoneRescales(t *testing.T) {
+	for _, firstParallelism := range []int{2, 3} {
+		c, survivor := startChainWithUndoneUpdate(t, formatScaledChain(1, 1), formatScaledChain(1, 3), formatScaledChain(1, 4))
+		c.updateThrough(survivor, formatScaledChain(1, firstParallelism))
+		c.updateThrough(survivor, formatScaledChain(1, 4))
+		if payloads := c.consumeSinks(); firstParallelism == 3 {
+			require.ElementsMatch(t, c.published, payloads)
+		} else {
+			require.Empty(t, payloads)
+			require.Equal(t, runner.StateDataUnavailable, c.GetTaskStatus(c.source).State)
+		}
+	}
+}
