@@ -25,4 +25,4 @@
 - **Failed attempts:** The check twice refused writes that admission allowed on an unchanged disk, which could have repeated the restart: for the unused
   end of a segment, and for the batch's own padding. A seeded test of the two rules found both.
 - **Cost:** One restart of that node. A growing store creates the files of a batch before it writes, instead of meanwhile.
-- **Tests:** `allocation_test.go` in `wal`.
+- **Tests:** `allocation_test.go` in `wal`, and `TestNodeRestartsWithoutTheWritesWhoseSpaceWasTaken` in `daemon`.

@@ -11,6 +11,8 @@ and refuses a bootstrap meanwhile. It cannot refuse such a cluster for good: one
 
 **Cost.** A wiped node whose join addresses show no quorum finds its cluster 3 s later.
 
-**Remains.** A node that reaches only the remnant for 3 s still adopts it. Nothing on an empty disk names the right cluster.
+**Remains.** A node that reaches only the remnant for 3 s still adopts it. Nothing on an empty disk names the right cluster, and the remnant sends
+the same messages as the right one without a quorum. Refusing it would leave that one waiting for a wiped voter whose join addresses are gone. Only an adoption that
+can be undone would help. That needs messages between clusters, which HANG-18's filter drops, and a node that erases its own disk; it was not built.
 
-**Test.** `TestEmptyNodeIgnoresTheRemnantOfAnEarlierCluster`.
+**Tests.** `TestEmptyNodeIgnoresTheRemnantOfAnEarlierCluster`, `TestEmptyNodeLeavesARemnantThatWasItsOnlyContact` (expected failure).

@@ -170,7 +170,36 @@ func TestForcedRecoveryResumesTasksWithoutAWitnessMajority(t *testing.T) {
 	}
 }
 
+// Only the manifest of the second owner describes its entries.
 func TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas(t *testing.T) {
+	c := startChain(t, 1, 9)
+	witnessStream, earlierRecords := platform.Stream{Space: platform.SpaceWitness}, map[string][]byte{}
+	for _, name := range c.listNodes() {
+		record, found := c.Node(name).Env.Store.Get(witnessStream, uint64(c.source))
+		require.True(t, found)
+		earlierRecords[name] = slices.Clone(record)
+	}
+	witnesses := c.GetTask(c.source).Witnesses
+	c.crashNodes(c.getOwner(c.source))
+	c.requireDelivery()
+	require.Equal(t, witnesses, c.GetTask(c.source).Witnesses)
+
+	survivors := c.GetTaskStatus(c.source).Replicas
+	c.crashNodes(excludeNames(c.listNodes(), survivors...)...)
+	for _, name := range survivors {
+		store := c.Node(name).Env.Store
+		require.NoError(t, c.Await(func(done func(error)) {
+			store.Put(witnessStream, uint64(c.source), earlierRecords[name])
+			store.Sync(func() { done(nil) })
+		}))
+		c.crashNodes(name)
+	}
+	c.startNodes(survivors...)
+	c.forceRecovery()
+	c.requireDelivery()
+}
+
+func TestForcedRecoveryResumesWithAFollowerThatNoSurvivingWitnessNames(t *testing.T) {
 	c := startChain(t, 1, 9)
 	previous := c.GetTaskStatus(c.source).Replicas
 	c.crashNodes(previous[1])

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/testing/knownbug"
 )
 
 // n2 is the last node of an earlier cluster, and polls the address of n1. For a second, n1 hears no other node.
@@ -29,4 +31,20 @@ func TestEmptyNodeIgnoresTheRemnantOfAnEarlierCluster(t *testing.T) {
 			require.Equal(t, c.services["founder"].state.ClusterID(), c.services["n1"].state.ClusterID())
 		})
 	}
+}
+
+// The remnant sends the same messages as the right cluster would if it had lost its quorum.
+func TestEmptyNodeLeavesARemnantThatWasItsOnlyContact(t *testing.T) {
+	c := startCluster(t, 1, 3, 3)
+	c.crashNodes("n0", "n1")
+	c.addNode("founder")
+	require.NoError(t, c.bootstrap("founder"))
+	c.Isolate("founder")
+	c.Host("n1").WipeDisk()
+	c.startNodes("n1")
+	c.services["n1"].addresses.joinAddresses = []string{"founder"}
+	c.RunFor(3 * adoptionDelay)
+	c.Heal()
+	c.RunFor(convergenceTimeout)
+	knownbug.ExpectFailure(t, "HANG-61", c.services["n1"].state.ClusterID() == c.services["founder"].state.ClusterID())
 }
