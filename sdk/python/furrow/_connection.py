@@ -35,8 +35,8 @@ _INITIAL_SILENCE_TIMEOUT_SECONDS = 3.0
 _TIMEOUT_GROWTH_FACTOR = 1.5
 # A socket's timeout bounds one write, so a request is written in parts of this size.
 _WRITE_BYTES = 16 << 10
-# The time that a live node may take to replicate a request. It allows for 1 Mbit/s.
-_REPLICATION_SECONDS_PER_BYTE = 8e-6
+# The time that a live node may take to forward a request and send it to two replicas. It allows for 300 kbit/s.
+_REPLICATION_SECONDS_PER_BYTE = 80e-6
 # How many learned addresses, and how many configured ones, one search for a live node tries in parallel.
 _SEARCH_ADDRESS_COUNT = 16
 

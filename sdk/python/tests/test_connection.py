@@ -113,6 +113,11 @@ class ConnectionTest(unittest.TestCase):
         create_connection(["mast:1"]).call_procedure("Publish", {"payload": "x" * 7_000_000})
         self.assertEqual(1, len(self.network.publish_requests))
 
+    def test_three_transfers_at_500_kbit_do_not_repeat_request(self) -> None:
+        self.network.publish_seconds = 3 * 800_000 * 8 / 500e3
+        create_connection(["mast:1"]).call_procedure("Publish", {"payload": "x" * 800_000})
+        self.assertEqual(1, len(self.network.publish_requests))
+
     def test_node_that_fails_after_large_request_is_left_after_three_seconds(self) -> None:
         connection = create_connection(["mast:1", "rover:1"])
         connection.call_procedure("Discover", {})

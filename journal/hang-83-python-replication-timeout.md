@@ -1,0 +1,13 @@
+# HANG-83: the Python client left a node that was replicating its message
+
+**Found by** an independent model tester of the clients, at 500 kbit/s and a round trip of 400 ms.
+
+**Symptom.** A `publish` of 600 KiB failed after 60 s, and so did `flush`, although the message was stored.
+
+**Cause.** The wait for the response allowed for one transfer at 1 Mbit/s. The node forwards the message, and its owner sends it to two replicas.
+
+**Fix.** It allows for three transfers at 300 kbit/s. The reproducer now uploads once.
+
+**Cost.** A node that answers probes and has a quorum, but does not answer a full batch of 256 KiB, is left after 30 s instead of 6 s.
+
+**Test.** `test_three_transfers_at_500_kbit_do_not_repeat_request`.
