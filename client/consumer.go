@@ -74,6 +74,8 @@ type Consumer struct {
 	cancel     context.CancelFunc
 	streams    sync.WaitGroup
 
+	lastTransfer sharedTime
+
 	// mutex guards the fields below and those of the partitions.
 	mutex            sync.Mutex
 	progress         condition
@@ -178,6 +180,10 @@ func (c *Consumer) BufferedCount() int {
 	defer c.mutex.Unlock()
 	return c.queuedCount
 }
+
+// LastTransferTime returns when a part of a large response last arrived. On a slow link, the partitions' responses can take
+// minutes to complete, and delay Receive and Commit without a fault.
+func (c *Consumer) LastTransferTime() time.Time { return c.lastTransfer.getTime() }
 
 // Acknowledge lets the cluster delete result, which must come from Receive, and the earlier results of its partition.
 // It returns at once; the durable cursor follows after ConsumerConfig.AcknowledgeInterval, or at Commit.

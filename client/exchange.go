@@ -31,6 +31,9 @@ type exchange struct {
 	uploadStart atomic.Pointer[time.Time]
 	// isSlowUploadPending is set from the end of a slow upload until the stream's next acknowledgement.
 	isSlowUploadPending atomic.Bool
+	// lastTransfer, if set, is updated while a stream's incomplete response has partialBytes of at least minTransferBytes.
+	lastTransfer *sharedTime
+	partialBytes atomic.Int64
 }
 
 // minLargeUploadBytes is the size of a request that can delay the probes behind it by seconds.
@@ -38,6 +41,9 @@ const minLargeUploadBytes = 64 << 10
 
 // minDownloadBytes exceeds the acknowledgements that a node sends in half a silence timeout.
 const minDownloadBytes = 4 << 10
+
+// minTransferBytes exceeds the responses of a stream that has no results.
+const minTransferBytes = 2 << 10
 
 type exchangeKey struct{}
 
@@ -206,6 +212,9 @@ func (b monitoredBody) Read(buffer []byte) (int, error) {
 	if count > 0 {
 		b.exchange.lastHeard.setNow()
 		b.exchange.endpoint.lastHeard.setNow()
+		if b.exchange.lastTransfer != nil && b.exchange.partialBytes.Add(int64(count)) >= minTransferBytes {
+			b.exchange.lastTransfer.setNow()
+		}
 	}
 	return count, err
 }

@@ -55,7 +55,7 @@ type consumeStream struct {
 
 func (q *partitionConsumer) run(ctx context.Context) {
 	c := q.consumer
-	supervisor := streamSupervisor{client: c.client, runAttempt: q.runAttempt, onRetry: func(err error) {
+	supervisor := streamSupervisor{client: c.client, runAttempt: q.runAttempt, lastTransfer: &c.lastTransfer, onRetry: func(err error) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		c.lastRetry = err

@@ -73,3 +73,21 @@ func TestSlowUploadFollowsARouteOnlyAfterItsAcknowledgement(t *testing.T) {
 		cluster.runLocked(func() { require.Zero(t, cluster.nodes[1-cluster.preferredNode].streamCount) })
 	})
 }
+
+func TestLastTransferTimeCountsPartsOfResultsButNoKeepalives(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		_, err := cluster.publishAll("", []client.Message{{Payload: make([]byte, 600_000)}})
+		require.NoError(t, err)
+		cluster.nodes[0].radio.SetConditions(radio.Conditions{RoundTripTime: roundTripTime, BitsPerSecond: 500e3})
+		consumer, err := cluster.newClient().NewConsumer(cluster.ctx, client.ConsumerConfig{Name: "reader"})
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		require.Zero(t, consumer.BufferedCount())
+		require.Less(t, time.Since(consumer.LastTransferTime()), 2*time.Second)
+
+		_, err = consumer.Receive(cluster.ctx)
+		require.NoError(t, err)
+		time.Sleep(20 * time.Second)
+		require.GreaterOrEqual(t, time.Since(consumer.LastTransferTime()), 20*time.Second)
+	})
+}

@@ -27,6 +27,8 @@ type streamSupervisor struct {
 	onRetry func(error)
 	// hasBackup enables the backup stream; see maintainBackup.
 	hasBackup bool
+	// lastTransfer is exchange.lastTransfer.
+	lastTransfer *sharedTime
 
 	events     chan streamEvent
 	attempts   sync.WaitGroup
@@ -207,7 +209,7 @@ func (s *streamSupervisor) chooseAddress(ctx context.Context) (string, error) {
 
 func (s *streamSupervisor) startAttempt(ctx context.Context, address string, isSending bool) *streamAttempt {
 	attempt := &streamAttempt{exchange: s.client.startExchange(ctx, address, s.client.endpoints.getSilenceTimeout())}
-	attempt.gate.isOpen = isSending
+	attempt.gate.isOpen, attempt.lastTransfer = isSending, s.lastTransfer
 	attempt.report = func(event streamEvent) {
 		event.attempt = attempt
 		select {
@@ -259,6 +261,7 @@ func runStream[Request, Response any, ResponsePointer interface {
 		if err != nil {
 			return err
 		}
+		attempt.partialBytes.Store(0)
 		if isFirst {
 			attempt.recordFirstResponse()
 		}

@@ -141,9 +141,25 @@ func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
 	}
 	err = cmp.Or(err, p.finishOutput(ctx))
 	// The cursor is committed after a signal too, so that the next run repeats nothing.
-	closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), p.timeout)
+	ctx = context.WithoutCancel(ctx)
+	if commitErr := waitWhileTransferring(ctx, p.timeout, p.consumer.LastTransferTime, p.consumer.Commit); commitErr != nil {
+		return p.explainTimeout(cmp.Or(err, commitErr))
+	}
+	closeCtx, cancelClose := context.WithTimeout(ctx, p.timeout)
 	defer cancelClose()
 	return p.explainTimeout(cmp.Or(err, p.consumer.Close(closeCtx)))
+}
+
+// waitWhileTransferring repeats wait until it ends by itself, or getTransferTime has not advanced for timeout.
+func waitWhileTransferring(ctx context.Context, timeout time.Duration, getTransferTime func() time.Time, wait func(context.Context) error) error {
+	for startTime := time.Now(); ; startTime = getTransferTime() {
+		waitCtx, cancel := context.WithDeadline(ctx, startTime.Add(timeout))
+		err := wait(waitCtx)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || !getTransferTime().After(startTime) {
+			return err
+		}
+	}
 }
 
 func (p *resultPrinter) printResults(ctx context.Context) error {
@@ -168,15 +184,21 @@ func (p *resultPrinter) printResults(ctx context.Context) error {
 	return nil
 }
 
-func (p *resultPrinter) receiveResult(ctx context.Context) (client.Result, error) {
+func (p *resultPrinter) receiveResult(ctx context.Context) (result client.Result, err error) {
 	if err := ctx.Err(); err != nil {
 		return client.Result{}, err
 	}
-	if p.config.StopAtEnd || p.Flags().Changed("timeout") {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, p.timeout)
-		defer cancel()
+	if !p.config.StopAtEnd && !p.Flags().Changed("timeout") {
+		return p.waitForResult(ctx)
 	}
+	err = waitWhileTransferring(ctx, p.timeout, p.consumer.LastTransferTime, func(ctx context.Context) (err error) {
+		result, err = p.waitForResult(ctx)
+		return err
+	})
+	return result, err
+}
+
+func (p *resultPrinter) waitForResult(ctx context.Context) (client.Result, error) {
 	for len(p.unacknowledged) > 0 && p.consumer.BufferedCount() == 0 && ctx.Err() == nil {
 		pollCtx, cancel := context.WithTimeout(ctx, pipePollInterval)
 		result, err := p.consumer.Receive(pollCtx)
