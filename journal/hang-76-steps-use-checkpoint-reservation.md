@@ -12,3 +12,8 @@
   step would block the same task one message earlier. In the 40 workloads, no task blocks with more garbage than the tolerated 1/32 of its state and 20 KB.
 - **Cost.** None known.
 - **Tests.** `TestStepsDoNotUseTheReservationOfACheckpoint`, and `TestStepLeavesTheReservationOfACheckpointUnlessItsSpareBytesAreFree` in `replog`.
+
+**Same mistake.** Each large step left a few hundred bytes of its reservation. These covered the next small input, which then skipped the quota, so a
+task with small inputs and large outputs filled the disk behind a slow consumer. Only a reservation that is at least half unused now admits a step
+(`TestRemainderOfAReservationAdmitsNoStepBeyondTheQuota`). A temporary random test of such chains stalled on 46 of 90 seeds before this file's fixes and
+that of HANG-77, on 1 of 90 without this last one, and on none of 250 with it.

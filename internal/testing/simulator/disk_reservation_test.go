@@ -57,3 +57,22 @@ func TestStepsDoNotUseTheReservationOfACheckpoint(t *testing.T) {
 	c.waitForResults(len(c.published))
 	c.requireDelivery()
 }
+
+func TestRemainderOfAReservationAdmitsNoStepBeyondTheQuota(t *testing.T) {
+	const outputBytes = admissionDiskBytes / 17
+	c := startSingleStage(t, task.Stateless(func(context task.Context, message task.Message) error {
+		context.Emit(message.Key, make([]byte, outputBytes))
+		return nil
+	}))
+	c.setDiskCapacity(admissionDiskBytes)
+	c.publishPayload("key", "first")
+	c.waitForResults(1)
+	c.consumer.IsStalled = true
+	for range 30 {
+		c.publishPayload("key", "later")
+	}
+	c.World.RunFor(30 * time.Second)
+	require.Less(t, c.measureLiveBytes(), int64(admissionDiskBytes*3/4))
+	c.consumer.IsStalled = false
+	c.waitForResults(len(c.published))
+}

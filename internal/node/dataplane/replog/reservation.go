@@ -64,9 +64,10 @@ func (l *Log) IsReservationPending() bool {
 // CountReservedBytes returns the space that the disks have granted, and appends have not used yet.
 func (l *Log) CountReservedBytes() int64 { return l.disks.reservation.remainingBytes }
 
-// CountReservedStepBytes is CountReservedBytes for a reservation with spare bytes, and 0 for any other.
+// CountReservedStepBytes is CountReservedBytes for a reservation with spare bytes of which at least half is unused, and
+// otherwise 0. Each step leaves a small remainder of its reservation, which must not admit the next one.
 func (l *Log) CountReservedStepBytes() int64 {
-	if !l.disks.reservation.hasSpareBytes() {
+	if held := &l.disks.reservation; !held.hasSpareBytes() || 2*held.remainingBytes < held.request.ByteCount {
 		return 0
 	}
 	return l.CountReservedBytes()
