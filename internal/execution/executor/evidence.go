@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -19,6 +20,17 @@ const maxStepChecksumBytes = 1 << 20
 
 // A state whose inspection takes more than maxInspectionDelay gets only one checksum per snapshot.
 const maxInspectionDelay = time.Second
+
+// Each batch with effects waits for an inspection of up to maxRoutineInspectionDelay, and for one of up to
+// maxInspectionDelay if the task's effects are known not to confirm a replay.
+const maxRoutineInspectionDelay = 100 * time.Millisecond
+
+// A timer that another timer has set cannot share its checksum. That checksum is required only if it takes at most
+// minTimerChecksumTime plus 1/timerDelayDivisor of the timer's delay.
+const (
+	minTimerChecksumTime = 200 * time.Microsecond
+	timerDelayDivisor    = 8
+)
 
 // Inspection describes a replayed state of any size.
 type Inspection struct {
@@ -54,7 +66,9 @@ type evidenceBackend struct {
 	traits               Traits
 	nextChecksumTime     time.Time
 	lastChecksumDuration time.Duration
-	snapshotCount        uint32
+	// expectedChecksumDuration is the shorter of the last two durations, so that one pause of the process exempts no batch.
+	expectedChecksumDuration time.Duration
+	snapshotCount            uint32
 	// extendTimeout gives the running batch time for an inspection.
 	extendTimeout func()
 	// isLarge means that the last checksum needed an inspection.
@@ -62,10 +76,12 @@ type evidenceBackend struct {
 	// A checksum follows the first outputs of each instance and after each snapshot, whatever it costs. It shows a replay
 	// whether other payloads, such as those with a host name, come from another state.
 	hasUncoveredOutputs, hasCoveredOutputs bool
-	// hasUncoveredEffects means that a message has had effects since the last checksum.
+	// hasUncoveredEffects means that a step since the last checksum has had effects, and has set no short timer.
 	hasUncoveredEffects bool
 	// isUnconfirmed means that a replayed step has had other effects or recorded values since the last matching checksum.
 	isUnconfirmed bool
+	// hasUnconfirmableEffects means that any step of this instance has had recorded values, or other effects in replay.
+	hasUnconfirmableEffects bool
 }
 
 func (b *evidenceBackend) Start() (_ Traits, err error) {
@@ -93,17 +109,48 @@ func (b *evidenceBackend) Process(steps []Step, report func(Result) error) error
 	if b.traits.IsStateless {
 		return b.Backend.Process(steps, report)
 	}
+	steps, err := b.processTimers(steps, report)
+	if err != nil {
+		return err
+	}
 	checksumIndex := b.selectChecksumIndex(steps)
 	start := 0
 	for index := range steps {
 		if index == checksumIndex || index == len(steps)-1 || steps[index+1].Logged.SnapshotCount > 0 {
-			if err := b.processRange(steps[start:index+1], index == checksumIndex, report); err != nil {
+			if err := b.processRange(steps[start:index+1], func(Result) bool { return index == checksumIndex }, report); err != nil {
 				return err
 			}
 			start = index + 1
 		}
 	}
 	return nil
+}
+
+// processTimers runs the new steps of a batch of several timers one at a time, because each may set or cancel
+// the timer of a later one, which is then skipped. It returns the steps of any other batch.
+func (b *evidenceBackend) processTimers(steps []Step, report func(Result) error) (remaining []Step, _ error) {
+	if len(steps) < 2 || steps[0].IsReplay || steps[1].Message.Timer == "" {
+		return steps, nil
+	}
+	changedNames := map[string]bool{}
+	isPending := func(step Step) bool { return step.Message.Key != "" || !changedNames[step.Message.Timer] }
+	for index, step := range steps {
+		var err error
+		if isPending(step) {
+			err = b.processRange(steps[index:index+1], func(result Result) (isLast bool) {
+				for _, change := range result.Timers {
+					changedNames[change.Name] = true
+				}
+				return !slices.ContainsFunc(steps[index+1:], isPending)
+			}, report)
+		} else {
+			err = report(Result{IsSkipped: true})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
 }
 
 // selectChecksumIndex returns the step after which the state checksum may be computed, or -1.
@@ -118,7 +165,8 @@ func (b *evidenceBackend) selectChecksumIndex(steps []Step) int {
 	return index
 }
 
-func (b *evidenceBackend) processRange(steps []Step, needsChecksum bool, report func(Result) error) error {
+// processRange passes the last result to needsChecksum, which reports whether the batch's checksum belongs there.
+func (b *evidenceBackend) processRange(steps []Step, needsChecksum func(Result) bool, report func(Result) error) error {
 	for range steps[0].Logged.SnapshotCount {
 		buffer, err := b.takeSnapshot()
 		if err != nil {
@@ -133,11 +181,13 @@ func (b *evidenceBackend) processRange(steps []Step, needsChecksum bool, report 
 		step := &steps[len(steps)-remainingCount]
 		if !step.IsReplay {
 			b.hasUncoveredOutputs = b.hasUncoveredOutputs || len(result.Outputs) > 0
-			b.hasUncoveredEffects = b.hasUncoveredEffects || step.Message.Timer == "" && countEffects(result) > 0
+			b.hasUncoveredEffects = b.hasUncoveredEffects ||
+				countEffects(result) > 0 && (step.Message.Timer == "" || !slices.ContainsFunc(result.Timers, b.isShortTimer))
 		} else if len(step.Records) > 0 || result.Evidence.EffectsChecksum != step.Logged.EffectsChecksum {
 			b.isUnconfirmed = true
 		}
-		if remainingCount--; remainingCount == 0 && needsChecksum && (step.IsReplay || b.isChecksumDue()) {
+		b.hasUnconfirmableEffects = b.hasUnconfirmableEffects || b.isUnconfirmed || len(result.Records) > 0
+		if remainingCount--; remainingCount == 0 && needsChecksum(result) && (step.IsReplay || b.isChecksumDue()) {
 			if err := b.addStateChecksum(step, &result.Evidence); err != nil {
 				return err
 			}
@@ -146,9 +196,17 @@ func (b *evidenceBackend) processRange(steps []Step, needsChecksum bool, report 
 	})
 }
 
-// isChecksumRequired exempts timers, because each of them is a batch.
+// isShortTimer reports whether a checksum before each such timer would noticeably lower the rate of a series of them.
+func (b *evidenceBackend) isShortTimer(change TimerChange) bool {
+	return !change.IsCanceled && b.expectedChecksumDuration > minTimerChecksumTime+max(0, change.Delay)/timerDelayDivisor
+}
+
 func (b *evidenceBackend) isChecksumRequired() bool {
-	return b.hasUncoveredEffects && !b.isLarge && b.lastChecksumDuration <= maxInspectionDelay
+	maxDelay := maxInspectionDelay
+	if b.isLarge && !b.hasUnconfirmableEffects {
+		maxDelay = maxRoutineInspectionDelay
+	}
+	return b.hasUncoveredEffects && b.expectedChecksumDuration <= maxDelay
 }
 
 func (b *evidenceBackend) isChecksumDue() bool {
@@ -165,7 +223,10 @@ func (b *evidenceBackend) addStateChecksum(step *Step, evidence *Evidence) (err 
 	startTime, isRequired := b.now(), b.isChecksumRequired()
 	evidence.StateChecksum, err = b.ComputeChecksum()
 	b.isLarge = err == nil && evidence.StateChecksum == 0 && b.traits.Runtime != ""
-	if b.isLarge && (!step.IsReplay || b.isUnconfirmed) {
+	if b.isLarge && step.IsReplay && !b.isUnconfirmed {
+		return nil // This duration does not predict that of an inspection.
+	}
+	if b.isLarge {
 		b.extendTimeout()
 		var inspection Inspection
 		inspection, err = b.InspectState()
@@ -176,6 +237,7 @@ func (b *evidenceBackend) addStateChecksum(step *Step, evidence *Evidence) (err 
 	if evidence.ChecksumDuration = b.now().Sub(startTime); !isRequired {
 		b.chargeChecksumTime(startTime, evidence.ChecksumDuration)
 	}
+	b.expectedChecksumDuration = min(evidence.ChecksumDuration, cmp.Or(b.lastChecksumDuration, evidence.ChecksumDuration))
 	b.lastChecksumDuration = evidence.ChecksumDuration
 	b.isUnconfirmed = b.isUnconfirmed && evidence.StateChecksum != step.Logged.StateChecksum
 	return err

@@ -53,7 +53,8 @@ type Instance interface {
 	// Restore replaces the task's state with snapshot.
 	Restore(snapshot StoredSnapshot, done func(error))
 	// Process runs steps in order. If one fails, panics, ends the task's process or exceeds the stage's timeout,
-	// results has the steps before it, and err describes the failure.
+	// results has the steps before it, and err describes the failure. Unless it is replayed, a batch with several
+	// timers must have no message, and the task must be stateful.
 	Process(steps []Step, done func(results []Result, err error))
 	// Snapshot passes done the task's state, which done must close unless there is an error.
 	Snapshot(done func(snapshot *SnapshotBuffer, err error))
@@ -94,6 +95,8 @@ type Result struct {
 	// Writes is sorted by name, without duplicates.
 	Writes   []EntryWrite
 	Evidence Evidence
+	// IsSkipped means that the step has not run, because an earlier step of its batch has set or canceled its timer.
+	IsSkipped bool
 }
 
 // Output is an emitted message. The executor has checked its size and its stage.

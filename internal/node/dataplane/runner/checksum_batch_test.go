@@ -1,6 +1,9 @@
 package runner_test
 
 import (
+	"errors"
+	"fmt"
+	"strconv"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
 )
 
 // slowChecksumLauncher makes each step of the middle stage take 6 ms, and the checksum of each batch 60 ms.
@@ -32,7 +36,12 @@ func (l slowChecksumLauncher) Process(steps []executor.Step, done func([]executo
 	const stepDuration, checksumDuration = 6 * time.Millisecond, 60 * time.Millisecond
 	*l.batchCount++
 	l.Instance.Process(steps, func(results []executor.Result, err error) {
-		results[len(results)-1].Evidence.ChecksumDuration = checksumDuration
+		for index := len(results) - 1; index >= 0; index-- {
+			if !results[index].IsSkipped {
+				results[index].Evidence.ChecksumDuration = checksumDuration
+				break
+			}
+		}
 		l.clock.AfterFunc(time.Duration(len(steps))*stepDuration+checksumDuration, func() { done(results, err) })
 	})
 }
@@ -46,4 +55,48 @@ func TestMessagesOfABacklogShareASlowChecksum(t *testing.T) {
 	f.publish(200, 0)
 	f.requireResults()
 	require.Less(t, batchCount, 40)
+}
+
+// Each even timer cancels or postpones the next one, and timer 100 fails once.
+func TestTimersOfABurstShareASlowChecksum(t *testing.T) {
+	const timerCount = 200
+	batchCount, hasFailed := 0, false
+	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 5, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
+		return slowChecksumLauncher{Launcher: launcher, clock: clock, batchCount: &batchCount}
+	}}, "handler: number")
+	formatName := func(index int) string { return fmt.Sprintf("%03d", index) }
+	var expired, expected, postponed []string
+	f.onProcess = func(ctx task.Context, _ task.Config, message task.Message) error {
+		switch index, err := strconv.Atoi(message.Timer); {
+		case err != nil:
+			for index := range timerCount {
+				ctx.SetTimer(formatName(index), time.Second)
+			}
+			return nil
+		case index == 100 && !hasFailed:
+			hasFailed = true
+			return errors.New("connection refused")
+		case index%4 == 0:
+			ctx.CancelTimer(formatName(index + 1))
+		case index%4 == 2:
+			ctx.SetTimer(formatName(index+1), 10*time.Second)
+		}
+		if !ctx.IsReplay() {
+			expired = append(expired, message.Timer)
+		}
+		return nil
+	}
+	for index := 0; index < timerCount; index += 4 {
+		expected, postponed = append(expected, formatName(index), formatName(index+2)), append(postponed, formatName(index+3))
+	}
+	f.startConsumer()
+	f.publish(1, 0)
+	f.World.RunFor(20 * time.Second)
+	require.Equal(t, append(expected, postponed...), expired)
+	require.Len(t, f.consumer.Results, 1+len(expired))
+	require.Less(t, batchCount, 40)
+
+	f.failOver(f.middle)
+	f.World.RunFor(20 * time.Second)
+	require.Len(t, f.consumer.Results, 1+len(expected)+len(postponed), "the log has a pending timer")
 }

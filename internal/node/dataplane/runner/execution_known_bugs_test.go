@@ -33,6 +33,7 @@ func TestFatalMessageEndsAtMostOneNode(t *testing.T) {
 	knownbug.ExpectFailure(t, "HANG-3", f.nodeCrashCount <= 1)
 }
 
+// The missing checksums stand for those that are too slow to follow each batch.
 func TestDivergenceAfterTheLastChecksumIsDetectedDespiteVaryingPayloads(t *testing.T) {
 	callCount, zoneOffset := 0, uint64(0)
 	f := startChainWithHandler(t, 6, func(task.Config) (task.Task, error) {
@@ -46,6 +47,29 @@ func TestDivergenceAfterTheLastChecksumIsDetectedDespiteVaryingPayloads(t *testi
 		return created, nil
 	})
 	f.publishBeforeFailover(false)
+	zoneOffset = 2
+	f.failOver(f.middle)
+	knownbug.ExpectFailure(t, "WRONG-4", f.GetTaskStatus(f.middle).State == runner.StateReplayDiverged)
+}
+
+// A failed step cuts its batch short, as a failover can.
+func TestDivergenceInABatchWithoutItsLastStepIsDetected(t *testing.T) {
+	callCount, zoneOffset := 0, 0
+	f := startChainWithHandler(t, 6, task.Stateful(func(ctx task.Context, count *int, message task.Message) error {
+		if message.Key == "failing" && zoneOffset == 0 {
+			return errors.New("connection refused")
+		}
+		if callCount, *count = callCount+1, *count+1; message.Key == "zone" {
+			*count += zoneOffset
+		}
+		ctx.Emit("", fmt.Append(nil, *count, callCount))
+		return nil
+	}))
+	f.publishBeforeFailover(false)
+	for _, key := range []string{"key", "key", "zone", "failing"} {
+		f.producer.Publish(key, nil)
+	}
+	f.waitForResultCount(23)
 	zoneOffset = 2
 	f.failOver(f.middle)
 	knownbug.ExpectFailure(t, "WRONG-4", f.GetTaskStatus(f.middle).State == runner.StateReplayDiverged)

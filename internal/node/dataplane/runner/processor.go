@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"strings"
@@ -38,14 +39,16 @@ type processor struct {
 	handover handover
 	// batchSteps starts at 1, so that a slow handler's first output is not delayed by a large batch.
 	batchSteps int
-	unlogged   *unloggedBatch
-	isBusy     bool
+	// timerBatchSteps bounds a batch of timers. It exceeds 1 only so that they share a state checksum.
+	timerBatchSteps int
+	unlogged        *unloggedBatch
+	isBusy          bool
 	// isInitialCheckpoint means that no step could be replayed without the last checkpoint, so steps wait for its chunks.
 	isInitialCheckpoint bool
 	// callStartTime is valid while isBusy.
 	callStartTime time.Duration
-	// checksumTime is the duration of the last batch's state checksum.
-	checksumTime time.Duration
+	// checksumTime is the duration of the last batch's state checksum, and lastChecksumTime that of the last one in any batch.
+	checksumTime, lastChecksumTime time.Duration
 	// unannouncedBytes is the size of the inputs that a stateless task has consumed since its last urgent release.
 	unannouncedBytes int64
 }
@@ -53,12 +56,13 @@ type processor struct {
 func newProcessor(task *ownedTask, instance *instance, replayed backlog) *processor {
 	task.token.startInstance()
 	return &processor{
-		task:       task,
-		instance:   instance,
-		encoder:    stepEncoder{router: task.router, instance: instance, codeChecksum: computeCodeChecksum(instance.stage)},
-		inputs:     newInputSelector(task, instance),
-		backlog:    replayed,
-		batchSteps: 1,
+		task:            task,
+		instance:        instance,
+		encoder:         stepEncoder{router: task.router, instance: instance, codeChecksum: computeCodeChecksum(instance.stage)},
+		inputs:          newInputSelector(task, instance),
+		backlog:         replayed,
+		batchSteps:      1,
+		timerBatchSteps: 1,
 	}
 }
 
@@ -115,9 +119,9 @@ func (p *processor) startBatch(limit batchLimit) {
 		if task.checkpointer.hasUnsentChunks() {
 			return
 		}
-		p.batchSteps = 1
+		p.batchSteps, p.timerBatchSteps = 1, 1
 	}
-	batch := p.inputs.takeBatch(p.batchSteps, limit)
+	batch := p.inputs.takeBatch(p.batchSteps, p.timerBatchSteps, limit)
 	switch {
 	case len(batch) == 0:
 	case batch[0].control != nil:
@@ -154,7 +158,12 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 		handlerTime := task.env.Clock.Now() - p.callStartTime
 		p.inputs.addHandlerTime(batch[0].step, handlerTime)
 		p.checksumTime = 0
+		completed := make([]*pendingStep, 0, len(results))
 		for index, result := range results {
+			if result.IsSkipped {
+				continue
+			}
+			completed = append(completed, batch[index])
 			p.checksumTime += result.Evidence.ChecksumDuration
 			p.encoder.encodeResult(batch[index].step, steps[index], result)
 			task.cancelTimersOfOtherKind(batch[index].step)
@@ -168,8 +177,8 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 			})
 			return
 		}
-		p.appendWhenAdmitted(batch[:len(results)], 0, func() {
-			p.appendBatch(batch[:len(results)], handlerTime-p.checksumTime)
+		p.appendWhenAdmitted(completed, 0, func() {
+			p.appendBatch(completed, handlerTime-p.checksumTime)
 			if errors.Is(err, executor.ErrBatchTooLarge) {
 				task.supervisor.stop()
 			} else if err != nil {
@@ -216,13 +225,25 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 		p.task.checkpointer.addChunkCredit(max(inputBytes, loggedBytes))
 	}
 
-	if p.inputs.isInTimerRound && batch[0].step.GetTimer() != nil {
-		return // The duration of a single timer step does not predict that of a batch of messages.
+	p.updateBatchSteps(batch, handlerTime, loggedBytes)
+}
+
+// updateBatchSteps sizes the next batches by batch, whose steps took handlerTime and loggedBytes.
+func (p *processor) updateBatchSteps(batch []*pendingStep, handlerTime time.Duration, loggedBytes int) {
+	computeLimit := func(previousLimit int, targetTime time.Duration) int {
+		stepCount := int64(len(batch))
+		limitByTime := stepCount * int64(min(targetTime, maxBatchTime)) / max(1, int64(handlerTime))
+		limitByBytes := stepCount * maxBatchBytes / int64(loggedBytes)
+		return int(max(1, min(limitByTime, limitByBytes, 8*int64(previousLimit), maxBatchSteps)))
 	}
-	stepCount := int64(len(batch))
-	limitByTime := stepCount * int64(max(targetBatchTime, min(checksumTimeFactor*p.checksumTime, maxBatchTime))) / max(1, int64(handlerTime))
-	limitByBytes := stepCount * maxBatchBytes / int64(loggedBytes)
-	p.batchSteps = int(max(1, min(limitByTime, limitByBytes, 8*int64(p.batchSteps), maxBatchSteps)))
+	p.lastChecksumTime = cmp.Or(p.checksumTime, p.lastChecksumTime)
+	if batch[len(batch)-1].step.GetTimer() != nil {
+		p.timerBatchSteps = computeLimit(p.timerBatchSteps, checksumTimeFactor*p.lastChecksumTime)
+		if p.inputs.isInTimerRound || len(batch) > 1 {
+			return // The duration of timer steps does not predict that of a batch of messages.
+		}
+	}
+	p.batchSteps = computeLimit(p.batchSteps, max(targetBatchTime, checksumTimeFactor*p.checksumTime))
 }
 
 func (p *processor) appendDeadLetter(pending *pendingStep) {

@@ -56,8 +56,8 @@ func newInputSelector(owner *ownedTask, instance *instance) *inputSelector {
 }
 
 // takeBatch returns the next inputs. A control message, or an input that has failed before, is a batch by itself. A
-// timer can only be first, because any earlier step of the batch could cancel it.
-func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep {
+// timer cannot follow a message, which could cancel it. A batch of only timers has up to maxTimerSteps.
+func (s *inputSelector) takeBatch(maxSteps, maxTimerSteps int, limit batchLimit) []*pendingStep {
 	if s.task.throttle.timerPriority.isActive {
 		next := s.newTimerStep(s.takeTimer())
 		s.setAttemptCount(next)
@@ -84,8 +84,21 @@ func (s *inputSelector) takeBatch(maxSteps int, limit batchLimit) []*pendingStep
 		}
 		batch = append(batch, next)
 		if limit.byteCount -= inputBytes; s.isInTimerRound && next.step.GetTimer() != nil {
+			return s.appendTimersOfRound(batch, maxTimerSteps)
+		}
+	}
+	return batch
+}
+
+// appendTimersOfRound extends batch up to maxSteps. It leaves a timer that has failed before in the queue.
+func (s *inputSelector) appendTimersOfRound(batch []*pendingStep, maxSteps int) []*pendingStep {
+	for len(batch) < maxSteps && s.isInTimerRound && s.timers.hasExpiredBy(s.roundStartTime) {
+		next := s.newTimerStep(s.timers.getEarliest())
+		if s.setAttemptCount(next); next.attemptCount > 0 {
 			break
 		}
+		s.takeTimer()
+		batch = append(batch, next)
 	}
 	return batch
 }

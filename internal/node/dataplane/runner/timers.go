@@ -97,7 +97,13 @@ func (q *timerQueue) takeExpired() *steplogpb.Timer {
 		q.alarm.FireWithin(earliest.deadline - now)
 		return nil
 	}
-	q.remove(earliest)
+	defer q.remove(earliest)
+	return q.getEarliest()
+}
+
+// getEarliest requires a queue that is not empty.
+func (q *timerQueue) getEarliest() *steplogpb.Timer {
+	earliest := q.heap[0]
 	return &steplogpb.Timer{Name: earliest.name, MessageId: earliest.messageID, Index: earliest.stepIndex}
 }
 
