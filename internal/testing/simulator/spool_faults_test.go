@@ -1,6 +1,7 @@
 package simulator_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -19,7 +20,7 @@ import (
 // spoolNamed sends the frames first to last as the producer "named", with the other fields of request.
 func (c *camera) spoolNamed(request spool.Request, first, last int) (frames []string, position spool.Position, err error) {
 	request.PipelineID, request.Pipeline, request.Stage = c.pipeline.ID, c.pipeline.Spec.Name, c.pipeline.Spec.Stages[0].Name
-	request.Producer, request.FirstSequence = "named", uint64(first)
+	request.Producer, request.FirstSequence = cmp.Or(request.Producer, "named"), uint64(first)
 	for number := first; number <= last; number++ {
 		frames = append(frames, fmt.Sprint("named", number))
 		request.Messages = append(request.Messages, gateway.Message{Key: "key", Payload: []byte(frames[number-first])})

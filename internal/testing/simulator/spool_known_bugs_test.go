@@ -11,17 +11,18 @@ import (
 	"furrow.example/furrow/internal/testing/knownbug"
 )
 
-func TestRepetitionOfAnUnknownProducerAfterADiscardedReportAddsNoDuplicate(t *testing.T) {
+func TestRepetitionWithoutMayRepeatAfterADiskFaultAddsNoDuplicate(t *testing.T) {
 	c := startCamera(t)
-	uploaded := c.repeatInput(20)
+	uploaded, _, err := c.spoolNamed(spool.Request{}, 1, 20)
+	require.NoError(t, err)
 	c.requireFrames(uploaded)
 	c.drone.WipeDisk()
 	c.drone.Start()
-	c.requireFrames(uploaded, c.capture(1, 0))
-	c.discardReports()
-	c.repeatInput(20)
+	c.World.RunFor(5 * time.Second)
+	_, _, err = c.spoolNamed(spool.Request{}, 1, 20)
+	require.NoError(t, err)
 	c.World.RunFor(10 * time.Second)
-	knownbug.ExpectFailure(t, "WRONG-11", len(c.consumer.Results)-c.earlierResultCount == 21)
+	knownbug.ExpectFailure(t, "WRONG-11", len(c.consumer.Results)-c.earlierResultCount == 20)
 }
 
 func TestRollbackWithinOneAbsenceIsReported(t *testing.T) {

@@ -63,14 +63,19 @@ type Batch struct {
 	StoresStart bool
 	// origin, if not 0, is stored in place of RequestStart. See ProducerPosition.GetOrigin.
 	origin uint64
+	// clientHashes are added to ProducerRun.ClientHashes no later than the first of Messages.
+	clientHashes []uint32
 }
 
 // PublishInBackground is Publish at the priority of bulk transfers, which then applies to all requests of the producer.
 func (g *Gateway) PublishInBackground(
-	id ident.TaskID, producer string, start ProducerPosition, origin uint64, messages []Message, done func(ProducerPosition, error),
+	id ident.TaskID, producer string, start ProducerPosition, origin uint64, clientHashes []uint32, messages []Message,
+	done func(ProducerPosition, error),
 ) (cancel func()) {
 	g.getProducerQueue(id, producer).class = platform.ClassBulk
-	return g.PublishBatch(id, Batch{Producer: producer, FirstSequence: start.Sequence + 1, PreviousHash: &start.Hash, Messages: messages, origin: origin}, done)
+	return g.PublishBatch(id, Batch{
+		Producer: producer, FirstSequence: start.Sequence + 1, PreviousHash: &start.Hash, Messages: messages, origin: origin, clientHashes: clientHashes,
+	}, done)
 }
 
 // GetOrigin returns the origin with which PublishInBackground sent the last message, or 0 if that is unknown.
@@ -104,7 +109,7 @@ func (g *Gateway) PublishBatch(id ident.TaskID, batch Batch, done func(ProducerP
 	}
 	publishes := splitMessages(batch.Producer, batch.FirstSequence, batch.PreviousHash, batch.Messages)
 	for index, publish := range publishes {
-		publish.RunId = batch.RunID
+		publish.RunId, publish.ClientHashes = batch.RunID, batch.clientHashes
 		if batch.StoresStart {
 			publish.RequestStart = &steplogpb.Producer{Sequence: batch.FirstSequence - 1, Hash: *batch.PreviousHash}
 		} else if batch.origin != 0 {
@@ -201,13 +206,17 @@ type ProducerRun struct {
 	Position ProducerPosition
 	// ID is the task's next log index. Deletions of the producer have ended the runs up to MaxDeletedID.
 	ID, MaxDeletedID uint64
+	// ClientHashes is the sorted union of those that PublishInBackground has sent with the messages up to Position.
+	ClientHashes []uint32
 }
 
 // GetProducerRun is GetProducerPosition after the task has ended the producer's runs with ids below minRunID.
 func (g *Gateway) GetProducerRun(id ident.TaskID, producer string, minRunID uint64, done func(ProducerRun, error)) (cancel func()) {
 	content := &proxypb.Request{MinRunId: minRunID, Operation: &proxypb.Request_GetProducer{GetProducer: producer}}
 	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) {
-		done(ProducerRun{Position: decodePosition(reply), ID: reply.GetNextIndex(), MaxDeletedID: reply.GetMaxDeletedRunId()}, err)
+		done(ProducerRun{
+			Position: decodePosition(reply), ID: reply.GetNextIndex(), MaxDeletedID: reply.GetMaxDeletedRunId(), ClientHashes: reply.GetProducer().GetClientHashes(),
+		}, err)
 	})
 }
 

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"slices"
 	"strings"
 
 	"furrow.example/furrow/errcode"
@@ -60,12 +61,17 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 	}
 
 	duplicateCount := min(last.GetSequence()+1-publish.FirstSequence, uint64(len(publish.Messages)))
+	newClientHashes := slices.DeleteFunc(slices.Clone(publish.ClientHashes), func(hash uint32) bool {
+		_, isStored := slices.BinarySearch(state.GetClientHashes(publish.Producer), hash)
+		return isStored
+	})
 	for _, message := range publish.Messages[duplicateCount:] {
 		hash := producerhash.Extend(last.GetHash(), string(message.Key), message.Payload)
 		last = &steplogpb.Producer{
 			Name: publish.Producer, Sequence: last.GetSequence() + 1, Hash: hash, RequestStart: publish.RequestStart,
 			Incarnation: last.GetIncarnation(), FirstRunId: last.GetFirstRunId(),
 		}
+		last.ClientHashes, newClientHashes = newClientHashes, nil
 		if last.Sequence == 1 && canFenceProducers(q.task) {
 			startIndex = q.task.writer.GetNextIndex()
 			last.FirstRunId = min(publish.RunId, startIndex)
@@ -131,6 +137,9 @@ func (q *publishQueue) reportLoggedPosition(c *call, producer string) {
 	reply.Producer.StartIndex = state.GetProducerStartIndex(producer)
 	if c.request.GetPublish() == nil && canFenceProducers(q.task) {
 		reply.NextIndex, reply.MaxDeletedRunId = q.task.writer.GetNextIndex(), state.GetProducerFence(producer).GetMaxDeletedRunId()
+	}
+	if c.request.GetPublish() == nil {
+		reply.Producer.ClientHashes = state.GetClientHashes(producer)
 	}
 	q.task.writer.AfterCommit(func() { c.complete(reply) })
 }

@@ -5,6 +5,7 @@ import (
 
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
 )
 
 // comparison checks that the position of each task is a prefix of the messages that the spool may have sent to it.
@@ -22,11 +23,13 @@ type comparison struct {
 func (s *session) readStoredPositions() {
 	remainingCount := len(s.tasks)
 	for partition, id := range s.tasks {
-		s.positionReads = append(s.positionReads, s.spool.gateway.GetProducerPosition(id, s.producer, func(stored gateway.ProducerPosition, err error) {
+		s.positionReads = append(s.positionReads, s.spool.gateway.GetProducerRun(id, s.producer, 0, func(run gateway.ProducerRun, err error) {
 			if err != nil {
 				s.retryAfter(err)
 				return
 			}
+			stored := run.Position
+			s.storedClientHashes = steplog.MergeClientHashes(s.storedClientHashes, run.ClientHashes)
 			s.stored[partition], s.origins[partition] = position{stored.Sequence, stored.Hash}, stored.GetOrigin()
 			if remainingCount--; remainingCount == 0 {
 				s.bindTasks()
@@ -106,7 +109,7 @@ func (c *comparison) resolveDifferences() {
 			c.adoptStoredPosition(partition)
 		}
 	}
-	c.spool.markUncertainPositions(uncertainCount)
+	c.spool.markUncertainPositions(uncertainCount, c.storedClientHashes)
 	c.spool.reportLostPositions("upload", c.firstUnsentBatch, "the stage has %d messages from the spool of node %s, and they are not those that "+
 		"its disk knows: the disk was probably lost, damaged or rolled back, and messages that were spooled after them may be lost",
 		storedCount, c.spool.env.Self.Name)

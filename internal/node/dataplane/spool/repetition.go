@@ -5,10 +5,19 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/platform"
 )
+
+// clientHashCount bounds the hashes that a task stores for one spool. Each takes at most two bytes.
+const clientHashCount = 1 << 14
+
+// hashClientName identifies a producer of a spool to the tasks, which outlast the spool's disk.
+func hashClientName(name string) uint32 { return uint32(xxhash.Sum64String(name) % clientHashCount) }
 
 // reportLostPositions reports a loss after which the positions of producers may be too low. A producer that repeats its
 // input could then add duplicates, so its messages from firstBatch are held until the operator has discarded the report.
@@ -21,9 +30,10 @@ func (s *spool) reportLostPositions(kind string, firstBatch uint64, format strin
 }
 
 // markUncertainPositions lets repetitions be held after the report has been discarded. Any producer may have sent all
-// uncertainCount messages that the tasks have beyond the trimmed batches.
-func (s *spool) markUncertainPositions(uncertainCount uint64) {
-	s.state.UncertainCount = uncertainCount
+// uncertainCount messages that the tasks have beyond the trimmed batches, also one that only their clientHashes identify.
+func (s *spool) markUncertainPositions(uncertainCount uint64, clientHashes []uint32) {
+	s.state.UncertainCount = max(s.state.UncertainCount, uncertainCount)
+	s.state.UncertainClientHashes = steplog.MergeClientHashes(s.state.UncertainClientHashes, clientHashes)
 	firstSequences := map[*spoolpb.Producer]uint64{}
 	for _, batch := range slices.Backward(s.batches) {
 		firstSequences[batch.producer] = batch.firstSequence
@@ -40,10 +50,11 @@ func (s *spool) markUncertainPositions(uncertainCount uint64) {
 // holdUncertainRepetition precedes the write of first, which starts a request of producer.
 func (s *spool) holdUncertainRepetition(producer *spoolpb.Producer, first *spoolpb.Batch) {
 	previousSequence := first.Producer.Position.Sequence - uint64(len(first.Messages))
-	switch isHeld := s.mayBeRepetition(s.nextBatch, first); {
-	case isHeld && previousSequence == 0:
+	isHeld := s.mayBeRepetition(s.nextBatch, first)
+	if previousSequence == 0 && (isHeld || slices.Contains(s.state.UncertainClientHashes, hashClientName(producer.Name))) {
 		producer.UncertainSequence = s.state.UncertainCount
-	case !isHeld && first.MayRepeat && previousSequence < producer.UncertainSequence:
+	}
+	if !isHeld && first.MayRepeat && previousSequence < producer.UncertainSequence {
 		s.reportLostPositions("repetition", s.nextBatch, "producer %q may repeat input from before a fault of the disk of node %s, "+
 			"until you release one of its held spools", producer.Name, s.env.Self.Name)
 	}

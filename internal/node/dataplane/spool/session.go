@@ -12,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/task"
 )
 
@@ -33,8 +34,10 @@ type session struct {
 	// stored holds the positions that the tasks had at the start.
 	stored []position
 	// origins holds the runs of this node that accepted the last of those messages, or 0 where that is unknown.
-	origins    []uint64
-	comparison *comparison
+	origins []uint64
+	// storedClientHashes is the union of the tasks' ClientHashes at the start. It is not indexed by partition.
+	storedClientHashes []uint32
+	comparison         *comparison
 	// damagedBatches holds those that the comparison has left out.
 	damagedBatches []uint64
 
@@ -130,6 +133,7 @@ func (s *session) sendGroup() error {
 	added := &group{sendTime: s.spool.env.Clock.Now()}
 	messages, starts := make([][]gateway.Message, len(s.tasks)), slices.Clone(s.sent)
 	var origin uint64
+	var clientHashes []uint32
 	for limitBytes := min(s.window.ComputeLimitBytes()/groupsPerWindow, maxGroupBytes); added.weightBytes < limitBytes && s.hasUnsentBatch(); {
 		batch := sentBatch{number: s.spool.batches[s.sentBatchCount].number}
 		batch.content = s.spool.readBatch(batch.number)
@@ -160,6 +164,9 @@ func (s *session) sendGroup() error {
 		if batch.content != nil {
 			batch.content.Messages = uncertain
 		}
+		if batch.content.GetMayRepeat() {
+			clientHashes = steplog.MergeClientHashes(clientHashes, []uint32{hashClientName(batch.content.Producer.Name)})
+		}
 		added.batches = append(added.batches, batch)
 		s.sentBatchCount, s.firstUnsentBatch = s.sentBatchCount+1, max(s.firstUnsentBatch, batch.number+1)
 		s.firstDiscardableBatch = max(s.firstDiscardableBatch, batch.number+1)
@@ -171,7 +178,7 @@ func (s *session) sendGroup() error {
 	for partition, id := range s.tasks {
 		if start := starts[partition]; len(messages[partition]) > 0 {
 			added.cancels = append(added.cancels, s.spool.gateway.PublishInBackground(
-				id, s.producer, gateway.ProducerPosition{Sequence: start.sequence, Hash: start.hash}, origin, messages[partition],
+				id, s.producer, gateway.ProducerPosition{Sequence: start.sequence, Hash: start.hash}, origin, clientHashes, messages[partition],
 				func(stored gateway.ProducerPosition, err error) { s.handleReply(added, partition, stored, err) }))
 		}
 	}

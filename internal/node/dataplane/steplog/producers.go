@@ -30,6 +30,8 @@ type producerEntry struct {
 	startIndex  uint64
 	// forgottenIndex is the index of the record that last forgot the producer, or 0 if that is unknown.
 	forgottenIndex uint64
+	// clientHashes is sorted and immutable.
+	clientHashes []uint32
 }
 
 func (e producerEntry) isActive() bool { return e.last != nil && !e.last.IsForgotten }
@@ -39,6 +41,7 @@ func (e producerEntry) encode() *steplogpb.Producer {
 	return &steplogpb.Producer{
 		Name: last.Name, Sequence: last.Sequence, Hash: last.Hash, IsForgotten: last.IsForgotten, RequestStart: last.RequestStart, UnixSeconds: e.unixSeconds,
 		StartIndex: e.startIndex, Incarnation: last.Incarnation, FirstRunId: last.FirstRunId, ForgottenIndex: e.forgottenIndex,
+		ClientHashes: e.clientHashes,
 	}
 }
 
@@ -73,7 +76,8 @@ func (t *producerTable) storeProducer(last *steplogpb.Producer, unixSeconds int6
 		t.activeCount--
 	}
 	startIndex := cmp.Or(last.StartIndex, t.entries[last.Name].startIndex)
-	if t.entries[last.Name] = (producerEntry{last, unixSeconds, startIndex, last.ForgottenIndex}); !last.IsForgotten {
+	clientHashes := MergeClientHashes(t.entries[last.Name].clientHashes, last.ClientHashes)
+	if t.entries[last.Name] = (producerEntry{last, unixSeconds, startIndex, last.ForgottenIndex, clientHashes}); !last.IsForgotten {
 		t.activeCount++
 	}
 }
@@ -118,6 +122,17 @@ func (s *State) Producer(name string) *steplogpb.Producer { return s.producers.e
 // GetProducerStartIndex returns the StartIndex of the named producer's first message, or 0 if that is unknown.
 func (s *State) GetProducerStartIndex(name string) uint64 {
 	return s.producers.entries[name].startIndex
+}
+
+// GetClientHashes returns the ClientHashes of all messages of the named producer, sorted. The caller must not modify them.
+func (s *State) GetClientHashes(name string) []uint32 { return s.producers.entries[name].clientHashes }
+
+// MergeClientHashes returns the sorted union of sorted and added, and modifies neither.
+func MergeClientHashes(sorted, added []uint32) []uint32 {
+	if len(added) == 0 {
+		return sorted
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(sorted, added))))
 }
 
 // CountActiveProducers returns the number of producers that are neither forgotten nor deleted.

@@ -1300,8 +1300,10 @@ type Publish struct {
 	RunId uint64 `protobuf:"varint,8,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// The Producer.start_index of the reply that acknowledged acknowledged_sequence.
 	AcknowledgedStartIndex uint64 `protobuf:"varint,9,opt,name=acknowledged_start_index,json=acknowledgedStartIndex,proto3" json:"acknowledged_start_index,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Added to Producer.client_hashes with the first new message.
+	ClientHashes  []uint32 `protobuf:"varint,10,rep,packed,name=client_hashes,json=clientHashes,proto3" json:"client_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Publish) Reset() {
@@ -1395,6 +1397,13 @@ func (x *Publish) GetAcknowledgedStartIndex() uint64 {
 		return x.AcknowledgedStartIndex
 	}
 	return 0
+}
+
+func (x *Publish) GetClientHashes() []uint32 {
+	if x != nil {
+		return x.ClientHashes
+	}
+	return nil
 }
 
 // Message is a published message.
@@ -1763,7 +1772,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"transferId\x12\x1d\n" +
 	"\n" +
 	"page_index\x18\x02 \x01(\x04R\tpageIndex\x12(\n" +
-	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\"\xa3\x03\n" +
+	"\x04page\x18\x03 \x01(\v2\x14.furrow.v1.StatePageR\x04page\"\xc8\x03\n" +
 	"\aPublish\x12\x1a\n" +
 	"\bproducer\x18\x01 \x01(\tR\bproducer\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12(\n" +
@@ -1773,7 +1782,9 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x15acknowledged_sequence\x18\x06 \x01(\x04R\x14acknowledgedSequence\x12@\n" +
 	"\rrequest_start\x18\a \x01(\v2\x1b.furrow.steplog.v1.ProducerR\frequestStart\x12\x15\n" +
 	"\x06run_id\x18\b \x01(\x04R\x05runId\x128\n" +
-	"\x18acknowledged_start_index\x18\t \x01(\x04R\x16acknowledgedStartIndexB\x10\n" +
+	"\x18acknowledged_start_index\x18\t \x01(\x04R\x16acknowledgedStartIndex\x12#\n" +
+	"\rclient_hashes\x18\n" +
+	" \x03(\rR\fclientHashesB\x10\n" +
 	"\x0e_previous_hash\"5\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +

@@ -160,10 +160,12 @@ type State struct {
 	FirstDiscardableBatch *uint64 `protobuf:"varint,10,opt,name=first_discardable_batch,json=firstDiscardableBatch,proto3,oneof" json:"first_discardable_batch,omitempty"`
 	// Counts the releases of the spools that were split from this one. A released id is never used again.
 	ReleaseCount uint64 `protobuf:"varint,11,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
-	// The messages that the tasks had beyond the positions of partitions, at the latest disk fault.
+	// The messages that the tasks had beyond the positions of partitions, at the disk fault with the most.
 	UncertainCount uint64 `protobuf:"varint,12,opt,name=uncertain_count,json=uncertainCount,proto3" json:"uncertain_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The furrow.steplog.v1.Producer.client_hashes that the tasks had at any disk fault, sorted.
+	UncertainClientHashes []uint32 `protobuf:"varint,20,rep,packed,name=uncertain_client_hashes,json=uncertainClientHashes,proto3" json:"uncertain_client_hashes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -278,6 +280,13 @@ func (x *State) GetUncertainCount() uint64 {
 		return x.UncertainCount
 	}
 	return 0
+}
+
+func (x *State) GetUncertainClientHashes() []uint32 {
+	if x != nil {
+		return x.UncertainClientHashes
+	}
+	return nil
 }
 
 // BatchRange is the batch numbers from start, and below end.
@@ -611,7 +620,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x05stage\x18\x03 \x01(\tR\x05stage\":\n" +
 	"\bPosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xb9\x04\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\"\xf1\x04\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12/\n" +
 	"\x06target\x18\x02 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12\x1b\n" +
@@ -630,7 +639,8 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\x17first_discardable_batch\x18\n" +
 	" \x01(\x04H\x00R\x15firstDiscardableBatch\x88\x01\x01\x12#\n" +
 	"\rrelease_count\x18\v \x01(\x04R\freleaseCount\x12'\n" +
-	"\x0funcertain_count\x18\f \x01(\x04R\x0euncertainCountB\x1a\n" +
+	"\x0funcertain_count\x18\f \x01(\x04R\x0euncertainCount\x126\n" +
+	"\x17uncertain_client_hashes\x18\x14 \x03(\rR\x15uncertainClientHashesB\x1a\n" +
 	"\x18_first_discardable_batch\"4\n" +
 	"\n" +
 	"BatchRange\x12\x14\n" +

@@ -1007,8 +1007,11 @@ type Producer struct {
 	IsDeleted bool `protobuf:"varint,9,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// Only in a State: the index of the record that set is_forgotten, or 0 if unknown.
 	ForgottenIndex uint64 `protobuf:"varint,11,opt,name=forgotten_index,json=forgottenIndex,proto3" json:"forgotten_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only for a spool: the hashes of the names of those of its clients that may repeat their input. A step has only the new
+	// ones, and a State and a reply have all, sorted. Nodes below protocol version 3 drop them.
+	ClientHashes  []uint32 `protobuf:"varint,12,rep,packed,name=client_hashes,json=clientHashes,proto3" json:"client_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Producer) Reset() {
@@ -1116,6 +1119,13 @@ func (x *Producer) GetForgottenIndex() uint64 {
 		return x.ForgottenIndex
 	}
 	return 0
+}
+
+func (x *Producer) GetClientHashes() []uint32 {
+	if x != nil {
+		return x.ClientHashes
+	}
+	return nil
 }
 
 // ProducerFence refuses the late messages of a producer's earlier runs. A run's id is the next log index at its start.
@@ -2426,7 +2436,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x1f\n" +
 	"\vend_version\x18\x03 \x01(\x04R\n" +
-	"endVersion\"\x83\x03\n" +
+	"endVersion\"\xa8\x03\n" +
 	"\bProducer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -2442,7 +2452,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\t \x01(\bR\tisDeleted\x12'\n" +
-	"\x0fforgotten_index\x18\v \x01(\x04R\x0eforgottenIndex\"n\n" +
+	"\x0fforgotten_index\x18\v \x01(\x04R\x0eforgottenIndex\x12#\n" +
+	"\rclient_hashes\x18\f \x03(\rR\fclientHashes\"n\n" +
 	"\rProducerFence\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\n" +
