@@ -29,9 +29,23 @@ That costs a further report and a release, even if the producer had lost nothing
 
 **Failed attempt.** A mark that the producer's first batch cleared. An independent model tester got duplicates by discarding the report during a repetition.
 
-**What remains, and why.**
+## A name that the disk had lost
 
-- A name that only the lost disk knew, and that first returns after the discard. Neither the node nor the task has anything that tells
-  it from new input, so holding it means holding every new producer of that vehicle for ever. The task would need the position of every name that any
-  vehicle has used. That is unbounded, and at the limit of 10,000 producers it would stop uploads that work today.
-- A client without `mayRepeat`. Its requests equal those of an appending camera, which the manual promises to upload.
+**Found by** an independent model reviewer, who refuted our argument that the task would need an unbounded table of positions.
+
+**Symptom.** After a wipe or a rollback, and the discard of its report, the repetition of a producer that the disk no longer knew was uploaded again.
+
+**Fix.** The task needs only the names. Each upload carries 14-bit hashes of the names of its repeating producers, and the task adds the new ones to the
+producer `spool:NODE` in the step of the first message. A comparison that finds a fault copies them, and an unknown name that matches is held like a known one
+(`TestRepetitionOfAnUnknownProducerAfterADiscardedReportAddsNoDuplicate`). The bound of the duplicates is now the highest of all faults, because a name can first return after a second one.
+
+**Rejected.** A Bloom filter, which costs 256 bytes for a vehicle with one name.
+
+**Cost.** Two bytes for each name in the source's checkpoints, and at most 32 KiB for a spool. After a disk fault, a new name is held by mistake with a
+probability of 1 in 16,384 for each earlier name.
+
+## What remains, and why
+
+- A client without `mayRepeat`. When it repeats its input, it sends the same sequence numbers, hashes and bytes as an appending camera with equal frames, which the manual
+  promises to upload. The node cannot hold one and upload the other (`TestRepetitionWithoutMayRepeatAfterADiskFaultAddsNoDuplicate`, an expected failure).
+- A lost name whose hash no task has, if it returns after the discard. Nodes of earlier releases neither send nor store hashes, and a released spool uploads as another producer, which a new disk cannot name.

@@ -27,6 +27,32 @@ has one (`TestEveryBatchOfMessagesWithOutputsHasAChecksumUnlessTheStateIsLarge`)
 - **Cost:** one checksum per batch on the owner and on a hot standby: in Python 2.3 ms for 10,000 strings, and 16 ms at 1 MiB. It is 60 ms for 10,000 dataclasses.
 - **Regression:** a tester of the fix found a handler of 6 ms eight times slower, because each of its messages was a batch. A batch now runs
   eight times as long as its checksum, up to 1 s (`TestMessagesOfABacklogShareASlowChecksum`).
-- **Remains:** larger states, bursts of timers, and a batch of which a failover keeps only the first steps. There, a correct task
-  with a timestamp and a diverged one leave equal logs and equal replays, so no rule can stop only the second. Only a checksum before
-  every output could: 1.5 s per step for a million strings.
+
+## Timers and large states
+
+**Found by** an independent model reviewer: these cases had been left open for speed alone.
+
+**Fix.** Timers with effects now require the checksum too. The timers of a burst share a batch, and the executor skips one that an earlier step of that batch has set or
+canceled (`TestTimersOfABurstShareASlowChecksum`). The exemption of large states now depends on time: a batch waits for a checksum of up to 0.1 s, or of up to 1 s once the instance has
+used `record` or has replayed a step with other effects. One slow checksum exempts nothing (`TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow`, `TestOneSlowChecksumExemptsNoBatch`).
+
+**Cost.** Those outputs wait for the checksum, and a busy task spends its idle time on it. A batch of a backlog may now run for 4 s, so that checksums take at most a fifth of the time.
+
+**Failed attempts.** We built both complete fixes: a checksum after every batch, whatever it costs, and one after every step. The table has results a second of a correct
+Python task, on four local nodes. Each figure is one run on a heavily loaded 8-core VM, so only large ratios are significant. A message takes 6 ms.
+
+| State and input | Before | Now | Every batch | Every step |
+| --- | --- | --- | --- | --- |
+| 10,000 dataclasses, messages | 109 | 107 | | 6.5 |
+| 10,000 dataclasses, a burst of 3,000 timers | 390 | 2,367 | | 7.5 |
+| 10,000 dataclasses, a timer that sets itself without a delay | 323 | 569 | 19 | |
+@ROWS@
+
+**What remains, and why.** If no checksum follows a step, a correct task with a timestamp and a diverged one leave equal logs and equal replays, so no rule of the successor can stop only the
+second. The owner would have to withhold the outputs until a checksum, and with either attempt correct programs of 005bf5f no longer keep up with their input. That leaves:
+
+- A checksum above 1 s, and a series of short timers. The first owner of a task has replayed nothing and cannot know that its payloads vary, so its limit is 0.1 s unless it uses `record`
+  (`TestDivergenceAfterTheLastChecksumIsDetectedDespiteVaryingPayloads`, an expected failure).
+- A batch that a failover or a failed step cuts short (`TestDivergenceInABatchWithoutItsLastStepIsDetected`, an expected failure). A successor could instead discard such steps if their outputs waited for the
+  batch's end. We did not build that: recovery, the standby, delivery and delivery by reference all read the log record by record, and each would need to look ahead. The task is
+  only wrong if its first node-dependent change since the checkpoint lies in that one batch.

@@ -20,7 +20,7 @@ const (
 	targetBatchTime = 10 * time.Millisecond
 	// A batch that needs a state checksum runs checksumTimeFactor times as long as that, up to maxBatchTime.
 	checksumTimeFactor = 8
-	maxBatchTime       = time.Second
+	maxBatchTime       = 4 * time.Second
 	// maxErrorBytes bounds the logged text of a handler's error.
 	maxErrorBytes = 2 << 10
 	// A stateless task announces a release at once after inputs of a disk's capacity divided by unannouncedDiskDivisor.
