@@ -25,7 +25,26 @@ has any knowledge that distinguishes the copy from the original.
 
 **Cost.** Two fsyncs and two pages for each call, instead of one.
 
+## A replaced disk that had uploaded nothing
+
+**Found by** an independent model reviewer of the open bugs.
+
+**Symptom.** A vehicle spooled out of range and lost its disk. Its new disk reported nothing, not even when it spooled again.
+
+**Cause.** Only a task's position told a new disk of its predecessor, and no task had one.
+
+**Fix.** A node in range records its disk in the control state once a producer has called it, for as long as no task has acknowledged a message of that spool. Another disk
+of that name reports a loss when it joins (`TestReplacedDiskThatHadUploadedNothingIsReported`).
+
+**Rejected.** A report for every name that had another disk. Nodes that never spool are wiped routinely, and each would leave the cluster unhealthy until an operator's command.
+
+**Cost.** Up to two control operations for a spool whose first upload takes over 5 s, and about 40 bytes of control state meanwhile. It needs protocol version 3. A node with an idle producer advances its mark every 5 s,
+and its replacement raises a report even if nothing was spooled.
+
 ## What remains, and why
+
+A lost disk whose first producer started out of range. To every other node, its history equals that of a node that never spools, so a report would have to follow every wipe
+(`TestReplacedDiskWhoseFirstProducerStartedOutOfRangeIsReported`, an expected failure).
 
 A copy and its restore within one absence. Take two histories that differ only in whether messages were spooled between the two. After the restore, every disk
 and every process is the same in both, unless the producer has kept its count elsewhere. A report would therefore have to follow every restart. Damage that erases both

@@ -61,3 +61,13 @@ func TestSpoolRefusesALateFirstBatchWithoutARunID(t *testing.T) {
 	_, err := repeatFirstBatchAfterEviction(t, 0, func(*camera) {})
 	knownbug.ExpectFailure(t, "WRONG-14", err != nil)
 }
+
+func TestReplacedDiskWhoseFirstProducerStartedOutOfRangeIsReported(t *testing.T) {
+	c := startCamera(t)
+	c.selectIdleDrone()
+	c.World.RunFor(time.Minute)
+	c.World.Isolate(c.drone.Name)
+	c.repeatInput(5)
+	c.replaceDisk()
+	knownbug.ExpectFailure(t, "LOSS-29", len(c.listSpools(spool.StateLoss)) > 0)
+}

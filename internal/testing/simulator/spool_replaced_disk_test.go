@@ -1,11 +1,13 @@
 package simulator_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/spool"
 )
 
@@ -45,4 +47,54 @@ func TestRepetitionOfAnUnknownProducerAfterADiscardedReportAddsNoDuplicate(t *te
 			require.EqualValues(t, 20, c.listSpools(spool.StateHeld)[0].MessageCount)
 		})
 	}
+}
+
+// replaceDisk wipes the drone's disk, and starts it in range.
+func (c *camera) replaceDisk() {
+	c.drone.WipeDisk()
+	c.World.Rejoin(c.drone.Name)
+	c.drone.Start()
+	c.World.RunFor(20 * time.Second)
+}
+
+// selectIdleDrone replaces the drone with a node that no producer uses.
+func (c *camera) selectIdleDrone() {
+	used := slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas, []string{c.drone.Name})
+	c.drone = c.World.Host(excludeNames(c.listNodes(), used...)[0])
+}
+
+func TestReplacedDiskThatHadUploadedNothingIsReported(t *testing.T) {
+	for name, inRangeCount := range map[string]int{"producer without messages": 0, "paused pipeline": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := startCamera(t)
+			c.selectIdleDrone()
+			require.NoError(t, c.Execute(c.DrawActiveNode(), controlstate.SetPaused{ID: c.pipeline.ID, IsPaused: true}))
+			c.World.RunFor(time.Second)
+			c.repeatInput(inRangeCount)
+			c.World.RunFor(6 * time.Second)
+			c.World.Isolate(c.drone.Name)
+			c.reboot()
+			c.repeatInput(5)
+			c.replaceDisk()
+			c.requireReport("was replaced")
+
+			c.discardReports()
+			c.reboot()
+			c.World.RunFor(70 * time.Second)
+			require.Empty(t, c.listSpools(spool.StateLoss))
+			c.replaceDisk()
+			require.Empty(t, c.listSpools(spool.StateLoss), "no producer has used the second disk")
+		})
+	}
+}
+
+func TestFirstUploadRemovesTheDiskRecord(t *testing.T) {
+	c := startCamera(t)
+	isRecorded := func() bool {
+		_, found := c.DrawActiveNode().Control.State().GetSpoolDisk(c.drone.Name)
+		return found
+	}
+	c.waitUntil("the disk is recorded", isRecorded)
+	c.requireFrames(c.capture(1, 0))
+	c.waitUntil("the record is removed", func() bool { return !isRecorded() })
 }

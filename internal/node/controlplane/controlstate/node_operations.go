@@ -174,6 +174,7 @@ func (o Revoke) apply(state *State) verdict {
 		return invalidArgument
 	}
 	state.revokedNames.put(o.Name, struct{}{})
+	state.spoolDisks.remove(o.Name)
 	state.change.Nodes = append(state.change.Nodes, o.Name)
 	if node, found := state.Node(o.Name); found {
 		state.setNodeStatus(*node, NodeDown)

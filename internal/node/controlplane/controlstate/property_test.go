@@ -17,7 +17,8 @@ func listOperations() []Operation {
 	operations := []Operation{RevokeToken{"A"}, RevokeToken{"B"}}
 	for _, member := range []ident.Member{upMember, restarted, downMember} {
 		operations = append(operations,
-			Join{Node{Member: member, Zone: "z"}}, MarkDown{member, 1}, Drain{member}, CancelDrain{member}, Remove{member, 1}, Revoke{member.Name})
+			Join{Node{Member: member, Zone: "z"}}, MarkDown{member, 1}, Drain{member}, CancelDrain{member}, Remove{member, 1}, Revoke{member.Name},
+			SetSpoolDisk{member, true}, SetSpoolDisk{member, false})
 	}
 	for id := ident.PipelineID(1); id <= 2; id++ {
 		task := ident.NewTaskID(id, 0, 0)

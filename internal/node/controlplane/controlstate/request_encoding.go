@@ -39,6 +39,8 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return Drain{Member: ident.DecodeMember(kind.Drain)}
 	case *controlstatepb.Operation_CancelDrain:
 		return CancelDrain{Member: ident.DecodeMember(kind.CancelDrain)}
+	case *controlstatepb.Operation_SetSpoolDisk:
+		return SetSpoolDisk{Member: ident.DecodeMember(kind.SetSpoolDisk.GetMember()), IsRecorded: kind.SetSpoolDisk.GetIsRecorded()}
 	case *controlstatepb.Operation_SetDegraded:
 		change := kind.SetDegraded
 		return SetDegraded{

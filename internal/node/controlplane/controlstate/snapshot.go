@@ -20,6 +20,7 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 		TaskEpochFloor:  s.taskEpochFloor,
 		RevokedNames:    slices.Clone(s.revokedNames.keys),
 		DrainedMembers:  ident.EncodeMembers(s.drainedMembers.values),
+		SpoolDisks:      ident.EncodeMembers(s.spoolDisks.values),
 		RevokedTokens:   slices.Clone(s.revokedTokens.keys),
 		Tasks:           EncodeTasks(s.listReplicatedTasks()),
 		Proposals:       s.proposals.encode(),
@@ -68,6 +69,9 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	}
 	for _, member := range ident.DecodeMembers(snapshot.GetDrainedMembers()) {
 		state.drainedMembers.put(member.Name, member)
+	}
+	for _, member := range ident.DecodeMembers(snapshot.GetSpoolDisks()) {
+		state.spoolDisks.put(member.Name, member)
 	}
 	for _, id := range snapshot.GetRevokedTokens() {
 		state.revokedTokens.put(id, struct{}{})

@@ -24,6 +24,7 @@ type State struct {
 	nodes           table[string, *Node]
 	revokedNames    table[string, struct{}]
 	drainedMembers  table[string, ident.Member] // Removed while draining.
+	spoolDisks      table[string, ident.Member] // See SetSpoolDisk.
 	revokedTokens   table[string, struct{}]
 	pipelines       table[ident.PipelineID, *Pipeline]
 	pipelinesByName table[string, *Pipeline]

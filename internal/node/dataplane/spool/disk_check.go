@@ -52,11 +52,12 @@ func (s *Service) markIdleDisk() {
 	if s.control.IsConnected() && len(s.control.State().Pipelines()) > 0 {
 		s.control.DiskMarks().NoteWrite()
 	}
+	s.updateDiskRecord()
 	s.scheduleMark()
 }
 
 func (s *Service) scheduleMark() {
-	if s.markAlarm.Reset(idleMarkInterval); len(s.spools) > 0 {
+	if s.markAlarm.Reset(idleMarkInterval); len(s.spools)+len(s.awaitedTargets) > 0 {
 		s.markAlarm.FireWithin(spoolMarkInterval)
 	}
 }

@@ -12,6 +12,8 @@
 package spool
 
 import (
+	"time"
+
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
@@ -30,6 +32,7 @@ type Control interface {
 	IsConnected() bool
 	ConfirmDeleted(id ident.PipelineID, done func(isDeleted bool))
 	DiskMarks() *diskmark.Service
+	Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func([]error, error))
 }
 
 // Service holds the spools of one node.
@@ -48,12 +51,16 @@ type Service struct {
 	// currentRuns holds the Request.RunID that has last read a position, by hashProducerPath. No request outlives the process.
 	// When it is full, it becomes previousRuns.
 	currentRuns, previousRuns map[uint64]uint64
+	// awaitedTargets holds the stages that have a producer, and no open spool yet.
+	awaitedTargets map[targetID]struct{}
+	// hasReportedReplacement keeps a discarded report from returning before the disk record has changed.
+	hasReportedReplacement bool
 }
 
 // New loads the stored spools, which may hold limitBytes together, and resumes their upload.
 func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes int64) *Service {
 	s := &Service{env: env, control: control, gateway: gateway, spools: map[uint64]*spool{}, usage: Usage{LimitBytes: limitBytes}}
-	s.currentRuns = map[uint64]uint64{}
+	s.currentRuns, s.awaitedTargets = map[uint64]uint64{}, map[targetID]struct{}{}
 	s.checkDisk(s.loadSpools())
 	s.markAlarm = platform.NewAlarm(env.Clock, s.markIdleDisk)
 	s.scheduleMark()
@@ -62,6 +69,9 @@ func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes
 	control.Watch(func(change controlstate.Change) {
 		hasJoined := control.IsMember() && !wasMember
 		wasMember, s.hasJoined = control.IsMember(), s.hasJoined || hasJoined
+		if hasJoined && s.hasReplacedRecordedDisk() {
+			s.markAlarm.FireWithin(0)
+		}
 		if hasJoined || len(change.Pipelines) > 0 {
 			for _, current := range platform.ListSortedValues(s.spools) {
 				current.uploader.retryNow()

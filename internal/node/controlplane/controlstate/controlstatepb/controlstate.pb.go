@@ -167,6 +167,7 @@ type Operation struct {
 	//	*Operation_SetDegraded
 	//	*Operation_SetRecovery
 	//	*Operation_CancelDrain
+	//	*Operation_SetSpoolDisk
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// Further arguments of release_task.
 	ResultCount     uint64 `protobuf:"varint,63,opt,name=result_count,json=resultCount,proto3" json:"result_count,omitempty"`
@@ -428,6 +429,15 @@ func (x *Operation) GetCancelDrain() *identpb.Member {
 	return nil
 }
 
+func (x *Operation) GetSetSpoolDisk() *SetSpoolDisk {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetSpoolDisk); ok {
+			return x.SetSpoolDisk
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetResultCount() uint64 {
 	if x != nil {
 		return x.ResultCount
@@ -542,6 +552,10 @@ type Operation_CancelDrain struct {
 	CancelDrain *identpb.Member `protobuf:"bytes,31,opt,name=cancel_drain,json=cancelDrain,proto3,oneof"`
 }
 
+type Operation_SetSpoolDisk struct {
+	SetSpoolDisk *SetSpoolDisk `protobuf:"bytes,32,opt,name=set_spool_disk,json=setSpoolDisk,proto3,oneof"`
+}
+
 func (*Operation_Join) isOperation_Kind() {}
 
 func (*Operation_MarkDown) isOperation_Kind() {}
@@ -590,6 +604,61 @@ func (*Operation_SetRecovery) isOperation_Kind() {}
 
 func (*Operation_CancelDrain) isOperation_Kind() {}
 
+func (*Operation_SetSpoolDisk) isOperation_Kind() {}
+
+// SetSpoolDisk holds the arguments of controlstate.SetSpoolDisk.
+type SetSpoolDisk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Member        *identpb.Member        `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	IsRecorded    bool                   `protobuf:"varint,2,opt,name=is_recorded,json=isRecorded,proto3" json:"is_recorded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetSpoolDisk) Reset() {
+	*x = SetSpoolDisk{}
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetSpoolDisk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetSpoolDisk) ProtoMessage() {}
+
+func (x *SetSpoolDisk) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetSpoolDisk.ProtoReflect.Descriptor instead.
+func (*SetSpoolDisk) Descriptor() ([]byte, []int) {
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetSpoolDisk) GetMember() *identpb.Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *SetSpoolDisk) GetIsRecorded() bool {
+	if x != nil {
+		return x.IsRecorded
+	}
+	return false
+}
+
 // ReportConsumers holds the arguments of controlstate.ReportConsumers.
 type ReportConsumers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -604,7 +673,7 @@ type ReportConsumers struct {
 
 func (x *ReportConsumers) Reset() {
 	*x = ReportConsumers{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +685,7 @@ func (x *ReportConsumers) String() string {
 func (*ReportConsumers) ProtoMessage() {}
 
 func (x *ReportConsumers) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[3]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +698,7 @@ func (x *ReportConsumers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportConsumers.ProtoReflect.Descriptor instead.
 func (*ReportConsumers) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{3}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReportConsumers) GetTask() uint64 {
@@ -679,7 +748,7 @@ type SetOrphanedConsumer struct {
 
 func (x *SetOrphanedConsumer) Reset() {
 	*x = SetOrphanedConsumer{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +760,7 @@ func (x *SetOrphanedConsumer) String() string {
 func (*SetOrphanedConsumer) ProtoMessage() {}
 
 func (x *SetOrphanedConsumer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[4]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +773,7 @@ func (x *SetOrphanedConsumer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetOrphanedConsumer.ProtoReflect.Descriptor instead.
 func (*SetOrphanedConsumer) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{4}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetOrphanedConsumer) GetTask() uint64 {
@@ -742,7 +811,7 @@ type StateImport struct {
 
 func (x *StateImport) Reset() {
 	*x = StateImport{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +823,7 @@ func (x *StateImport) String() string {
 func (*StateImport) ProtoMessage() {}
 
 func (x *StateImport) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[5]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +836,7 @@ func (x *StateImport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateImport.ProtoReflect.Descriptor instead.
 func (*StateImport) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{5}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StateImport) GetTask() uint64 {
@@ -809,7 +878,7 @@ type Admission struct {
 
 func (x *Admission) Reset() {
 	*x = Admission{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +890,7 @@ func (x *Admission) String() string {
 func (*Admission) ProtoMessage() {}
 
 func (x *Admission) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[6]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +903,7 @@ func (x *Admission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Admission.ProtoReflect.Descriptor instead.
 func (*Admission) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{6}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Admission) GetMember() *identpb.Member {
@@ -869,7 +938,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +950,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[7]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +963,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{7}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Assignment) GetTask() uint64 {
@@ -966,7 +1035,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1047,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[8]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1060,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{8}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Recovery) GetNeedsHotStandby() bool {
@@ -1034,7 +1103,7 @@ type SetRecovery struct {
 
 func (x *SetRecovery) Reset() {
 	*x = SetRecovery{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1115,7 @@ func (x *SetRecovery) String() string {
 func (*SetRecovery) ProtoMessage() {}
 
 func (x *SetRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[9]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1128,7 @@ func (x *SetRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecovery.ProtoReflect.Descriptor instead.
 func (*SetRecovery) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{9}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetRecovery) GetTask() uint64 {
@@ -1096,7 +1165,7 @@ type SetDegraded struct {
 
 func (x *SetDegraded) Reset() {
 	*x = SetDegraded{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1177,7 @@ func (x *SetDegraded) String() string {
 func (*SetDegraded) ProtoMessage() {}
 
 func (x *SetDegraded) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[10]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1190,7 @@ func (x *SetDegraded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDegraded.ProtoReflect.Descriptor instead.
 func (*SetDegraded) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{10}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetDegraded) GetMember() *identpb.Member {
@@ -1164,7 +1233,7 @@ type SetLoad struct {
 
 func (x *SetLoad) Reset() {
 	*x = SetLoad{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1245,7 @@ func (x *SetLoad) String() string {
 func (*SetLoad) ProtoMessage() {}
 
 func (x *SetLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[11]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1258,7 @@ func (x *SetLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLoad.ProtoReflect.Descriptor instead.
 func (*SetLoad) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{11}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetLoad) GetTask() uint64 {
@@ -1225,7 +1294,7 @@ type SetMinRevision struct {
 
 func (x *SetMinRevision) Reset() {
 	*x = SetMinRevision{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1306,7 @@ func (x *SetMinRevision) String() string {
 func (*SetMinRevision) ProtoMessage() {}
 
 func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[12]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1319,7 @@ func (x *SetMinRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinRevision.ProtoReflect.Descriptor instead.
 func (*SetMinRevision) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{12}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetMinRevision) GetTask() uint64 {
@@ -1285,7 +1354,7 @@ type SetWitnesses struct {
 
 func (x *SetWitnesses) Reset() {
 	*x = SetWitnesses{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1366,7 @@ func (x *SetWitnesses) String() string {
 func (*SetWitnesses) ProtoMessage() {}
 
 func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[13]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1379,7 @@ func (x *SetWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses.ProtoReflect.Descriptor instead.
 func (*SetWitnesses) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetWitnesses) GetTasks() []*SetWitnesses_Change {
@@ -1351,7 +1420,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1432,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[14]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1445,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Node) GetMember() *identpb.Member {
@@ -1499,7 +1568,7 @@ type Pipeline struct {
 
 func (x *Pipeline) Reset() {
 	*x = Pipeline{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1580,7 @@ func (x *Pipeline) String() string {
 func (*Pipeline) ProtoMessage() {}
 
 func (x *Pipeline) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[15]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1593,7 @@ func (x *Pipeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
 func (*Pipeline) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{15}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pipeline) GetId() uint64 {
@@ -1617,7 +1686,7 @@ type StageCode struct {
 
 func (x *StageCode) Reset() {
 	*x = StageCode{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1698,7 @@ func (x *StageCode) String() string {
 func (*StageCode) ProtoMessage() {}
 
 func (x *StageCode) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[16]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1711,7 @@ func (x *StageCode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageCode.ProtoReflect.Descriptor instead.
 func (*StageCode) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{16}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StageCode) GetStageIndex() uint32 {
@@ -1685,7 +1754,7 @@ type TaskList struct {
 
 func (x *TaskList) Reset() {
 	*x = TaskList{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1766,7 @@ func (x *TaskList) String() string {
 func (*TaskList) ProtoMessage() {}
 
 func (x *TaskList) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[17]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1779,7 @@ func (x *TaskList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList.ProtoReflect.Descriptor instead.
 func (*TaskList) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TaskList) GetMembers() []*identpb.Member {
@@ -1748,7 +1817,7 @@ type ExecutedRequests struct {
 
 func (x *ExecutedRequests) Reset() {
 	*x = ExecutedRequests{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1829,7 @@ func (x *ExecutedRequests) String() string {
 func (*ExecutedRequests) ProtoMessage() {}
 
 func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[18]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1842,7 @@ func (x *ExecutedRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedRequests.ProtoReflect.Descriptor instead.
 func (*ExecutedRequests) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExecutedRequests) GetIds() []uint64 {
@@ -1823,13 +1892,15 @@ type Snapshot struct {
 	DrainedMembers []*identpb.Member `protobuf:"bytes,16,rep,name=drained_members,json=drainedMembers,proto3" json:"drained_members,omitempty"`
 	// The highest config_epoch that was evicted from submissions. 0 below protocol version 3.
 	EvictedSubmissionEpoch uint64 `protobuf:"varint,20,opt,name=evicted_submission_epoch,json=evictedSubmissionEpoch,proto3" json:"evicted_submission_epoch,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The members that SetSpoolDisk has recorded, by name. Empty below protocol version 3.
+	SpoolDisks    []*identpb.Member `protobuf:"bytes,30,rep,name=spool_disks,json=spoolDisks,proto3" json:"spool_disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1912,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[19]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1925,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{19}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Snapshot) GetClusterId() uint64 {
@@ -1976,6 +2047,13 @@ func (x *Snapshot) GetEvictedSubmissionEpoch() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetSpoolDisks() []*identpb.Member {
+	if x != nil {
+		return x.SpoolDisks
+	}
+	return nil
+}
+
 type SetWitnesses_Change struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"fixed64,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -1987,7 +2065,7 @@ type SetWitnesses_Change struct {
 
 func (x *SetWitnesses_Change) Reset() {
 	*x = SetWitnesses_Change{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2077,7 @@ func (x *SetWitnesses_Change) String() string {
 func (*SetWitnesses_Change) ProtoMessage() {}
 
 func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[20]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2090,7 @@ func (x *SetWitnesses_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetWitnesses_Change.ProtoReflect.Descriptor instead.
 func (*SetWitnesses_Change) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{13, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *SetWitnesses_Change) GetTask() uint64 {
@@ -2045,7 +2123,7 @@ type TaskList_WitnessSet struct {
 
 func (x *TaskList_WitnessSet) Reset() {
 	*x = TaskList_WitnessSet{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2135,7 @@ func (x *TaskList_WitnessSet) String() string {
 func (*TaskList_WitnessSet) ProtoMessage() {}
 
 func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[22]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2148,7 @@ func (x *TaskList_WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_WitnessSet.ProtoReflect.Descriptor instead.
 func (*TaskList_WitnessSet) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17, 0}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *TaskList_WitnessSet) GetMemberIndexes() []uint32 {
@@ -2103,7 +2181,7 @@ type TaskList_Task struct {
 
 func (x *TaskList_Task) Reset() {
 	*x = TaskList_Task{}
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2193,7 @@ func (x *TaskList_Task) String() string {
 func (*TaskList_Task) ProtoMessage() {}
 
 func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[23]
+	mi := &file_furrow_controlstate_v1_controlstate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2206,7 @@ func (x *TaskList_Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskList_Task.ProtoReflect.Descriptor instead.
 func (*TaskList_Task) Descriptor() ([]byte, []int) {
-	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{17, 1}
+	return file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP(), []int{18, 1}
 }
 
 func (x *TaskList_Task) GetId() uint64 {
@@ -2249,7 +2327,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xab\f\n" +
+	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xf9\f\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2278,10 +2356,15 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevision\x12H\n" +
 	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegraded\x12H\n" +
 	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecovery\x12<\n" +
-	"\fcancel_drain\x18\x1f \x01(\v2\x17.furrow.ident.v1.MemberH\x00R\vcancelDrain\x12!\n" +
+	"\fcancel_drain\x18\x1f \x01(\v2\x17.furrow.ident.v1.MemberH\x00R\vcancelDrain\x12L\n" +
+	"\x0eset_spool_disk\x18  \x01(\v2$.furrow.controlstate.v1.SetSpoolDiskH\x00R\fsetSpoolDisk\x12!\n" +
 	"\fresult_count\x18? \x01(\x04R\vresultCount\x12*\n" +
 	"\x11dead_letter_count\x18@ \x01(\x04R\x0fdeadLetterCountB\x06\n" +
-	"\x04kind\"\xd1\x01\n" +
+	"\x04kind\"`\n" +
+	"\fSetSpoolDisk\x12/\n" +
+	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1f\n" +
+	"\vis_recorded\x18\x02 \x01(\bR\n" +
+	"isRecorded\"\xd1\x01\n" +
 	"\x0fReportConsumers\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x06R\x04task\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12G\n" +
@@ -2420,7 +2503,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\fR\bverdicts\x12!\n" +
-	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\xe7\x06\n" +
+	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\xa1\a\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -2440,7 +2523,9 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x12generation_founder\x18\x0e \x01(\tR\x11generationFounder\x121\n" +
 	"\x14ancestor_generations\x18\x0f \x03(\x04R\x13ancestorGenerations\x12@\n" +
 	"\x0fdrained_members\x18\x10 \x03(\v2\x17.furrow.ident.v1.MemberR\x0edrainedMembers\x128\n" +
-	"\x18evicted_submission_epoch\x18\x14 \x01(\x04R\x16evictedSubmissionEpochBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
+	"\x18evicted_submission_epoch\x18\x14 \x01(\x04R\x16evictedSubmissionEpoch\x128\n" +
+	"\vspool_disks\x18\x1e \x03(\v2\x17.furrow.ident.v1.MemberR\n" +
+	"spoolDisksBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once
@@ -2454,94 +2539,98 @@ func file_furrow_controlstate_v1_controlstate_proto_rawDescGZIP() []byte {
 	return file_furrow_controlstate_v1_controlstate_proto_rawDescData
 }
 
-var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_furrow_controlstate_v1_controlstate_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_furrow_controlstate_v1_controlstate_proto_goTypes = []any{
 	(*Batch)(nil),               // 0: furrow.controlstate.v1.Batch
 	(*Request)(nil),             // 1: furrow.controlstate.v1.Request
 	(*Operation)(nil),           // 2: furrow.controlstate.v1.Operation
-	(*ReportConsumers)(nil),     // 3: furrow.controlstate.v1.ReportConsumers
-	(*SetOrphanedConsumer)(nil), // 4: furrow.controlstate.v1.SetOrphanedConsumer
-	(*StateImport)(nil),         // 5: furrow.controlstate.v1.StateImport
-	(*Admission)(nil),           // 6: furrow.controlstate.v1.Admission
-	(*Assignment)(nil),          // 7: furrow.controlstate.v1.Assignment
-	(*Recovery)(nil),            // 8: furrow.controlstate.v1.Recovery
-	(*SetRecovery)(nil),         // 9: furrow.controlstate.v1.SetRecovery
-	(*SetDegraded)(nil),         // 10: furrow.controlstate.v1.SetDegraded
-	(*SetLoad)(nil),             // 11: furrow.controlstate.v1.SetLoad
-	(*SetMinRevision)(nil),      // 12: furrow.controlstate.v1.SetMinRevision
-	(*SetWitnesses)(nil),        // 13: furrow.controlstate.v1.SetWitnesses
-	(*Node)(nil),                // 14: furrow.controlstate.v1.Node
-	(*Pipeline)(nil),            // 15: furrow.controlstate.v1.Pipeline
-	(*StageCode)(nil),           // 16: furrow.controlstate.v1.StageCode
-	(*TaskList)(nil),            // 17: furrow.controlstate.v1.TaskList
-	(*ExecutedRequests)(nil),    // 18: furrow.controlstate.v1.ExecutedRequests
-	(*Snapshot)(nil),            // 19: furrow.controlstate.v1.Snapshot
-	(*SetWitnesses_Change)(nil), // 20: furrow.controlstate.v1.SetWitnesses.Change
-	nil,                         // 21: furrow.controlstate.v1.Node.LabelsEntry
-	(*TaskList_WitnessSet)(nil), // 22: furrow.controlstate.v1.TaskList.WitnessSet
-	(*TaskList_Task)(nil),       // 23: furrow.controlstate.v1.TaskList.Task
-	(*identpb.Member)(nil),      // 24: furrow.ident.v1.Member
-	(*InheritedConsumer)(nil),   // 25: furrow.controlstate.v1.InheritedConsumer
-	(*v1.PipelineSpec)(nil),     // 26: furrow.v1.PipelineSpec
-	(*Layout)(nil),              // 27: furrow.controlstate.v1.Layout
-	(*Consumers)(nil),           // 28: furrow.controlstate.v1.Consumers
-	(*v1.StageSpec)(nil),        // 29: furrow.v1.StageSpec
+	(*SetSpoolDisk)(nil),        // 3: furrow.controlstate.v1.SetSpoolDisk
+	(*ReportConsumers)(nil),     // 4: furrow.controlstate.v1.ReportConsumers
+	(*SetOrphanedConsumer)(nil), // 5: furrow.controlstate.v1.SetOrphanedConsumer
+	(*StateImport)(nil),         // 6: furrow.controlstate.v1.StateImport
+	(*Admission)(nil),           // 7: furrow.controlstate.v1.Admission
+	(*Assignment)(nil),          // 8: furrow.controlstate.v1.Assignment
+	(*Recovery)(nil),            // 9: furrow.controlstate.v1.Recovery
+	(*SetRecovery)(nil),         // 10: furrow.controlstate.v1.SetRecovery
+	(*SetDegraded)(nil),         // 11: furrow.controlstate.v1.SetDegraded
+	(*SetLoad)(nil),             // 12: furrow.controlstate.v1.SetLoad
+	(*SetMinRevision)(nil),      // 13: furrow.controlstate.v1.SetMinRevision
+	(*SetWitnesses)(nil),        // 14: furrow.controlstate.v1.SetWitnesses
+	(*Node)(nil),                // 15: furrow.controlstate.v1.Node
+	(*Pipeline)(nil),            // 16: furrow.controlstate.v1.Pipeline
+	(*StageCode)(nil),           // 17: furrow.controlstate.v1.StageCode
+	(*TaskList)(nil),            // 18: furrow.controlstate.v1.TaskList
+	(*ExecutedRequests)(nil),    // 19: furrow.controlstate.v1.ExecutedRequests
+	(*Snapshot)(nil),            // 20: furrow.controlstate.v1.Snapshot
+	(*SetWitnesses_Change)(nil), // 21: furrow.controlstate.v1.SetWitnesses.Change
+	nil,                         // 22: furrow.controlstate.v1.Node.LabelsEntry
+	(*TaskList_WitnessSet)(nil), // 23: furrow.controlstate.v1.TaskList.WitnessSet
+	(*TaskList_Task)(nil),       // 24: furrow.controlstate.v1.TaskList.Task
+	(*identpb.Member)(nil),      // 25: furrow.ident.v1.Member
+	(*InheritedConsumer)(nil),   // 26: furrow.controlstate.v1.InheritedConsumer
+	(*v1.PipelineSpec)(nil),     // 27: furrow.v1.PipelineSpec
+	(*Layout)(nil),              // 28: furrow.controlstate.v1.Layout
+	(*Consumers)(nil),           // 29: furrow.controlstate.v1.Consumers
+	(*v1.StageSpec)(nil),        // 30: furrow.v1.StageSpec
 }
 var file_furrow_controlstate_v1_controlstate_proto_depIdxs = []int32{
 	1,  // 0: furrow.controlstate.v1.Batch.requests:type_name -> furrow.controlstate.v1.Request
 	2,  // 1: furrow.controlstate.v1.Request.operations:type_name -> furrow.controlstate.v1.Operation
-	14, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
-	6,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
-	24, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
-	6,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
-	15, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	15, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
-	15, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
-	7,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
-	11, // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
-	7,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
-	13, // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
-	3,  // 13: furrow.controlstate.v1.Operation.report_consumers:type_name -> furrow.controlstate.v1.ReportConsumers
-	5,  // 14: furrow.controlstate.v1.Operation.set_import:type_name -> furrow.controlstate.v1.StateImport
-	4,  // 15: furrow.controlstate.v1.Operation.set_orphaned_consumer:type_name -> furrow.controlstate.v1.SetOrphanedConsumer
-	12, // 16: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
-	10, // 17: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
-	9,  // 18: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
-	24, // 19: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
-	25, // 20: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
-	25, // 21: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
-	24, // 22: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
-	24, // 23: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
-	24, // 24: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
-	24, // 25: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
-	8,  // 26: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
-	24, // 27: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
-	20, // 28: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
-	24, // 29: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
-	24, // 30: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
-	21, // 31: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
-	26, // 32: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
-	16, // 33: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
-	27, // 34: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
-	28, // 35: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
-	5,  // 36: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
-	29, // 37: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
-	24, // 38: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
-	22, // 39: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
-	23, // 40: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
-	24, // 41: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
-	14, // 42: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
-	15, // 43: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
-	17, // 44: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
-	18, // 45: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
-	18, // 46: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
-	24, // 47: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
-	8,  // 48: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	15, // 2: furrow.controlstate.v1.Operation.join:type_name -> furrow.controlstate.v1.Node
+	7,  // 3: furrow.controlstate.v1.Operation.mark_down:type_name -> furrow.controlstate.v1.Admission
+	25, // 4: furrow.controlstate.v1.Operation.drain:type_name -> furrow.ident.v1.Member
+	7,  // 5: furrow.controlstate.v1.Operation.remove:type_name -> furrow.controlstate.v1.Admission
+	16, // 6: furrow.controlstate.v1.Operation.create_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	16, // 7: furrow.controlstate.v1.Operation.update_pipeline:type_name -> furrow.controlstate.v1.Pipeline
+	16, // 8: furrow.controlstate.v1.Operation.set_paused:type_name -> furrow.controlstate.v1.Pipeline
+	8,  // 9: furrow.controlstate.v1.Operation.assign:type_name -> furrow.controlstate.v1.Assignment
+	12, // 10: furrow.controlstate.v1.Operation.set_load:type_name -> furrow.controlstate.v1.SetLoad
+	8,  // 11: furrow.controlstate.v1.Operation.set_standby:type_name -> furrow.controlstate.v1.Assignment
+	14, // 12: furrow.controlstate.v1.Operation.set_witnesses:type_name -> furrow.controlstate.v1.SetWitnesses
+	4,  // 13: furrow.controlstate.v1.Operation.report_consumers:type_name -> furrow.controlstate.v1.ReportConsumers
+	6,  // 14: furrow.controlstate.v1.Operation.set_import:type_name -> furrow.controlstate.v1.StateImport
+	5,  // 15: furrow.controlstate.v1.Operation.set_orphaned_consumer:type_name -> furrow.controlstate.v1.SetOrphanedConsumer
+	13, // 16: furrow.controlstate.v1.Operation.set_min_revision:type_name -> furrow.controlstate.v1.SetMinRevision
+	11, // 17: furrow.controlstate.v1.Operation.set_degraded:type_name -> furrow.controlstate.v1.SetDegraded
+	10, // 18: furrow.controlstate.v1.Operation.set_recovery:type_name -> furrow.controlstate.v1.SetRecovery
+	25, // 19: furrow.controlstate.v1.Operation.cancel_drain:type_name -> furrow.ident.v1.Member
+	3,  // 20: furrow.controlstate.v1.Operation.set_spool_disk:type_name -> furrow.controlstate.v1.SetSpoolDisk
+	25, // 21: furrow.controlstate.v1.SetSpoolDisk.member:type_name -> furrow.ident.v1.Member
+	26, // 22: furrow.controlstate.v1.ReportConsumers.consumers:type_name -> furrow.controlstate.v1.InheritedConsumer
+	26, // 23: furrow.controlstate.v1.SetOrphanedConsumer.consumer:type_name -> furrow.controlstate.v1.InheritedConsumer
+	25, // 24: furrow.controlstate.v1.Admission.member:type_name -> furrow.ident.v1.Member
+	25, // 25: furrow.controlstate.v1.Assignment.owner:type_name -> furrow.ident.v1.Member
+	25, // 26: furrow.controlstate.v1.Recovery.complete_replicas:type_name -> furrow.ident.v1.Member
+	25, // 27: furrow.controlstate.v1.Recovery.former_replicas:type_name -> furrow.ident.v1.Member
+	9,  // 28: furrow.controlstate.v1.SetRecovery.recovery:type_name -> furrow.controlstate.v1.Recovery
+	25, // 29: furrow.controlstate.v1.SetDegraded.member:type_name -> furrow.ident.v1.Member
+	21, // 30: furrow.controlstate.v1.SetWitnesses.tasks:type_name -> furrow.controlstate.v1.SetWitnesses.Change
+	25, // 31: furrow.controlstate.v1.SetWitnesses.members:type_name -> furrow.ident.v1.Member
+	25, // 32: furrow.controlstate.v1.Node.member:type_name -> furrow.ident.v1.Member
+	22, // 33: furrow.controlstate.v1.Node.labels:type_name -> furrow.controlstate.v1.Node.LabelsEntry
+	27, // 34: furrow.controlstate.v1.Pipeline.spec:type_name -> furrow.v1.PipelineSpec
+	17, // 35: furrow.controlstate.v1.Pipeline.retired_code:type_name -> furrow.controlstate.v1.StageCode
+	28, // 36: furrow.controlstate.v1.Pipeline.layout:type_name -> furrow.controlstate.v1.Layout
+	29, // 37: furrow.controlstate.v1.Pipeline.consumers:type_name -> furrow.controlstate.v1.Consumers
+	6,  // 38: furrow.controlstate.v1.Pipeline.imports:type_name -> furrow.controlstate.v1.StateImport
+	30, // 39: furrow.controlstate.v1.StageCode.stage:type_name -> furrow.v1.StageSpec
+	25, // 40: furrow.controlstate.v1.TaskList.members:type_name -> furrow.ident.v1.Member
+	23, // 41: furrow.controlstate.v1.TaskList.witness_sets:type_name -> furrow.controlstate.v1.TaskList.WitnessSet
+	24, // 42: furrow.controlstate.v1.TaskList.tasks:type_name -> furrow.controlstate.v1.TaskList.Task
+	25, // 43: furrow.controlstate.v1.Snapshot.voters:type_name -> furrow.ident.v1.Member
+	15, // 44: furrow.controlstate.v1.Snapshot.nodes:type_name -> furrow.controlstate.v1.Node
+	16, // 45: furrow.controlstate.v1.Snapshot.pipelines:type_name -> furrow.controlstate.v1.Pipeline
+	18, // 46: furrow.controlstate.v1.Snapshot.tasks:type_name -> furrow.controlstate.v1.TaskList
+	19, // 47: furrow.controlstate.v1.Snapshot.proposals:type_name -> furrow.controlstate.v1.ExecutedRequests
+	19, // 48: furrow.controlstate.v1.Snapshot.submissions:type_name -> furrow.controlstate.v1.ExecutedRequests
+	25, // 49: furrow.controlstate.v1.Snapshot.drained_members:type_name -> furrow.ident.v1.Member
+	25, // 50: furrow.controlstate.v1.Snapshot.spool_disks:type_name -> furrow.ident.v1.Member
+	9,  // 51: furrow.controlstate.v1.TaskList.Task.recovery:type_name -> furrow.controlstate.v1.Recovery
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_furrow_controlstate_v1_controlstate_proto_init() }
@@ -2575,6 +2664,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetDegraded)(nil),
 		(*Operation_SetRecovery)(nil),
 		(*Operation_CancelDrain)(nil),
+		(*Operation_SetSpoolDisk)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2582,7 +2672,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_controlstate_v1_controlstate_proto_rawDesc), len(file_furrow_controlstate_v1_controlstate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

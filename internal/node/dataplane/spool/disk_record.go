@@ -1,0 +1,65 @@
+package spool
+
+import (
+	"maps"
+	"slices"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+)
+
+// A task's position shows a new disk that its predecessor had a spool. Until the first upload, a record in the control
+// state does. A node that no producer uses has none, so the replacement of its disk needs no operator.
+
+// targetID identifies a source stage.
+type targetID struct {
+	pipeline ident.PipelineID
+	stage    string
+}
+
+// addAwaitedTarget follows a request for a stage that has no open spool.
+func (s *Service) addAwaitedTarget(request Request) {
+	s.awaitedTargets[targetID{request.PipelineID, request.Stage}] = struct{}{}
+	s.markAlarm.FireWithin(spoolMarkInterval)
+}
+
+// hasReplacedRecordedDisk reports whether the control state has a record of an earlier disk of this node.
+func (s *Service) hasReplacedRecordedDisk() bool {
+	recorded, found := s.control.State().GetSpoolDisk(s.env.Self.Name)
+	return found && !recorded.HasSameDisk(s.env.Self)
+}
+
+// updateDiskRecord reports the loss of a recorded disk, and proposes the record that this one needs. The next call repeats a failed proposal.
+func (s *Service) updateDiskRecord() {
+	state, self := s.control.State(), s.env.Self
+	maps.DeleteFunc(s.awaitedTargets, func(target targetID, _ struct{}) bool {
+		_, found := state.Pipeline(target.pipeline)
+		return !found || s.findOpenSpool(target.pipeline, target.stage) != nil
+	})
+	if !s.control.IsConnected() || state.ProtocolVersion() < controlstate.SpoolDiskProtocolVersion {
+		return
+	}
+	needsRecord := len(s.awaitedTargets) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(s.spools)), (*spool).isUnknownToTasks)
+	switch _, isRecorded := state.GetSpoolDisk(self.Name); {
+	case s.hasReplacedRecordedDisk():
+		if !s.hasReportedReplacement {
+			s.hasReportedReplacement = true
+			s.reportLoss("disk", nil, "the disk of node %s was replaced; any messages that the previous one had spooled "+
+				"are lost unless they were uploaded before", self.Name)
+		}
+	case needsRecord == isRecorded:
+		return
+	case isRecorded && len(s.spools) == 0: // The producer of an earlier run may return when the node is out of range.
+		return
+	}
+	s.env.Store.Sync(func() { // The report must outlast the record.
+		s.control.Propose(0, []controlstate.Operation{controlstate.SetSpoolDisk{Member: self, IsRecorded: needsRecord}}, spoolMarkInterval, nil)
+	})
+}
+
+// isUnknownToTasks reports whether the spool has or accepts messages, and no task has acknowledged any to it.
+func (s *spool) isUnknownToTasks() bool {
+	return (!s.state.IsClosed || len(s.batches) > 0) &&
+		!slices.ContainsFunc(s.state.Partitions, func(partition *spoolpb.Partition) bool { return partition.Position.GetSequence() > 0 })
+}
