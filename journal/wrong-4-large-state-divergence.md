@@ -46,7 +46,8 @@ Python task, on four local nodes. Each figure is one run on a heavily loaded 8-c
 | 10,000 dataclasses, messages | 109 | 107 | | 6.5 |
 | 10,000 dataclasses, a burst of 3,000 timers | 390 | 2,367 | | 7.5 |
 | 10,000 dataclasses, a timer that sets itself without a delay | 323 | 569 | 19 | |
-@ROWS@
+| 200,000 strings, messages with `record` | 36 | 72 | | |
+| A million strings, messages with `record`: results in the first 30 s | 50 | 242 | 1 | |
 
 **What remains, and why.** If no checksum follows a step, a correct task with a timestamp and a diverged one leave equal logs and equal replays, so no rule of the successor can stop only the
 second. The owner would have to withhold the outputs until a checksum, and with either attempt correct programs of 005bf5f no longer keep up with their input. That leaves:
