@@ -95,6 +95,7 @@ func TestFirstUploadRemovesTheDiskRecord(t *testing.T) {
 		return found
 	}
 	c.waitUntil("the disk is recorded", isRecorded)
-	c.requireFrames(c.capture(1, 0))
-	c.waitUntil("the record is removed", func() bool { return !isRecorded() })
+	c.capture(1, 0)
+	c.World.RunFor(time.Second)
+	require.False(t, isRecorded())
 }

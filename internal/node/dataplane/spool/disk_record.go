@@ -24,12 +24,6 @@ func (s *Service) addAwaitedTarget(request Request) {
 	s.markAlarm.FireWithin(spoolMarkInterval)
 }
 
-// hasReplacedRecordedDisk reports whether the control state has a record of an earlier disk of this node.
-func (s *Service) hasReplacedRecordedDisk() bool {
-	recorded, found := s.control.State().GetSpoolDisk(s.env.Self.Name)
-	return found && !recorded.HasSameDisk(s.env.Self)
-}
-
 // updateDiskRecord reports the loss of a recorded disk, and proposes the record that this one needs. The next call repeats a failed proposal.
 func (s *Service) updateDiskRecord() {
 	state, self := s.control.State(), s.env.Self
@@ -41,8 +35,8 @@ func (s *Service) updateDiskRecord() {
 		return
 	}
 	needsRecord := len(s.awaitedTargets) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(s.spools)), (*spool).isUnknownToTasks)
-	switch _, isRecorded := state.GetSpoolDisk(self.Name); {
-	case s.hasReplacedRecordedDisk():
+	switch recorded, isRecorded := state.GetSpoolDisk(self.Name); {
+	case isRecorded && !recorded.HasSameDisk(self):
 		if !s.hasReportedReplacement {
 			s.hasReportedReplacement = true
 			s.reportLoss("disk", nil, "the disk of node %s was replaced; any messages that the previous one had spooled "+
@@ -54,12 +48,26 @@ func (s *Service) updateDiskRecord() {
 		return
 	}
 	s.env.Store.Sync(func() { // The report must outlast the record.
-		s.control.Propose(0, []controlstate.Operation{controlstate.SetSpoolDisk{Member: self, IsRecorded: needsRecord}}, spoolMarkInterval, nil)
+		operations := []controlstate.Operation{controlstate.SetSpoolDisk{Member: self, IsRecorded: needsRecord}}
+		s.control.Propose(0, operations, spoolMarkInterval, func([]error, error) {
+			if needsRecord {
+				s.scheduleRecordUpdate()
+			}
+		})
 	})
 }
 
-// isUnknownToTasks reports whether the spool has or accepts messages, and no task has acknowledged any to it.
+// scheduleRecordUpdate follows an event that may have outdated a record of this node's name, if there is one.
+func (s *Service) scheduleRecordUpdate() {
+	if recorded, found := s.control.State().GetSpoolDisk(s.env.Self.Name); found && (recorded.HasSameDisk(s.env.Self) || !s.hasReportedReplacement) {
+		s.markAlarm.FireWithin(0)
+	}
+}
+
+// isUnknownToTasks reports whether the spool has or accepts messages, and its stage has acknowledged none of this node's.
 func (s *spool) isUnknownToTasks() bool {
-	return (!s.state.IsClosed || len(s.batches) > 0) &&
-		!slices.ContainsFunc(s.state.Partitions, func(partition *spoolpb.Partition) bool { return partition.Position.GetSequence() > 0 })
+	if s.state.IsClosed {
+		return len(s.batches) > 0 && s.findOpenSpool(ident.PipelineID(s.state.Target.GetPipelineId()), s.state.Target.GetStage()) == nil
+	}
+	return !slices.ContainsFunc(s.state.Partitions, func(partition *spoolpb.Partition) bool { return partition.Position.GetSequence() > 0 })
 }

@@ -69,8 +69,8 @@ func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes
 	control.Watch(func(change controlstate.Change) {
 		hasJoined := control.IsMember() && !wasMember
 		wasMember, s.hasJoined = control.IsMember(), s.hasJoined || hasJoined
-		if hasJoined && s.hasReplacedRecordedDisk() {
-			s.markAlarm.FireWithin(0)
+		if hasJoined {
+			s.scheduleRecordUpdate()
 		}
 		if hasJoined || len(change.Pipelines) > 0 {
 			for _, current := range platform.ListSortedValues(s.spools) {
