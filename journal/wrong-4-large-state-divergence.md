@@ -22,7 +22,7 @@
   `TestChecksumOfProtocolVersion2IsCompared`.
 
 **Narrowed.** Under load, the 2% left most batches of any state without a checksum. Up to 1 MiB, each batch of messages with effects now
-has one (`TestEveryBatchOfMessagesWithOutputsHasAChecksumUnlessTheStateIsLarge`).
+has one (`TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow`).
 
 - **Cost:** one checksum per batch on the owner and on a hot standby: in Python 2.3 ms for 10,000 strings, and 16 ms at 1 MiB. It is 60 ms for 10,000 dataclasses.
 - **Regression:** a tester of the fix found a handler of 6 ms eight times slower, because each of its messages was a batch. A batch now runs
