@@ -11,6 +11,7 @@ They still report a slow disk, a slow processor and packet loss.
 
 **Rejected.** Without the assumed rate, an idle fleet would never replace a slow node. A peer that learns its own rate helps only after most peers have been the owner.
 
-**Cost.** Such a task still moves twice. If its third owner is slower than the other nodes, it stays there while it has a backlog.
+**Cost.** Such a task still moves twice. If its third owner is slower than the other nodes, it stays there while it has a backlog, unless
+[its link has just been faster](other-28-third-weak-owner.md). With both moves, 2 MB took 210 s on real processes at 500 kbit/s and 400 ms, and 4 to 7 minutes in ten simulated runs.
 
 **Test.** `TestLargeMessageIsStoredWhenAllLinksAreSlow`.

@@ -168,6 +168,7 @@ func (m *Monitor) updateProbation(isDegraded bool) {
 func (m *Monitor) reportSustainedLag(own *controlstate.Node) {
 	if m.judge.excessLag == 0 {
 		m.laggingCount, m.outvotedRecord = 0, nil
+		m.history.recordSendRate(uint64(max(0, m.judge.sendRate.Value())))
 	}
 	if !m.judge.hasSustainedLag() {
 		return
@@ -188,7 +189,7 @@ func (m *Monitor) reportSustainedLag(own *controlstate.Node) {
 func (m *Monitor) sendReport(own *controlstate.Node) {
 	m.lastReport = m.judge.describeLag()
 	isLinkBusy := m.lastReport.TransferRate >= minBusyRate && platform.GetExcessQueueDelay(m.env.Network) <= 0
-	if !m.isDegraded && isLinkBusy && m.history.renewSaturatingTask() {
+	if !m.isDegraded && isLinkBusy && m.history.renewSaturatingTask(m.lastReport.TransferRate) {
 		return
 	}
 	m.lastReport.Version, m.lastReport.RequiredVoteCount = own.Version, uint32(len(m.peers.peers)/2+1)

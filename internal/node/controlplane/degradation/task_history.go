@@ -10,6 +10,9 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
+// weakenedRateFactor is how much less than without lag a node must transfer for its link, and not a task, to be the cause of a lag.
+const weakenedRateFactor = 2
+
 // taskHistory finds the tasks whose load fills the link of each owner. Idle peers assume that they are fast, so on a
 // uniformly slow network they would move such a task again and again, and each move discards its uncommitted step.
 type taskHistory struct {
@@ -22,6 +25,8 @@ type taskHistory struct {
 type degradedOwners struct {
 	previous, last string
 	deadline       time.Duration
+	// peakSendRate is the highest rate at which this node has sent without lag since the last of them was degraded.
+	peakSendRate uint64
 }
 
 func (h *taskHistory) handleChange(change controlstate.Change) {
@@ -39,12 +44,22 @@ func (h *taskHistory) handleChange(change controlstate.Change) {
 	}
 }
 
+// recordSendRate takes a rate, in bytes per second, at which this node has no lag.
+func (h *taskHistory) recordSendRate(rate uint64) {
+	for id, owners := range h.tasks {
+		owners.peakSendRate = max(owners.peakSendRate, rate)
+		h.tasks[id] = owners
+	}
+}
+
 // renewSaturatingTask reports whether this node is the owner or a standby of a task that has had two degraded owners, and
-// if so keeps that record valid.
-func (h *taskHistory) renewSaturatingTask() (found bool) {
+// has not sent much faster than transferRate since. If so, it keeps that record valid.
+func (h *taskHistory) renewSaturatingTask(transferRate uint64) (found bool) {
 	now, name := h.env.Clock.Now(), h.env.Self.Name
+	// Near the rate below which idle peers vote, a burst on a uniformly slow network could pass for a faster link.
+	fastRate := max(weakenedRateFactor*transferRate, minPeakRate/peerRateFactor)
 	for _, task := range slices.Concat(h.state.TasksOwnedBy(name), h.state.TasksWithEitherStandby(name)) {
-		if owners := h.tasks[task.ID]; owners.previous != "" && now < owners.deadline {
+		if owners := h.tasks[task.ID]; owners.previous != "" && now < owners.deadline && owners.peakSendRate < fastRate {
 			owners.deadline = now + maxProbation
 			h.tasks[task.ID], found = owners, true
 		}
