@@ -34,7 +34,9 @@ func TestRejoinedNodeIsNotDegradedForItsOutage(t *testing.T) {
 		world.RunFor(3 * time.Second)
 
 		isolated, _ := authority.State().Node(members[0].Name)
-		world.Intercept = func(packet sim.Packet) bool { return packet.From != isolated.Member && packet.To != isolated.Member.Name }
+		world.Intercept = func(packet sim.Packet) bool {
+			return packet.From != isolated.Member && packet.To != isolated.Member.Name
+		}
 		world.RunFor(outage)
 		world.Intercept = nil
 		rejoined := *isolated
