@@ -7,8 +7,12 @@ import signal
 import socket
 import struct
 import sys
+import threading
 import traceback
 from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager
+from types import FrameType
 from typing import Any
 
 from furrow._checksum import describe_runtime
@@ -131,6 +135,23 @@ class _SnapshotWriter:
         self._server.write_frame(b"d", pickle.PickleBuffer(data).raw())
 
 
+@contextmanager
+def _defer_alarm() -> Iterator[None]:
+    """Run the SIGALRM handler after the block. A signal mask is insufficient, because any thread can receive it."""
+    handler = signal.getsignal(signal.SIGALRM)
+    if not callable(handler) or threading.current_thread() is not threading.main_thread():
+        yield
+        return
+    frames: list[FrameType | None] = []
+    try:
+        signal.signal(signal.SIGALRM, lambda _, frame: frames.append(frame))
+        yield
+    finally:
+        signal.signal(signal.SIGALRM, handler)
+        if frames:
+            handler(signal.SIGALRM, frames[0])
+
+
 class _Server:
     def __init__(self, connection: socket.socket) -> None:
         self._connection = connection
@@ -167,15 +188,11 @@ class _Server:
     def _send_request(self, frame_type: bytes, *body_parts: bytes) -> _Decoder:
         """Return the reply. It has no id, so an interrupted request fails the step, and SIGALRM is deferred."""
         self._check_requests_complete()
-        blocked_signals = signal.pthread_sigmask(signal.SIG_BLOCK, ())
-        try:
-            signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGALRM,))
+        with _defer_alarm():
             self._is_request_incomplete = True
             self.write_frame(frame_type, *body_parts)
             reply = self._read_body()
             self._is_request_incomplete = False
-        finally:
-            signal.pthread_sigmask(signal.SIG_SETMASK, blocked_signals)
         return reply
 
     def _request_values(self, keys: list[str], name: str) -> dict[str, bytes | None]:
