@@ -1,6 +1,7 @@
 package runner_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,4 +30,13 @@ func TestNoPartitionStartsWhileTheImportOfAnotherIsIncomplete(t *testing.T) {
 	otherImport.IsComplete = true
 	f.execute(otherImport)
 	f.requireResults()
+}
+
+func TestImportOfASnapshotResetsTheKeyedRevision(t *testing.T) {
+	f := startChain(t, 1, "handler: keyed")
+	f.setPaused(true)
+	require.NotZero(t, f.GetTaskStatus(f.middle).KeyedRevision)
+	require.NoError(t, f.writePages(1, 0, &furrowv1.StatePage{SnapshotBytes: new(uint64(8)), SnapshotData: make([]byte, 8), IsLast: true}))
+	f.waitUntil("the keyed code is refused", func() bool { return strings.Contains(f.GetTaskStatus(f.middle).Reason, runner.SnapshotStateReason) })
+	require.Zero(t, f.GetTaskStatus(f.middle).KeyedRevision)
 }

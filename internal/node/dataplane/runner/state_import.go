@@ -112,6 +112,7 @@ func checkKeylessEntries(owner *ownedTask, page *furrowv1.StatePage) error {
 func clearState(owner *ownedTask) {
 	owner.export.close(newTransferError(owner))
 	owner.supervisor.stop()
+	owner.supervisor.keyedRevision, owner.supervisor.statefulRevision = 0, 0 // The imported state may be of the other kind.
 	step := &steplogpb.Step{}
 	for _, timer := range owner.writer.State().ListTimers() {
 		step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: timer.Name, IsCanceled: true})
