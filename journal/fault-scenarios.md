@@ -39,3 +39,24 @@ In the last run, all tasks ran at the end, and 497 pipelines were complete. The 
 
 That run also reported P3, as `field_half` had. The node's log shows a hot standby that replayed from an older checkpoint while the owner ran, and was promoted
 8 s later. The checker compared its start with the checkpoint at its first step instead of at its restore, and [was corrected](changed-tests.md).
+
+## What the fixes cost
+
+`field_half`, seed 12, three alternating runs of each commit. All twelve passed.
+
+| Host | Commit | Failover p50, ms | Failover p99, ms | CPU, s | RSS, MiB |
+| --- | --- | --- | --- | --- | --- |
+| 32 steady cores, 86 to 89% busy | `005bf5f` | 620, 617, 620 | 851, 802, 935 | 2,851, 2,823, 2,887 | 68, 67, 68 |
+| | `67edb57` | 630, 624, 635 | 997, 841, 878 | 2,923, 2,911, 2,933 | 76, 70, 67 |
+| A shared VM, 94 to 98% busy | `005bf5f` | 1,983, 788, 3,783 | 8,364, 11,761, 24,646 | 3,444, 3,499, 3,722 | 103, 106, 123 |
+| | `49acf56` | 2,460, 4,564, 4,392 | 12,273, 48,520, 19,663 | 3,464, 4,326, 3,801 | 105, 123, 113 |
+
+The fixes cost about 10 ms of median failover time and 2.5% of CPU. The shared VM first suggested a much larger regression.
+But such a VM does not get its 32 cores: during one run of `dropout`, `/proc/stat` showed 7 to 46% of steal time, which the testbed counts as busy.
+
+| `dropout` at half size, one after the other on that VM, with 30 nodes profiled | Outcome |
+| --- | --- |
+| `c15c46c` | **Failed** with 43 violations. It was behind before the first fault, and 232,072 of 376,446 results arrived. The rate still rose at the deadline. |
+| `005bf5f` | **Failed** with 43 violations, and 357,344 of 376,402 results. Its steal time was not recorded. |
+
+The profiles have the same shape. The origin of each message and the WAL's file pool add about 1% each.
