@@ -18,7 +18,7 @@ const addressPollInterval = time.Second
 func (c *Config) deriveAdvertisedAddresses(nodeAddress, apiAddress net.Addr) (err error) {
 	c.isAdvertiseDerived, c.isAdvertiseAPIDerived = c.Advertise == "", c.Advertise == "" && c.AdvertiseAPI == ""
 	if c.Advertise == "" {
-		if c.Advertise, err = replaceWildcard(nodeAddress, findOnlyInterfaceAddress); err != nil {
+		if c.Advertise, err = replaceWildcard(nodeAddress, c.findOnlyInterfaceAddress); err != nil {
 			return err
 		}
 	}
@@ -42,8 +42,9 @@ func replaceWildcard(bound net.Addr, getHost func() (string, error)) (string, er
 
 // findOnlyInterfaceAddress refuses to choose among several networks, because only one of them may be the mesh. A machine
 // without any address, such as a drone that starts out of range, gets the unspecified one until it has a lease.
-func findOnlyInterfaceAddress() (string, error) {
-	assigned, err := listInterfaceAddresses()
+// A restart within the process keeps the choice of the previous incarnation.
+func (c *Config) findOnlyInterfaceAddress() (string, error) {
+	assigned, err := c.System.listAddresses()
 	if err != nil {
 		return "", err
 	}
@@ -57,13 +58,17 @@ func findOnlyInterfaceAddress() (string, error) {
 		}
 	}
 	if len(candidates) != 1 {
+		if host, _, err := net.SplitHostPort(c.previousAdvertise); err == nil {
+			return host, nil
+		}
 		return "", fmt.Errorf("set --advertise to the HOST:PORT at which other nodes reach this one; its IPv4 addresses are %v", candidates)
 	}
 	return candidates[0], nil
 }
 
 // followAddresses advertises the addresses that replace the initial ones, as after a new DHCP lease, until ctx ends.
-func (d *Daemon) followAddresses(ctx context.Context) {
+// It returns the last address of the node.
+func (d *Daemon) followAddresses(ctx context.Context) string {
 	node := newAddressTracker(d.config.Advertise, d.sockets.node.LocalAddr())
 	api := newAddressTracker(d.config.AdvertiseAPI, d.sockets.apiUDP.LocalAddr())
 	if d.config.isAdvertiseDerived {
@@ -73,7 +78,7 @@ func (d *Daemon) followAddresses(ctx context.Context) {
 		api.findRouteSource = d.findRouteSource
 	}
 	for node.canChange || api.canChange {
-		if assigned, err := listInterfaceAddresses(); err != nil {
+		if assigned, err := d.config.System.listAddresses(); err != nil {
 			d.config.Logger.Debug("cannot list the network interfaces", "error", err)
 		} else if hasNodeChanged, hasAPIChanged := node.update(assigned), api.update(assigned); hasNodeChanged || hasAPIChanged {
 			address, apiAddress := node.address, api.address
@@ -82,10 +87,11 @@ func (d *Daemon) followAddresses(ctx context.Context) {
 		}
 		select {
 		case <-ctx.Done():
-			return
+			return node.address
 		case <-time.After(addressPollInterval):
 		}
 	}
+	return node.address
 }
 
 // findRouteSource returns the local address of the route to a join address, or the zero Addr. It sends that no packet.

@@ -32,6 +32,8 @@ type Config struct {
 	API, AdvertiseAPI string
 	// These mean that the address is that of the only network at the start.
 	isAdvertiseDerived, isAdvertiseAPIDerived bool
+	// previousAdvertise is the last address of the node before a restart within the process, or "".
+	previousAdvertise string
 	// Join lists the advertised addresses of any nodes of the cluster.
 	Join []string
 	// Zone names the nodes that tend to fail together.
@@ -58,6 +60,8 @@ type System struct {
 	WallTime     func() time.Time
 	// OnStart runs once, when all parts of the node are running.
 	OnStart func(*Daemon)
+
+	listAddresses func() ([]interfaceAddress, error)
 }
 
 func (c *Config) applyDefaults() error {
@@ -79,6 +83,9 @@ func (c *Config) applyDefaults() error {
 	}
 	if c.System.FS == nil {
 		c.System.FS = vfs.OS{}
+	}
+	if c.System.listAddresses == nil {
+		c.System.listAddresses = listInterfaceAddresses
 	}
 	if c.System.WallTime == nil {
 		c.System.WallTime = time.Now

@@ -69,7 +69,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	for {
-		err := wal.RunUntilDamaged(func() error { return runIncarnation(ctx, config) })
+		err := wal.RunUntilDamaged(func() error { return runIncarnation(ctx, &config) })
 		if !errors.Is(err, wal.ErrStateDamaged) && !errors.Is(err, wal.ErrSpaceLost) || ctx.Err() != nil {
 			return err
 		}
@@ -77,8 +77,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-func runIncarnation(ctx context.Context, config Config) (err error) {
-	d := &Daemon{config: config, Loop: eventloop.NewWithSystemTimer(config.System.WallTime)}
+// runIncarnation updates config.previousAdvertise.
+func runIncarnation(ctx context.Context, config *Config) (err error) {
+	d := &Daemon{config: *config, Loop: eventloop.NewWithSystemTimer(config.System.WallTime)}
 	defer func() { err = errors.Join(err, d.closeResources()) }()
 	for _, start := range []func() error{d.loadCredentials, d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
 		if err := start(); err != nil {
@@ -97,7 +98,7 @@ func runIncarnation(ctx context.Context, config Config) (err error) {
 	group, ctx := errgroup.WithContext(running)
 	group.Go(d.watchForDuplicate(ctx))
 	group.Go(func() error {
-		d.followAddresses(ctx)
+		config.previousAdvertise = d.followAddresses(ctx)
 		return nil
 	})
 	group.Go(func() error { return d.Store.Run(ctx) })
