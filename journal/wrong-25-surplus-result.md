@@ -12,6 +12,9 @@
 - **Cost:** one local round trip per step for programs of version 1 or 2, including Go programs until they are built again.
 - **Test:** `TestSurplusResultIsNotThatOfTheNextStep`.
 
+A model tester of the clients saw a late duplicate of protocol 3 make the next message a dead letter. A result with an earlier step's number now
+restarts the process without using an attempt (`TestLateSurplusResultUsesNoAttemptOfTheNextStep`).
+
 **No fix is possible for the rest.** A program that answers request 1, waits for request 2 and repeats its result sends the same bytes at
 the same times as a correct program whose second result equals its first. They differ only later, after an unbounded time. Waiting for a
 leftover result would stall every correct program, and refusing versions 1 and 2 would break all released ones.

@@ -185,7 +185,7 @@ func (b *backend) Process(steps []executor.Step, report func(executor.Result) er
 			}
 		}
 		result, err := b.readResult(&steps[index])
-		if errors.Is(err, errSurplusResult) && index > 0 { // An earlier result may be the surplus one, so none may commit.
+		if errors.Is(err, errSurplusResult) && !errors.Is(err, executor.ErrEndedWhileIdle) && index > 0 { // An earlier result may be the surplus one, so none may commit.
 			err = fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, err)
 		}
 		if err != nil {
@@ -223,7 +223,11 @@ func (b *backend) readResult(step *executor.Step) (executor.Result, error) {
 	}
 	var hasSurplus bool
 	if b.stepCount++; b.version >= numberedVersion {
-		hasSurplus = d.readUint64() != b.stepCount
+		stepNumber := d.readUint64()
+		if stepNumber > 0 && stepNumber < b.stepCount { // An earlier step has sent it, so this one must not lose an attempt.
+			return executor.Result{}, fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, errSurplusResult)
+		}
+		hasSurplus = stepNumber != b.stepCount
 	} else {
 		hasSurplus, _ = b.process.pollSocket()
 	}

@@ -41,6 +41,15 @@ func TestSurplusResultIsNotThatOfTheNextStep(t *testing.T) {
 	}
 }
 
+func TestLateSurplusResultUsesNoAttemptOfTheNextStep(t *testing.T) {
+	b := startScriptedTask(t, "3", "connection.sendall(result); connection.recv(1); connection.sendall(result); time.sleep(600)")
+	_, err := processSteps(b, newStep("a"))
+	require.NoError(t, err)
+	_, err = processSteps(b, newStep("b"))
+	require.ErrorIs(t, err, errSurplusResult)
+	require.ErrorIs(t, err, executor.ErrEndedWhileIdle)
+}
+
 func TestOversizedFramesAreRefusedBeforeDecoding(t *testing.T) {
 	for _, frame := range []string{
 		`encode(b"p", struct.pack("<I", 200_000) + bytes(12 * 200_000 + 8))`,
