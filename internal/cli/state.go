@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -82,6 +84,10 @@ func exportState(ctx context.Context, in *invocation, config client.StateConfig)
 	} else if path == "-" {
 		return in.client.ExportState(ctx, config, interruptibleStream{ctx: ctx, output: output})
 	}
+	path, err := resolveExportPath(path)
+	if err != nil {
+		return err
+	}
 	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
@@ -91,6 +97,20 @@ func exportState(ctx context.Context, in *invocation, config client.StateConfig)
 		return err
 	}
 	return file.CloseAtomicallyReplace()
+}
+
+// resolveExportPath returns the path that an export replaces: the target of a symbolic link, and never a FIFO or a device.
+func resolveExportPath(path string) (string, error) {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return path, nil
+	case err != nil:
+		return "", err
+	case !info.Mode().IsRegular():
+		return "", errcode.New(errcode.InvalidArgument, "%q is not a regular file; pass - and redirect the standard output", path)
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 type stateTotals struct{ entryCount, timerCount, snapshotCount, byteCount int }
