@@ -25,11 +25,13 @@ Python sends the epoch of the acknowledged result (`TestResultStaysReplacedAfter
 **Symptom.** On real processes, `furrow consume` of both releases skipped five results, and so did JSON acknowledgements.
 
 **Fix.** The node takes the epoch from the `resultId`, or from the last result that it has sent on the stream. Without either, a request may not pass
-the first result of a generation that the cursor has not passed, unless it is an acknowledgement of a consumer that has subscribed at this owner.
+the first result of a generation that the cursor has not passed, unless the consumer has subscribed at this owner, or the log began in that generation.
 
-**Cost.** Such a client can get a needless `CONFLICT` if it reconnects, or its task fails over, between its first recovered result and the acknowledgement of that.
+**Cost.** Such a client can get a needless `CONFLICT` if its task changes its owner between its first recovered result and the acknowledgement of that.
+
+**Regression.** An independent model tester got that `CONFLICT` in pipelines that were submitted after the recovery, and at a reconnection without any fault. Hence the two exceptions.
 
 **What remains, and why.** A client without `resultId`, as in `53e6b59`, that fetches again and then acknowledges a batch from before the recovery.
-That request equals the acknowledgement of the new batch in every byte.
+That request equals the acknowledgement of the new batch in every byte. A recovered log that has lost even its first record looks like a new one, and checks no request without an epoch.
 
 **Tests.** `TestConsumerWithoutEpochsDoesNotSkipRecoveredResults`, `TestDiscardedResultIsNotAcknowledgedWithoutItsIDAfterAnotherFetch` (expected failure).

@@ -111,3 +111,28 @@ func TestDiscardedResultIsNotAcknowledgedWithoutItsIDAfterAnotherFetch(t *testin
 	require.NoError(t, err)
 	knownbug.ExpectFailure(t, "LOSS-43", c.acknowledgeWithoutEpoch(retainedResultCount+discardedResultCount) != nil)
 }
+
+func TestConsumerWithoutEpochsReconnectsToTheOwnerThatServedIt(t *testing.T) {
+	c := startChainWithReplacedResults(t)
+	_, err := c.fetchResults(nil)
+	require.NoError(t, err)
+	results, err := c.fetchResults(new(uint64(retainedResultCount + 1)))
+	require.NoError(t, err)
+	require.Len(t, results, recoveredResultCount-1)
+}
+
+func TestConsumerWithoutEpochsFollowsATaskThatWasCreatedAfterARecovery(t *testing.T) {
+	recovered := startChainWithReplacedResults(t)
+	recovered.startNodes(recovered.listNodes()...)
+	require.NoError(t, recovered.WaitUntilHealthy())
+	pipeline, err := recovered.Submit(formatChain("later"))
+	require.NoError(t, err)
+	c := &chain{Cluster: recovered.Cluster, t: t, pipeline: pipeline, source: ident.NewTaskID(pipeline.ID, 0, 0), sink: ident.NewTaskID(pipeline.ID, 1, 0)}
+	c.World.RunFor(3 * time.Second)
+	c.publishAndFlush("producer", 300, 8000) // The sink takes a checkpoint.
+	_, err = c.fetchResults(nil)
+	require.NoError(t, err)
+	c.crashNodes(c.getOwner(c.sink))
+	c.World.RunFor(5 * time.Second)
+	require.NoError(t, c.acknowledgeWithoutEpoch(1))
+}

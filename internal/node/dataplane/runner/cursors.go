@@ -46,7 +46,7 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 		c.failIfOwner(newReplacedResultsError(task, edge, request.Consumer))
 		return
 	}
-	if c.request.ReceivedEpoch == 0 && state.MayBeReplaced(edge, request.GetAfterSequence(), cursor.Sequence) {
+	if mayHaveReplacedResults(task, c, cursorName{edge, request.Consumer}, request.GetAfterSequence(), cursor.Sequence) {
 		c.failIfOwner(newUnverifiedResultsError(task, edge, request.Consumer))
 		return
 	}
@@ -104,8 +104,7 @@ func setCursor(task *ownedTask, c *call, request *steplogpb.Cursor) {
 	case task.writer.State().IsReplaced(edge, sequence, c.request.ReceivedEpoch):
 		c.failIfOwner(newReplacedResultsError(task, edge, request.Consumer))
 		return
-	case c.request.ReceivedEpoch == 0 && !task.openedCursors[cursorName{edge, request.Consumer}] &&
-		task.writer.State().MayBeReplaced(edge, sequence, cursor.Sequence):
+	case mayHaveReplacedResults(task, c, cursorName{edge, request.Consumer}, sequence, cursor.Sequence):
 		c.failIfOwner(newUnverifiedResultsError(task, edge, request.Consumer))
 		return
 	case sequence > end.Sequence:
@@ -126,6 +125,11 @@ func newDeletedCursorError(task *ownedTask, edge steplog.Edge, consumer string) 
 func newReplacedResultsError(task *ownedTask, edge steplog.Edge, consumer string) error {
 	return errcode.New(errcode.Conflict, "consumer %q has received %s of task %s that a forced recovery has replaced; start it again to read the new ones",
 		consumer, edge, task.id)
+}
+
+// mayHaveReplacedResults reports whether a consumer that sends no epoch may have read up to sequence from a discarded log.
+func mayHaveReplacedResults(task *ownedTask, c *call, name cursorName, sequence, cursorSequence uint64) bool {
+	return c.request.ReceivedEpoch == 0 && !task.openedCursors[name] && task.writer.State().MayBeReplaced(name.edge, sequence, cursorSequence)
 }
 
 func newUnverifiedResultsError(task *ownedTask, edge steplog.Edge, consumer string) error {

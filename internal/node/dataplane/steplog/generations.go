@@ -7,6 +7,12 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
+func (s *State) recordFirstGeneration(record Record) {
+	if record.Index == 1 {
+		s.firstGeneration = controlstate.GenerationOf(record.Epoch)
+	}
+}
+
 func (s *State) recordGenerationStart(edge Edge, position Position) {
 	generation := controlstate.GenerationOf(position.Epoch)
 	if edge.IsClientEdge() && generation > 0 && !slices.ContainsFunc(s.generationStarts, func(start *steplogpb.EdgePosition) bool {
@@ -25,9 +31,11 @@ func (s *State) IsReplaced(edge Edge, sequence, epoch uint64) bool {
 }
 
 // MayBeReplaced is IsReplaced for a message whose epoch is unknown. Its reader has the messages of this log up to cursor.
+// The generation in which the log began has replaced nothing.
 func (s *State) MayBeReplaced(edge Edge, sequence, cursor uint64) bool {
 	return slices.ContainsFunc(s.generationStarts, func(start *steplogpb.EdgePosition) bool {
 		first := DecodePosition(start.Position)
-		return Edge(start.Edge) == edge && cursor < first.Sequence && first.Sequence <= sequence && first.Epoch > controlstate.MaxUntaggedEpoch
+		return Edge(start.Edge) == edge && cursor < first.Sequence && first.Sequence <= sequence &&
+			first.Epoch > controlstate.MaxUntaggedEpoch && controlstate.GenerationOf(first.Epoch) > s.firstGeneration
 	})
 }

@@ -26,6 +26,7 @@ type State struct {
 	layoutReaders *steplogpb.LayoutReaders
 	// generationStarts holds the first message of each client edge after each forced recovery.
 	generationStarts []*steplogpb.EdgePosition
+	firstGeneration  uint64
 
 	hasStarted              bool
 	inputCount, outputCount uint64
@@ -113,6 +114,7 @@ func (s *State) GetTokenIncrement() (increment, index uint64) { return s.tokenIn
 func (s *State) StableBallot() uint64 { return s.stableBallot }
 
 func (s *State) apply(record Record) {
+	s.recordFirstGeneration(record)
 	if record.TokenIncrement != 0 {
 		s.tokenIncrement, s.tokenIndex = record.TokenIncrement, record.Index
 	}

@@ -21,6 +21,7 @@ func (s *State) encode() *steplogpb.State {
 		MaxEvictedRunId:       s.producers.maxEvictedRunID,
 		Timers:                s.ListTimers(),
 		Acknowledged:          encodeEdgePositions(s.acknowledged),
+		FirstGeneration:       s.firstGeneration,
 		GenerationStarts:      slices.Clone(s.generationStarts),
 		Failures:              platform.ListSortedValues(s.failures),
 		HasStarted:            s.hasStarted,
@@ -79,7 +80,7 @@ func decodeState(encoded *steplogpb.State) *State {
 		reportedVersion: encoded.GetReportedVersion(),
 		endVersions:     map[ident.TaskID]uint64{},
 	}
-	state.generationStarts = slices.Clone(encoded.GetGenerationStarts())
+	state.generationStarts, state.firstGeneration = slices.Clone(encoded.GetGenerationStarts()), encoded.GetFirstGeneration()
 	for _, input := range encoded.GetInputs() {
 		state.applyInput(input)
 	}

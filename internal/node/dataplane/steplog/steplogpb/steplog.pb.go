@@ -2053,10 +2053,12 @@ type State struct {
 	MaxEvictedRunId uint64 `protobuf:"varint,43,opt,name=max_evicted_run_id,json=maxEvictedRunId,proto3" json:"max_evicted_run_id,omitempty"`
 	// The first message of each client edge after each forced recovery that has one.
 	GenerationStarts []*EdgePosition `protobuf:"bytes,44,rep,name=generation_starts,json=generationStarts,proto3" json:"generation_starts,omitempty"`
-	DeadLetters      []*DeadLetter   `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
-	LayoutVersion    uint64          `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
-	LayoutReaders    *LayoutReaders  `protobuf:"bytes,63,opt,name=layout_readers,json=layoutReaders,proto3" json:"layout_readers,omitempty"`
-	ImportPhase      ImportPhase     `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
+	// The cluster generation of the first record, or 0 if an earlier release has written a checkpoint.
+	FirstGeneration uint64         `protobuf:"varint,45,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	DeadLetters     []*DeadLetter  `protobuf:"bytes,12,rep,name=dead_letters,json=deadLetters,proto3" json:"dead_letters,omitempty"`
+	LayoutVersion   uint64         `protobuf:"varint,60,opt,name=layout_version,json=layoutVersion,proto3" json:"layout_version,omitempty"`
+	LayoutReaders   *LayoutReaders `protobuf:"bytes,63,opt,name=layout_readers,json=layoutReaders,proto3" json:"layout_readers,omitempty"`
+	ImportPhase     ImportPhase    `protobuf:"varint,61,opt,name=import_phase,json=importPhase,proto3,enum=furrow.steplog.v1.ImportPhase" json:"import_phase,omitempty"`
 	// The task has released the code of earlier revisions, which must not run another step.
 	MinRevision uint64 `protobuf:"varint,62,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
 	// No earlier record holds a current value of keyed state. It is 0 if the task has never written any.
@@ -2214,6 +2216,13 @@ func (x *State) GetGenerationStarts() []*EdgePosition {
 		return x.GenerationStarts
 	}
 	return nil
+}
+
+func (x *State) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
 }
 
 func (x *State) GetDeadLetters() []*DeadLetter {
@@ -2528,8 +2537,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"DeadLetter\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.furrow.steplog.v1.PositionR\bposition\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x03 \x01(\fR\apayload\"\xf3\n" +
-	"\n" +
+	"\apayload\x18\x03 \x01(\fR\apayload\"\x9e\v\n" +
 	"\x05State\x120\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x18.furrow.steplog.v1.InputR\x06inputs\x129\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\aoutputs\x129\n" +
@@ -2549,7 +2557,8 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0fproducer_fences\x18) \x03(\v2 .furrow.steplog.v1.ProducerFenceR\x0eproducerFences\x126\n" +
 	"\x17max_evicted_incarnation\x18* \x01(\x04R\x15maxEvictedIncarnation\x12+\n" +
 	"\x12max_evicted_run_id\x18+ \x01(\x04R\x0fmaxEvictedRunId\x12L\n" +
-	"\x11generation_starts\x18, \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\x10generationStarts\x12@\n" +
+	"\x11generation_starts\x18, \x03(\v2\x1f.furrow.steplog.v1.EdgePositionR\x10generationStarts\x12)\n" +
+	"\x10first_generation\x18- \x01(\x04R\x0ffirstGeneration\x12@\n" +
 	"\fdead_letters\x18\f \x03(\v2\x1d.furrow.steplog.v1.DeadLetterR\vdeadLetters\x12%\n" +
 	"\x0elayout_version\x18< \x01(\x04R\rlayoutVersion\x12G\n" +
 	"\x0elayout_readers\x18? \x01(\v2 .furrow.steplog.v1.LayoutReadersR\rlayoutReaders\x12A\n" +

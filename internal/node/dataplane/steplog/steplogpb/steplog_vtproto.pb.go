@@ -1909,6 +1909,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.FirstGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstGeneration))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.GenerationStarts) > 0 {
 		for iNdEx := len(m.GenerationStarts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.GenerationStarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2913,6 +2920,9 @@ func (m *State) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FirstGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstGeneration))
 	}
 	if m.LayoutVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LayoutVersion))
@@ -7822,6 +7832,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstGeneration", wireType)
+			}
+			m.FirstGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LayoutVersion", wireType)
