@@ -36,6 +36,9 @@ has any knowledge that distinguishes the copy from the original.
 **Fix.** A node in range records its disk in the control state once a producer has called it, for as long as no task has acknowledged a message of that spool. Another disk
 of that name reports a loss when it joins (`TestReplacedDiskThatHadUploadedNothingIsReported`).
 
+**Gap.** An independent model tester showed that a restart removed the record of an idle producer, if the node had another spool. The stages with such producers
+were only in memory, and are now stored (`TestDiskRecordOfAnIdleProducerOutlastsARestart`).
+
 **Rejected.** A report for every name that had another disk. Nodes that never spool are wiped routinely, and each would leave the cluster unhealthy until an operator's command.
 
 **Cost.** Up to two control operations for a spool whose first upload takes over 5 s, and about 40 bytes of control state meanwhile. It needs protocol version 3. A node with an idle producer advances its mark every 5 s,

@@ -49,3 +49,6 @@ probability of 1 in 16,384 for each earlier name.
 - A client without `mayRepeat`. When it repeats its input, it sends the same sequence numbers, hashes and bytes as an appending camera with equal frames, which the manual
   promises to upload. The node cannot hold one and upload the other (`TestRepetitionWithoutMayRepeatAfterADiskFaultAddsNoDuplicate`, an expected failure).
 - A lost name whose hash no task has, if it returns after the discard. Nodes of earlier releases neither send nor store hashes, and a released spool uploads as another producer, which a new disk cannot name.
+- The same for a name whose earlier runs were unnamed or appended, as an independent model tester showed with the `--producer` that a failed command advises
+  (`TestRepetitionOfALostRunWithoutMayRepeatAddsNoDuplicate`, an expected failure). Their requests look alike, and each unnamed run has a new name, so their hashes would fill all
+  16,384 values and hold every new producer. A flag in the request could add the appending ones; it was not built.

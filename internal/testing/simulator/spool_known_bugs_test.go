@@ -71,3 +71,17 @@ func TestReplacedDiskWhoseFirstProducerStartedOutOfRangeIsReported(t *testing.T)
 	c.replaceDisk()
 	knownbug.ExpectFailure(t, "LOSS-29", len(c.listSpools(spool.StateLoss)) > 0)
 }
+
+func TestRepetitionOfALostRunWithoutMayRepeatAddsNoDuplicate(t *testing.T) {
+	c := startCamera(t)
+	uploaded, _, err := c.spoolNamed(spool.Request{}, 1, 20)
+	require.NoError(t, err)
+	c.requireFrames(uploaded)
+	c.drone.WipeDisk()
+	c.drone.Start()
+	c.requireFrames(uploaded, c.capture(1, 0))
+	c.discardReports()
+	c.repeatInput(20)
+	c.World.RunFor(10 * time.Second)
+	knownbug.ExpectFailure(t, "WRONG-11", len(c.consumer.Results)-c.earlierResultCount == 21)
+}

@@ -99,3 +99,26 @@ func TestFirstUploadRemovesTheDiskRecord(t *testing.T) {
 	c.World.RunFor(time.Second)
 	require.False(t, isRecorded())
 }
+
+func TestDiskRecordOfAnIdleProducerOutlastsARestart(t *testing.T) {
+	c := startCamera(t)
+	c.requireFrames(c.capture(1, 0))
+	other, err := c.Submit("{name: other, stages: [{name: source, handler: identity}]}")
+	require.NoError(t, err)
+	c.World.RunFor(5 * time.Second)
+	require.NoError(t, c.Await(func(done func(error)) {
+		request := spool.Request{PipelineID: other.ID, Pipeline: "other", Stage: "source", Producer: "idle", FirstSequence: 1}
+		c.Node(c.drone.Name).Spool.Append(request, func(_ spool.Position, err error) { done(err) })
+	}))
+	isRecorded := func() bool {
+		_, found := c.DrawActiveNode().Control.State().GetSpoolDisk(c.drone.Name)
+		return found
+	}
+	c.waitUntil("the disk is recorded", isRecorded)
+	c.reboot()
+	c.World.RunFor(20 * time.Second)
+	require.True(t, isRecorded())
+
+	require.NoError(t, c.Execute(c.DrawActiveNode(), controlstate.DeletePipeline{ID: other.ID}))
+	c.waitUntil("the record has ended with its pipeline", func() bool { return !isRecorded() })
+}

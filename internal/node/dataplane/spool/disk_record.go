@@ -1,37 +1,57 @@
 package spool
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
+	"furrow.example/furrow/internal/platform"
 )
 
 // A task's position shows a new disk that its predecessor had a spool. Until the first upload, a record in the control
 // state does. A node that no producer uses has none, so the replacement of its disk needs no operator.
 
-// targetID identifies a source stage.
-type targetID struct {
-	pipeline ident.PipelineID
-	stage    string
+// addAwaitedTarget follows a request for a stage that has no open spool. It is stored, because the producer may outlive this process.
+func (s *Service) addAwaitedTarget(request Request) {
+	if index := xxhash.Sum64String(fmt.Sprint(request.PipelineID, "/", request.Stage)); s.awaitedTargets[index] == nil {
+		s.awaitedTargets[index] = request.getTarget()
+		s.env.Store.Put(nameStream(0, awaitedTargetStream), index, platform.Encode(s.awaitedTargets[index]))
+	}
+	s.markAlarm.FireWithin(spoolMarkInterval)
 }
 
-// addAwaitedTarget follows a request for a stage that has no open spool.
-func (s *Service) addAwaitedTarget(request Request) {
-	s.awaitedTargets[targetID{request.PipelineID, request.Stage}] = struct{}{}
-	s.markAlarm.FireWithin(spoolMarkInterval)
+func (s *Service) loadAwaitedTargets() {
+	stream := nameStream(0, awaitedTargetStream)
+	for _, index := range s.env.Store.ListIndexes(stream) {
+		if target := readRecord[spoolpb.Target](s.env.Store, stream, index); target != nil {
+			s.awaitedTargets[index] = target
+		}
+	}
+}
+
+// pruneAwaitedTargets requires a current view.
+func (s *Service) pruneAwaitedTargets() {
+	for _, index := range slices.Sorted(maps.Keys(s.awaitedTargets)) {
+		id, stage := ident.PipelineID(s.awaitedTargets[index].PipelineId), s.awaitedTargets[index].Stage
+		if pipeline, found := s.control.State().Pipeline(id); !found || len(listSourceTasks(pipeline, stage)) == 0 || s.findOpenSpool(id, stage) != nil {
+			delete(s.awaitedTargets, index)
+			s.env.Store.Delete(nameStream(0, awaitedTargetStream), index, index+1)
+		}
+	}
 }
 
 // updateDiskRecord reports the loss of a recorded disk, and proposes the record that this one needs. The next call repeats a failed proposal.
 func (s *Service) updateDiskRecord() {
 	state, self := s.control.State(), s.env.Self
-	maps.DeleteFunc(s.awaitedTargets, func(target targetID, _ struct{}) bool {
-		_, found := state.Pipeline(target.pipeline)
-		return !found || s.findOpenSpool(target.pipeline, target.stage) != nil
-	})
-	if !s.control.IsConnected() || state.ProtocolVersion() < controlstate.SpoolDiskProtocolVersion {
+	if !s.control.IsConnected() {
+		return
+	}
+	if s.pruneAwaitedTargets(); state.ProtocolVersion() < controlstate.SpoolDiskProtocolVersion {
 		return
 	}
 	needsRecord := len(s.awaitedTargets) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(s.spools)), (*spool).isUnknownToTasks)

@@ -51,8 +51,8 @@ type Service struct {
 	// currentRuns holds the Request.RunID that has last read a position, by hashProducerPath. No request outlives the process.
 	// When it is full, it becomes previousRuns.
 	currentRuns, previousRuns map[uint64]uint64
-	// awaitedTargets holds the stages that have a producer, and no open spool yet.
-	awaitedTargets map[targetID]struct{}
+	// awaitedTargets holds the stages that have a producer, and no open spool yet, by their index in awaitedTargetStream.
+	awaitedTargets map[uint64]*spoolpb.Target
 	// hasReportedReplacement keeps a discarded report from returning before the disk record has changed.
 	hasReportedReplacement bool
 }
@@ -60,7 +60,8 @@ type Service struct {
 // New loads the stored spools, which may hold limitBytes together, and resumes their upload.
 func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes int64) *Service {
 	s := &Service{env: env, control: control, gateway: gateway, spools: map[uint64]*spool{}, usage: Usage{LimitBytes: limitBytes}}
-	s.currentRuns, s.awaitedTargets = map[uint64]uint64{}, map[targetID]struct{}{}
+	s.currentRuns, s.awaitedTargets = map[uint64]uint64{}, map[uint64]*spoolpb.Target{}
+	s.loadAwaitedTargets()
 	s.checkDisk(s.loadSpools())
 	s.markAlarm = platform.NewAlarm(env.Clock, s.markIdleDisk)
 	s.scheduleMark()
