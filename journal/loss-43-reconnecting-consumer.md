@@ -25,13 +25,15 @@ Python sends the epoch of the acknowledged result (`TestResultStaysReplacedAfter
 **Symptom.** On real processes, `furrow consume` of both releases skipped five results, and so did JSON acknowledgements.
 
 **Fix.** The node takes the epoch from the `resultId`, or from the last result that it has sent on the stream. Without either, a request may not pass
-the first result of a generation that the cursor has not passed, unless the consumer has subscribed at this owner, or the log began in that generation.
+the first result of a generation that the cursor has not passed, unless the consumer has subscribed at this owner, or has a cursor in a log that began in that generation.
 
 **Cost.** Such a client can get a needless `CONFLICT` if its task changes its owner between its first recovered result and the acknowledgement of that.
 
 **Regression.** An independent model tester got that `CONFLICT` in pipelines that were submitted after the recovery, and at a reconnection without any fault. Hence the two exceptions.
+The second one at first needed no cursor, and the same tester then skipped ten results of a task whose recovered log was empty. Now, in a recovered cluster, a new consumer's
+first `after_sequence` needs `received_epoch` until any result has been released.
 
 **What remains, and why.** A client without `resultId`, as in `53e6b59`, that fetches again and then acknowledges a batch from before the recovery.
-That request equals the acknowledgement of the new batch in every byte. A recovered log that has lost even its first record looks like a new one, and checks no request without an epoch.
+That request equals the acknowledgement of the new batch in every byte. By reading, a task of a repeated rescale also accepts the discarded position of a consumer that it inherits and that sends no epoch.
 
 **Tests.** `TestConsumerWithoutEpochsDoesNotSkipRecoveredResults`, `TestDiscardedResultIsNotAcknowledgedWithoutItsIDAfterAnotherFetch` (expected failure).

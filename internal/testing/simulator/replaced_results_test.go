@@ -130,6 +130,8 @@ func TestConsumerWithoutEpochsFollowsATaskThatWasCreatedAfterARecovery(t *testin
 	c := &chain{Cluster: recovered.Cluster, t: t, pipeline: pipeline, source: ident.NewTaskID(pipeline.ID, 0, 0), sink: ident.NewTaskID(pipeline.ID, 1, 0)}
 	c.World.RunFor(3 * time.Second)
 	c.publishAndFlush("producer", 300, 8000) // The sink takes a checkpoint.
+	_, err = c.fetchResults(new(uint64(1)))
+	require.Equal(t, errcode.Conflict, errcode.Of(err), "a recovered log that is empty also lacks the cursor")
 	_, err = c.fetchResults(nil)
 	require.NoError(t, err)
 	c.crashNodes(c.getOwner(c.sink))

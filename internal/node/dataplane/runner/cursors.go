@@ -129,7 +129,9 @@ func newReplacedResultsError(task *ownedTask, edge steplog.Edge, consumer string
 
 // mayHaveReplacedResults reports whether a consumer that sends no epoch may have read up to sequence from a discarded log.
 func mayHaveReplacedResults(task *ownedTask, c *call, name cursorName, sequence, cursorSequence uint64) bool {
-	return c.request.ReceivedEpoch == 0 && !task.openedCursors[name] && task.writer.State().MayBeReplaced(name.edge, sequence, cursorSequence)
+	state := task.writer.State()
+	_, isRegistered := state.Cursor(name.edge, name.consumer)
+	return c.request.ReceivedEpoch == 0 && !task.openedCursors[name] && state.MayBeReplaced(name.edge, sequence, cursorSequence, isRegistered)
 }
 
 func newUnverifiedResultsError(task *ownedTask, edge steplog.Edge, consumer string) error {
