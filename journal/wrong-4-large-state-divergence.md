@@ -57,3 +57,7 @@ second. The owner would have to withhold the outputs until a checksum, and with 
 - A batch that a failover or a failed step cuts short (`TestDivergenceInABatchWithoutItsLastStepIsDetected`, an expected failure). A successor could instead discard such steps if their outputs waited for the
   batch's end. We did not build that: recovery, the standby, delivery and delivery by reference all read the log record by record, and each would need to look ahead. The task is
   only wrong if its first node-dependent change since the checkpoint lies in that one batch.
+
+**Regression of the timer batches.** An independent model tester found that a fast periodic timer raised their size, so that 60 slow timers ran as one batch, and
+held back outputs and messages for 30 s. A batch of timers now ends with its checksum after 2 s, and the rest return to the queue with their deadlines
+(`TestBatchOfSlowTimersEndsWithAChecksumAtItsTimeout`, `TestTimersAfterTheTimeoutOfTheirBatchStayPending`).

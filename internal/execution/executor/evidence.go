@@ -32,6 +32,9 @@ const (
 	timerDelayDivisor    = 8
 )
 
+// maxTimerBatchTime ends a batch of timers that are slower than those which determined its size.
+const maxTimerBatchTime = 2 * time.Second
+
 // Inspection describes a replayed state of any size.
 type Inspection struct {
 	// HasAddressOrder means that the state has a set whose order depends on memory addresses.
@@ -127,13 +130,15 @@ func (b *evidenceBackend) Process(steps []Step, report func(Result) error) error
 }
 
 // processTimers runs the new steps of a batch of several timers one at a time, because each may set or cancel
-// the timer of a later one, which is then skipped. It returns the steps of any other batch.
+// the timer of a later one, which is then skipped. So are all after maxTimerBatchTime. It returns the steps of any other batch.
 func (b *evidenceBackend) processTimers(steps []Step, report func(Result) error) (remaining []Step, _ error) {
 	if len(steps) < 2 || steps[0].IsReplay || steps[1].Message.Timer == "" {
 		return steps, nil
 	}
-	changedNames := map[string]bool{}
-	isPending := func(step Step) bool { return step.Message.Key != "" || !changedNames[step.Message.Timer] }
+	changedNames, deadline, hasTimedOut := map[string]bool{}, b.now().Add(maxTimerBatchTime), false
+	isPending := func(step Step) bool {
+		return !hasTimedOut && (step.Message.Key != "" || !changedNames[step.Message.Timer])
+	}
 	for index, step := range steps {
 		var err error
 		if isPending(step) {
@@ -141,6 +146,7 @@ func (b *evidenceBackend) processTimers(steps []Step, report func(Result) error)
 				for _, change := range result.Timers {
 					changedNames[change.Name] = true
 				}
+				hasTimedOut = b.now().After(deadline)
 				return !slices.ContainsFunc(steps[index+1:], isPending)
 			}, report)
 		} else {

@@ -114,3 +114,24 @@ func TestChecksumOfTimersFollowsTheLastOneThatIsNotSkipped(t *testing.T) {
 	require.Equal(t, []bool{false, true, false, true}, skipped)
 	require.Equal(t, []bool{false, false, true, false}, checksummed)
 }
+
+func TestBatchOfSlowTimersEndsWithAChecksumAtItsTimeout(t *testing.T) {
+	var checksumDuration time.Duration
+	backend := startEvidenceBackend(t, &checksumDuration, task.Stateful(func(ctx task.Context, _ *int, message task.Message) error {
+		if message.Timer == "slow" {
+			checksumDuration = 2 * maxTimerBatchTime // The clock advances by this at its next reading.
+		}
+		ctx.Emit("", nil)
+		return nil
+	}))
+	var steps []Step
+	for _, name := range []string{"fast", "slow", "third", "fourth"} {
+		steps = append(steps, Step{Message: task.Message{Timer: name}})
+	}
+	var skipped, checksummed []bool
+	for _, result := range collectResults(t, backend, steps...) {
+		skipped, checksummed = append(skipped, result.IsSkipped), append(checksummed, result.Evidence.StateChecksum != 0)
+	}
+	require.Equal(t, []bool{false, false, true, true}, skipped)
+	require.Equal(t, []bool{false, true, false, false}, checksummed)
+}

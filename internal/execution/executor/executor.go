@@ -95,7 +95,8 @@ type Result struct {
 	// Writes is sorted by name, without duplicates.
 	Writes   []EntryWrite
 	Evidence Evidence
-	// IsSkipped means that the step has not run, because an earlier step of its batch has set or canceled its timer.
+	// IsSkipped means that the step has not run, because an earlier step of its batch has set or canceled its timer,
+	// or because the batch has taken too long. In the second case, the timer is still pending.
 	IsSkipped bool
 }
 

@@ -23,6 +23,8 @@ type slowChecksumLauncher struct {
 	executor.Instance
 	clock      platform.Clock
 	batchCount *int
+	// maxTimerCount, if not 0, is the number of timers after which a batch times out.
+	maxTimerCount int
 }
 
 func (l slowChecksumLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(executor.Traits, error)) executor.Instance {
@@ -35,7 +37,14 @@ func (l slowChecksumLauncher) Launch(id ident.TaskID, pipeline *furrowv1.Pipelin
 func (l slowChecksumLauncher) Process(steps []executor.Step, done func([]executor.Result, error)) {
 	const stepDuration, checksumDuration = 6 * time.Millisecond, 60 * time.Millisecond
 	*l.batchCount++
+	var skipped []executor.Result
+	for l.maxTimerCount > 0 && len(steps) > l.maxTimerCount && steps[1].Message.Timer != "" && !steps[0].IsReplay {
+		steps, skipped = steps[:len(steps)-1], append(skipped, executor.Result{IsSkipped: true})
+	}
 	l.Instance.Process(steps, func(results []executor.Result, err error) {
+		if err == nil {
+			results = append(results, skipped...)
+		}
 		for index := len(results) - 1; index >= 0; index-- {
 			if !results[index].IsSkipped {
 				results[index].Evidence.ChecksumDuration = checksumDuration
@@ -57,12 +66,20 @@ func TestMessagesOfABacklogShareASlowChecksum(t *testing.T) {
 	require.Less(t, batchCount, 40)
 }
 
-// Each even timer cancels or postpones the next one, and timer 100 fails once.
 func TestTimersOfABurstShareASlowChecksum(t *testing.T) {
+	require.Less(t, runTimerBurst(t, 0), 40)
+}
+
+func TestTimersAfterTheTimeoutOfTheirBatchStayPending(t *testing.T) {
+	require.Greater(t, runTimerBurst(t, 3), 40)
+}
+
+// In runTimerBurst, each even timer cancels or postpones the next one, and timer 100 fails once.
+func runTimerBurst(t *testing.T, maxTimerCount int) (burstBatchCount int) {
 	const timerCount = 200
 	batchCount, hasFailed := 0, false
 	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 5, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
-		return slowChecksumLauncher{Launcher: launcher, clock: clock, batchCount: &batchCount}
+		return slowChecksumLauncher{Launcher: launcher, clock: clock, batchCount: &batchCount, maxTimerCount: maxTimerCount}
 	}}, "handler: number")
 	formatName := func(index int) string { return fmt.Sprintf("%03d", index) }
 	var expired, expected, postponed []string
@@ -94,9 +111,10 @@ func TestTimersOfABurstShareASlowChecksum(t *testing.T) {
 	f.World.RunFor(20 * time.Second)
 	require.Equal(t, append(expected, postponed...), expired)
 	require.Len(t, f.consumer.Results, 1+len(expired))
-	require.Less(t, batchCount, 40)
+	burstBatchCount = batchCount
 
 	f.failOver(f.middle)
 	f.World.RunFor(20 * time.Second)
 	require.Len(t, f.consumer.Results, 1+len(expected)+len(postponed), "the log has a pending timer")
+	return burstBatchCount
 }

@@ -160,7 +160,8 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 		p.checksumTime = 0
 		completed := make([]*pendingStep, 0, len(results))
 		for index, result := range results {
-			if result.IsSkipped {
+			if result.IsSkipped { // The changes of the completed steps apply to its timer when they are logged.
+				p.inputs.timers.insert(batch[index].timer)
 				continue
 			}
 			completed = append(completed, batch[index])

@@ -16,6 +16,8 @@ type pendingStep struct {
 	step *steplogpb.Step
 	// control is not nil if the input is meant for the runtime.
 	control *steplogpb.Control
+	// timer is the entry of the timer queue, if the step follows another timer in its batch, and can thus be skipped.
+	timer *queuedTimer
 	// writes holds the changes of keyed state, once the step has run.
 	writes []*steplogpb.KeyedWrite
 	// attemptCount is the number of failed attempts so far.
@@ -97,6 +99,7 @@ func (s *inputSelector) appendTimersOfRound(batch []*pendingStep, maxSteps int) 
 		if s.setAttemptCount(next); next.attemptCount > 0 {
 			break
 		}
+		next.timer = s.timers.heap[0]
 		s.takeTimer()
 		batch = append(batch, next)
 	}

@@ -112,8 +112,11 @@ func (q *timerQueue) hasExpiredBy(deadline time.Duration) bool {
 }
 
 func (q *timerQueue) push(name, messageID string, stepIndex uint64, delay time.Duration) {
-	timer := &queuedTimer{name: name, messageID: messageID, stepIndex: stepIndex, deadline: q.clock.Now() + min(delay, maxTimerDelay)}
-	q.byName[name] = timer
+	q.insert(&queuedTimer{name: name, messageID: messageID, stepIndex: stepIndex, deadline: q.clock.Now() + min(delay, maxTimerDelay)})
+}
+
+func (q *timerQueue) insert(timer *queuedTimer) {
+	q.byName[timer.name] = timer
 	heap.Push(&q.heap, timer)
 }
 
