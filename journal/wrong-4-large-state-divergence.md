@@ -61,3 +61,5 @@ second. The owner would have to withhold the outputs until a checksum, and with 
 **Regression of the timer batches.** An independent model tester found that a fast periodic timer raised their size, so that 60 slow timers ran as one batch, and
 held back outputs and messages for 30 s. A batch of timers now ends with its checksum after 2 s, and the rest return to the queue with their deadlines
 (`TestBatchOfSlowTimersEndsWithAChecksumAtItsTimeout`, `TestTimersAfterTheTimeoutOfTheirBatchStayPending`).
+The same tester found that they ignored the throttle's limit of bytes, so that a task on a nearly full disk was restarted every 11 s. They now
+end at that limit, as batches of messages do (`TestBatchOfTimersFitsOnASmallDisk`).

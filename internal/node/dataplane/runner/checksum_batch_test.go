@@ -118,3 +118,29 @@ func runTimerBurst(t *testing.T, maxTimerCount int) (burstBatchCount int) {
 	require.Len(t, f.consumer.Results, 1+len(expected)+len(postponed), "the log has a pending timer")
 	return burstBatchCount
 }
+
+func TestBatchOfTimersFitsOnASmallDisk(t *testing.T) {
+	const timerCount = 100
+	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 3, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
+		return slowChecksumLauncher{Launcher: launcher, clock: clock, batchCount: new(int)}
+	}}, "handler: number")
+	for _, host := range f.World.Hosts() {
+		host.DiskCapacity = 1_500_000
+	}
+	runCount := 0
+	f.onProcess = func(ctx task.Context, _ task.Config, message task.Message) error {
+		for index := 0; index < timerCount && message.Timer == ""; index++ {
+			ctx.SetTimer(strconv.Itoa(index), time.Second)
+		}
+		if message.Timer != "" && !ctx.IsReplay() {
+			runCount++
+		}
+		ctx.Emit("", make([]byte, 20_000))
+		return nil
+	}
+	f.startConsumer()
+	f.publish(1, 0)
+	f.World.RunFor(time.Minute)
+	require.Equal(t, timerCount, runCount, "a batch was discarded")
+	require.Equal(t, 2*(1+timerCount), len(f.consumer.Results))
+}

@@ -86,22 +86,22 @@ func (s *inputSelector) takeBatch(maxSteps, maxTimerSteps int, limit batchLimit)
 		}
 		batch = append(batch, next)
 		if limit.byteCount -= inputBytes; s.isInTimerRound && next.step.GetTimer() != nil {
-			return s.appendTimersOfRound(batch, maxTimerSteps)
+			return s.appendTimersOfRound(batch, maxTimerSteps, limit.byteCount)
 		}
 	}
 	return batch
 }
 
-// appendTimersOfRound extends batch up to maxSteps. It leaves a timer that has failed before in the queue.
-func (s *inputSelector) appendTimersOfRound(batch []*pendingStep, maxSteps int) []*pendingStep {
-	for len(batch) < maxSteps && s.isInTimerRound && s.timers.hasExpiredBy(s.roundStartTime) {
+// appendTimersOfRound extends batch up to maxSteps, or by inputs that reach byteCount. It leaves a timer that has failed before in the queue.
+func (s *inputSelector) appendTimersOfRound(batch []*pendingStep, maxSteps int, byteCount int64) []*pendingStep {
+	for len(batch) < maxSteps && byteCount > 0 && s.isInTimerRound && s.timers.hasExpiredBy(s.roundStartTime) {
 		next := s.newTimerStep(s.timers.getEarliest())
 		if s.setAttemptCount(next); next.attemptCount > 0 {
 			break
 		}
 		next.timer = s.timers.heap[0]
 		s.takeTimer()
-		batch = append(batch, next)
+		batch, byteCount = append(batch, next), byteCount-int64(getMessageSize(next.message))
 	}
 	return batch
 }
