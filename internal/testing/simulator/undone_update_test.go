@@ -13,6 +13,7 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/simulator"
 )
 
@@ -155,4 +156,26 @@ func TestTaskChecksEachOfTwoUndoneRescales(t *testing.T) {
 			require.Equal(t, runner.StateDataUnavailable, c.GetTaskStatus(c.source).State)
 		}
 	}
+}
+
+func TestCompletedAndUndoneRescaleCanBeRepeated(t *testing.T) {
+	c := startChain(t, 1, 9)
+	c.publish(300, 8000) // The source trims the first inputs of the sink.
+	survivors := excludeNames(c.listNodes(), slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas)...)[:3]
+	others := excludeNames(c.listNodes(), survivors...)
+	c.crashNodes(survivors...)
+	c.World.RunFor(10 * time.Second)
+	c.updateThrough(others[0], formatScaledChain(1, 3))
+	c.waitUntil("the old sink is deleted", func() bool { return c.GetPipeline(c.pipeline.ID).IsStageDeleted(c.sink.StageIndex()) })
+	c.World.RunFor(time.Minute)
+	c.consumer.Close()
+	c.crashNodes(others...)
+	c.startNodes(survivors...)
+	c.forceRecovery()
+	c.startNodes(others...)
+	c.World.RunFor(time.Minute)
+
+	c.updateThrough(survivors[0], formatScaledChain(1, 3))
+	c.publishToDistinctKeys()
+	knownbug.ExpectFailure(t, "HANG-85", len(c.consumeSinks()) > 0)
 }
