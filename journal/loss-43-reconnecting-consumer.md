@@ -33,6 +33,9 @@ the first result of a generation that the cursor has not passed, unless the cons
 The second one at first needed no cursor, and the same tester then skipped ten results of a task whose recovered log was empty. Now, in a recovered cluster, a new consumer's
 first `after_sequence` needs `received_epoch` until any result has been released.
 
+**Variant.** That tester also acknowledged a discarded batch with the current Python client, which sent the epoch of a later fetch. The node now takes the lower of that
+and the id's (`TestResultIDBoundsTheEpochOfACursor`).
+
 **What remains, and why.** A client without `resultId`, as in `53e6b59`, that fetches again and then acknowledges a batch from before the recovery.
 That request equals the acknowledgement of the new batch in every byte. By reading, a task of a repeated rescale also accepts the discarded position of a consumer that it inherits and that sends no epoch.
 

@@ -40,13 +40,19 @@ func (s *server) Acknowledge(
 		}
 	}
 	err = s.awaitTasks(ctx, slices.Collect(maps.Keys(cursors)), func(task ident.TaskID, done func(error)) func() {
-		history := gateway.ConsumerHistory{CursorIndex: cursors[task].GetCursorIndex(), ReceivedEpoch: cursors[task].GetReceivedEpoch()}
-		if id := cursors[task].GetResultId(); id != "" && history.ReceivedEpoch == 0 {
-			history.ReceivedEpoch = steplog.ParseIDEpoch(id)
-		}
+		history := gateway.ConsumerHistory{CursorIndex: cursors[task].GetCursorIndex(), ReceivedEpoch: findResultEpoch(cursors[task])}
 		return s.node.Gateway.AcknowledgeCursor(task, selectOutput(deadLetters), consumer, history, cursors[task].GetSequence(), done)
 	})
 	return buildResponse(&furrowv1.AcknowledgeResponse{}, err)
+}
+
+// findResultEpoch returns an upper bound for the epoch of the cursor's result, or 0. received_epoch may be that of a later fetch.
+func findResultEpoch(cursor *furrowv1.Cursor) uint64 {
+	if cursor.GetResultId() == "" {
+		return cursor.GetReceivedEpoch()
+	}
+	idEpoch := steplog.ParseIDEpoch(cursor.GetResultId())
+	return min(cmp.Or(cursor.GetReceivedEpoch(), idEpoch), idEpoch)
 }
 
 func (s *server) DeleteConsumer(

@@ -18,3 +18,19 @@ func TestCursorMayNameAResultOfARecoveredGeneration(t *testing.T) {
 		require.Equal(t, isValid, err == nil, "result_id %q: %v", cursor.GetResultId(), err)
 	}
 }
+
+func TestResultIDBoundsTheEpochOfACursor(t *testing.T) {
+	recoveredEpoch := controlstate.GetFirstEpoch(262150)
+	for _, test := range []struct {
+		id                           string
+		receivedEpoch, expectedEpoch uint64
+	}{
+		{"", recoveredEpoch, recoveredEpoch},
+		{"1.0.0/results/7", 100, 100},
+		{"1.0.0/results/7", 0, controlstate.MaxUntaggedEpoch},
+		{"1.0.0/results/7", recoveredEpoch, controlstate.MaxUntaggedEpoch},
+		{"1.0.0/results/7-r262150", 0, recoveredEpoch},
+	} {
+		require.Equal(t, test.expectedEpoch, findResultEpoch(&furrowv1.Cursor{ResultId: test.id, ReceivedEpoch: test.receivedEpoch}), "%+v", test)
+	}
+}
