@@ -10,4 +10,7 @@
 
 **Cost.** A node that answers probes and has a quorum, but does not answer a full batch of 256 KiB, is left after 30 s instead of 6 s.
 
+**Regression.** An independent model tester found that a large `publish` then waited out its 60 s on a node of a minority. A node that reports itself detached
+now gets the earlier allowance (`test_large_request_does_not_wait_for_replication_on_detached_node`).
+
 **Test.** `test_three_transfers_at_500_kbit_do_not_repeat_request`.

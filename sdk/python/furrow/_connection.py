@@ -37,6 +37,8 @@ _TIMEOUT_GROWTH_FACTOR = 1.5
 _WRITE_BYTES = 16 << 10
 # The time that a live node may take to forward a request and send it to two replicas. It allows for 300 kbit/s.
 _REPLICATION_SECONDS_PER_BYTE = 80e-6
+# It replaces that for a detached node, which may never answer.
+_DETACHED_SECONDS_PER_BYTE = 8e-6
 # How many learned addresses, and how many configured ones, one search for a live node tries in parallel.
 _SEARCH_ADDRESS_COUNT = 16
 
@@ -110,9 +112,12 @@ class Connection:
                 connection = self._connect(_limit_timeout(silence_timeout, deadline))
                 self._write_request(connection, procedure, body, deadline)
                 response_deadline = time.monotonic() + response_timeout + len(body) * _REPLICATION_SECONDS_PER_BYTE
+                detached_deadline = time.monotonic() + response_timeout + len(body) * _DETACHED_SECONDS_PER_BYTE
                 # After several attempts, it is likely that no node has a quorum.
                 needs_quorum = unanswered_count < min(2, len(self._addresses) - 1)
-                self._wait_for_response(connection, silence_timeout, min(deadline, response_deadline), needs_quorum)
+                self._wait_for_response(
+                    connection, silence_timeout, min(deadline, response_deadline), detached_deadline, needs_quorum
+                )
                 return _read_response(connection)
             except _SlowResponseError:
                 last_error = FurrowError("UNAVAILABLE", f"node at {address} did not answer {procedure} in time")
@@ -142,7 +147,12 @@ class Connection:
             retry_delay = min(0.5, 2 * retry_delay)
 
     def _wait_for_response(
-        self, connection: http.client.HTTPConnection, silence_timeout: float, deadline: float, needs_quorum: bool
+        self,
+        connection: http.client.HTTPConnection,
+        silence_timeout: float,
+        deadline: float,
+        detached_deadline: float,
+        needs_quorum: bool,
     ) -> None:
         """Probe the node on a second connection meanwhile, which tells a slow request from a failed node."""
         with selectors.DefaultSelector() as selector, ExitStack() as cleanup:
@@ -156,8 +166,10 @@ class Connection:
                     if probe is None:
                         probe = self._open_connection(self._addresses[0], silence_timeout / 2)
                         cleanup.callback(probe.close)
-                    if self._send_request(probe, "Discover", {}).get("isDetached") and needs_quorum:
-                        raise TimeoutError("it has no contact with a majority of the voters")
+                    if self._send_request(probe, "Discover", {}).get("isDetached"):
+                        if needs_quorum:
+                            raise TimeoutError("it has no contact with a majority of the voters")
+                        deadline = min(deadline, detached_deadline)
                 except (OSError, http.client.HTTPException, FurrowError):
                     if not selector.select(silence_deadline - time.monotonic()):
                         raise

@@ -17,6 +17,7 @@ class FakeNetwork:
         self.now = 0.0
         self.live_addresses = {"mast:1"}
         self.announced_addresses: list[str] = []
+        self.detached_hosts: set[str] = set()
         self.seconds_per_byte = self.publish_seconds = 0.0
         self.publish_requests: list[bytes] = []
 
@@ -53,7 +54,7 @@ class FakeSocket(mock.MagicMock):
     def sendall(self, data: bytes) -> None:
         if data.startswith(b"POST /furrow.v1.FurrowService/Publish"):
             self.network.publish_requests.append(data)
-            self.delay = self.network.publish_seconds
+            self.delay = 1000 if self.host in self.network.detached_hosts else self.network.publish_seconds
         if data.startswith(b"POST /furrow.v1.FurrowService/Fetch") and self.host == "mast":
             self.delay = 1000
         self.block_for(len(data) * self.network.seconds_per_byte)
@@ -61,7 +62,8 @@ class FakeSocket(mock.MagicMock):
 
     def makefile(self, _mode: str) -> io.BytesIO:
         self.block_for(self.response_time - self.network.now)
-        body = json.dumps({"addresses": self.network.announced_addresses})
+        is_detached = self.host in self.network.detached_hosts
+        body = json.dumps({"addresses": self.network.announced_addresses, "isDetached": is_detached})
         return io.BytesIO(f"HTTP/1.1 200 OK\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
 
 
@@ -117,6 +119,13 @@ class ConnectionTest(unittest.TestCase):
         self.network.publish_seconds = 3 * 800_000 * 8 / 500e3
         create_connection(["mast:1"]).call_procedure("Publish", {"payload": "x" * 800_000})
         self.assertEqual(1, len(self.network.publish_requests))
+
+    def test_large_request_does_not_wait_for_replication_on_detached_node(self) -> None:
+        self.network.live_addresses, self.network.detached_hosts = {"rover:1", "mast:1"}, {"rover"}
+        connection = create_connection(["silent:1", "silent:2", "rover:1", "mast:1"])
+        with mock.patch.object(connection, "_search_live_node"):
+            connection.call_procedure("Publish", {"payload": "x" * 800_000})
+        self.assertLess(self.network.now, 20)
 
     def test_node_that_fails_after_large_request_is_left_after_three_seconds(self) -> None:
         connection = create_connection(["mast:1", "rover:1"])
