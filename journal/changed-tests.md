@@ -73,3 +73,4 @@ These are sound, by reading. The other edits add cases or follow a signature.
 | `TestNewStandbyOfALongReplay…`, seed 6 | The first checkpoint followed the reset of its count, so the owner crashed before a standby was hot. | It first waits for that checkpoint. Seeds 0 to 23 pass. |
 | `TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas` | It also passed without the replicas' manifests, on `3cd1378` too. | Its body is `TestForcedRecoveryResumesWithAFollowerThatNoSurvivingWitnessNames`. The name belongs to a new test, which fails without them. |
 | `TestEveryBatchOfMessagesWithOutputsHasAChecksumUnlessTheStateIsLarge` | It asserted the exemption that is WRONG-4. | `TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow` requires more checksums. |
+| `checkHealth`, seed 44 of `TestGraphChangesUnderRandomFaults` | It demanded nine voters, counting four nodes that were rightly degraded: the trial had reduced their disks while they ran. The others, in zones of five, two and two, allow seven. | It accepts the count that the zones allow without such nodes. Nodes that are degraded for any other reason still count. |

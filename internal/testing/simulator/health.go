@@ -16,7 +16,7 @@ func (c *Cluster) WaitUntilHealthy() error { return c.WaitUntil(c.checkHealth) }
 func (c *Cluster) checkHealth() error {
 	active := c.ListActiveNodes()
 	state := active[0].Control.State()
-	var zones []string
+	var zones, upZones []string
 	for _, member := range active {
 		if self := member.Env.Self; !member.Control.IsMember() || !state.IsLive(self) {
 			return fmt.Errorf("node %v is not a member", self)
@@ -26,9 +26,13 @@ func (c *Cluster) checkHealth() error {
 		}
 		record, _ := state.Node(member.Env.Self.Name)
 		zones = append(zones, record.Zone)
+		// A node whose capacity was lowered while it ran counts as full, and stays degraded.
+		if record.Status != controlstate.NodeDegraded || member.Env.Store.Usage().CapacityBytes > smallDiskBytes {
+			upZones = append(upZones, record.Zone)
+		}
 	}
 	voters := listExpectedVoters(state)
-	if minimum := countRequiredVoters(zones); len(voters) < minimum {
+	if minimum := min(countRequiredVoters(zones, len(zones)), countRequiredVoters(upZones, len(zones))); len(voters) < minimum {
 		return fmt.Errorf("voters are %v; expected at least %d", voters, minimum)
 	}
 	for _, voter := range voters {
@@ -46,14 +50,14 @@ func (c *Cluster) checkHealth() error {
 	return nil
 }
 
-// countRequiredVoters returns the minimum voter count, given the zone of each node. It is the largest count from five up at
+// countRequiredVoters returns the minimum voter count, given the zone of each eligible node. It is the largest count from five up at
 // which no zone needs a majority, or the full count if there is none. It does not call the scheduler's zone rule, which it checks.
-func countRequiredVoters(zones []string) int {
+func countRequiredVoters(zones []string, nodeCount int) int {
 	zoneSizes := map[string]int{}
 	for _, zone := range zones {
 		zoneSizes[zone]++
 	}
-	fullCount := min(9, scheduler.CountVoters(len(zones)))
+	fullCount := min(9, scheduler.CountVoters(nodeCount))
 	for count := fullCount; count >= 5; count -= 2 {
 		eligibleCount := 0
 		for _, size := range zoneSizes {
