@@ -69,8 +69,8 @@ These are sound, by reading. The other edits add cases or follow a signature.
 | `checkHealth` | It demanded seven voters in zones of four, two and one nodes. | It has its own rule for zones (`TestClusterWithOneLargeZone…`). |
 | The testbed's check for restarts | It missed a restart after a ballot increase without a step, and accepted a ballot of 0. | It reports both (`checker/restart_test.go`). The simulator's check still has the first gap. |
 | The testbed's check for rewinds | In a run of 300 nodes, it reported a hot standby that had replayed while its owner lived. It read the last checkpoint at the first replayed step, which can be seconds after the restore. | It reads it at the restore. The first new step must also lie beyond the checkpoint at that time (`TestStandbyIsComparedWith…`). That run was not checked again. |
-| `moveEveryTask` of the audit, once in CI | It required a move to any node to succeed, although a starved or stalled node is rightly degraded, and refuses. One cause was [OTHER-27](other-27-degraded-for-outage.md). | It repeats that move while the refusal names a degraded target, within the usual timeout. The move must then succeed as before. |
+| `moveEveryTask` of the audit, once in CI | It required a move to any node to succeed, although a starved or stalled node is rightly degraded, and refuses. One cause was [OTHER-27](other-27-degraded-for-outage.md). | It repeats that move while the refusal names a degraded target, within the usual timeout. The move must then succeed as before. An independent model checker rated this **weaker**: it would no longer notice OTHER-27, which has its own test. |
 | `TestNewStandbyOfALongReplay…`, seed 6 | The first checkpoint followed the reset of its count, so the owner crashed before a standby was hot. | It first waits for that checkpoint. Seeds 0 to 23 pass. |
 | `TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas` | It also passed without the replicas' manifests, on `3cd1378` too. | Its body is `TestForcedRecoveryResumesWithAFollowerThatNoSurvivingWitnessNames`. The name belongs to a new test, which fails without them. |
 | `TestEveryBatchOfMessagesWithOutputsHasAChecksumUnlessTheStateIsLarge` | It asserted the exemption that is WRONG-4. | `TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow` requires more checksums. |
-| `checkHealth`, seed 44 of `TestGraphChangesUnderRandomFaults` | It demanded nine voters, counting four nodes that were rightly degraded: the trial had reduced their disks while they ran. The others, in zones of five, two and two, allow seven. | It accepts the count that the zones allow without such nodes. Nodes that are degraded for any other reason still count. |
+| `checkHealth`, seed 44 of `TestGraphChangesUnderRandomFaults` | It demanded nine voters, counting four nodes that were rightly degraded: the trial had reduced their disks while they ran. The others, in zones of five, two and two, allow seven. | It accepts the count that the zones allow without such nodes. An independent model checker found that justified, but **weaker**: on small disks it omits nodes that are degraded for any reason. |

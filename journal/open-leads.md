@@ -4,49 +4,48 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 
 ## Loss or wrong answer
 
-- A Go consumer with `StopAtEnd` on a node with a stale layout may succeed without a cursor (the stream form of LOSS-41).
-- A consumer of an earlier release may skip results after a forced recovery (LOSS-43).
-- Results that replace lost ones after a forced recovery may reuse their ids, so a consumer that deduplicates would drop them.
-- A forced recovery may undo a change of stages, or be followed by another update under the same revision number.
-- A spool also evicts finished producers after 1,024, so a late first batch may be stored again (WRONG-14).
-- After a rollback, the count of a deleted pipeline satisfies an equal `--min-spooled` (LOSS-40).
+- After a forced recovery had undone a completed rescale (HANG-85), a deleted task restarted from an empty log and repeated acknowledged
+  results (one simulated run). Its replicas had returned without entries. A deleted source was not tried.
+- After a forced recovery, a consumer that sends no epoch may skip results: if another run of its name has subscribed meanwhile, or if a
+  repeated rescale inherits it. `Acknowledge` checks only the highest cursor of each task (LOSS-43).
+- If a pipeline is recreated while a vehicle is away, and its disk is then lost, nothing may report that (LOSS-29). Conversely, a disk record
+  may outlive its pipeline or a drain, so that a routine wipe reports a loss.
+- Two concurrent bootstraps in one directory may leave `bootstrap.json` empty (WRONG-12).
 - A program of subprocess protocol 3 that numbers its replies, instead of copying the step's number, has WRONG-25.
-- Missed counts were too low in 2 of 12 random histories of changes. One is unexplained, and may be the checker's fault.
-  A consumer that first subscribes during an update can get no warning (WRONG-36).
-- An empty node that reaches only the remnant of an earlier cluster for 3 s adopts it (HANG-61).
+- Missed counts were too low in 2 of 12 random histories of changes, before the second fix of WRONG-36. One is unexplained, and may be the checker's fault.
+
+Fixes that are left to try: atomic batches in the log (WRONG-4), a request flag for appending producers (WRONG-11), and refusing fenced nodes of earlier releases (LOSS-17).
 
 ## Hang
 
 - A fleet on a saturated host still [recovers slowly](fault-scenarios.md).
-- A keyed step can store a value that is larger than the space left to copy it. Compaction then stalls, unless a timer deletes it.
-- A batch that starts with a timer and does not fit on the disk is not requeued, so expiry timers wait behind it.
-- At 500 kbit/s and 400 ms, an import of 1.2 MB took 237 s, and the client sent 8 MB. `--timeout` and health see no progress within
-  one slow message, and health then advises more disk. Relayed routes and the Python client were not run on such links.
-- In the simulated radio, followers were still replaced at 8 and 20 KiB/s; `replog/slow_link_test.go` starts at 32 KiB/s.
-- Python's `_resolve_mismatch` asks all partitions, so an unavailable one can block a publish to another.
+- At 500 kbit/s and 400 ms, one message of 2 MB took 210 s and two moves. An owner whose downlink an upload overloads reports packet loss,
+  which the limit of two moves does not cover (HANG-69). An import of 1.2 MB took 237 s, and health then advises more disk.
+- 64 consumer streams on such a link reconnect often. In the simulated radio, followers were still replaced at 8 and 20 KiB/s.
+- After the round trip jumped from 10 ms to 2.5 s, `Fetch` failed with `INSUFFICIENT_REPLICAS` for 30 s (one run).
+- On an overloaded host, delivery took 25 s after a restart of all nodes but two, and a drain on nearly full disks over 60 s.
+- A restarted instance forgets the batch size that did not fit, so alternating small and large outputs pause for 10 s each time (HANG-77).
+- A download sends one probe for each stall, and waits 60 s if that is dropped too (HANG-80).
+- While releases are mixed, a task that no node can run stays under-replicated, so the wait before the next zone does not end (one run).
+- `node revoke X --address X` took effect, but ended with `OUTCOME_UNKNOWN` (one run).
 - `Fetch` limits its senders per task group, so many final stages with large results may overload a node.
-- A few large entries can inflate the estimate of a repair, and delay it on a nearly full disk (HANG-75).
-- Disk reservations omit former followers, so a full one may stall a log until its witnesses return (HANG-21).
 - Matching the records of threads can take quadratic time.
 
 ## Security
 
 - Without a token, each connection can fill its receive window of 8 MiB. Authenticated streams have no shared budget.
-- An artifact with `TOKEN=furrow1…` is not refused.
 - The authority has no name constraints, and the list of revoked nodes is unsigned. Either change needs the offline key or the hosts in advance.
 
 ## Tests
 
-- `TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair` times out on one of seven other seeds.
-- `checkHealth` counts degraded nodes as eligible voters. That failed seed 41575 of `TestGraphChangesUnderRandomFaults` on `c14c979`,
-  in which four nodes stayed degraded for an unknown reason.
-- No test fails if `Fetch` stops deferring its partitions (HANG-48); on three nodes it reads local replicas, so sent bytes show nothing.
-- No test covers the daemon's restart in HANG-12. `TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas` also passes without
-  the replicas' manifests; only `replog`'s salvage test needs them.
+- `TestRandomWorkloadsDrainFullDisks` fails on seed 36 of 60; CI runs six. Keyed state must grow there while other pipelines hold the headroom,
+  which is documented to wait.
+- `TestRollingUpgradeKeepsKeyedStateTimersAndSpools` timed out once, at a load average of 70 on 8 cores.
+- The tests of LOSS-32 need a kernel with `NETLINK_SOCK_DIAG`.
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
 - [Untraced reports](changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
-- No tester has run anything against the fixes of SECURITY-3, 8 and 9, HANG-36, 38, 60 and 63 to 75, LOSS-37, WRONG-25 and 27, and OTHER-9, 10, 14, 23, 25
-  and 26, except for a few runs of HANG-64 and random histories. No tester's run reached the restart of HANG-12. The repairs of the latest finds were rerun only with their own scripts.
+- No tester has run anything against the fixes of SECURITY-3, 8 and 9, LOSS-45, WRONG-20's JSON form and WRONG-39, HANG-48, 61, 79, 81 and 84,
+  and OTHER-27 to 29. The repairs of the latest finds were rerun only with their own scripts.
 
 ## Reproducers that need an adaptation
 
