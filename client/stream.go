@@ -124,6 +124,10 @@ func (s *streamSupervisor) runUntilFailure(ctx context.Context) error {
 }
 
 func (s *streamSupervisor) handleEvent(event streamEvent) error {
+	// The backup stream can be the last one that is open while the nodes of a route change their addresses.
+	if route := event.route; !s.client.config.DisableDiscovery {
+		s.client.learnAddresses(route.GetSpareAddress(), route.GetPreferredAddress(), route.GetFallbackAddress())
+	}
 	switch {
 	case event.attempt == s.backup:
 		s.handleBackupEvent(event)
@@ -194,7 +198,6 @@ func (s *streamSupervisor) setRoute(route *furrowv1.Route) {
 	}
 	if !s.client.config.DisableDiscovery {
 		s.route = route
-		s.client.learnAddresses(route.GetPreferredAddress(), route.GetFallbackAddress())
 	}
 }
 

@@ -112,7 +112,9 @@ class Connection:
                 connection = self._connect(_limit_timeout(silence_timeout, deadline))
                 self._write_request(connection, procedure, body, deadline)
                 response_deadline = time.monotonic() + response_timeout + len(body) * _REPLICATION_SECONDS_PER_BYTE
-                detached_deadline = time.monotonic() + response_timeout + len(body) * _DETACHED_SECONDS_PER_BYTE
+                # A detached node leaves most of the call's time to the others.
+                detached_seconds = min(len(body) * _DETACHED_SECONDS_PER_BYTE, (deadline - time.monotonic()) / 4)
+                detached_deadline = time.monotonic() + response_timeout + detached_seconds
                 # After several attempts, it is likely that no node has a quorum.
                 needs_quorum = unanswered_count < min(2, len(self._addresses) - 1)
                 self._wait_for_response(

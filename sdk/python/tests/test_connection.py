@@ -127,6 +127,13 @@ class ConnectionTest(unittest.TestCase):
             connection.call_procedure("Publish", {"payload": "x" * 800_000})
         self.assertLess(self.network.now, 20)
 
+    def test_largest_request_leaves_detached_node_before_its_deadline(self) -> None:
+        self.network.live_addresses, self.network.detached_hosts = {"rover:1", "mast:1"}, {"rover"}
+        connection = create_connection(["silent:1", "silent:2", "rover:1", "mast:1"])
+        with mock.patch.object(connection, "_search_live_node"):
+            connection.call_procedure("Publish", {"payload": "x" * 20_000_000})
+        self.assertLess(self.network.now, 40)
+
     def test_node_that_fails_after_large_request_is_left_after_three_seconds(self) -> None:
         connection = create_connection(["mast:1", "rover:1"])
         connection.call_procedure("Discover", {})
