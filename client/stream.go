@@ -125,9 +125,7 @@ func (s *streamSupervisor) runUntilFailure(ctx context.Context) error {
 
 func (s *streamSupervisor) handleEvent(event streamEvent) error {
 	// The backup stream can be the last one that is open while the nodes of a route change their addresses.
-	if route := event.route; !s.client.config.DisableDiscovery {
-		s.client.learnAddresses(route.GetSpareAddress(), route.GetPreferredAddress(), route.GetFallbackAddress())
-	}
+	s.client.learnAddresses(event.route.GetSpareAddress(), event.route.GetPreferredAddress(), event.route.GetFallbackAddress())
 	switch {
 	case event.attempt == s.backup:
 		s.handleBackupEvent(event)

@@ -60,3 +60,16 @@ But such a VM does not get its 32 cores: during one run of `dropout`, `/proc/sta
 | `005bf5f` | **Failed** with 43 violations, and 357,344 of 376,402 results. Its steal time was not recorded. |
 
 The profiles have the same shape. The origin of each message and the WAL's file pool add about 1% each.
+
+## Scenarios at `0bb8189`
+
+One run each on a shared 32-core VM, up to three at once.
+
+| Scenario | Busiest host | Outcome |
+| --- | --- | --- |
+| `keyed_state`, `out_of_range`, `quorum_loss`, `overload` | Up to 72% | Passed. |
+| `small_disks` | 49% | **Failed** with 5 violations: 91 of 240,341 results of one pipeline were missing at the deadline. All tasks ran, and results still arrived. |
+| `gray_variant.sh all` | 26% | **Failed** with 42 violations: 4,009 of 108,247 results were missing at the deadline, and still arrived at 700 a second. |
+
+In the gray run, 14 nodes were degraded as the CPU limit of the whole fleet ended, and about 160 tasks moved. Six masts followed 23 s later, each
+with 750 ms of disk lag, and delivery nearly stopped for 20 s. The cause of that lag is not traced.

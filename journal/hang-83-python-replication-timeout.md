@@ -14,3 +14,7 @@
 now gets the earlier allowance (`test_large_request_does_not_wait_for_replication_on_detached_node`).
 
 **Test.** `test_three_transfers_at_500_kbit_do_not_repeat_request`.
+
+**Large messages on a detached node.** An independent model tester of client records found that 6 MiB still used up the call's 60 s there.
+That wait now takes at most a quarter of the remaining time (`test_largest_request_leaves_detached_node_before_its_deadline`). A fixed
+cap of 5 s was not taken, because it would shorten the wait on a slow link on which no node has a quorum.

@@ -23,7 +23,8 @@ Fixes that are left to try: atomic batches in the log (WRONG-4), a request flag 
   which the limit of two moves does not cover (HANG-69). An import of 1.2 MB took 237 s, and health then advises more disk.
 - 64 consumer streams on such a link reconnect often. In the simulated radio, followers were still replaced at 8 and 20 KiB/s.
 - After the round trip jumped from 10 ms to 2.5 s, `Fetch` failed with `INSUFFICIENT_REPLICAS` for 30 s (one run).
-- On an overloaded host, delivery took 25 s after a restart of all nodes but two, and a drain on nearly full disks over 60 s.
+- On a loaded host, delivery took 21 to 25 s after a restart of all nodes but two (seven runs), and a drain on nearly full disks over 60 s.
+- After a CPU limit on the whole fleet, [23 nodes were degraded](fault-scenarios.md) for disk lag. A rescale during a failover is refused with the final code `INVALID_SPEC`.
 - A restarted instance forgets the batch size that did not fit, so alternating small and large outputs pause for 10 s each time (HANG-77).
 - A download sends one probe for each stall, and waits 60 s if that is dropped too (HANG-80).
 - While releases are mixed, a task that no node can run stays under-replicated, so the wait before the next zone does not end (one run).
@@ -44,7 +45,7 @@ Fixes that are left to try: atomic batches in the log (WRONG-4), a request flag 
 - The tests of LOSS-32 need a kernel with `NETLINK_SOCK_DIAG`.
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
 - [Untraced reports](changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
-- No tester has run anything against the fixes of SECURITY-3, 8 and 9, LOSS-45, WRONG-20's JSON form and WRONG-39, HANG-48, 61, 79, 81 and 84,
+- No tester has run anything against the fixes of SECURITY-3, 8 and 9, LOSS-45, WRONG-20's JSON form and WRONG-39, HANG-48, 61, 79, 81, 84 and 87,
   and OTHER-27 to 29. The repairs of the latest finds were rerun only with their own scripts.
 
 ## Reproducers that need an adaptation
