@@ -73,3 +73,10 @@ One run each on a shared 32-core VM, up to three at once.
 
 In the gray run, 14 nodes were degraded as the CPU limit of the whole fleet ended, and about 160 tasks moved. Six masts followed 23 s later, each
 with 750 ms of disk lag, and delivery nearly stopped for 20 s. The cause of that lag is not traced.
+
+It is no regression. Two further pairs ran side by side, on a host that was 66 to 68% busy:
+
+| Commit | Outcome | Degraded nodes |
+| --- | --- | --- |
+| `005bf5f` | **Failed** twice; 6,973 and 3,188 results were missing. | 26 and 25 |
+| `b8451b3` | Passed twice, with 9 and 13 s to spare. | 22 and 23 |
