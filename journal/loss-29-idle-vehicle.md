@@ -44,6 +44,25 @@ were only in memory, and are now stored (`TestDiskRecordOfAnIdleProducerOutlasts
 **Cost.** Up to two control operations for a spool whose first upload takes over 5 s, and about 40 bytes of control state meanwhile. It needs protocol version 3. A node with an idle producer advances its mark every 5 s,
 and its replacement raises a report even if nothing was spooled.
 
+## A replaced disk whose pipeline was recreated
+
+**Found by** a model tester, by reading. A model developer reproduced it in the simulator.
+
+**Symptom.** A vehicle uploaded, left, spooled, and lost its disk. Nothing was reported if its pipeline had been recreated meanwhile, or if the new disk never spooled for that stage.
+Conversely, a routine wipe raised a report if an idle producer's pipeline had been deleted, or after a drain.
+
+**Cause.** The first upload removed the disk record, and left the report to a task's position. That ends with its pipeline, and only a spool of that stage reads it.
+A node without spools never removed its record.
+
+**Fix.** The record stays while the disk has messages, or a source stage exists under a name for which a producer has ever called the node. A drain removes it once the
+spools are empty, until the next call of a producer, a restart or the drain's cancellation.
+
+**Rejected.** Recording the pipeline's id with the disk, to report only after a recreation. It misses the disk that never spools again.
+
+**Cost.** About 40 bytes of control state for each node that spools. Its wipe without a drain raises a report at once, besides that of each stage. A node keeps the names of all stages that it has spooled for.
+
+**Test.** `TestReplacedDiskIsReportedAfterItsPipelineWasRecreated`, `TestDiskRecordEndsWithItsPipeline`, and the others in their file.
+
 ## What remains, and why
 
 A lost disk whose first producer started out of range. To every other node, its history equals that of a node that never spools, so a report would have to follow every wipe

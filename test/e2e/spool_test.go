@@ -152,10 +152,13 @@ func TestStaleAndLostSpoolDisksAreReported(t *testing.T) {
 	d.rebootDrone(func(directory string) { require.NoError(t, os.RemoveAll(directory)) })
 	d.spoolFrames(21, 25)
 	d.requireFrames(21, 25)
-	reports := d.listSpools("loss")
-	require.Len(t, reports, len(d.clients))
-	for _, report := range reports {
-		require.Contains(t, report.Cause, "the stage has 40 messages from the spool of node node6")
+	d.waitUntil("the disk and each stage have a report", func() bool { return len(d.listSpools("loss")) == 1+len(d.clients) })
+	for index, report := range d.listSpools("loss") {
+		if index == 0 {
+			require.Contains(t, report.Cause, "the disk of node node6 was replaced")
+		} else {
+			require.Contains(t, report.Cause, "the stage has 40 messages from the spool of node node6")
+		}
 		d.runCommand("", "spool", "discard", report.ID)
 	}
 	require.Empty(t, d.listSpools("held", "loss"))

@@ -88,18 +88,6 @@ func TestReplacedDiskThatHadUploadedNothingIsReported(t *testing.T) {
 	}
 }
 
-func TestFirstUploadRemovesTheDiskRecord(t *testing.T) {
-	c := startCamera(t)
-	isRecorded := func() bool {
-		_, found := c.DrawActiveNode().Control.State().GetSpoolDisk(c.drone.Name)
-		return found
-	}
-	c.waitUntil("the disk is recorded", isRecorded)
-	c.capture(1, 0)
-	c.World.RunFor(time.Second)
-	require.False(t, isRecorded())
-}
-
 func TestDiskRecordOfAnIdleProducerOutlastsARestart(t *testing.T) {
 	c := startCamera(t)
 	c.requireFrames(c.capture(1, 0))
@@ -115,6 +103,7 @@ func TestDiskRecordOfAnIdleProducerOutlastsARestart(t *testing.T) {
 		return found
 	}
 	c.waitUntil("the disk is recorded", isRecorded)
+	c.deletePipeline()
 	c.reboot()
 	c.World.RunFor(20 * time.Second)
 	require.True(t, isRecorded())

@@ -138,9 +138,8 @@ func (s *Service) appendMessages(request Request) (_ Position, err error) {
 	open := s.findOpenSpool(request.PipelineID, request.Stage)
 	if open != nil {
 		producer = open.producers[request.Producer]
-	} else {
-		s.addAwaitedTarget(request)
 	}
+	s.recordProducerCall(request)
 	if producer != nil {
 		err = open.checkLostMessages(request, producer)
 	} else if request.MinSpooledCount > 0 {

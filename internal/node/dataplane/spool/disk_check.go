@@ -57,7 +57,7 @@ func (s *Service) markIdleDisk() {
 }
 
 func (s *Service) scheduleMark() {
-	if s.markAlarm.Reset(idleMarkInterval); len(s.spools)+len(s.awaitedTargets) > 0 {
+	if s.markAlarm.Reset(idleMarkInterval); len(s.spools) > 0 || s.needsDiskRecord() || s.isDiskRecordOutdated() {
 		s.markAlarm.FireWithin(spoolMarkInterval)
 	}
 }

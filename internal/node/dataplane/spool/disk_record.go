@@ -2,92 +2,109 @@ package spool
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
-	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/spool/spoolpb"
 	"furrow.example/furrow/internal/platform"
 )
 
-// A task's position shows a new disk that its predecessor had a spool. Until the first upload, a record in the control
-// state does. A node that no producer uses has none, so the replacement of its disk needs no operator.
+// A record in the control state shows a new disk that its predecessor may have had spooled messages. A task's position
+// does not suffice, because it ends with its pipeline, and is read only if the new disk spools for that stage. A node
+// that no producer uses has no record, so the replacement of its disk needs no operator.
 
-// addAwaitedTarget follows a request for a stage that has no open spool. It is stored, because the producer may outlive this process.
-func (s *Service) addAwaitedTarget(request Request) {
-	if index := xxhash.Sum64String(fmt.Sprint(request.PipelineID, "/", request.Stage)); s.awaitedTargets[index] == nil {
-		s.awaitedTargets[index] = request.getTarget()
-		s.env.Store.Put(nameStream(0, awaitedTargetStream), index, platform.Encode(s.awaitedTargets[index]))
+// addUsedTarget stores the names of target, because its producer may outlive both this process and the pipeline.
+func (s *Service) addUsedTarget(target *spoolpb.Target) (isNew bool) {
+	index := xxhash.Sum64String(fmt.Sprint(target.GetPipeline(), "/", target.GetStage()))
+	if isNew = s.usedTargets[index] == nil; isNew {
+		s.usedTargets[index] = &spoolpb.Target{Pipeline: target.GetPipeline(), Stage: target.GetStage()}
+		s.env.Store.Put(nameStream(0, usedTargetStream), index, platform.Encode(s.usedTargets[index]))
 	}
-	s.markAlarm.FireWithin(spoolMarkInterval)
+	return isNew
 }
 
-func (s *Service) loadAwaitedTargets() {
-	stream := nameStream(0, awaitedTargetStream)
+// loadUsedTargets follows loadSpools, because an earlier release has stored only the spools.
+func (s *Service) loadUsedTargets() {
+	stream := nameStream(0, usedTargetStream)
 	for _, index := range s.env.Store.ListIndexes(stream) {
 		if target := readRecord[spoolpb.Target](s.env.Store, stream, index); target != nil {
-			s.awaitedTargets[index] = target
+			s.usedTargets[index] = target
+		}
+	}
+	for _, loaded := range platform.ListSortedValues(s.spools) {
+		if !loaded.state.IsClosed {
+			s.addUsedTarget(loaded.state.Target)
 		}
 	}
 }
 
-// pruneAwaitedTargets requires a current view.
-func (s *Service) pruneAwaitedTargets() {
-	for _, index := range slices.Sorted(maps.Keys(s.awaitedTargets)) {
-		id, stage := ident.PipelineID(s.awaitedTargets[index].PipelineId), s.awaitedTargets[index].Stage
-		if pipeline, found := s.control.State().Pipeline(id); !found || len(listSourceTasks(pipeline, stage)) == 0 || s.findOpenSpool(id, stage) != nil {
-			delete(s.awaitedTargets, index)
-			s.env.Store.Delete(nameStream(0, awaitedTargetStream), index, index+1)
+// recordProducerCall follows every request of a producer.
+func (s *Service) recordProducerCall(request Request) {
+	if s.addUsedTarget(request.getTarget()) || s.isDraining && !s.hasCallDuringDrain {
+		s.hasCallDuringDrain = s.isDraining
+		s.scheduleRecordUpdate()
+		s.markAlarm.FireWithin(spoolMarkInterval)
+	}
+}
+
+// updateDrainState reports whether a drain of this node has started or ended. It stays in effect while the node is Down.
+func (s *Service) updateDrainState() (hasChanged bool) {
+	node, found := s.control.State().Node(s.env.Self.Name)
+	if !found || node.Member != s.env.Self || node.Status == controlstate.NodeDown || s.isDraining == (node.Status == controlstate.NodeDraining) {
+		return false
+	}
+	s.isDraining, s.hasCallDuringDrain = !s.isDraining, false
+	return true
+}
+
+// needsDiskRecord reports whether the disk has spooled messages, or is expected to get some out of range.
+func (s *Service) needsDiskRecord() bool {
+	if s.usage.UsedBytes > 0 {
+		return true
+	}
+	if s.isDraining && !s.hasCallDuringDrain {
+		return false
+	}
+	for _, target := range s.usedTargets {
+		if pipeline, found := s.control.State().PipelineByName(target.Pipeline); found && len(listSourceTasks(pipeline, target.Stage)) > 0 {
+			return true
 		}
 	}
+	return false
+}
+
+func (s *Service) isDiskRecordOutdated() bool {
+	recorded, isRecorded := s.control.State().GetSpoolDisk(s.env.Self.Name)
+	return (isRecorded != s.needsDiskRecord() || isRecorded && !recorded.HasSameDisk(s.env.Self)) &&
+		s.control.State().ProtocolVersion() >= controlstate.SpoolDiskProtocolVersion
 }
 
 // updateDiskRecord reports the loss of a recorded disk, and proposes the record that this one needs. The next call repeats a failed proposal.
 func (s *Service) updateDiskRecord() {
-	state, self := s.control.State(), s.env.Self
-	if !s.control.IsConnected() {
+	self := s.env.Self
+	if s.isProposingRecord || !s.control.IsConnected() || !s.isDiskRecordOutdated() {
 		return
 	}
-	if s.pruneAwaitedTargets(); state.ProtocolVersion() < controlstate.SpoolDiskProtocolVersion {
-		return
+	if recorded, found := s.control.State().GetSpoolDisk(self.Name); found && !recorded.HasSameDisk(self) && !s.hasReportedReplacement {
+		s.hasReportedReplacement = true
+		s.reportLoss("disk", nil, "the disk of node %s was replaced; any messages that the previous one had spooled "+
+			"are lost unless they were uploaded before", self.Name)
 	}
-	needsRecord := len(s.awaitedTargets) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(s.spools)), (*spool).isUnknownToTasks)
-	switch recorded, isRecorded := state.GetSpoolDisk(self.Name); {
-	case isRecorded && !recorded.HasSameDisk(self):
-		if !s.hasReportedReplacement {
-			s.hasReportedReplacement = true
-			s.reportLoss("disk", nil, "the disk of node %s was replaced; any messages that the previous one had spooled "+
-				"are lost unless they were uploaded before", self.Name)
-		}
-	case needsRecord == isRecorded:
-		return
-	case isRecorded && len(s.spools) == 0: // The producer of an earlier run may return when the node is out of range.
-		return
-	}
+	s.isProposingRecord = true
 	s.env.Store.Sync(func() { // The report must outlast the record.
-		operations := []controlstate.Operation{controlstate.SetSpoolDisk{Member: self, IsRecorded: needsRecord}}
-		s.control.Propose(0, operations, spoolMarkInterval, func([]error, error) {
-			if needsRecord {
+		operations := []controlstate.Operation{controlstate.SetSpoolDisk{Member: self, IsRecorded: s.needsDiskRecord()}}
+		s.control.Propose(0, operations, spoolMarkInterval, func(results []error, err error) {
+			if s.isProposingRecord = false; err == nil && results[0] == nil {
 				s.scheduleRecordUpdate()
 			}
 		})
 	})
 }
 
-// scheduleRecordUpdate follows an event that may have outdated a record of this node's name, if there is one.
+// scheduleRecordUpdate follows an event that may have outdated the record of this node's name.
 func (s *Service) scheduleRecordUpdate() {
-	if recorded, found := s.control.State().GetSpoolDisk(s.env.Self.Name); found && (recorded.HasSameDisk(s.env.Self) || !s.hasReportedReplacement) {
+	if !s.isProposingRecord && s.control.IsMember() && s.isDiskRecordOutdated() {
 		s.markAlarm.FireWithin(0)
 	}
-}
-
-// isUnknownToTasks reports whether the spool has or accepts messages, and its stage has acknowledged none of this node's.
-func (s *spool) isUnknownToTasks() bool {
-	if s.state.IsClosed {
-		return len(s.batches) > 0 && s.findOpenSpool(ident.PipelineID(s.state.Target.GetPipelineId()), s.state.Target.GetStage()) == nil
-	}
-	return !slices.ContainsFunc(s.state.Partitions, func(partition *spoolpb.Partition) bool { return partition.Position.GetSequence() > 0 })
 }

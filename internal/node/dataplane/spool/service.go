@@ -51,8 +51,10 @@ type Service struct {
 	// currentRuns holds the Request.RunID that has last read a position, by hashProducerPath. No request outlives the process.
 	// When it is full, it becomes previousRuns.
 	currentRuns, previousRuns map[uint64]uint64
-	// awaitedTargets holds the stages that have a producer, and no open spool yet, by their index in awaitedTargetStream.
-	awaitedTargets map[uint64]*spoolpb.Target
+	// usedTargets holds the names of the stages for which a producer has called this node, by their index in usedTargetStream.
+	usedTargets                    map[uint64]*spoolpb.Target
+	isDraining, hasCallDuringDrain bool
+	isProposingRecord              bool
 	// hasReportedReplacement keeps a discarded report from returning before the disk record has changed.
 	hasReportedReplacement bool
 }
@@ -60,9 +62,9 @@ type Service struct {
 // New loads the stored spools, which may hold limitBytes together, and resumes their upload.
 func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes int64) *Service {
 	s := &Service{env: env, control: control, gateway: gateway, spools: map[uint64]*spool{}, usage: Usage{LimitBytes: limitBytes}}
-	s.currentRuns, s.awaitedTargets = map[uint64]uint64{}, map[uint64]*spoolpb.Target{}
-	s.loadAwaitedTargets()
+	s.currentRuns, s.usedTargets = map[uint64]uint64{}, map[uint64]*spoolpb.Target{}
 	s.checkDisk(s.loadSpools())
+	s.loadUsedTargets()
 	s.markAlarm = platform.NewAlarm(env.Clock, s.markIdleDisk)
 	s.scheduleMark()
 	env.Store.WatchDamage(platform.SpaceSpool, s.handleDamage)
@@ -70,7 +72,7 @@ func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes
 	control.Watch(func(change controlstate.Change) {
 		hasJoined := control.IsMember() && !wasMember
 		wasMember, s.hasJoined = control.IsMember(), s.hasJoined || hasJoined
-		if hasJoined {
+		if s.updateDrainState() || hasJoined || len(change.Pipelines) > 0 {
 			s.scheduleRecordUpdate()
 		}
 		if hasJoined || len(change.Pipelines) > 0 {

@@ -217,9 +217,6 @@ func (s *session) completeGroups() {
 
 func (s *session) trimGroup(trimmed *group) {
 	spool := s.spool
-	if spool.isUnknownToTasks() {
-		spool.scheduleRecordUpdate()
-	}
 	var counted []*spoolpb.Producer
 	for index, batch := range trimmed.batches {
 		spool.usage.AcknowledgedCount += batch.sentCount

@@ -119,6 +119,7 @@ func (s *spool) countBatches(sign int64, counted ...batchInfo) {
 		s.usage.UsedBytes += sign * int64(batch.bytes)
 		if s.maxBatchBytes = max(s.maxBatchBytes, int64(batch.bytes)); s.usage.UsedBytes == 0 {
 			s.maxBatchBytes = 0
+			s.scheduleRecordUpdate()
 		}
 	}
 }

@@ -34,8 +34,8 @@ const (
 	verifiedRunStream
 	// commitMarkerStream has one record, at index 0. See commitBatches.
 	commitMarkerStream
-	// awaitedTargetStream has the Targets of Service.awaitedTargets.
-	awaitedTargetStream
+	// usedTargetStream has the Targets of Service.usedTargets.
+	usedTargetStream
 )
 
 const (
