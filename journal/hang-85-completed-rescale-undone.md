@@ -2,7 +2,7 @@
 
 **Found by** an independent model tester of LOSS-45's fix. It takes a recovery on nodes that all missed the rescale, and the return of the others.
 
-**Symptom.** The old tasks are `data_unavailable`. The repetition is refused, or its new tasks never run. No result is wrong.
+**Symptom.** The old tasks are `data_unavailable`. The repetition is refused, or its new tasks never run. No result is wrong since the fix of LOSS-46.
 
 **Cause.** The recovered state names the old tasks, whose logs the rescale has deleted, and lacks their successors.
 

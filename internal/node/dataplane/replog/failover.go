@@ -31,6 +31,7 @@ type fencedReplica struct {
 	member ident.Member
 	// held includes damaged.
 	held, damaged manifest.Extents
+	lacksHistory  bool
 }
 
 // startFailover registers the Log. Unless that is a claim, the local replica has been fenced.
@@ -92,6 +93,7 @@ func (l *Log) finishFencing() {
 	l.phase = phaseAdopting
 	l.local.ReplaceEarlierBounds(highest.WriterEpoch(), highest.FirstIndex, highest.CommitIndex)
 	holdings := l.local.ReportToFailover(l.epoch)
+	holdings.LacksHistory = l.local.LacksHistory(highest.WriterEpoch(), l.epoch)
 	l.assumeManifest(highest, l.limitSalvagedCommitIndex(highest, holdings))
 	for _, segment := range highest.Segments {
 		for _, member := range segment.Replicas {
@@ -113,7 +115,7 @@ func (l *Log) handleFenceReplicaReply(from ident.Member, reply *replogpb.Holding
 func (l *Log) recordFencedReplica(member ident.Member, holdings manifest.Holdings) {
 	for position, named := range l.layout.LastSegment().Replicas {
 		if member.HasSameDisk(named) {
-			l.failover.replies[position] = &fencedReplica{member: member, held: holdings.Extents, damaged: holdings.Damaged}
+			l.failover.replies[position] = &fencedReplica{member: member, held: holdings.Extents, damaged: holdings.Damaged, lacksHistory: holdings.LacksHistory}
 		}
 	}
 }
@@ -165,6 +167,8 @@ func (l *Log) findRequiredIndex() (requiredIndex uint64, isKnown bool) {
 	for position, reply := range l.failover.replies {
 		switch {
 		case reply == nil || l.isDamaged(reply):
+		case reply.lacksHistory:
+			longestRestarted = max(longestRestarted, l.findEnd(reply.held))
 		case reply.member == l.layout.LastSegment().Replicas[position]:
 			shortestUnrestarted = min(shortestUnrestarted, l.findEnd(reply.held))
 		default:
@@ -192,7 +196,7 @@ func (l *Log) canTrustRestarted() bool {
 	hasIntact, hasUnverified, areOthersLost := false, false, true
 	for position, named := range l.layout.LastSegment().Replicas {
 		switch reply := l.failover.replies[position]; {
-		case reply != nil && l.isDamaged(reply):
+		case reply != nil && (l.isDamaged(reply) || l.hasDeletedLog(reply)):
 		case reply != nil:
 			verdict := l.verifyDisk(request, named, reply.member)
 			hasIntact = hasIntact || verdict == diskmark.Intact

@@ -43,6 +43,13 @@ func precedesGeneration(layout *manifest.Manifest, epoch uint64) bool {
 	return layout.WriterEpoch() < controlstate.TruncateToGeneration(epoch)
 }
 
+// hasDeletedLog reports whether the replica of reply, which may be nil, counts as lost because it lacks the log's history.
+// If an earlier segment exists, it may instead be a new follower that no write has reached. It then counts as restarted, which
+// cannot yield an empty log, because the entries of that segment must be fetched.
+func (l *Log) hasDeletedLog(reply *fencedReplica) bool {
+	return reply != nil && reply.lacksHistory && len(l.layout.Segments) == 1
+}
+
 // isAbandoned reports whether a salvaging failover has stopped waiting for member.
 func (s *session) isAbandoned(request *retry, member ident.Member) bool {
 	return s.isSalvaging && request.isOverdue() && s.peers.isDownFor(member.Name, 0)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
@@ -123,4 +124,57 @@ func TestWriteOfProtocolVersion2BeforeTheViewKeepsDiscardedBoundsReplaceable(t *
 	write.ReplacesEarlierBounds = true
 	follower.service.server.serveWrite(origin, write)
 	require.Equal(t, 1, c.countEntries("n1"))
+}
+
+// deleteReplica has the effect of a deletion that a later forced recovery undoes.
+func (c *cluster) deleteReplica(name string) {
+	c.nodes[name].service.replicas.Delete(c.histories[0].task)
+	c.nodes[name].env.Store.Sync(func() {})
+	c.RunFor(5 * testSyncDelay)
+}
+
+func TestSalvageIgnoresUnrestartedReplicasThatHaveDeletedTheLog(t *testing.T) {
+	c, first := startLog(t, 6, 10)
+	replicas := first.listReplicas()
+	c.RunFor(3 * time.Second)
+	c.Host(replicas[2]).Crash()
+	first.log.Close()
+	c.Host(replicas[2]).Start()
+	c.deleteReplica(replicas[0])
+	c.deleteReplica(replicas[1])
+	second := c.salvageOn(replicas[1])
+	require.EqualValues(t, 10, second.commitIndex)
+	second.requireComplete()
+}
+
+func TestDeletedLogStaysUnavailableAcrossFailoversAndRestarts(t *testing.T) {
+	c, first := startLog(t, 6, 10)
+	replicas := first.listReplicas()
+	c.RunFor(3 * time.Second)
+	first.log.Close()
+	for _, name := range replicas {
+		c.deleteReplica(name)
+	}
+	survivor, _ := c.authority.State().Node(replicas[0])
+	c.authority.StartGeneration(*survivor)
+	for _, name := range replicas {
+		owner := first.history.startOn(name, "")
+		c.RunFor(30 * time.Second)
+		require.Equal(t, errcode.DataUnavailable, owner.log.Status().Code)
+		require.Contains(t, owner.log.Status().Reason, "deleted the log")
+		c.Host(name).Crash()
+		c.Host(name).Start()
+		c.RunFor(time.Second)
+	}
+}
+
+func TestSalvageResumesAnEmptyLogFromOneRestartedReplica(t *testing.T) {
+	c, first := startLog(t, 6, 0)
+	replicas := first.listReplicas()
+	c.RunFor(3 * time.Second)
+	first.log.Close()
+	c.Host(replicas[2]).Crash()
+	c.Host(replicas[2]).Start()
+	c.failNodes(replicas[0], replicas[1])
+	c.salvageOn(replicas[2]).commitEntries(1, 100)
 }

@@ -182,7 +182,9 @@ func (s *server) serveFenceReplica(origin request, request *replogpb.FenceReplic
 		return
 	}
 	target.ReplaceEarlierBounds(min(request.GetWriterEpoch(), origin.epoch), 1, 0)
-	reply := &replogpb.Message_FenceReplicaReply{FenceReplicaReply: target.ReportToFailover(origin.epoch).Encode()}
+	holdings := target.ReportToFailover(origin.epoch)
+	holdings.LacksHistory = target.LacksHistory(request.GetWriterEpoch(), origin.epoch)
+	reply := &replogpb.Message_FenceReplicaReply{FenceReplicaReply: holdings.Encode()}
 	s.sendReply(origin, platform.ClassUrgent, &replogpb.Message{Body: reply})
 }
 

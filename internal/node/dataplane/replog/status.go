@@ -53,6 +53,10 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 	}
 	if l.phase == phaseAdopting && l.isWaitingForReplica() {
 		replicas := l.layout.LastSegment().Replicas
+		if !slices.ContainsFunc(l.failover.replies[:], func(reply *fencedReplica) bool { return !l.hasDeletedLog(reply) }) {
+			return errcode.DataUnavailable, fmt.Sprintf(
+				"the replicas %s have deleted the log, and a forced recovery has undone the task's deletion; submit a new pipeline", joinNames(replicas[:]))
+		}
 		return errcode.DataUnavailable, fmt.Sprintf(
 			"the entries after index %d are stored on %s; one whose disk is known to be intact must be reachable",
 			l.commitIndex, joinNames(replicas[:]))

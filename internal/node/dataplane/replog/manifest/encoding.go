@@ -82,13 +82,17 @@ type Holdings struct {
 	FirstIndex uint64
 	// CommitIndex is a lower bound of the commit index, and at least FirstIndex-1.
 	CommitIndex uint64
+	// LacksHistory means that the replica may have deleted the log before a forced recovery. Only the reply to a fence sets it.
+	LacksHistory bool
 }
 
 const numbersPerExtent = 3
 
 // Encode returns the wire form of h.
 func (h Holdings) Encode() *replogpb.Holdings {
-	return &replogpb.Holdings{Extents: h.Extents.encode(), DamagedExtents: h.Damaged.encode(), FirstIndex: h.FirstIndex, CommitIndex: h.CommitIndex}
+	return &replogpb.Holdings{
+		Extents: h.Extents.encode(), DamagedExtents: h.Damaged.encode(), FirstIndex: h.FirstIndex, CommitIndex: h.CommitIndex, LacksHistory: h.LacksHistory,
+	}
 }
 
 func (x Extents) encode() []uint64 {
@@ -101,7 +105,7 @@ func (x Extents) encode() []uint64 {
 
 // DecodeHoldings is the inverse of Holdings.Encode. isValid is false if encoded is nil or breaks an invariant.
 func DecodeHoldings(encoded *replogpb.Holdings) (decoded Holdings, isValid bool) {
-	decoded = Holdings{FirstIndex: encoded.GetFirstIndex(), CommitIndex: encoded.GetCommitIndex()}
+	decoded = Holdings{FirstIndex: encoded.GetFirstIndex(), CommitIndex: encoded.GetCommitIndex(), LacksHistory: encoded.GetLacksHistory()}
 	isValid = encoded != nil && decoded.Extents.addEncoded(encoded.Extents) && decoded.Damaged.addEncoded(encoded.DamagedExtents)
 	return decoded, isValid && AreValidBounds(decoded.FirstIndex, decoded.CommitIndex)
 }

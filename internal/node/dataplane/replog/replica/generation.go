@@ -27,6 +27,13 @@ func (r *Replica) HasEarlierBounds(epoch uint64) bool {
 	return r.generation < controlstate.GenerationOf(epoch)
 }
 
+// LacksHistory reports whether a forced recovery separates the owner of epoch from that of writerEpoch, and the replica has
+// no record of a write from before it. The recovery may then have undone a deletion that the replica has executed.
+func (r *Replica) LacksHistory(writerEpoch, epoch uint64) bool {
+	writerGeneration := controlstate.GenerationOf(writerEpoch)
+	return writerGeneration < controlstate.GenerationOf(epoch) && (r.accepted.Epoch == 0 || r.firstGeneration > writerGeneration)
+}
+
 // deleteDiscardedEntries deletes the entries of earlier generations at the indexes that the known manifest gives to its own.
 func (r *Replica) deleteDiscardedEntries() {
 	firstEpoch := controlstate.TruncateToGeneration(r.known.WriterEpoch())

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform"
@@ -24,6 +25,8 @@ type Replica struct {
 	holdings manifest.Holdings
 	// generation is the cluster generation of the first index and the commit index in holdings.
 	generation uint64
+	// firstGeneration is the cluster generation of the first accepted version.
+	firstGeneration uint64
 	// damaged is disjoint from holdings.Extents. sizes counts both.
 	damaged manifest.Extents
 	sizes   sizeIndex
@@ -53,6 +56,9 @@ func (r *Replica) IsFenced(epoch uint64) bool { return epoch < r.fenceEpoch }
 // Accept records a write to the replica set with this version. Older evidence can then no longer release the replica.
 func (r *Replica) Accept(version manifest.Version) {
 	if version.IsAfter(r.accepted) {
+		if r.accepted.Epoch == 0 {
+			r.firstGeneration = controlstate.GenerationOf(version.Epoch)
+		}
 		r.accepted = version
 		r.storeRecord()
 	}
@@ -192,5 +198,7 @@ func (r *Replica) storeRecord() {
 		CommitIndex: r.holdings.CommitIndex,
 		Generation:  &r.generation,
 		Manifest:    r.recordedManifest,
+
+		FirstGeneration: r.firstGeneration,
 	}))
 }

@@ -58,7 +58,7 @@ func Load(disk platform.Store) *Store {
 		loaded := store.GetOrCreate(ident.TaskID(task))
 		loaded.fenceEpoch, loaded.accepted = record.FenceEpoch, manifest.DecodeVersion(record.Accepted)
 		loaded.holdings.FirstIndex, loaded.holdings.CommitIndex = record.FirstIndex, record.CommitIndex
-		loaded.recordedManifest = record.Manifest
+		loaded.recordedManifest, loaded.firstGeneration = record.Manifest, record.FirstGeneration
 		if loaded.generation = record.GetGeneration(); record.Generation == nil {
 			loaded.generation = controlstate.GenerationOf(loaded.accepted.Epoch)
 		}

@@ -1662,8 +1662,11 @@ type Holdings struct {
 	CommitIndex uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The part of extents that the replica cannot read. Only the reply to a FenceReplica lists such entries.
 	DamagedExtents []uint64 `protobuf:"varint,4,rep,packed,name=damaged_extents,json=damagedExtents,proto3" json:"damaged_extents,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replica has no record of a write from the cluster generation of FenceReplica.writer_epoch or an earlier one, so it
+	// may have deleted the log. Only the reply to a FenceReplica of a later generation sets this.
+	LacksHistory  bool `protobuf:"varint,5,opt,name=lacks_history,json=lacksHistory,proto3" json:"lacks_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
@@ -1722,6 +1725,13 @@ func (x *Holdings) GetDamagedExtents() []uint64 {
 		return x.DamagedExtents
 	}
 	return nil
+}
+
+func (x *Holdings) GetLacksHistory() bool {
+	if x != nil {
+		return x.LacksHistory
+	}
+	return false
 }
 
 // Version is the encoding of manifest.Version.
@@ -1865,9 +1875,11 @@ type ReplicaRecord struct {
 	// The cluster generation of first_index and commit_index. If it is absent, that is the generation of accepted.
 	Generation *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	// The newest manifest that the replica was sent. Only a salvage reads it.
-	Manifest      *Manifest `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Manifest *Manifest `protobuf:"bytes,6,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The cluster generation of the first write that the replica has accepted.
+	FirstGeneration uint64 `protobuf:"varint,7,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaRecord) Reset() {
@@ -1940,6 +1952,13 @@ func (x *ReplicaRecord) GetManifest() *Manifest {
 		return x.Manifest
 	}
 	return nil
+}
+
+func (x *ReplicaRecord) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
 }
 
 // WitnessRecord is what a witness stores for one log.
@@ -2253,13 +2272,14 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x12\n" +
-	"\x04data\x18\x03 \x03(\fR\x04data\"\x91\x01\n" +
+	"\x04data\x18\x03 \x03(\fR\x04data\"\xb6\x01\n" +
 	"\bHoldings\x12\x18\n" +
 	"\aextents\x18\x01 \x03(\x04R\aextents\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12'\n" +
-	"\x0fdamaged_extents\x18\x04 \x03(\x04R\x0edamagedExtents\"9\n" +
+	"\x0fdamaged_extents\x18\x04 \x03(\x04R\x0edamagedExtents\x12#\n" +
+	"\rlacks_history\x18\x05 \x01(\bR\flacksHistory\"9\n" +
 	"\aVersion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\acounter\x18\x02 \x01(\x04R\acounter\"\x96\x03\n" +
@@ -2277,7 +2297,7 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\aSegment\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x123\n" +
-	"\breplicas\x18\x02 \x03(\v2\x17.furrow.ident.v1.MemberR\breplicas\"\x97\x02\n" +
+	"\breplicas\x18\x02 \x03(\v2\x17.furrow.ident.v1.MemberR\breplicas\"\xc2\x02\n" +
 	"\rReplicaRecord\x12\x1f\n" +
 	"\vfence_epoch\x18\x01 \x01(\x04R\n" +
 	"fenceEpoch\x125\n" +
@@ -2288,7 +2308,8 @@ const file_furrow_replog_v1_replog_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01\x126\n" +
-	"\bmanifest\x18\x06 \x01(\v2\x1a.furrow.replog.v1.ManifestR\bmanifestB\r\n" +
+	"\bmanifest\x18\x06 \x01(\v2\x1a.furrow.replog.v1.ManifestR\bmanifest\x12)\n" +
+	"\x10first_generation\x18\a \x01(\x04R\x0ffirstGenerationB\r\n" +
 	"\v_generation\"\xa4\x01\n" +
 	"\rWitnessRecord\x12\x1f\n" +
 	"\vfence_epoch\x18\x01 \x01(\x04R\n" +
