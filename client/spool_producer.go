@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -58,7 +59,7 @@ type SpoolProducer struct {
 // cluster since the pipeline was submitted.
 func (c *Client) NewSpoolProducer(ctx context.Context, config SpoolConfig) (*SpoolProducer, error) {
 	p := &SpoolProducer{client: c, config: config, isAnonymous: config.Name == "", runID: mathrand.Uint64()}
-	p.config.Address, p.config.Name = cmp.Or(config.Address, DefaultSpoolAddress), cmp.Or(config.Name, rand.Text())
+	p.config.Address, p.config.Name = cmp.Or(config.Address, DefaultSpoolAddress), cmp.Or(config.Name, ident.UnnamedProducerPrefix+rand.Text())
 	if _, _, err := net.SplitHostPort(p.config.Address); err != nil {
 		return nil, errcode.New(errcode.InvalidArgument, "address %q is not HOST:PORT", p.config.Address)
 	}
@@ -212,7 +213,7 @@ func (p *SpoolProducer) sendMessages(ctx context.Context, messages []*furrowv1.M
 func (p *SpoolProducer) sendRequest(ctx context.Context, request *furrowv1.SpoolRequest) (*furrowv1.SpoolResponse, error) {
 	request.Pipeline, request.PipelineId, request.Stage, request.Producer = p.config.Pipeline, p.pipelineID, p.config.Stage, p.config.Name
 	request.MinSpooledCount = max(p.config.MinSpooledCount, p.spooled.sequence)
-	request.MayRepeat, request.RunId = !p.isAnonymous && !p.config.Append, p.runID
+	request.MayRepeat, request.IsAppending, request.RunId = !p.isAnonymous && !p.config.Append, !p.isAnonymous && p.config.Append, p.runID
 	selectNode := func(context.Context) (string, error) { return p.config.Address, nil }
 	return callSelectedNode(ctx, p.client, selectNode, p.client.spoolRPC.Spool, request, wire.IsRetryable)
 }

@@ -44,11 +44,24 @@ producer `spool:NODE` in the step of the first message. A comparison that finds 
 **Cost.** Two bytes for each name in the source's checkpoints, and at most 32 KiB for a spool. After a disk fault, a new name is held by mistake with a
 probability of 1 in 16,384 for each earlier name.
 
+## A lost name of an appending or unnamed run
+
+**Found by** an independent model tester, with the `--producer` that a failed command advises.
+
+**Symptom.** As above, if no earlier run of the name had `mayRepeat`.
+
+**Fix.** A named run that appends sets `isAppending`, and its hash is uploaded too. An unnamed run needs no hash: its random name now starts with `unnamed_`, and a repetition can have
+such a name only if that run existed. So after a disk fault, an unknown one is held (`TestRepetitionOfALostRunWithoutMayRepeatAddsNoDuplicate`).
+
+**Rejected.** Hashes of unnamed runs. Each has a new name, so they would soon match every new producer.
+
+**Cost.** Two bytes for each appending name. On a disk that has had a fault, the repetition of an unnamed run that had spooled nothing is held too.
+
 ## What remains, and why
 
 - A client without `mayRepeat`. When it repeats its input, it sends the same sequence numbers, hashes and bytes as an appending camera with equal frames, which the manual
   promises to upload. The node cannot hold one and upload the other (`TestRepetitionWithoutMayRepeatAfterADiskFaultAddsNoDuplicate`, an expected failure).
-- A lost name whose hash no task has, if it returns after the discard. Nodes of earlier releases neither send nor store hashes, and a released spool uploads as another producer, which a new disk cannot name.
-- The same for a name whose earlier runs were unnamed or appended, as an independent model tester showed with the `--producer` that a failed command advises
-  (`TestRepetitionOfALostRunWithoutMayRepeatAddsNoDuplicate`, an expected failure). Their requests look alike, and each unnamed run has a new name, so their hashes would fill all
-  16,384 values and hold every new producer. A flag in the request could add the appending ones; it was not built.
+- A lost name whose hash no task has, if it returns after the discard. Nodes of earlier releases neither send nor store hashes, and a released spool uploads as another producer, which a new disk cannot name
+  (`TestRepetitionOfALostReleasedRunAddsNoDuplicate`, an expected failure).
+- The same for a name that only a client without `isAppending` has used. Its requests equal those of an unnamed run, and the hashes of those would fill all 16,384 values
+  (`TestRepetitionOfALostRunOfAnEarlierClientAddsNoDuplicate`, an expected failure).

@@ -45,7 +45,7 @@ func decodeSpoolRequest(request *furrowv1.SpoolRequest) (decoded spool.Request, 
 	decoded = spool.Request{
 		Pipeline: request.GetPipeline(), Producer: request.GetProducer(), FirstSequence: request.GetFirstSequence(),
 		PreviousHash: request.PreviousHash, MinSpooledCount: request.GetMinSpooledCount(), IsFinal: request.GetIsFinal(),
-		MayRepeat: request.GetMayRepeat(), IsBound: request.GetPipelineId() != 0, RunID: request.GetRunId(),
+		MayRepeat: request.GetMayRepeat(), IsAppending: request.GetIsAppending(), IsBound: request.GetPipelineId() != 0, RunID: request.GetRunId(),
 	}
 	if decoded.Producer == "" && decoded.FirstSequence == 0 && decoded.MinSpooledCount == 0 {
 		decoded.Producer, decoded.FirstSequence, decoded.IsFinal = rand.Text(), 1, true

@@ -72,16 +72,29 @@ func TestReplacedDiskWhoseFirstProducerStartedOutOfRangeIsReported(t *testing.T)
 	knownbug.ExpectFailure(t, "LOSS-29", len(c.listSpools(spool.StateLoss)) > 0)
 }
 
-func TestRepetitionOfALostRunWithoutMayRepeatAddsNoDuplicate(t *testing.T) {
-	c := startCamera(t)
-	uploaded, _, err := c.spoolNamed(spool.Request{}, 1, 20)
-	require.NoError(t, err)
-	c.requireFrames(uploaded)
-	c.drone.WipeDisk()
-	c.drone.Start()
-	c.requireFrames(uploaded, c.capture(1, 0))
-	c.discardReports()
-	c.repeatInput(20)
-	c.World.RunFor(10 * time.Second)
+func TestRepetitionOfALostRunOfAnEarlierClientAddsNoDuplicate(t *testing.T) {
+	c := repeatLostRun(t, spool.Request{})
 	knownbug.ExpectFailure(t, "WRONG-11", len(c.consumer.Results)-c.earlierResultCount == 21)
+}
+
+func TestRepetitionOfALostReleasedRunAddsNoDuplicate(t *testing.T) {
+	c := startUploadedProducer(t)
+	c.replaceDisk()
+	input := spool.Request{Producer: "released", MayRepeat: true}
+	_, _, err := c.spoolNamed(input, 1, 20)
+	require.NoError(t, err)
+	c.World.RunFor(10 * time.Second)
+	require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Release, c.listSpools(spool.StateHeld)[0]))
+	c.World.RunFor(10 * time.Second)
+	require.Len(t, c.consumer.Results, c.earlierResultCount+25)
+
+	c.replaceDisk()
+	_, _, err = c.spoolNamed(spool.Request{Producer: "other"}, 1, 1)
+	require.NoError(t, err)
+	c.World.RunFor(10 * time.Second)
+	c.discardReports()
+	_, _, err = c.spoolNamed(input, 1, 20)
+	require.NoError(t, err)
+	c.World.RunFor(10 * time.Second)
+	knownbug.ExpectFailure(t, "WRONG-11", len(c.consumer.Results)-c.earlierResultCount == 26)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/spool"
 )
@@ -45,6 +46,40 @@ func TestRepetitionOfAnUnknownProducerAfterADiscardedReportAddsNoDuplicate(t *te
 			c.requireFrames(uploaded, newInput)
 			c.requireReport(`producer .{1,2}named.{1,2} may repeat`)
 			require.EqualValues(t, 20, c.listSpools(spool.StateHeld)[0].MessageCount)
+		})
+	}
+}
+
+// repeatLostRun uploads 20 messages with the fields of firstRun, and one more from a new disk. It then discards the reports,
+// and repeats the 20 under the same name.
+func repeatLostRun(t *testing.T, firstRun spool.Request) *camera {
+	c := startCamera(t)
+	uploaded, _, err := c.spoolNamed(firstRun, 1, 20)
+	require.NoError(t, err)
+	c.requireFrames(uploaded)
+	c.drone.WipeDisk()
+	c.drone.Start()
+	c.requireFrames(uploaded, c.capture(1, 0))
+	c.discardReports()
+	_, _, err = c.spoolNamed(spool.Request{Producer: firstRun.Producer, MayRepeat: true}, 1, 20)
+	require.NoError(t, err)
+	c.World.RunFor(10 * time.Second)
+	return c
+}
+
+func TestRepetitionOfALostRunWithoutMayRepeatAddsNoDuplicate(t *testing.T) {
+	for name, firstRun := range map[string]spool.Request{"appending": {IsAppending: true}, "unnamed": {Producer: ident.UnnamedProducerPrefix + "A"}} {
+		t.Run(name, func(t *testing.T) {
+			c := repeatLostRun(t, firstRun)
+			require.Equal(t, 21, len(c.consumer.Results)-c.earlierResultCount)
+			require.EqualValues(t, 20, c.listSpools(spool.StateHeld)[0].MessageCount)
+
+			_, _, err := c.spoolNamed(spool.Request{Producer: ident.UnnamedProducerPrefix + "B"}, 1, 2)
+			require.NoError(t, err)
+			_, _, err = c.spoolNamed(spool.Request{Producer: "new", IsAppending: true}, 1, 2)
+			require.NoError(t, err)
+			c.World.RunFor(10 * time.Second)
+			require.Equal(t, 25, len(c.consumer.Results)-c.earlierResultCount, "runs that do not repeat are not held")
 		})
 	}
 }

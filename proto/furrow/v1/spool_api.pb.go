@@ -44,7 +44,10 @@ type SpoolRequest struct {
 	MayRepeat bool `protobuf:"varint,10,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
 	// If not zero, a random id of this run of the producer. A request without messages makes the node refuse the messages of
 	// other ids with CONFLICT, so that no late request changes the count. A run that is still alive then does the same, and retries.
-	RunId         uint64 `protobuf:"fixed64,11,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	RunId uint64 `protobuf:"fixed64,11,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// This run continues after spooled_count under a lasting name. The cluster then remembers the name beyond the node's disk,
+	// in case a later run has may_repeat. Do not set it for a name that is new in each run.
+	IsAppending   bool `protobuf:"varint,12,opt,name=is_appending,json=isAppending,proto3" json:"is_appending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +157,13 @@ func (x *SpoolRequest) GetRunId() uint64 {
 		return x.RunId
 	}
 	return 0
+}
+
+func (x *SpoolRequest) GetIsAppending() bool {
+	if x != nil {
+		return x.IsAppending
+	}
+	return false
 }
 
 type SpoolResponse struct {
@@ -639,7 +649,7 @@ var File_furrow_v1_spool_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\n" +
-	"\x19furrow/v1/spool_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\"\x8d\x03\n" +
+	"\x19furrow/v1/spool_api.proto\x12\tfurrow.v1\x1a\x1bfurrow/v1/message_api.proto\"\xb0\x03\n" +
 	"\fSpoolRequest\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x12.\n" +
@@ -654,7 +664,8 @@ const file_furrow_v1_spool_api_proto_rawDesc = "" +
 	"\n" +
 	"may_repeat\x18\n" +
 	" \x01(\bR\tmayRepeat\x12\x15\n" +
-	"\x06run_id\x18\v \x01(\x06R\x05runIdB\x10\n" +
+	"\x06run_id\x18\v \x01(\x06R\x05runId\x12!\n" +
+	"\fis_appending\x18\f \x01(\bR\visAppendingB\x10\n" +
 	"\x0e_previous_hash\"\xae\x01\n" +
 	"\rSpoolResponse\x12#\n" +
 	"\rspooled_count\x18\x01 \x01(\x04R\fspooledCount\x12\x12\n" +

@@ -34,7 +34,7 @@ class SpoolProducer:
         self._connection, self._is_named, self._min_spooled_count = connection, bool(name), min_spooled_count
         self._target = {"pipeline": pipeline, "stage": stage, "producer": name or secrets.token_hex(16)}
         self._target["runId"] = str(secrets.randbits(64))
-        self._may_repeat = bool(name) and not append
+        self._run_flags = {"mayRepeat": bool(name) and not append, "isAppending": bool(name) and append}
         self._spooled = Position()
         self._send_messages([])
         # How far this run has repeated the spooled messages; None if there are no more to repeat.
@@ -152,7 +152,7 @@ class SpoolProducer:
         min_spooled_count = max(self._min_spooled_count, self._spooled.sequence)
         return self._connection.call_procedure(
             "SpoolService/Spool",
-            {**self._target, "minSpooledCount": min_spooled_count, "mayRepeat": self._may_repeat, **fields},
+            {**self._target, "minSpooledCount": min_spooled_count, **self._run_flags, **fields},
         )
 
     def _finish_run(self) -> None:

@@ -39,6 +39,8 @@ type Request struct {
 	IsFinal bool
 	// MayRepeat declares that each run of the producer starts with its first message, and skips those that the spool counts.
 	MayRepeat bool
+	// IsAppending declares that the run continues after the spool's count, and that later runs may use the producer's name.
+	IsAppending bool
 	// IsBound means that an earlier request of the same run has selected the pipeline.
 	IsBound bool
 	// RunID, if not 0, identifies the run of the producer. See checkRun.
@@ -208,7 +210,7 @@ func (s *Service) buildBatches(request Request, producer *spoolpb.Producer) (bat
 			batch = &spoolpb.Batch{
 				Target: request.getTarget(), Incarnation: s.env.Self.Incarnation, UnixMilliseconds: s.env.Clock.WallTime().UnixMilli(),
 				Producer:  &spoolpb.Producer{Name: request.Producer, RequestStart: start.encode(), Position: &spoolpb.Position{}},
-				MayRepeat: request.MayRepeat,
+				MayRepeat: request.MayRepeat, IsAppending: request.IsAppending,
 			}
 			batches, batchWeight = append(batches, batch), measureWeight(added)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -51,13 +52,19 @@ func (s *spool) markUncertainPositions(uncertainCount uint64, clientHashes []uin
 func (s *spool) holdUncertainRepetition(producer *spoolpb.Producer, first *spoolpb.Batch) {
 	previousSequence := first.Producer.Position.Sequence - uint64(len(first.Messages))
 	isHeld := s.mayBeRepetition(s.nextBatch, first)
-	if previousSequence == 0 && (isHeld || slices.Contains(s.state.UncertainClientHashes, hashClientName(producer.Name))) {
+	if previousSequence == 0 && (isHeld || s.mayPrecedeDiskFault(producer.Name)) {
 		producer.UncertainSequence = s.state.UncertainCount
 	}
 	if !isHeld && first.MayRepeat && previousSequence < producer.UncertainSequence {
 		s.reportLostPositions("repetition", s.nextBatch, "producer %q may repeat input from before a fault of the disk of node %s, "+
 			"until you release one of its held spools", producer.Name, s.env.Self.Name)
 	}
+}
+
+// mayPrecedeDiskFault reports whether the tasks may have messages of a repeating producer that this disk does not know.
+// They store no hashes of unnamed runs, but a repetition can have such a run's name only if that run existed.
+func (s *spool) mayPrecedeDiskFault(name string) bool {
+	return strings.HasPrefix(name, ident.UnnamedProducerPrefix) || slices.Contains(s.state.UncertainClientHashes, hashClientName(name))
 }
 
 // confirmPosition takes the release of held as proof that the last of its producers has reached new input.

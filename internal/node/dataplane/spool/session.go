@@ -164,7 +164,7 @@ func (s *session) sendGroup() error {
 		if batch.content != nil {
 			batch.content.Messages = uncertain
 		}
-		if batch.content.GetMayRepeat() {
+		if batch.content.GetMayRepeat() || batch.content.GetIsAppending() {
 			clientHashes = steplog.MergeClientHashes(clientHashes, []uint32{hashClientName(batch.content.Producer.Name)})
 		}
 		added.batches = append(added.batches, batch)

@@ -524,7 +524,9 @@ type Batch struct {
 	// If not 0, there is one message, whose payload of this size is stored in further records.
 	ExternalPayloadBytes uint32 `protobuf:"varint,6,opt,name=external_payload_bytes,json=externalPayloadBytes,proto3" json:"external_payload_bytes,omitempty"`
 	// See furrow.v1.SpoolRequest.may_repeat.
-	MayRepeat     bool `protobuf:"varint,7,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	MayRepeat bool `protobuf:"varint,7,opt,name=may_repeat,json=mayRepeat,proto3" json:"may_repeat,omitempty"`
+	// See furrow.v1.SpoolRequest.is_appending.
+	IsAppending   bool `protobuf:"varint,8,opt,name=is_appending,json=isAppending,proto3" json:"is_appending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +610,13 @@ func (x *Batch) GetMayRepeat() bool {
 	return false
 }
 
+func (x *Batch) GetIsAppending() bool {
+	if x != nil {
+		return x.IsAppending
+	}
+	return false
+}
+
 var File_furrow_spool_v1_spool_proto protoreflect.FileDescriptor
 
 const file_furrow_spool_v1_spool_proto_rawDesc = "" +
@@ -659,7 +668,7 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"isFinished\x12#\n" +
 	"\rlost_sequence\x18\a \x01(\x04R\flostSequence\x12(\n" +
 	"\x10is_loss_accepted\x18\b \x01(\bR\x0eisLossAccepted\x12-\n" +
-	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\"\xc9\x02\n" +
+	"\x12uncertain_sequence\x18\t \x01(\x04R\x11uncertainSequence\"\xec\x02\n" +
 	"\x05Batch\x12/\n" +
 	"\x06target\x18\x01 \x01(\v2\x17.furrow.spool.v1.TargetR\x06target\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12+\n" +
@@ -668,7 +677,8 @@ const file_furrow_spool_v1_spool_proto_rawDesc = "" +
 	"\bmessages\x18\x05 \x03(\v2\x18.furrow.proxy.v1.MessageR\bmessages\x124\n" +
 	"\x16external_payload_bytes\x18\x06 \x01(\rR\x14externalPayloadBytes\x12\x1d\n" +
 	"\n" +
-	"may_repeat\x18\a \x01(\bR\tmayRepeatB=Z;furrow.example/furrow/internal/node/dataplane/spool/spoolpbb\x06proto3"
+	"may_repeat\x18\a \x01(\bR\tmayRepeat\x12!\n" +
+	"\fis_appending\x18\b \x01(\bR\visAppendingB=Z;furrow.example/furrow/internal/node/dataplane/spool/spoolpbb\x06proto3"
 
 var (
 	file_furrow_spool_v1_spool_proto_rawDescOnce sync.Once

@@ -499,6 +499,16 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAppending {
+		i--
+		if m.IsAppending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.MayRepeat {
 		i--
 		if m.MayRepeat {
@@ -786,6 +796,9 @@ func (m *Batch) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExternalPayloadBytes))
 	}
 	if m.MayRepeat {
+		n += 2
+	}
+	if m.IsAppending {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2107,6 +2120,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayRepeat = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAppending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAppending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
