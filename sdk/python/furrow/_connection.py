@@ -168,6 +168,7 @@ class Connection:
                     if probe is None:
                         probe = self._open_connection(self._addresses[0], silence_timeout / 2)
                         cleanup.callback(probe.close)
+                        _check_local_address(connection.sock, probe.sock)
                     if self._send_request(probe, "Discover", {}).get("isDetached"):
                         if needs_quorum:
                             raise TimeoutError("it has no contact with a majority of the voters")
@@ -299,6 +300,13 @@ class Connection:
             if time.monotonic() > deadline:
                 raise TimeoutError(f"timeout_seconds passed after {offset} of the request's {len(body)} bytes")
             connection.send(body[offset : offset + _WRITE_BYTES])
+
+
+def _check_local_address(request_socket: socket.socket, probe_socket: socket.socket) -> None:
+    """Raise if this machine's address has changed since the request. An idle socket of the old one gets no error."""
+    request_host, probe_host = request_socket.getsockname()[0], probe_socket.getsockname()[0]
+    if request_host != probe_host and request_socket.getpeername() == probe_socket.getpeername():
+        raise ConnectionError(f"the local address has changed from {request_host} to {probe_host}")
 
 
 def _limit_timeout(timeout_seconds: float, deadline: float) -> float:

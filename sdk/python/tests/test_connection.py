@@ -2,6 +2,7 @@
 
 import io
 import json
+import math
 import threading
 import unittest
 from typing import Any
@@ -20,6 +21,7 @@ class FakeNetwork:
         self.detached_hosts: set[str] = set()
         self.seconds_per_byte = self.publish_seconds = 0.0
         self.publish_requests: list[bytes] = []
+        self.address_change_time = math.inf
 
     def advance_clock(self, seconds: float) -> None:
         if threading.current_thread() is threading.main_thread():
@@ -31,6 +33,8 @@ class FakeNetwork:
             raise TimeoutError
         sock = FakeSocket(self, timeout)
         sock.host = address[0]
+        sock.getpeername.return_value = address
+        sock.getsockname.return_value = ("old" if self.now < self.address_change_time else "new", 1)
         return sock
 
 
@@ -59,6 +63,8 @@ class FakeSocket(mock.MagicMock):
             self.delay = 1000
         self.block_for(len(data) * self.network.seconds_per_byte)
         self.response_time = self.network.now + self.delay
+        if self.getsockname()[0] == "old" and self.response_time > self.network.address_change_time:
+            self.response_time = math.inf
 
     def makefile(self, _mode: str) -> io.BytesIO:
         self.block_for(self.response_time - self.network.now)
@@ -140,6 +146,12 @@ class ConnectionTest(unittest.TestCase):
         self.network.publish_seconds, self.network.live_addresses = 25, {"rover:1"}
         connection.call_procedure("Publish", {"payload": "x" * 7_000_000})
         self.assertAlmostEqual(3 + 25, self.network.now, delta=0.1)
+
+    def test_request_is_repeated_after_local_address_changes(self) -> None:
+        self.network.publish_seconds, self.network.address_change_time = 5, 0.5
+        create_connection(["mast:1"]).call_procedure("Publish", {"payload": "x" * 800_000})
+        self.assertEqual(2, len(self.network.publish_requests))
+        self.assertLess(self.network.now, 10)
 
     def test_silent_nodes_do_not_lengthen_timeouts_of_others(self) -> None:
         create_connection([f"silent:{port}" for port in range(6)] + ["mast:1"]).call_procedure("Publish", {})
