@@ -25,14 +25,17 @@ A forced recovery is therefore refused while a reachable node runs an earlier re
 before its upgrade. Raising the protocol version at once was rejected: a returning majority could not read the view, and would continue as a second cluster.
 
 After a recovery that an earlier release has run, an upgraded replica replaces its bounds at an old owner's manifest, or once its view shows that the salvage has ended.
-The state of such a cluster names no founder of the generation, so it still accepts the log messages of a returning node of an earlier release, whose discarded trims can erase the log
-(expected failure: `TestNodeOfAnEarlierReleaseIsIgnoredAfterARecoveryByAnEarlierRelease` in `control`).
+The state of such a cluster names no founder of the generation, but `005bf5f` records the addresses that missed the recovery, as an independent model reviewer noted.
+An upgraded voter refuses the join of an earlier release from such an address, unless the node has another disk. An upgraded node ignores that node's other messages while its
+record is Down. Without a record its address is unknown, so that applies to every earlier release without one, until its join. On real processes, four nodes of `005bf5f` stayed Down
+beside three upgraded voters, and joined after their upgrade.
 
-**What can and cannot be fixed there.** This file first claimed that no new code takes part. An independent model reviewer corrected that: in the test, an upgraded node accepts the
-messages, and `005bf5f` already records the addresses that missed the recovery. Upgraded nodes could ignore a sender without an origin at such an address, and refuse its join.
-A prototype of the first half ended the expected failure, but that overstates it. A voter of an earlier release can still admit the node, and the next barrier then prunes its address.
-Until that barrier, the upgraded nodes would ignore a member, which can stall its logs. The prototype also missed nodes whose records were removed, so it was not adopted.
-No fix exists where the admitting voter or the owner runs an earlier release: a manifest with discarded bounds is then a valid one of the current owner, and equals a real trim.
+This costs availability in such a cluster: a wiped node whose record was removed, or one that has rejoined and left again between two barriers, also needs the upgrade.
+The reviewer's prototype ignored such a node even as a member. That was rejected, because it would stall the node's logs until the next barrier.
+
+**What remains, and why.** A voter of an earlier release admits the node; on real processes, one such voter among upgraded ones sufficed. The node is then a member like any other, and the next barrier
+prunes its address. As an owner, it publishes its discarded bounds in a valid manifest, which equals a real trim. No upgraded node can refuse that
+(expected failure: `TestFencedNodeIsIgnoredAfterAVoterOfAnEarlierReleaseAdmitsIt` in `control`).
 
 **Tests.** `TestReturningNodesDiscardTheLogsOfTheirGeneration` and `TestDiscardedTaskDoesNotStopItsRecoveredUpstreamTask` in `internal/testing/simulator`;
 `recovery_release_test.go` in `control`; `TestOwnerOfProtocolVersion2ReplacesTheBoundsOfADiscardedGeneration` in `replog`.

@@ -2,12 +2,12 @@ package control
 
 import (
 	"testing"
-	"time"
-
-	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/knownbug"
 )
 
@@ -35,17 +35,17 @@ func TestRetryWithoutAnEpochIsRecognizedAfterManyOtherRequests(t *testing.T) {
 	knownbug.ExpectFailure(t, "WRONG-20", !state.Pipelines()[0].IsPaused)
 }
 
-func TestNodeOfAnEarlierReleaseIsIgnoredAfterARecoveryByAnEarlierRelease(t *testing.T) {
-	c := startMixedCluster(t)
-	c.crashNodes("n3")
-	c.mustForceRecovery("n0")
-	recovered := c.services["n0"]
-	c.clearGenerationFounder(recovered.state)
-	recovered.peerFilter.header = nil // The cached header has the hash of the founder.
-
+func TestFencedNodeIsIgnoredAfterAVoterOfAnEarlierReleaseAdmitsIt(t *testing.T) {
+	c := startClusterRecoveredByAnEarlierRelease(t)
+	downgrade := c.Intercept
+	c.Intercept = func(packet sim.Packet) bool {
+		envelope := &controlpb.Envelope{}
+		if packet.Service == platform.ServiceControl && envelope.UnmarshalVT(packet.Payload) == nil && envelope.GetForward() != nil {
+			return true // Such a voter proposes every request.
+		}
+		return downgrade(packet)
+	}
 	c.startNodes("n3")
-	c.RunFor(20 * time.Second)
-	require.Equal(t, recovered.state.Generation(), c.services["n3"].state.Generation())
-	require.Empty(t, recovered.state.GenerationFounder())
+	c.waitUntil(convergenceTimeout, "join", c.services["n3"].IsMember)
 	knownbug.ExpectFailure(t, "LOSS-17", !c.isLogMessageDelivered(c.Host("n3").Env().Network, "n0"))
 }

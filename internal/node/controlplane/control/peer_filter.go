@@ -74,7 +74,8 @@ func (f *peerFilter) acceptsMessage(from ident.Member, origin *controlpb.Origin,
 	case f.state.ClusterID() == 0: // The control service selects the cluster.
 		return isControl
 	case origin == nil: // Control envelopes have their own cluster id and protocol version.
-		return isControl || f.state.ProtocolVersion() < originProtocolVersion && f.state.GenerationFounder() == "" && f.isKnownPeer(from)
+		return isControl || f.state.ProtocolVersion() < originProtocolVersion && f.state.GenerationFounder() == "" &&
+			f.isKnownPeer(from) && !f.mayBeFenced(from)
 	case origin.GetClusterHash() == 0:
 		return isControl
 	}
@@ -122,6 +123,41 @@ func (f *peerFilter) isKnownPeer(member ident.Member) bool {
 	node, found := f.state.Node(member.Name)
 	return found && node.Member.HasSameDisk(member) || f.confirmedPeers[member.Name] == member ||
 		slices.ContainsFunc(f.state.Voters(), member.HasSameDisk)
+}
+
+// isFenced reports whether member, which advertises address, has missed a forced recovery and is not live. A node of an
+// earlier release would then apply the trims of the discarded generation.
+func (f *peerFilter) isFenced(member ident.Member, address string) bool {
+	node, found := f.state.Node(member.Name)
+	if !found {
+		return slices.Contains(f.state.FencedAddresses(), address)
+	}
+	return node.Status == controlstate.NodeDown && node.Member.HasSameDisk(member) && slices.Contains(f.state.FencedAddresses(), node.Address)
+}
+
+// mayBeFenced is isFenced for a sender whose address is known only from its record.
+func (f *peerFilter) mayBeFenced(member ident.Member) bool {
+	if len(f.state.FencedAddresses()) == 0 {
+		return false
+	}
+	node, found := f.state.Node(member.Name)
+	return !found || f.isFenced(member, node.Address)
+}
+
+// excludesRequest reports whether the request of a node below originProtocolVersion must not be proposed. Such a node still
+// gets the view, which stops its tasks.
+func (f *peerFilter) excludesRequest(forward *controlpb.Forward) bool {
+	if f.state.GenerationFounder() != "" {
+		return true
+	}
+	if len(f.state.FencedAddresses()) == 0 {
+		return false
+	}
+	request, _ := controlstate.DecodeRequest(forward.GetRequest()) // The batcher reports a malformed one.
+	return slices.ContainsFunc(request.Operations, func(operation controlstate.Operation) bool {
+		join, isJoin := operation.(controlstate.Join)
+		return isJoin && f.isFenced(join.Node.Member, join.Node.Address)
+	})
 }
 
 func (f *peerFilter) getHeader() []byte {

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 )
@@ -61,4 +63,47 @@ func TestNodeOfAnEarlierReleaseJoinsARecoveredClusterOnlyAfterItsUpgrade(t *test
 	c.Intercept = nil
 	c.waitUntil(convergenceTimeout, "join", c.services["n3"].IsMember)
 	require.True(t, c.isLogMessageDelivered(c.services["n3"].Network(), "n0"))
+}
+
+// startClusterRecoveredByAnEarlierRelease returns a mixed cluster whose node n3 is off, and has missed the recovery.
+func startClusterRecoveredByAnEarlierRelease(t *testing.T) *testCluster {
+	c := startMixedCluster(t)
+	c.crashNodes("n3")
+	c.mustForceRecovery("n0")
+	recovered := c.services["n0"]
+	c.clearGenerationFounder(recovered.state)
+	recovered.peerFilter.header = nil // The cached header has the hash of the founder.
+	return c
+}
+
+func TestNodeOfAnEarlierReleaseIsIgnoredAfterARecoveryByAnEarlierRelease(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		c := startClusterRecoveredByAnEarlierRelease(t)
+		recovered := c.services["n0"]
+		if node, _ := recovered.state.Node("n3"); isRemoved {
+			recovered.Propose(0, []controlstate.Operation{controlstate.Remove{Member: node.Member, JoinCount: node.JoinCount}}, time.Second, nil)
+			c.waitUntil(convergenceTimeout, "removal", func() bool { return len(recovered.state.Nodes()) == 3 })
+		}
+		c.startNodes("n3")
+		c.RunFor(20 * time.Second)
+		require.Equal(t, recovered.state.Generation(), c.services["n3"].state.Generation())
+		require.Empty(t, recovered.state.GenerationFounder())
+		require.False(t, c.services["n3"].IsMember())
+		require.False(t, c.isLogMessageDelivered(c.Host("n3").Env().Network, "n0"))
+
+		c.Intercept = nil
+		c.waitUntil(convergenceTimeout, "join after the upgrade", c.services["n3"].IsMember)
+	}
+}
+
+func TestWipedOrNewNodeOfAnEarlierReleaseJoinsAfterARecoveryByAnEarlierRelease(t *testing.T) {
+	c := startClusterRecoveredByAnEarlierRelease(t)
+	c.Host("n3").WipeDisk()
+	c.startNodes("n3")
+	c.waitUntil(convergenceTimeout, "join", c.services["n3"].IsMember)
+	require.True(t, c.isLogMessageDelivered(c.Host("n3").Env().Network, "n0"))
+
+	join := controlstate.Join{Node: controlstate.Node{Member: ident.Member{Name: "n4"}, Address: "other"}}
+	forward := &controlpb.Forward{Request: newProposal(controlstate.Request{ID: 1, Operations: []controlstate.Operation{join}}).encoded}
+	require.False(t, c.services["n0"].peerFilter.excludesRequest(forward))
 }

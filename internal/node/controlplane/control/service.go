@@ -162,8 +162,7 @@ func (s *Service) handleEnvelope(from ident.Member, envelope *controlpb.Envelope
 		return
 	}
 	version := max(envelope.GetProtocolVersion(), controlstate.FirstProtocolVersion)
-	// A node of an earlier release would apply the trims of a discarded generation. It gets the view, which stops its tasks, but cannot join.
-	isExcluded := version < originProtocolVersion && s.state.GenerationFounder() != "" && envelope.GetForward() != nil
+	isExcluded := version < originProtocolVersion && envelope.GetForward() != nil && s.peerFilter.excludesRequest(envelope.GetForward())
 	if version < s.state.ProtocolVersion() || isExcluded {
 		if !s.outdatedNodes[from.Name] {
 			s.outdatedNodes[from.Name] = true
