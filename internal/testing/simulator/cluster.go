@@ -65,6 +65,8 @@ type Cluster struct {
 	events    *eventHooks
 	// incarnations holds every node that has run.
 	incarnations []*node.Node
+	// nodesWithReducedCapacity holds the incarnations that had started before their disk's capacity was lowered.
+	nodesWithReducedCapacity []*node.Node
 	// bootstrapImage is the founder's disk directly after the bootstrap.
 	bootstrapImage sim.DiskImage
 

@@ -27,7 +27,7 @@ func (c *Cluster) checkHealth() error {
 		record, _ := state.Node(member.Env.Self.Name)
 		zones = append(zones, record.Zone)
 		// A node whose capacity was lowered while it ran counts as full, and stays degraded.
-		if record.Status != controlstate.NodeDegraded || member.Env.Store.Usage().CapacityBytes > smallDiskBytes {
+		if record.Status != controlstate.NodeDegraded || !slices.Contains(c.nodesWithReducedCapacity, member) {
 			upZones = append(upZones, record.Zone)
 		}
 	}

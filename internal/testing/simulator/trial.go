@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -206,7 +207,7 @@ func (t *trial) destroyReplicas() {
 }
 
 func (t *trial) useSmallDisks() {
-	t.hasSmallDisks = true
+	t.hasSmallDisks, t.cluster.nodesWithReducedCapacity = true, slices.Clone(t.cluster.incarnations)
 	for _, host := range t.cluster.World.Hosts() {
 		host.DiskCapacity = smallDiskBytes
 	}
