@@ -31,6 +31,14 @@ Writing them at the start was rejected: a script that retries until its node is 
 
 **Test.** `TestFirstBootstrapIsRecordedUnlessItHadNoEffect`.
 
+## Concurrent bootstraps
+
+**Found by** a model developer, by reading. Two commands in one directory both read the empty record and sent a request, and a refused one could then restore the empty record.
+
+**Fix.** The CLI holds a lock on `authority.pem` from before it reads the record, so the second command waits and finds the addresses. A file system without locks has no such protection.
+
+**Test.** `TestConcurrentBootstrapsSendOneRequest`.
+
 ## What remains, and why
 
 Take a copy of the directory from before the bootstrap, or a Go program without `EarlierAddresses`, and a wiped node that reaches no other. Every party then has the inputs

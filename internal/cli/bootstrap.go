@@ -9,7 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
+	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
@@ -21,6 +23,9 @@ import (
 
 // bootstrapRecordFile is beside the authority's key. No node's disk can show that a cluster exists once it is wiped.
 const bootstrapRecordFile = "bootstrap.json"
+
+// bootstrapLockInterval is the delay between attempts to take the lock of a concurrent bootstrap.
+const bootstrapLockInterval = 50 * time.Millisecond
 
 // bootstrapRecord maps the fingerprint of an authority to the API addresses that were configured at its bootstrap. An empty
 // list, which `furrow init` writes, is the only evidence that it has founded no cluster.
@@ -58,6 +63,12 @@ func bootstrapCluster(ctx context.Context, in *invocation, location *authorityFl
 		return err
 	}
 	path, fingerprint, address := location.getPath(bootstrapRecordFile), authority.Trust().ClusterID(), in.configuredAddresses[0]
+	// The lock is on the authority's file, because each write replaces the record. A file system without locks does not prevent a bootstrap.
+	lock := flock.New(location.getPath(devcluster.AuthorityFile), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	if _, err := lock.TryLockContext(ctx, bootstrapLockInterval); err != nil && ctx.Err() != nil {
+		return errcode.New(errcode.Unavailable, "bootstrap: another command has locked %s: %v", lock.Path(), ctx.Err())
+	}
 	record, err := loadBootstrapRecord(path)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/netip"
 	"os"
@@ -75,11 +76,11 @@ func startEmptyFounder(t *testing.T) *emptyFounder {
 		_, _ = server.Close(), socket.Close()
 		founder.radio.Close()
 	})
-	clientPort := uint16(1)
+	var clientCount atomic.Uint32
 	founder.runBootstrap = func() error {
 		config, err := client.LoadConfig(founder.location.connector.configPath)
 		require.NoError(t, err)
-		clientPort++
+		clientPort := uint16(1 + clientCount.Add(1))
 		clientRadio := radio.New(uint64(clientPort), conditions)
 		defer clientRadio.Close()
 		config.PacketConn = clientRadio.Wrap(network.Listen(netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), clientPort)))
@@ -109,6 +110,19 @@ func TestFirstBootstrapIsRecordedUnlessItHadNoEffect(t *testing.T) {
 		founder.radio.SetConnected(true)
 		require.ErrorContains(t, founder.runBootstrap(), "already founded a cluster")
 		require.EqualValues(t, 2, founder.requestCount.Load())
+	})
+}
+
+func TestConcurrentBootstrapsSendOneRequest(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		founder := startEmptyFounder(t)
+		results := make(chan error)
+		for range 2 {
+			go func() { results <- founder.runBootstrap() }()
+		}
+		require.ErrorContains(t, errors.Join(<-results, <-results), "already founded a cluster")
+		require.EqualValues(t, 1, founder.requestCount.Load())
+		require.ErrorContains(t, founder.runBootstrap(), "already founded a cluster")
 	})
 }
 
