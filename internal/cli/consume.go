@@ -145,7 +145,7 @@ func (p *resultPrinter) run(ctx context.Context, in *invocation) (err error) {
 	if commitErr := waitWhileTransferring(ctx, p.timeout, p.consumer.LastTransferTime, p.consumer.Commit); commitErr != nil {
 		return p.explainTimeout(cmp.Or(err, commitErr))
 	}
-	closeCtx, cancelClose := context.WithTimeout(ctx, p.timeout)
+	closeCtx, cancelClose := withTransferTimeout(ctx, p.timeout, p.consumer.LastTransferTime)
 	defer cancelClose()
 	return p.explainTimeout(cmp.Or(err, p.consumer.Close(closeCtx)))
 }
@@ -161,6 +161,23 @@ func waitWhileTransferring(ctx context.Context, timeout time.Duration, getTransf
 		}
 	}
 }
+
+// withTransferTimeout returns a context with the timeout of waitWhileTransferring, for a call that cannot be repeated.
+func withTransferTimeout(parent context.Context, timeout time.Duration, getTransferTime func() time.Time) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		cancel(waitWhileTransferring(ctx, timeout, getTransferTime, func(ctx context.Context) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}))
+	}()
+	return causeContext{ctx}, func() { cancel(nil) }
+}
+
+// causeContext returns its cause from Err, so that a cancellation can report context.DeadlineExceeded.
+type causeContext struct{ context.Context }
+
+func (c causeContext) Err() error { return context.Cause(c.Context) }
 
 func (p *resultPrinter) printResults(ctx context.Context) error {
 	for range p.count {

@@ -23,3 +23,15 @@ func TestTimeoutOfConsumeCountsFromTheLastTransfer(t *testing.T) {
 		})
 	}
 }
+
+func TestTransferTimeoutContextExpiresAfterTheLastTransfer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		ctx, cancel := withTransferTimeout(t.Context(), defaultTimeout, func() time.Time { return startTime.Add(min(time.Since(startTime), time.Minute)) })
+		defer cancel()
+		require.NoError(t, ctx.Err())
+		<-ctx.Done()
+		require.ErrorIs(t, ctx.Err(), context.DeadlineExceeded)
+		require.Equal(t, time.Minute+defaultTimeout, time.Since(startTime))
+	})
+}

@@ -137,12 +137,7 @@ func TestConsumeWithCountSucceedsWhileOtherResultsArrive(t *testing.T) {
 		require.Equal(t, "small\n", output.String())
 		return err
 	}
-	require.NoError(t, consumeOneResult(sufficientTimeout))
-	err := consumeOneResult(defaultTimeout)
-	if err != nil {
-		require.ErrorContains(t, err, `partition 1 of stage "copy" has not confirmed that it retains results`)
-	}
-	knownbug.ExpectFailure(t, "OTHER-31", err == nil)
+	require.NoError(t, consumeOneResult(defaultTimeout))
 }
 
 func TestPublishWaitsWhileItsFirstUploadProgresses(t *testing.T) {
