@@ -36,7 +36,20 @@ first `after_sequence` needs `received_epoch` until any result has been released
 **Variant.** That tester also acknowledged a discarded batch with the current Python client, which sent the epoch of a later fetch. The node now takes the lower of that
 and the id's (`TestResultIDBoundsTheEpochOfACursor`).
 
-**What remains, and why.** A client without `resultId`, as in `53e6b59`, that fetches again and then acknowledges a batch from before the recovery.
-That request equals the acknowledgement of the new batch in every byte. By reading, a task of a repeated rescale also accepts the discarded position of a consumer that it inherits and that sends no epoch.
+**Variant.** A model developer reproduced in the simulator that the task of a repeated rescale accepted a discarded position: it had inherited the cursor,
+which counted as proof of a subscription. The second exception no longer holds for a task that inherits consumers, so the cost above applies there.
 
-**Tests.** `TestConsumerWithoutEpochsDoesNotSkipRecoveredResults`, `TestDiscardedResultIsNotAcknowledgedWithoutItsIDAfterAnotherFetch` (expected failure).
+**Refuted.** `Acknowledge` checks only the highest cursor of each task. That suffices: a fetch starts at the consumer's cursor, so a client that has a recovered result
+has also received all recovered ones before it that are unacknowledged.
+
+**What remains, and why.** Once any run of a consumer has subscribed to the recovered task, two requests without an epoch can skip results:
+
+- A client without `resultId`, as in `53e6b59`, acknowledges a batch from before the recovery. If both batches end at the same sequence number, that
+  equals the acknowledgement of the new batch in every byte.
+- A Go client or `consume` of an earlier release reconnects with its discarded position while a second process uses its name. That equals a reconnection of the second process.
+
+A task that refused them would refuse such clients for ever. It could refuse only positions that it has not sent yet, but any run that reads on ends that protection.
+Sequence numbers that jump at a recovery would tell the two apart. But released Go clients fail at a gap, and the API promises that they count from 1.
+
+**Tests.** `TestConsumerWithoutEpochsDoesNotSkipRecoveredResults`, `TestConsumerWithoutEpochsDoesNotSkipTheResultsOfARepeatedRescale`. Expected failures:
+`TestDiscardedResultIsNotAcknowledgedWithoutItsIDAfterAnotherFetch`, `TestDiscardedPositionIsRefusedAfterAnotherRunOfTheConsumer`.

@@ -138,3 +138,28 @@ func TestConsumerWithoutEpochsFollowsATaskThatWasCreatedAfterARecovery(t *testin
 	c.World.RunFor(5 * time.Second)
 	require.NoError(t, c.acknowledgeWithoutEpoch(1))
 }
+
+// Such a request equals a reconnection of the other run.
+func TestDiscardedPositionIsRefusedAfterAnotherRunOfTheConsumer(t *testing.T) {
+	c := startChainWithReplacedResults(t)
+	_, err := c.fetchResults(nil)
+	require.NoError(t, err)
+	_, err = c.fetchResults(new(uint64(retainedResultCount + discardedResultCount)))
+	knownbug.ExpectFailure(t, "LOSS-43", err != nil)
+}
+
+func TestConsumerWithoutEpochsDoesNotSkipTheResultsOfARepeatedRescale(t *testing.T) {
+	c, survivor := startChainWithUndoneUpdate(t, formatScaledChain(1, 1), formatScaledChain(1, 3))
+	c.consumeSinks() // The new tasks inherit this consumer.
+	c.updateThrough(survivor, formatScaledChain(1, 3))
+	c.World.RunFor(30 * time.Second)
+	c.sink = ident.NewTaskID(c.pipeline.ID, 2, 0)
+	require.Equal(t, "consumer", c.GetTaskStatus(c.sink).Consumers[0].Name)
+
+	_, err := c.fetchResults(new(uint64(1)))
+	require.Equal(t, errcode.Conflict, errcode.Of(err), "result 1 came from the discarded log of the task")
+	results, err := c.fetchResults(nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, results[0].Sequence)
+	require.NoError(t, c.acknowledgeWithoutEpoch(1))
+}

@@ -129,9 +129,11 @@ func newReplacedResultsError(task *ownedTask, edge steplog.Edge, consumer string
 
 // mayHaveReplacedResults reports whether a consumer that sends no epoch may have read up to sequence from a discarded log.
 func mayHaveReplacedResults(task *ownedTask, c *call, name cursorName, sequence, cursorSequence uint64) bool {
-	state := task.writer.State()
+	state, history := task.writer.State(), task.router.getHistory()
 	_, isRegistered := state.Cursor(name.edge, name.consumer)
-	return c.request.ReceivedEpoch == 0 && !task.openedCursors[name] && state.MayBeReplaced(name.edge, sequence, cursorSequence, isRegistered)
+	// An update creates cursors without a subscription, also when it repeats one that a recovery has undone.
+	hasSubscribed := isRegistered && len(history.Inheritances) == 0 && history.Consumers == nil
+	return c.request.ReceivedEpoch == 0 && !task.openedCursors[name] && state.MayBeReplaced(name.edge, sequence, cursorSequence, hasSubscribed)
 }
 
 func newUnverifiedResultsError(task *ownedTask, edge steplog.Edge, consumer string) error {

@@ -31,11 +31,11 @@ func (s *State) IsReplaced(edge Edge, sequence, epoch uint64) bool {
 }
 
 // MayBeReplaced is IsReplaced for a message whose epoch is unknown. Its reader has the messages of this log up to cursor.
-// A recovery may have left the log empty, so its first generation is exempt only for a reader that isRegistered in it.
-func (s *State) MayBeReplaced(edge Edge, sequence, cursor uint64, isRegistered bool) bool {
+// A recovery may have left the log empty, so its first generation is exempt only for a reader that hasSubscribed to it.
+func (s *State) MayBeReplaced(edge Edge, sequence, cursor uint64, hasSubscribed bool) bool {
 	return slices.ContainsFunc(s.generationStarts, func(start *steplogpb.EdgePosition) bool {
 		first := DecodePosition(start.Position)
 		return Edge(start.Edge) == edge && cursor < first.Sequence && first.Sequence <= sequence &&
-			first.Epoch > controlstate.MaxUntaggedEpoch && (!isRegistered || controlstate.GenerationOf(first.Epoch) > s.firstGeneration)
+			first.Epoch > controlstate.MaxUntaggedEpoch && (!hasSubscribed || controlstate.GenerationOf(first.Epoch) > s.firstGeneration)
 	})
 }
