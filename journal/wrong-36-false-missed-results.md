@@ -16,7 +16,22 @@
 - **Cause:** the new task could not tell yet, and the old one no longer counted the results of its own predecessors.
 - **Fix:** the old task counts them until it has reported its consumers. The new one delays the first subscription of a consumer until the reports are complete, for at most 1.5 s.
 - **Cost:** that delay, also for running consumers, on the first partition of a stage whose deleted predecessors had results.
-- **What remains:** reports that take longer, as without a quorum, and an update that replaces the stage by one of another name before the old task has reported.
-  In the first case `consumer list` shows the count afterwards. An unlimited delay would break the promise that consumers continue without a quorum.
 - **Test:** `TestConsumerThatFirstSubscribesDuringARescaleIsToldOnce`, `TestConsumerSubscribesWhileItsInheritanceLacksAQuorum`.
+
+## The same when a stage of another name takes over the results
+
+- **Found by** an independent model tester, as counts that were too low in random histories. A model developer traced them in 320 simulated ones.
+- **Symptom:** a consumer that first subscribed within 0.7 s of an update that appended or replaced a final stage was never told of the results of deleted stages.
+- **Cause:** the old task counted only for a successor of the same name. Any other inherited the consumer, and so counted nothing either.
+- **Fix:** one origin of each inheritance counts for its stage, and for the stages that inherit from that. The delay of a first subscription covers those counts too.
+  Wrong counts fell from 20 to 0 of the 160 histories with one update in progress, and from 30 to 9 of the 160 with two.
+- **Test:** `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce`.
+
+## What remains
+
+- **Reports that take over 1.5 s,** as without a quorum. `consumer list` shows the count afterwards. An unlimited delay would break the promise that consumers continue without a quorum.
   `TestNewConsumerIsToldWhileTheInheritanceLacksAQuorum` is an expected failure.
+- **Failed attempt:** the old task went on counting until it saw its report committed. That satisfied this test. But it cannot know whether the new task has seen the commit,
+  so both counted in ordinary updates: 79 histories had a wrong count instead of 9, and `TestConsumerThatFirstSubscribesDuringARescaleIsToldOnce` got 20 for 10.
+- **Updates that overlap, or several replaced stages.** The tasks answer at different times, and a report or the deletion of a stage may come between their answers.
+  A count is then missing, or is included twice (4 of those 9). An exact count needs one snapshot of all tasks, which needs a quorum.

@@ -33,7 +33,7 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 			request.Consumer, revision, request.Revision))
 		return
 	}
-	if !isRegistered && task.router.deferSubscription(c, edge, request.Scope) {
+	if !isRegistered && task.router.deferSubscription(c, edge, request.Consumer, request.Scope) {
 		return
 	}
 	if !isRegistered {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
@@ -89,8 +88,8 @@ func (r *router) advanceInheritance() {
 
 // deferSubscription delays the creation of a cursor until the task can tell whether its consumer has missed the messages
 // of deleted tasks. maxSubscriptionDeferral bounds that, so that consumers continue without a quorum.
-func (r *router) deferSubscription(c *call, edge steplog.Edge, scope furrowv1.ConsumerScope) (isDeferred bool) {
-	if r.hasDeferralExpired || !r.awaitsReports(edge) || r.graph.CountDeletedOutputs(r.task.id, edge == steplog.DeadLetterEdge, scope) == 0 {
+func (r *router) deferSubscription(c *call, edge steplog.Edge, consumer string, scope furrowv1.ConsumerScope) (isDeferred bool) {
+	if r.hasDeferralExpired || !r.awaitsReports(edge) || r.countRepresentedOutputs(edge, consumer, scope) == 0 {
 		return false
 	}
 	r.deferredCalls = append(r.deferredCalls, c)
@@ -166,13 +165,14 @@ func (r *router) countDeletedMessages(edge steplog.Edge, consumer string, scope 
 	if isInherited || r.awaitsReports(edge) {
 		return 0
 	}
-	id, isDeadLetters := r.task.id, edge == steplog.DeadLetterEdge
-	// The successor of a rescaled task counts nothing for the consumers that this one has yet to report to it.
-	for _, target := range r.graph.ListMissingReports(id) {
-		isSuccessor := spec.GetDefinedName(r.task.pipeline.Spec.Stages[target.StageIndex]) == spec.GetDefinedName(r.task.getStage())
-		if isSuccessor && target.IsDeadLetters == isDeadLetters && target.Version > r.task.writer.State().GetReportedVersion() {
-			id = ident.NewTaskID(id.Pipeline(), int(target.StageIndex), id.Partition())
-		}
+	return r.countRepresentedOutputs(edge, consumer, scope)
+}
+
+// countRepresentedOutputs includes the counts of the tasks that will inherit consumer from this one. They report none to it.
+func (r *router) countRepresentedOutputs(edge steplog.Edge, consumer string, scope furrowv1.ConsumerScope) (count uint64) {
+	subscriber := encodeConsumer(steplog.Cursor{Edge: edge, Consumer: consumer, Scope: scope})
+	for _, id := range r.graph.ListRepresentedTasks(r.task.id, subscriber, r.task.writer.State().GetReportedVersion()) {
+		count += r.graph.CountDeletedOutputs(id, subscriber.IsDeadLetters, scope)
 	}
-	return r.graph.CountDeletedOutputs(id, isDeadLetters, scope)
+	return count
 }

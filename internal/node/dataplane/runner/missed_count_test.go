@@ -70,3 +70,33 @@ func TestConsumerSubscribesWhileItsInheritanceLacksAQuorum(t *testing.T) {
 func TestNewConsumerIsToldWhileTheInheritanceLacksAQuorum(t *testing.T) {
 	knownbug.ExpectFailure(t, "WRONG-36", startUnfinishedRescale(t).sumMissedCounts("new", secondSinkIndex, thirdSinkIndex) == 10)
 }
+
+func TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce(t *testing.T) {
+	const prefix = "name: chain\nstages:\n- {name: source, handler: identity}\n- {name: middle, inputs: [source], handler: number}"
+	formatStage := func(name, input string) string {
+		return "\n- {name: " + name + ", inputs: [" + input + "], handler: identity}"
+	}
+	for name, updates := range map[string][]string{
+		"replaced":       {formatStage("second", "middle")},
+		"appended":       {formatStage("first", "middle") + formatStage("second", "first")},
+		"replaced twice": {formatStage("second", "middle"), formatStage("third", "middle")},
+	} {
+		for _, siblings := range []string{"", formatStage("sibling", "middle")} {
+			f := startChain(t, 1, "handler: number")
+			f.publish(10, 0)
+			f.requireResults()
+			f.updatePipeline(prefix + formatStage("first", "middle") + siblings)
+			f.waitUntil("the old task is deleted", func() bool { return f.GetTask(f.sink) == nil })
+			f.World.RunFor(5 * time.Second)
+			for _, stages := range updates {
+				f.updatePipeline(prefix + stages)
+			}
+			var stageIndexes []int
+			for index := secondSinkIndex; index < len(f.GetPipeline(f.pipeline.ID).Spec.Stages); index++ {
+				stageIndexes = append(stageIndexes, index)
+			}
+			require.EqualValues(t, 10, f.sumMissedCounts("new", stageIndexes...), "%s, siblings %q", name, siblings)
+			require.Zero(t, f.sumMissedCounts("consumer", stageIndexes...), "%s, siblings %q", name, siblings)
+		}
+	}
+}

@@ -236,3 +236,33 @@ func (g Graph) CountDeletedOutputs(id ident.TaskID, isDeadLetters bool, scope fu
 	}
 	return count
 }
+
+// ListRepresentedTasks returns the tasks whose CountDeletedOutputs the task id reports to its new consumer: itself, and
+// those that will inherit consumer from it, directly or indirectly, by an inheritance after reportedVersion.
+func (g Graph) ListRepresentedTasks(id ident.TaskID, consumer *controlstatepb.InheritedConsumer, reportedVersion uint64) []ident.TaskID {
+	tasks := []ident.TaskID{id}
+	for index, stage := range g.Stages {
+		for _, inheritance := range stage.Inheritances {
+			if inheritance.Version > reportedVersion && g.isCountingOrigin(id, index, inheritance, consumer) {
+				tasks = append(tasks, g.ListRepresentedTasks(ident.NewTaskID(g.id, index, id.Partition()), consumer, inheritance.Version)...)
+			}
+		}
+	}
+	slices.Sort(tasks)
+	return slices.Compact(tasks)
+}
+
+// isCountingOrigin selects one origin of an inheritance of the stage at stageIndex: that of the same name, or else the first.
+func (g Graph) isCountingOrigin(id ident.TaskID, stageIndex int, inheritance *controlstatepb.Inheritance, consumer *controlstatepb.InheritedConsumer) bool {
+	if inheritance.IsDeadLetters != consumer.IsDeadLetters || findUnreportedOrigin(inheritance, id) < 0 {
+		return false
+	}
+	var origins []int
+	for _, origin := range inheritance.Origins {
+		origins = append(origins, int(origin.StageIndex))
+	}
+	selected, hasSameName := g.selectByName(origins, stageIndex)
+	// An origin that has reported consumer may have counted for it.
+	isReported := slices.ContainsFunc(inheritance.Consumers, func(other *controlstatepb.InheritedConsumer) bool { return other.Name == consumer.Name })
+	return selected[0] == id.StageIndex() && (hasSameName || !isReported && consumer.Scope != furrowv1.ConsumerScope_CONSUMER_SCOPE_STAGE)
+}
