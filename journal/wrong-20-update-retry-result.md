@@ -5,7 +5,7 @@ revision 2. After the pipeline was recreated, the same request id gave success a
 
 **Cause.** The request id was scoped by the pipeline's name alone, and the response was built from the request.
 
-**Fix.** From protocol 3, the scope has the pipeline's id, the requested revision and the definition; that of a pause has the id.
+**Fix.** From protocol 3, the scope has the requested pipeline id and revision, and the definition; that of a pause has the id.
 A request without a revision is answered from the state. A known retry skips the checks, which could have refused it.
 
 **Second cause, found by reading.** The history of 2,048 submissions also took two entries for each rebalancing move. A fleet with

@@ -35,11 +35,18 @@ func TestStaleNodeGivesNoFinalOrConfirmedAnswer(t *testing.T) {
 func TestUpdateRetryReportsAnExistingRevision(t *testing.T) {
 	c := startCluster(t, 3)
 	token := c.createToken("admin")
-	for range 2 { // The second pipeline of that name takes the request id as a new one.
+	for _, isRecreated := range []bool{false, true} {
 		c.runCommand("{name: survey, stages: [{name: a, handler: identity}]}", "pipeline", "submit", "-")
+		request := formatYAMLRequest("survey", ", max_attempts: 9", `, "requestId": "release-2"`)
+		if isRecreated { // Only the id of the second pipeline makes the request a new one.
+			require.Contains(t, c.postJSON(token, "UpdatePipeline", request, http.StatusConflict), "updated an earlier pipeline")
+			var recreated struct{ ID, Revision string }
+			require.NoError(t, json.Unmarshal([]byte(c.postJSON(token, "GetPipeline", `{"name": "survey"}`, http.StatusOK)), &recreated))
+			require.Equal(t, "1", recreated.Revision)
+			request = formatYAMLRequest("survey", ", max_attempts: 9", `, "requestId": "release-2", "id": "`+recreated.ID+`"`)
+		}
 		for range 2 {
 			var reported, stored struct{ Revision string }
-			request := formatYAMLRequest("survey", ", max_attempts: 9", `, "requestId": "release-2"`)
 			require.NoError(t, json.Unmarshal([]byte(c.postJSON(token, "UpdatePipeline", request, http.StatusOK)), &reported))
 			require.NoError(t, json.Unmarshal([]byte(c.postJSON(token, "GetPipeline", `{"name": "survey"}`, http.StatusOK)), &stored))
 			require.Equal(t, []string{"2", "2"}, []string{reported.Revision, stored.Revision})

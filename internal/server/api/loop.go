@@ -66,6 +66,10 @@ func hashRequestID(scope, requestID string) uint64 {
 	return max(1, binary.BigEndian.Uint64(hash[:]))
 }
 
+func (s *server) hasExecutedRequest(ctx context.Context, requestID uint64) (bool, error) {
+	return readState(ctx, s, func(state *controlstate.State) (bool, error) { return state.HasExecuted(requestID), nil })
+}
+
 // submitOperation executes a user's operation through consensus, at most once per requestID.
 func (s *server) submitOperation(ctx context.Context, requestID uint64, operation controlstate.Operation, further ...controlstate.Operation) error {
 	return s.submitOperationAtEpoch(ctx, requestID, 0, operation, further...)

@@ -142,7 +142,7 @@ func (s *server) setPipelinePaused(ctx context.Context, request *furrowv1.SetPip
 	if err != nil {
 		return err
 	}
-	requestID, err := s.hashBoundRequestID(ctx, fmt.Sprintf("set paused %s %t", request.GetName(), isPaused), request.GetRequestId(), pipeline.ID)
+	requestID, err := s.hashBoundRequestID(ctx, fmt.Sprintf("set paused %s %t", request.GetName(), isPaused), request.GetRequestId(), request.GetId())
 	if err != nil {
 		return err
 	}
@@ -174,7 +174,8 @@ func (s *server) planRestart(ctx context.Context, pipeline *controlstate.Pipelin
 // boundRequestProtocolVersion introduced hashBoundRequestID. All nodes must compute the same id for a retry.
 const boundRequestProtocolVersion = 3
 
-// hashBoundRequestID is hashRequestID for a request that is a retry only if it also has the same arguments.
+// hashBoundRequestID is hashRequestID for a request that is a retry only if it also has the same arguments. They must
+// come from the request alone: its name may resolve to another pipeline in a retry.
 func (s *server) hashBoundRequestID(ctx context.Context, scope, requestID string, arguments ...any) (uint64, error) {
 	return readState(ctx, s, func(state *controlstate.State) (uint64, error) {
 		if state.ProtocolVersion() >= boundRequestProtocolVersion {
@@ -196,6 +197,9 @@ func (s *server) deletePipeline(ctx context.Context, request *furrowv1.DeletePip
 	if id == 0 {
 		pipeline, _, err := s.findCurrentPipeline(ctx, request.GetName(), 0)
 		if err != nil {
+			return err
+		}
+		if isRetry, err := s.hasExecutedRequest(ctx, requestID); err != nil || isRetry { // The name may belong to a recreated pipeline.
 			return err
 		}
 		id = pipeline.ID

@@ -37,12 +37,12 @@ func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePip
 	}
 	update := controlstate.UpdatePipeline{ID: current.ID, Revision: cmp.Or(request.GetRevision(), current.Revision), Spec: definition}
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(definition) // A normalized definition has an encoding.
-	requestID, err := s.hashBoundRequestID(ctx, "update "+definition.GetName(), request.GetRequestId(), current.ID, request.GetRevision(), encoded)
+	requestID, err := s.hashBoundRequestID(ctx, "update "+definition.GetName(), request.GetRequestId(), request.GetId(), request.GetRevision(), encoded)
 	if err != nil {
 		return nil, err
 	}
 	// The checks of a retry would concern the definition that its first attempt has created.
-	isRetry, err := readState(ctx, s, func(state *controlstate.State) (bool, error) { return state.HasExecuted(requestID), nil })
+	isRetry, err := s.hasExecutedRequest(ctx, requestID)
 	if err == nil && !isRetry {
 		err = s.prepareUpdate(ctx, request, current, &update)
 	}
@@ -52,21 +52,28 @@ func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePip
 	if err != nil {
 		return nil, err
 	}
-	if request.GetRevision() == 0 { // The attempt that took effect may have replaced another revision than this one would.
-		return s.describeUpdatedPipeline(ctx, current)
+	// The attempt that took effect may have replaced another revision, or pipeline, than this one would.
+	if request.GetRevision() == 0 || request.GetId() == 0 {
+		return s.describeUpdatedPipeline(ctx, request, current)
 	}
 	updated := describePipeline(current)
 	updated.Revision, updated.Spec, updated.Layout = update.Revision+1, definition, nil
 	return updated, nil
 }
 
-func (s *server) describeUpdatedPipeline(ctx context.Context, previous *controlstate.Pipeline) (*furrowv1.Pipeline, error) {
+func (s *server) describeUpdatedPipeline(
+	ctx context.Context, request *furrowv1.UpdatePipelineRequest, previous *controlstate.Pipeline,
+) (*furrowv1.Pipeline, error) {
 	var updated *controlstate.Pipeline
 	if err := s.loop.Call(ctx, func() { updated, _ = s.node.Control.State().Pipeline(previous.ID) }); err != nil {
 		return nil, err
 	}
 	if updated == nil {
 		return nil, errcode.New(errcode.NotFound, "pipeline %q was deleted after the update", previous.Spec.GetName())
+	}
+	if updated.Revision <= max(1, request.GetRevision()) {
+		return nil, errcode.New(errcode.Conflict, "request_id %.200q updated an earlier pipeline %q, which has since been deleted",
+			request.GetRequestId(), previous.Spec.GetName())
 	}
 	return describePipeline(updated), nil
 }
