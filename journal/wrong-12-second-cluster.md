@@ -33,7 +33,7 @@ Writing them at the start was rejected: a script that retries until its node is 
 
 ## Concurrent bootstraps
 
-**Found by** a model developer, by reading. Two commands in one directory both read the empty record and sent a request, and a refused one could then restore the empty record.
+**Found by** a model, by reading. Two commands in one directory both read the empty record and sent a request, and a refused one could then restore the empty record.
 
 **Fix.** The CLI holds a lock on `authority.pem` from before it reads the record, so the second command waits and finds the addresses. A file system without locks has no such protection.
 

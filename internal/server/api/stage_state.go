@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 )
 
@@ -23,10 +26,16 @@ func (s *server) explainStageState(ctx context.Context, pipeline *controlstate.P
 		}
 		s.node.Query.CollectReports(owners, &querypb.Request{Pipeline: uint64(pipeline.ID)}, func(reports map[string]*querypb.Report) {
 			for _, task := range tasks {
-				if reason := explainTaskState(task, reports[task.Owner.Name], pipeline.Revision, ignoresKeyed); reason != "" {
+				status := findTaskStatus(reports[task.Owner.Name], task.ID)
+				switch reason := explainTaskState(task, status, pipeline.Revision, ignoresKeyed); {
+				case reason == "":
+					continue
+				case isFailingOver(task, status) && max(status.GetKeyedRevision(), status.GetStatefulRevision()) != pipeline.Revision:
+					done("", errcode.New(errcode.Unavailable, "stage %q: %s", pipeline.Spec.GetStages()[stageIndex].GetName(), reason))
+				default:
 					done(reason, nil)
-					return
 				}
+				return
 			}
 			done("", nil)
 		})
@@ -50,17 +59,43 @@ func listTasksThatMayRun(state *controlstate.State, pipeline *controlstate.Pipel
 	return assigned
 }
 
-// explainTaskState returns "" if report, which is nil without an answer from the owner, shows task stateless at revision.
-func explainTaskState(task *controlstate.Task, report *querypb.Report, revision uint64, ignoresKeyed bool) string {
-	index := slices.IndexFunc(report.GetTasks(), func(status *querypb.TaskStatus) bool { return status.GetTask() == uint64(task.ID) })
+// explainTaskState returns "" if status, which is nil without an answer from the owner, shows task stateless at revision.
+func explainTaskState(task *controlstate.Task, status *querypb.TaskStatus, revision uint64, ignoresKeyed bool) string {
 	switch {
-	case index < 0:
+	case status == nil:
 		return fmt.Sprintf("no owner reported whether partition %d is stateless; retry when it is running", task.ID.Partition())
-	case report.GetTasks()[index].GetKeyedRevision() == revision && ignoresKeyed:
-	case report.GetTasks()[index].GetKeyedRevision() == revision:
+	case status.GetKeyedRevision() == revision && ignoresKeyed:
+	case status.GetKeyedRevision() == revision:
 		return fmt.Sprintf("partition %d is keyed", task.ID.Partition())
-	case report.GetTasks()[index].GetStatelessRevision() != revision:
+	case status.GetStatelessRevision() != revision:
 		return fmt.Sprintf("partition %d is stateful, or has not started the code of revision %d", task.ID.Partition(), revision)
 	}
 	return ""
+}
+
+// findTaskStatus returns nil if report, which may be nil, lacks the task.
+func findTaskStatus(report *querypb.Report, id ident.TaskID) *querypb.TaskStatus {
+	for _, status := range report.GetTasks() {
+		if status.GetTask() == uint64(id) {
+			return status
+		}
+	}
+	return nil
+}
+
+// isFailingOver reports whether task has an owner that has not reported status, or is still recovering.
+func isFailingOver(task *controlstate.Task, status *querypb.TaskStatus) bool {
+	return !task.Owner.IsZero() && (status == nil || status.GetState() == runner.StateRecovering)
+}
+
+// selectRefusalCode returns the code for an update that needs the task to run. It is retryable during a failover.
+func (s *server) selectRefusalCode(ctx context.Context, id ident.TaskID, status *querypb.TaskStatus) errcode.Code {
+	isFinal, _ := readState(ctx, s, func(state *controlstate.State) (bool, error) { // A failed read leaves the refusal retryable.
+		task, found := state.Task(id)
+		return !found || !isFailingOver(task, status), nil
+	})
+	if isFinal {
+		return errcode.InvalidSpec
+	}
+	return errcode.Unavailable
 }

@@ -173,7 +173,11 @@ func (s *server) listInheritedConsumers(
 	listConsumers := func(isDeadLetters bool, stageNames ...string) (names []string) {
 		for _, row := range table.rows[current.ID] {
 			if slices.Contains(stageNames, row.GetStage()) && !row.HasConsumers && row.GetEpoch() > 0 {
-				err = errcode.New(errcode.InvalidSpec, "stage %q: its consumers must move with its outputs, but no owner reported those of "+
+				code := errcode.InvalidSpec
+				if row.IsFailingOver() {
+					code = errcode.Unavailable
+				}
+				err = errcode.New(code, "stage %q: its consumers must move with its outputs, but no owner reported those of "+
 					"partition %d; retry when it is running", row.GetStage(), row.GetPartition())
 			}
 			for _, consumer := range row.Consumers {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
@@ -54,7 +55,8 @@ func (s *server) checkRetiredStages(ctx context.Context, current *controlstate.P
 			isProcessing := slices.Contains([]string{runner.StateRunning, runner.StatePaused, runner.StateBlocked}, status.GetState())
 			hasStarted := max(status.GetStatelessRevision(), status.GetKeyedRevision(), status.GetStatefulRevision()) >= current.GetCodeRevision(stageIndex)
 			if !isProcessing && (!hasStarted || status.GetState() == runner.StateUnplaced) {
-				return errcode.New(errcode.InvalidSpec, "stage %q: its tasks must run to reach their end, but no owner has started the code of partition %d; "+
+				code := s.selectRefusalCode(ctx, ident.NewTaskID(current.ID, stageIndex, partition), status)
+				return errcode.New(code, "stage %q: its tasks must run to reach their end, but no owner has started the code of partition %d; "+
 					"retry when it is running, if necessary after an update with code and requirements that a node can run", before.GetName(), partition)
 			}
 		}
@@ -88,7 +90,8 @@ func (s *server) checkClosingSenders(ctx context.Context, current *controlstate.
 				break
 			}
 			if time.Now().After(deadline) {
-				return errcode.New(errcode.InvalidSpec, "stage %q: the changed stages after it would wait until each of its tasks has switched, but "+
+				code := s.selectRefusalCode(ctx, ident.NewTaskID(current.ID, stageIndex, partition), statuses[partition])
+				return errcode.New(code, "stage %q: the changed stages after it would wait until each of its tasks has switched, but "+
 					"no owner has the log of partition %d; retry when it is running", sender.GetName(), partition)
 			}
 		}
@@ -172,11 +175,7 @@ func (s *server) collectStatuses(ctx context.Context, pipeline *controlstate.Pip
 	reports, err := s.collectReports(ctx, nodes, &querypb.Request{Pipeline: uint64(pipeline.ID)})
 	statuses := make([]*querypb.TaskStatus, len(tasks))
 	for partition, id := range tasks {
-		for _, status := range reports[owners[partition]].GetTasks() {
-			if status.GetTask() == uint64(id) {
-				statuses[partition] = status
-			}
-		}
+		statuses[partition] = findTaskStatus(reports[owners[partition]], id)
 	}
 	return statuses, err
 }

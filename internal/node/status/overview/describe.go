@@ -90,6 +90,11 @@ func (r *TaskRow) MarkHealthy(lagMs *uint64) {
 	}
 }
 
+// IsFailingOver reports whether the task has an owner that has not reported it, or is still recovering.
+func (r *TaskRow) IsFailingOver() bool {
+	return r.State == stateUnreachable || r.State == stateUnknown || r.State == runner.StateRecovering
+}
+
 // MarkUnanswered completes the row of a task whose owner sent no report.
 func (r *TaskRow) MarkUnanswered() {
 	r.markUnreported(stateUnreachable, fmt.Sprintf("owner %q did not answer", r.GetNode()))
