@@ -25,7 +25,8 @@
 - **Cause:** the old task counted only for a successor of the same name. Any other inherited the consumer, and so counted nothing either.
 - **Fix:** one origin of each inheritance counts for its stage, and for the stages that inherit from that. The delay of a first subscription covers those counts too.
   Wrong counts fell from 20 to 0 of the 160 histories with one update in progress, and from 30 to 9 of the 160 with two.
-- **Test:** `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce`.
+- **Variant:** the tester's script then still failed in 1 of 12 histories. A task that had reported to one new stage counted for none of that update, although it reports to each separately.
+- **Test:** `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce`, `TestTaskCountsForASuccessorToWhichItHasYetToReport`.
 
 ## What remains
 

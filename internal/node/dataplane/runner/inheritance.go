@@ -171,7 +171,7 @@ func (r *router) countDeletedMessages(edge steplog.Edge, consumer string, scope 
 // countRepresentedOutputs includes the counts of the tasks that will inherit consumer from this one. They report none to it.
 func (r *router) countRepresentedOutputs(edge steplog.Edge, consumer string, scope furrowv1.ConsumerScope) (count uint64) {
 	subscriber := encodeConsumer(steplog.Cursor{Edge: edge, Consumer: consumer, Scope: scope})
-	for _, id := range r.graph.ListRepresentedTasks(r.task.id, subscriber, r.task.writer.State().GetReportedVersion()) {
+	for _, id := range r.graph.ListRepresentedTasks(r.task.id, subscriber, r.reported) {
 		count += r.graph.CountDeletedOutputs(id, subscriber.IsDeadLetters, scope)
 	}
 	return count

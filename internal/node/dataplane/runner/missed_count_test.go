@@ -1,6 +1,7 @@
 package runner_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -99,4 +100,19 @@ func TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce(t *testing.T) {
 			require.Zero(t, f.sumMissedCounts("consumer", stageIndexes...), "%s, siblings %q", name, siblings)
 		}
 	}
+}
+
+func TestTaskCountsForASuccessorToWhichItHasYetToReport(t *testing.T) {
+	f := startChain(t, 1, "handler: number")
+	f.publish(10, 0)
+	f.requireResults()
+	formatChainWithSink := func(name string) string { return strings.ReplaceAll(formatChain("handler: number"), "sink", name) }
+	f.updatePipeline(formatChainWithSink("first"))
+	f.waitUntil("the old task is deleted", func() bool { return f.GetTask(f.sink) == nil })
+	f.publish(3, 0)
+	f.World.RunFor(5 * time.Second)
+	// The stage "first" reports to "sibling" at once, but to "unplaced", which counts the deleted results, only later.
+	f.updatePipeline(formatChainWithSink("unplaced, constraints: {class: absent}") + "\n- {name: sibling, inputs: [middle], handler: identity}")
+	f.World.RunFor(5 * time.Second)
+	require.EqualValues(t, 10, f.sumMissedCounts("new", secondSinkIndex, thirdSinkIndex+1))
 }

@@ -238,18 +238,21 @@ func (g Graph) CountDeletedOutputs(id ident.TaskID, isDeadLetters bool, scope fu
 }
 
 // ListRepresentedTasks returns the tasks whose CountDeletedOutputs the task id reports to its new consumer: itself, and
-// those that will inherit consumer from it, directly or indirectly, by an inheritance after reportedVersion.
-func (g Graph) ListRepresentedTasks(id ident.TaskID, consumer *controlstatepb.InheritedConsumer, reportedVersion uint64) []ident.TaskID {
+// those that will inherit consumer from it, directly or indirectly. It has already reported to the inheritances in reported.
+func (g Graph) ListRepresentedTasks(id ident.TaskID, consumer *controlstatepb.InheritedConsumer, reported []InheritanceID) []ident.TaskID {
+	return slices.Compact(slices.Sorted(slices.Values(g.listRepresentedTasksAfter(0, id, consumer, reported))))
+}
+
+func (g Graph) listRepresentedTasksAfter(version uint64, id ident.TaskID, consumer *controlstatepb.InheritedConsumer, reported []InheritanceID) []ident.TaskID {
 	tasks := []ident.TaskID{id}
 	for index, stage := range g.Stages {
 		for _, inheritance := range stage.Inheritances {
-			if inheritance.Version > reportedVersion && g.isCountingOrigin(id, index, inheritance, consumer) {
-				tasks = append(tasks, g.ListRepresentedTasks(ident.NewTaskID(g.id, index, id.Partition()), consumer, inheritance.Version)...)
+			if inheritance.Version > version && !slices.Contains(reported, newInheritanceID(index, inheritance)) && g.isCountingOrigin(id, index, inheritance, consumer) {
+				tasks = append(tasks, g.listRepresentedTasksAfter(inheritance.Version, ident.NewTaskID(g.id, index, id.Partition()), consumer, nil)...)
 			}
 		}
 	}
-	slices.Sort(tasks)
-	return slices.Compact(tasks)
+	return tasks
 }
 
 // isCountingOrigin selects one origin of an inheritance of the stage at stageIndex: that of the same name, or else the first.
