@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"furrow.example/furrow/internal/node/dataplane/steplog"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
 // ConsumerStatus describes one consumer of a task's results or dead letters.
@@ -12,6 +13,8 @@ type ConsumerStatus struct {
 	// Name is empty in the entry for messages that wait for their first consumer.
 	Name          string
 	IsDeadLetters bool
+	// IsStageScoped means that the consumer has always named the stage that it reads.
+	IsStageScoped bool
 	// AcknowledgedCount includes MissedCount, the messages that were released before the consumer first subscribed.
 	AcknowledgedCount, MissedCount, UnacknowledgedCount uint64
 }
@@ -53,6 +56,7 @@ func (t *ownedTask) listConsumers() (consumers []ConsumerStatus) {
 		consumers = append(consumers, ConsumerStatus{
 			Name:                cursor.Consumer,
 			IsDeadLetters:       cursor.Edge == steplog.DeadLetterEdge,
+			IsStageScoped:       cursor.Scope == furrowv1.ConsumerScope_CONSUMER_SCOPE_STAGE,
 			AcknowledgedCount:   cursor.Sequence + cursor.DeletedCount,
 			MissedCount:         cursor.MissedCount + cursor.DeletedCount,
 			UnacknowledgedCount: state.Output(cursor.Edge).Sequence - cursor.Sequence,

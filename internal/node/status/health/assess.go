@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -122,7 +124,11 @@ func (s Subject) formatConsumerRemedy(consumer runner.ConsumerStatus) string {
 	if consumer.IsDeadLetters {
 		flags = append(flags, "--dead-letters")
 	}
-	remedy := "read them with " + s.formatCommand("consume", append(flags, "--consumer", name)...)
+	var stageFlags []string // Without them, the command would subscribe the consumer to all stages permanently.
+	if consumer.IsStageScoped || consumer.Name == "" && s.countOutputStages(consumer.IsDeadLetters) > 1 {
+		stageFlags = []string{"--stage", spec.GetDefinedName(s.getStage())}
+	}
+	remedy := "read them with " + s.formatCommand("consume", slices.Concat(flags, stageFlags, []string{"--consumer", name})...)
 	if consumer.Name == "" {
 		return remedy
 	}
@@ -130,6 +136,18 @@ func (s Subject) formatConsumerRemedy(consumer runner.ConsumerStatus) string {
 		flags = append(flags, "--")
 	}
 	return remedy + ", or remove an unused consumer with " + s.formatCommand("consumer delete", append(flags, name)...)
+}
+
+func (s Subject) countOutputStages(isDeadLetters bool) (stageCount int) {
+	if !isDeadLetters {
+		return len(spec.ListFinals(s.Record.Spec))
+	}
+	for _, stage := range s.Record.Spec.GetStages() {
+		if stage.GetDeadLetter() && !spec.IsRetired(stage) {
+			stageCount++
+		}
+	}
+	return stageCount
 }
 
 func (s Subject) formatTaskCommand(name string, flags ...string) string {

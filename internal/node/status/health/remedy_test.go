@@ -1,0 +1,26 @@
+package health
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/model/spec"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+)
+
+func TestConsumerRemedySubscribesToNoOtherStage(t *testing.T) {
+	file, err := spec.Parse([]byte("{name: p, stages: [{name: a, handler: identity, on_failure: dead_letter}, {name: b, handler: identity}]}"))
+	require.NoError(t, err)
+	subject := Subject{Record: &controlstate.Pipeline{Spec: file.Pipeline}, Task: ident.NewTaskID(1, 0, 0)}
+	for consumer, expected := range map[runner.ConsumerStatus]string{
+		{Name: "c", IsStageScoped: true}: "`furrow consume p --stage a --consumer c`, or remove an unused consumer with `furrow consumer delete p c`",
+		{Name: "c"}:                      "`furrow consume p --consumer c`",
+		{}:                               "`furrow consume p --stage a --consumer NAME`",
+		{IsDeadLetters: true}:            "`furrow consume p --dead-letters --consumer NAME`",
+	} {
+		require.Contains(t, subject.formatConsumerRemedy(consumer), expected)
+	}
+}
