@@ -14,6 +14,7 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/network/radioquic"
 	"furrow.example/furrow/internal/server/api/wire"
+	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
 
 // An exchange is one call or stream to one node. Its context routes requests to that node, and is canceled when the
@@ -34,6 +35,8 @@ type exchange struct {
 	// lastTransfer, if set, is updated while a stream's incomplete response has partialBytes of at least minTransferBytes.
 	lastTransfer *sharedTime
 	partialBytes atomic.Int64
+	// batchUpload is the latest batch of a producer's stream.
+	batchUpload atomic.Pointer[batchUpload]
 }
 
 // minLargeUploadBytes is the size of a request that can delay the probes behind it by seconds.
@@ -191,6 +194,9 @@ func (exchangeRouter) Do(request *http.Request) (*http.Response, error) {
 	}
 	request = request.Clone(request.Context())
 	request.URL.Host = e.endpoint.address
+	if request.URL.Path == furrowv1connect.FurrowServicePublishStreamProcedure {
+		request.Body = uploadBody{request.Body, e}
+	}
 	token, _ := request.Context().Value(tokenKey{}).(string)
 	request.Header.Set("Authorization", "Bearer "+cmp.Or(token, e.client.config.Token))
 	response, err := e.client.transport.RoundTrip(request)

@@ -47,6 +47,8 @@ type partitionProducer struct {
 	// completedBytes is the part of enqueuedBytes that has left the Producer's window.
 	completedBytes int64
 	window         sendWindow
+	// slowUploadOffset is the highest offset that a slow batchUpload has reached.
+	slowUploadOffset int64
 
 	// callbackMutex keeps callbacks in order while two streams overlap. It is acquired before Producer.mutex.
 	callbackMutex sync.Mutex
@@ -160,7 +162,7 @@ func (q *partitionProducer) runAttempt(attempt *streamAttempt) error {
 	var sentSequence uint64
 	first := &furrowv1.PublishStreamRequest{Task: q.task, Producer: q.producer.config.Name, RunId: q.runID}
 	nextRequest := func(ctx context.Context) *furrowv1.PublishStreamRequest {
-		request := q.waitForBatch(ctx, sentSequence)
+		request := q.waitForBatch(ctx, attempt, sentSequence)
 		sentSequence = request.GetPrevious().GetSequence() + uint64(len(request.GetMessages()))
 		return request
 	}
@@ -174,7 +176,7 @@ func (q *partitionProducer) runAttempt(attempt *streamAttempt) error {
 
 // waitForBatch returns the pending messages that follow sentSequence, or nil when ctx ends. A batch is whatever
 // arrived while the previous one was being written, so batching adds no delay.
-func (q *partitionProducer) waitForBatch(ctx context.Context, sentSequence uint64) *furrowv1.PublishStreamRequest {
+func (q *partitionProducer) waitForBatch(ctx context.Context, attempt *streamAttempt, sentSequence uint64) *furrowv1.PublishStreamRequest {
 	q.producer.mutex.Lock()
 	defer q.producer.mutex.Unlock()
 	var unsent []pendingMessage
@@ -191,6 +193,7 @@ func (q *partitionProducer) waitForBatch(ctx context.Context, sentSequence uint6
 		return nil
 	}
 	request := &furrowv1.PublishStreamRequest{Previous: &furrowv1.ProducerPosition{Sequence: sentSequence, Hash: unsent[0].previousHash}}
+	attempt.batchUpload.Store(&batchUpload{partition: q, startTime: time.Now(), offset: unsent[0].offset, hasSmallReads: !q.hasAcknowledgement})
 	batchBytes := 0
 	for index, message := range unsent {
 		if batchBytes += message.getSize(); batchBytes > maxBatchBytes && index > 0 || !q.isWithinWindow(message) || q.wouldLeaveGap(sentSequence+uint64(index)) {

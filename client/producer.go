@@ -87,7 +87,8 @@ type Producer struct {
 	// waiters has one element for each call of Publish that waits for the window, in order.
 	waiters list.List
 	// repeatingCount is the number of partitions whose repetition new messages wait for. See awaitsRepetition.
-	repeatingCount int
+	repeatingCount  int
+	transferEndTime time.Time
 }
 
 // NewProducer returns a Producer. ctx bounds only this call.

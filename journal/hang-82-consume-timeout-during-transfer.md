@@ -13,7 +13,7 @@ The confirmation of the last acknowledgement waits behind the same data.
 
 **Cost.** A download that always breaks off after some progress no longer ends the command.
 
-**What remains.** `publish` still needs its first acknowledgement within `--timeout`. Its uploads cannot count, because it repeats them while a pipeline refuses them.
+**What remains.** The same in `publish` is [HANG-86](hang-86-publish-first-upload-timeout.md).
 With `--count`, a new consumer can print its results and still fail: the wait for the cursors of all partitions has the fixed timeout, and the read-ahead fills the link.
 
 **Test.** `TestLastTransferTimeCountsPartsOfResultsButNoKeepalives`, `TestTimeoutOfConsumeCountsFromTheLastTransfer`. On real processes and an overloaded host,

@@ -184,9 +184,7 @@ func (p *publisher) monitorProgress(ctx context.Context, fail func(error)) {
 func (p *publisher) waitWhileProgressing(ctx context.Context, wait func(context.Context) error) error {
 	for {
 		initialCount := p.acknowledgedCount.Load()
-		waitCtx, cancel := context.WithTimeout(ctx, p.timeout)
-		err := wait(waitCtx)
-		cancel()
+		err := waitWhileTransferring(ctx, p.timeout, p.estimateTransferEndTime, wait)
 		if !errors.Is(err, context.DeadlineExceeded) {
 			return err
 		}
@@ -194,6 +192,13 @@ func (p *publisher) waitWhileProgressing(ctx context.Context, wait func(context.
 			return p.explainTimeout(err)
 		}
 	}
+}
+
+func (p *publisher) estimateTransferEndTime() time.Time {
+	if p.producer == nil {
+		return time.Time{}
+	}
+	return p.producer.EstimateTransferEndTime()
 }
 
 func (p *publisher) publishInput(ctx context.Context) error {

@@ -19,18 +19,14 @@ import (
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/network/radioquic"
 	"furrow.example/furrow/internal/server/api/wire"
-	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/testbed/radio"
 	"furrow.example/furrow/internal/testing/virtualtime"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/proto/furrow/v1/furrowv1connect"
 )
 
-const (
-	// largePayloadBytes takes 32 s at 500 kbit/s, which is between defaultTimeout and sufficientTimeout.
-	largePayloadBytes = 2_000_000
-	sufficientTimeout = time.Minute
-)
+// largePayloadBytes takes 32 s at 500 kbit/s, which exceeds defaultTimeout.
+const largePayloadBytes = 2_000_000
 
 // slowLinkNode is the API of a healthy stage. Partition 0 has one small result, and partition 1 one of largePayloadBytes.
 type slowLinkNode struct {
@@ -141,15 +137,7 @@ func TestConsumeWithCountSucceedsWhileOtherResultsArrive(t *testing.T) {
 }
 
 func TestPublishWaitsWhileItsFirstUploadProgresses(t *testing.T) {
-	publishLargeMessage := func(timeout time.Duration) error {
-		command := &cobra.Command{}
-		command.SetIn(strings.NewReader(strings.Repeat("x", largePayloadBytes) + "\n"))
-		return runOverSlowLink(t, command, timeout, (&publisher{}).run)
-	}
-	require.NoError(t, publishLargeMessage(sufficientTimeout))
-	err := publishLargeMessage(defaultTimeout)
-	if err != nil {
-		require.ErrorContains(t, err, "no progress within --timeout")
-	}
-	knownbug.ExpectFailure(t, "HANG-86", err == nil)
+	command := &cobra.Command{}
+	command.SetIn(strings.NewReader(strings.Repeat("x", largePayloadBytes) + "\n"))
+	require.NoError(t, runOverSlowLink(t, command, defaultTimeout, (&publisher{}).run))
 }
