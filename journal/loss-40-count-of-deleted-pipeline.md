@@ -17,4 +17,9 @@ The restored disk and the request are then the same, byte for byte, as those of 
 refuse both. Counts that continue across a recreation would differ, but a program uses its count as an index into its input.
 `TestEqualCountOfADeletedPipelineDoesNotHideARollback` shows it, as an expected failure.
 
+**Failed attempt.** A rollback needs a restart, so the count is certain if the running process has itself learned of the new pipeline. A second model developer built a loss report for the
+other case, in which the disk already knew the pipeline at the start. That reported this rollback, and equally the intact disk of `TestSpooledCountOfADeletedPipelineIsNoLoss`:
+a vehicle that sees a recreation, reboots, and then starts its camera. A recreation in the depot would raise a false report on each such vehicle, to find a loss that needs
+both a restore within one absence and two equal counts.
+
 **Test.** `TestCountOfADeletedPipelineDoesNotHideARollback`.
