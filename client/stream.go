@@ -194,9 +194,10 @@ func (s *streamSupervisor) setRoute(route *furrowv1.Route) {
 		// The upload fills the node's link, which can detach it briefly, and would start again on any other stream.
 		s.nextSearch = time.Now().Add(radioquic.StallTimeout)
 	}
-	if !s.client.config.DisableDiscovery {
-		s.route = route
+	if s.client.config.DisableDiscovery {
+		route = &furrowv1.Route{IsDetached: route.GetIsDetached()}
 	}
+	s.route = route
 }
 
 func (s *streamSupervisor) chooseAddress(ctx context.Context) (string, error) {
