@@ -54,12 +54,29 @@ second. The owner would have to withhold the outputs until a checksum, and with 
 
 - A checksum above 1 s, and a series of short timers. The first owner of a task has replayed nothing and cannot know that its payloads vary, so its limit is 0.1 s unless it uses `record`
   (`TestDivergenceAfterTheLastChecksumIsDetectedDespiteVaryingPayloads`, an expected failure).
-- A batch that a failover or a failed step cuts short (`TestDivergenceInABatchWithoutItsLastStepIsDetected`, an expected failure). A successor could instead discard such steps if their outputs waited for the
-  batch's end. We did not build that: recovery, the standby, delivery and delivery by reference all read the log record by record, and each would need to look ahead. The task is
-  only wrong if its first node-dependent change since the checkpoint lies in that one batch.
+- A batch that a failed step cuts short, as described below.
 
 **Regression of the timer batches.** An independent model tester found that a fast periodic timer raised their size, so that 60 slow timers ran as one batch, and
 held back outputs and messages for 30 s. A batch of timers now ends with its checksum after 2 s, and the rest return to the queue with their deadlines
 (`TestBatchOfSlowTimersEndsWithAChecksumAtItsTimeout`, `TestTimersAfterTheTimeoutOfTheirBatchStayPending`).
 The same tester found that they ignored the throttle's limit of bytes, so that a task on a nearly full disk was restarted every 11 s. They now
 end at that limit, as batches of messages do (`TestBatchOfTimersFitsOnASmallDisk`).
+
+## Batches that are cut short
+
+**Symptom.** A successor adopted the first steps of a batch without the last, which has the checksum. In the simulator, a count then jumped by the successor's offset, and the task kept running.
+
+**Fix for failovers.** From protocol 3, the steps of a batch with a checksum are one record, which has all their outputs. Delivery and trimming already handled records with many outputs, and a record that
+a failover cuts short does not exist. So only the writer and recovery had to change (`TestFailoverWithinABatchHidesNoDivergence`, `TestBatchIsRecoveredAsItsSteps`, `TestStepsShareARecordOnlyFromProtocolVersion3`).
+The simulator's random trials have no checksums, so we also ran 60 seeds of three of them with such a record for every stateful batch, and fragments of 600 bytes. All passed.
+
+**Cost.** A batch's outputs and acknowledgements wait until all of it has committed. On the simulated field radio, a backlog of 3,000 outputs of 4 KB took 3.6% longer, over ten seeds.
+With the usual fragments of 256 KiB it took 12 to 22% longer, because the send window was freed too rarely. Those of a batch therefore have 30 KiB.
+
+**Failed attempt for failed steps.** The state after the completed steps is gone when the next one has failed, so no checksum of it exists. We built the only alternative: the owner discards the batch, and a new instance
+runs it again, with the failed message alone. That detected the divergence. But one bad message then made 40 of the 100 messages before it run twice, with their external effects and without the loss of any node.
+The bad message itself ran five times with `max_attempts: 4`. Every stateful task with a bad input would pay that, so we did not keep it.
+Logging the attempt at once instead would stop a task with `max_attempts: 1` before the earlier messages. A checksum before each step is the attempt measured above.
+
+**What remains** (`TestDivergenceInABatchWithoutItsLastStepIsDetected`, an expected failure). The task's first node-dependent change since its checkpoint must lie in the failed step's batch, and the task must
+move before its next checksum or checkpoint.

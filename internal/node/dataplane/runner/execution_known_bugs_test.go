@@ -52,7 +52,7 @@ func TestDivergenceAfterTheLastChecksumIsDetectedDespiteVaryingPayloads(t *testi
 	knownbug.ExpectFailure(t, "WRONG-4", f.GetTaskStatus(f.middle).State == runner.StateReplayDiverged)
 }
 
-// A failed step cuts its batch short, as a failover can.
+// A failed step cuts its batch short.
 func TestDivergenceInABatchWithoutItsLastStepIsDetected(t *testing.T) {
 	callCount, zoneOffset := 0, 0
 	f := startChainWithHandler(t, 6, task.Stateful(func(ctx task.Context, count *int, message task.Message) error {

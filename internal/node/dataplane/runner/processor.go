@@ -26,6 +26,8 @@ const (
 	// A stateless task announces a release at once after inputs of a disk's capacity divided by unannouncedDiskDivisor.
 	// An idle upstream task does not request it, and would retain those inputs indefinitely.
 	unannouncedDiskDivisor = 128
+	// batchProtocolVersion is the first whose nodes read Record.batched_steps.
+	batchProtocolVersion = 3
 )
 
 // processor runs new steps on an instance that has reached the end of the log, and appends them. One batch runs at a
@@ -196,16 +198,14 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 	if len(batch) == 0 {
 		return
 	}
-	inputBytes, loggedBytes := 0, 0
+	inputBytes := 0
 	for _, pending := range batch {
 		inputBytes += getMessageSize(pending.message)
 		if pending.step.GetPublished() != nil && pending.step.UnixNanoseconds == 0 { // No code has run, but the producer needs a time.
 			pending.step.UnixNanoseconds = p.task.env.Clock.WallTime().UnixNano()
 		}
-		record, byteCount := p.task.keyed.appendRecord(p.task.timerClock.addElapsedTime(&steplogpb.Record{Step: pending.step}), pending.writes)
-		p.inputs.markLogged(record)
-		loggedBytes += byteCount
 	}
+	loggedBytes := p.appendSteps(batch)
 	p.task.compactor.stepBytes += int64(loggedBytes)
 	p.task.throttle.lastBatchIndex = p.task.log.LastIndex()
 	p.task.throttle.timerPriority.finishBatch(p.task.keyed.CountLiveBytes())
@@ -227,6 +227,25 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 	}
 
 	p.updateBatchSteps(batch, handlerTime, loggedBytes)
+}
+
+// appendSteps returns the size of the records of batch. Steps that share a state checksum share a record too, so that
+// no failover leaves some of them without it.
+func (p *processor) appendSteps(batch []*pendingStep) (loggedBytes int) {
+	task := p.task
+	if len(batch) > 1 && batch[len(batch)-1].step.StateChecksum != 0 && task.control.State().ProtocolVersion() >= batchProtocolVersion {
+		steps := make([]*steplogpb.Step, len(batch))
+		for index, pending := range batch {
+			steps[index] = pending.step
+		}
+		return task.writer.AppendBatch(task.timerClock.addElapsedTime(steplog.NewBatchRecord(steps)), p.inputs.markLogged).EncodedBytes
+	}
+	for _, pending := range batch {
+		record, byteCount := task.keyed.appendRecord(task.timerClock.addElapsedTime(&steplogpb.Record{Step: pending.step}), pending.writes)
+		p.inputs.markLogged(record)
+		loggedBytes += byteCount
+	}
+	return loggedBytes
 }
 
 // updateBatchSteps sizes the next batches by batch, whose steps took handlerTime and loggedBytes.

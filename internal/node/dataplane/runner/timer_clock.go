@@ -69,7 +69,7 @@ func (c *timerClock) addElapsedTime(record *steplogpb.Record) *steplogpb.Record 
 	if hasTimers {
 		record.ElapsedNanoseconds = int64(elapsed)
 	}
-	if hasTimers || len(record.Step.GetTimerChanges()) > 0 {
+	if hasTimers || len(record.Step.GetTimerChanges()) > 0 || len(record.BatchedSteps) > 0 {
 		c.alarm.FireWithin(c.getInterval())
 	}
 	return record

@@ -11,10 +11,10 @@ import (
 	"furrow.example/furrow/task"
 )
 
-// A large record is never copied in one callback. Protobuf merges the occurrences of a message field, so its encoding
-// repeats Record.step for each large output and recorded value. A reader decodes each occurrence when its last byte arrives.
+// A large record is never copied in one callback, except for its batched steps. Protobuf merges the occurrences of a message field,
+// so its encoding repeats Record.step for each large output and recorded value. A reader decodes each occurrence when its last byte arrives.
 
-// fragmentBytes is the size above which a record is fragmented. It leaves room for the fields of Entry and Fragment.
+// fragmentBytes is the size above which any record is fragmented. It leaves room for the fields of Entry and Fragment.
 const fragmentBytes = replog.MaxEntryBytes - 64
 
 // One occurrence of Record.step holds up to maxRunOutputCount outputs of up to maxSmallOutputBytes.
@@ -38,11 +38,12 @@ const (
 type fragmenter struct {
 	buffers        [][]byte
 	remainingBytes int
+	maxBytes       int
 	nextOrdinal    uint32
 }
 
-func newFragmenter(content *steplogpb.Record) *fragmenter {
-	f := &fragmenter{}
+func newFragmenter(content *steplogpb.Record, maxBytes int) *fragmenter {
+	f := &fragmenter{maxBytes: maxBytes}
 	// The large fields are detached from content until the others have been encoded.
 	if step := content.Step; step != nil {
 		outputs, values := step.Outputs, step.RecordedValues
@@ -105,7 +106,7 @@ func (f *fragmenter) addBuffer(buffer []byte) {
 }
 
 func (f *fragmenter) takeFragment() *steplogpb.Fragment {
-	data := make([]byte, min(f.remainingBytes, fragmentBytes))
+	data := make([]byte, min(f.remainingBytes, f.maxBytes))
 	for free := data; len(free) > 0; {
 		size := copy(free, f.buffers[0])
 		if free, f.buffers[0] = free[size:], f.buffers[0][size:]; len(f.buffers[0]) == 0 {

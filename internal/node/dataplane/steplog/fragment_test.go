@@ -56,7 +56,7 @@ func TestSmallOutputsAreFragmentedInRuns(t *testing.T) {
 	for index := range 100_000 {
 		expected.Step.Outputs = append(expected.Step.Outputs, &steplogpb.Output{Payload: []byte{byte(index)}})
 	}
-	fragments := newFragmenter(expected)
+	fragments := newFragmenter(expected, fragmentBytes)
 	require.Less(t, len(fragments.buffers), 2000)
 	var remainder []byte
 	for fragments.remainingBytes > 0 {

@@ -89,6 +89,9 @@ func (h *History) addEntry(entry replog.Entry) error {
 	if !isComplete {
 		return err
 	}
+	if err := record.checkBatch(); err != nil {
+		return err
+	}
 
 	switch {
 	case record.Index == h.CheckpointIndex && record.Checkpoint != nil:
@@ -112,13 +115,13 @@ func (h *History) addEntry(entry replog.Entry) error {
 			h.LastIndex = record.Index - 1 // Another loader may extend h, and must not skip the record.
 			return err
 		}
-		if record.Step.GetNeedsReplay() {
-			// A replay restores the snapshot at CheckpointIndex, and takes only the later ones again.
-			record.Step.SnapshotCount = min(record.Step.SnapshotCount, h.laterCheckpointCount) + h.TrailingSnapshotCount
-			h.TrailingSnapshotCount = 0
-			h.StepCountSinceCheckpoint++
-			h.later.stepCount++
-			return h.addStep(record)
+		if record.Step.GetNeedsReplay() || len(record.BatchedSteps) > 0 {
+			for _, part := range record.splitBatch() {
+				if err := h.addStep(part); err != nil {
+					return err
+				}
+			}
+			return nil
 		}
 	}
 	h.State.apply(record)
@@ -128,6 +131,11 @@ func (h *History) addEntry(entry replog.Entry) error {
 
 func (h *History) addStep(record Record) error {
 	step := record.Step
+	// A replay restores the snapshot at CheckpointIndex, and takes only the later ones again.
+	step.SnapshotCount = min(step.SnapshotCount, h.laterCheckpointCount) + h.TrailingSnapshotCount
+	h.TrailingSnapshotCount = 0
+	h.StepCountSinceCheckpoint++
+	h.later.stepCount++
 	if step.Input == nil {
 		return newFormatError(record.Index, "its step has no input")
 	}

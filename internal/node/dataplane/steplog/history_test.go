@@ -2,6 +2,7 @@ package steplog
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,9 +68,9 @@ func (m *logModel) append(content *steplogpb.Record) {
 	switch {
 	case content.Checkpoint != nil:
 		m.openIndex, m.openStepIndexes = record.Index, nil
-	case content.Step.GetNeedsReplay():
-		next.stepIndexes = append(next.stepIndexes[:len(next.stepIndexes):len(next.stepIndexes)], record.Index)
-		m.openStepIndexes = append(m.openStepIndexes, record.Index)
+	case content.Step.GetNeedsReplay() || len(content.BatchedSteps) > 0:
+		indexes := slices.Repeat([]uint64{record.Index}, max(1, len(content.BatchedSteps)))
+		next.stepIndexes, m.openStepIndexes = slices.Concat(next.stepIndexes, indexes), append(m.openStepIndexes, indexes...)
 	}
 	if (content.Checkpoint != nil || content.SnapshotChunk != nil) && len(m.unsent) == 0 {
 		next.snapshot, next.stepIndexes = m.openSnapshot, m.openStepIndexes
@@ -94,6 +95,14 @@ func drawStep(t *rapid.T) *steplogpb.Step {
 }
 
 func (m *logModel) AppendStep(t *rapid.T) { m.append(&steplogpb.Record{Step: drawStep(t)}) }
+
+func (m *logModel) AppendBatch(t *rapid.T) {
+	steps := rapid.SliceOfN(rapid.Custom(drawStep), 2, 3).Draw(t, "steps")
+	for _, step := range steps {
+		step.NeedsReplay = true
+	}
+	m.append(NewBatchRecord(steps))
+}
 
 func (m *logModel) AppendCursor(t *rapid.T) {
 	edge := rapid.SampledFrom([]Edge{ResultEdge, DeadLetterEdge}).Draw(t, "edge")

@@ -93,16 +93,21 @@ func (w *Writer) HasQueuedEntries() bool { return len(w.queue) > 0 }
 // Append adds a record to the log and applies it to the State. It fills in the sequence numbers of a step's routes,
 // and the state of a checkpoint. content must not be modified afterwards.
 func (w *Writer) Append(content *steplogpb.Record) Record {
+	return w.AppendBatch(content, func(Record) {})
+}
+
+// AppendBatch is like Append, and calls onApply with each step of a batch when the State has reached it.
+func (w *Writer) AppendBatch(content *steplogpb.Record, onApply func(Record)) Record {
 	if content.Checkpoint != nil {
 		content.Checkpoint.State = w.state.encode()
 	}
 	w.assignSequences(content.Step)
 	record := Record{Record: content, Index: w.lastIndex + 1, LastIndex: w.lastIndex + 1, Epoch: w.epoch, EncodedBytes: content.SizeVT()}
 	queued := queuedRecord{checkpointIndexBefore: w.checkpointIndex}
-	if record.EncodedBytes > fragmentBytes {
-		queued.fragments = newFragmenter(content)
+	if maxBytes := record.selectFragmentBytes(); record.EncodedBytes > maxBytes {
+		queued.fragments = newFragmenter(content, maxBytes)
 		record.EncodedBytes = queued.fragments.remainingBytes
-		record.LastIndex += uint64((record.EncodedBytes - 1) / fragmentBytes)
+		record.LastIndex += uint64((record.EncodedBytes - 1) / maxBytes)
 	}
 	w.trackCheckpoint(record)
 	queued.Record, queued.checkpointIndexAfter = record, w.checkpointIndex
@@ -111,8 +116,12 @@ func (w *Writer) Append(content *steplogpb.Record) Record {
 		w.queue = append(w.queue, queued)
 	}
 
-	w.state.apply(record)
 	w.waiters = append(w.waiters, waiter{index: record.LastIndex, record: record})
+	for _, part := range record.splitBatch() {
+		w.state.apply(part)
+		onApply(part)
+	}
+	record.removeBatchedOutputs()
 	return record
 }
 

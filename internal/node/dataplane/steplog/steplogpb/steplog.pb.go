@@ -316,7 +316,10 @@ type Record struct {
 	// If not 0, the new State.reported_version.
 	ReportedVersion uint64 `protobuf:"varint,110,opt,name=reported_version,json=reportedVersion,proto3" json:"reported_version,omitempty"`
 	// If set, the new State.code_kind.
-	CodeKind      CodeKind `protobuf:"varint,111,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
+	CodeKind CodeKind `protobuf:"varint,111,opt,name=code_kind,json=codeKind,proto3,enum=furrow.steplog.v1.CodeKind" json:"code_kind,omitempty"`
+	// Steps that share a state checksum, and so commit together. All need replay. Their outputs are those of step, which
+	// has no other field. They need protocol version 3.
+	BatchedSteps  []*BatchedStep `protobuf:"bytes,112,rep,name=batched_steps,json=batchedSteps,proto3" json:"batched_steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +487,66 @@ func (x *Record) GetCodeKind() CodeKind {
 	return CodeKind_CODE_KIND_UNSPECIFIED
 }
 
+func (x *Record) GetBatchedSteps() []*BatchedStep {
+	if x != nil {
+		return x.BatchedSteps
+	}
+	return nil
+}
+
+// BatchedStep is a step without its outputs, which are the next output_count of Record.step.
+type BatchedStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          *Step                  `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
+	OutputCount   uint32                 `protobuf:"varint,2,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchedStep) Reset() {
+	*x = BatchedStep{}
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchedStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchedStep) ProtoMessage() {}
+
+func (x *BatchedStep) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchedStep.ProtoReflect.Descriptor instead.
+func (*BatchedStep) Descriptor() ([]byte, []int) {
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BatchedStep) GetStep() *Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *BatchedStep) GetOutputCount() uint32 {
+	if x != nil {
+		return x.OutputCount
+	}
+	return 0
+}
+
 // KeyedWrite sets or deletes an entry of keyed state.
 type KeyedWrite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -497,7 +560,7 @@ type KeyedWrite struct {
 
 func (x *KeyedWrite) Reset() {
 	*x = KeyedWrite{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +572,7 @@ func (x *KeyedWrite) String() string {
 func (*KeyedWrite) ProtoMessage() {}
 
 func (x *KeyedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[3]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +585,7 @@ func (x *KeyedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyedWrite.ProtoReflect.Descriptor instead.
 func (*KeyedWrite) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{3}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyedWrite) GetKey() []byte {
@@ -565,7 +628,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +640,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[4]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +653,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{4}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Position) GetSequence() uint64 {
@@ -657,7 +720,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +732,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[5]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +745,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{5}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Step) GetInput() isStep_Input {
@@ -879,7 +942,7 @@ type LayoutReaders struct {
 
 func (x *LayoutReaders) Reset() {
 	*x = LayoutReaders{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +954,7 @@ func (x *LayoutReaders) String() string {
 func (*LayoutReaders) ProtoMessage() {}
 
 func (x *LayoutReaders) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[6]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +967,7 @@ func (x *LayoutReaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayoutReaders.ProtoReflect.Descriptor instead.
 func (*LayoutReaders) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{6}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LayoutReaders) GetCurrent() []*LayoutReaders_Stage {
@@ -934,7 +997,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1009,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[7]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1022,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{7}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Input) GetTask() uint64 {
@@ -1016,7 +1079,7 @@ type Producer struct {
 
 func (x *Producer) Reset() {
 	*x = Producer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1091,7 @@ func (x *Producer) String() string {
 func (*Producer) ProtoMessage() {}
 
 func (x *Producer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[8]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1104,7 @@ func (x *Producer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Producer.ProtoReflect.Descriptor instead.
 func (*Producer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{8}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Producer) GetName() string {
@@ -1140,7 +1203,7 @@ type ProducerFence struct {
 
 func (x *ProducerFence) Reset() {
 	*x = ProducerFence{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1215,7 @@ func (x *ProducerFence) String() string {
 func (*ProducerFence) ProtoMessage() {}
 
 func (x *ProducerFence) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[9]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1228,7 @@ func (x *ProducerFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProducerFence.ProtoReflect.Descriptor instead.
 func (*ProducerFence) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{9}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProducerFence) GetName() string {
@@ -1203,7 +1266,7 @@ type Published struct {
 
 func (x *Published) Reset() {
 	*x = Published{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1278,7 @@ func (x *Published) String() string {
 func (*Published) ProtoMessage() {}
 
 func (x *Published) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[10]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1291,7 @@ func (x *Published) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Published.ProtoReflect.Descriptor instead.
 func (*Published) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{10}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Published) GetProducer() *Producer {
@@ -1270,7 +1333,7 @@ type RecordedValue struct {
 
 func (x *RecordedValue) Reset() {
 	*x = RecordedValue{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1345,7 @@ func (x *RecordedValue) String() string {
 func (*RecordedValue) ProtoMessage() {}
 
 func (x *RecordedValue) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[11]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1358,7 @@ func (x *RecordedValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedValue.ProtoReflect.Descriptor instead.
 func (*RecordedValue) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{11}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecordedValue) GetValue() []byte {
@@ -1326,7 +1389,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1401,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[12]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1414,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{12}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Output) GetKey() []byte {
@@ -1393,7 +1456,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1468,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[13]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1481,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{13}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Route) GetEdge() uint32 {
@@ -1449,7 +1512,7 @@ type TimerChange struct {
 
 func (x *TimerChange) Reset() {
 	*x = TimerChange{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1524,7 @@ func (x *TimerChange) String() string {
 func (*TimerChange) ProtoMessage() {}
 
 func (x *TimerChange) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[14]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1537,7 @@ func (x *TimerChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimerChange.ProtoReflect.Descriptor instead.
 func (*TimerChange) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{14}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TimerChange) GetName() string {
@@ -1523,7 +1586,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1598,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[15]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1611,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{15}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Timer) GetName() string {
@@ -1614,7 +1677,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1689,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[16]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1702,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{16}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cursor) GetEdge() uint32 {
@@ -1714,7 +1777,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1789,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[17]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1802,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{17}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Failure) GetMessageId() string {
@@ -1801,7 +1864,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1876,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[18]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1889,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{18}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Checkpoint) GetState() *State {
@@ -1875,7 +1938,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1887,7 +1950,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[19]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1900,7 +1963,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{19}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunk) GetCheckpointIndex() uint64 {
@@ -1928,7 +1991,7 @@ type EdgePosition struct {
 
 func (x *EdgePosition) Reset() {
 	*x = EdgePosition{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2003,7 @@ func (x *EdgePosition) String() string {
 func (*EdgePosition) ProtoMessage() {}
 
 func (x *EdgePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[20]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2016,7 @@ func (x *EdgePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgePosition.ProtoReflect.Descriptor instead.
 func (*EdgePosition) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{20}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EdgePosition) GetEdge() uint32 {
@@ -1982,7 +2045,7 @@ type DeadLetter struct {
 
 func (x *DeadLetter) Reset() {
 	*x = DeadLetter{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1994,7 +2057,7 @@ func (x *DeadLetter) String() string {
 func (*DeadLetter) ProtoMessage() {}
 
 func (x *DeadLetter) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[21]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2007,7 +2070,7 @@ func (x *DeadLetter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadLetter.ProtoReflect.Descriptor instead.
 func (*DeadLetter) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{21}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeadLetter) GetPosition() *Position {
@@ -2078,7 +2141,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2153,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[22]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2166,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{22}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *State) GetInputs() []*Input {
@@ -2313,7 +2376,7 @@ type LayoutReaders_Stage struct {
 
 func (x *LayoutReaders_Stage) Reset() {
 	*x = LayoutReaders_Stage{}
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2388,7 @@ func (x *LayoutReaders_Stage) String() string {
 func (*LayoutReaders_Stage) ProtoMessage() {}
 
 func (x *LayoutReaders_Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[23]
+	mi := &file_furrow_steplog_v1_steplog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2401,7 @@ func (x *LayoutReaders_Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LayoutReaders_Stage.ProtoReflect.Descriptor instead.
 func (*LayoutReaders_Stage) Descriptor() ([]byte, []int) {
-	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{6, 0}
+	return file_furrow_steplog_v1_steplog_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *LayoutReaders_Stage) GetIndex() uint32 {
@@ -2375,7 +2438,7 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\bFragment\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\rR\aordinal\x12\x17\n" +
 	"\ais_last\x18\x02 \x01(\bR\x06isLast\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xd0\a\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x95\b\n" +
 	"\x06Record\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12=\n" +
 	"\n" +
@@ -2398,7 +2461,11 @@ const file_furrow_steplog_v1_steplog_proto_rawDesc = "" +
 	"\x0ftoken_increment\x18Z \x01(\x04R\x0etokenIncrement\x12#\n" +
 	"\rstable_ballot\x18\\ \x01(\x04R\fstableBallot\x12)\n" +
 	"\x10reported_version\x18n \x01(\x04R\x0freportedVersion\x128\n" +
-	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKind\"g\n" +
+	"\tcode_kind\x18o \x01(\x0e2\x1b.furrow.steplog.v1.CodeKindR\bcodeKind\x12C\n" +
+	"\rbatched_steps\x18p \x03(\v2\x1e.furrow.steplog.v1.BatchedStepR\fbatchedSteps\"]\n" +
+	"\vBatchedStep\x12+\n" +
+	"\x04step\x18\x01 \x01(\v2\x17.furrow.steplog.v1.StepR\x04step\x12!\n" +
+	"\foutput_count\x18\x02 \x01(\rR\voutputCount\"g\n" +
 	"\n" +
 	"KeyedWrite\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
@@ -2594,84 +2661,87 @@ func file_furrow_steplog_v1_steplog_proto_rawDescGZIP() []byte {
 }
 
 var file_furrow_steplog_v1_steplog_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_furrow_steplog_v1_steplog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_furrow_steplog_v1_steplog_proto_goTypes = []any{
 	(CodeKind)(0),               // 0: furrow.steplog.v1.CodeKind
 	(ImportPhase)(0),            // 1: furrow.steplog.v1.ImportPhase
 	(*Entry)(nil),               // 2: furrow.steplog.v1.Entry
 	(*Fragment)(nil),            // 3: furrow.steplog.v1.Fragment
 	(*Record)(nil),              // 4: furrow.steplog.v1.Record
-	(*KeyedWrite)(nil),          // 5: furrow.steplog.v1.KeyedWrite
-	(*Position)(nil),            // 6: furrow.steplog.v1.Position
-	(*Step)(nil),                // 7: furrow.steplog.v1.Step
-	(*LayoutReaders)(nil),       // 8: furrow.steplog.v1.LayoutReaders
-	(*Input)(nil),               // 9: furrow.steplog.v1.Input
-	(*Producer)(nil),            // 10: furrow.steplog.v1.Producer
-	(*ProducerFence)(nil),       // 11: furrow.steplog.v1.ProducerFence
-	(*Published)(nil),           // 12: furrow.steplog.v1.Published
-	(*RecordedValue)(nil),       // 13: furrow.steplog.v1.RecordedValue
-	(*Output)(nil),              // 14: furrow.steplog.v1.Output
-	(*Route)(nil),               // 15: furrow.steplog.v1.Route
-	(*TimerChange)(nil),         // 16: furrow.steplog.v1.TimerChange
-	(*Timer)(nil),               // 17: furrow.steplog.v1.Timer
-	(*Cursor)(nil),              // 18: furrow.steplog.v1.Cursor
-	(*Failure)(nil),             // 19: furrow.steplog.v1.Failure
-	(*Checkpoint)(nil),          // 20: furrow.steplog.v1.Checkpoint
-	(*SnapshotChunk)(nil),       // 21: furrow.steplog.v1.SnapshotChunk
-	(*EdgePosition)(nil),        // 22: furrow.steplog.v1.EdgePosition
-	(*DeadLetter)(nil),          // 23: furrow.steplog.v1.DeadLetter
-	(*State)(nil),               // 24: furrow.steplog.v1.State
-	(*LayoutReaders_Stage)(nil), // 25: furrow.steplog.v1.LayoutReaders.Stage
-	(v1.ConsumerScope)(0),       // 26: furrow.v1.ConsumerScope
+	(*BatchedStep)(nil),         // 5: furrow.steplog.v1.BatchedStep
+	(*KeyedWrite)(nil),          // 6: furrow.steplog.v1.KeyedWrite
+	(*Position)(nil),            // 7: furrow.steplog.v1.Position
+	(*Step)(nil),                // 8: furrow.steplog.v1.Step
+	(*LayoutReaders)(nil),       // 9: furrow.steplog.v1.LayoutReaders
+	(*Input)(nil),               // 10: furrow.steplog.v1.Input
+	(*Producer)(nil),            // 11: furrow.steplog.v1.Producer
+	(*ProducerFence)(nil),       // 12: furrow.steplog.v1.ProducerFence
+	(*Published)(nil),           // 13: furrow.steplog.v1.Published
+	(*RecordedValue)(nil),       // 14: furrow.steplog.v1.RecordedValue
+	(*Output)(nil),              // 15: furrow.steplog.v1.Output
+	(*Route)(nil),               // 16: furrow.steplog.v1.Route
+	(*TimerChange)(nil),         // 17: furrow.steplog.v1.TimerChange
+	(*Timer)(nil),               // 18: furrow.steplog.v1.Timer
+	(*Cursor)(nil),              // 19: furrow.steplog.v1.Cursor
+	(*Failure)(nil),             // 20: furrow.steplog.v1.Failure
+	(*Checkpoint)(nil),          // 21: furrow.steplog.v1.Checkpoint
+	(*SnapshotChunk)(nil),       // 22: furrow.steplog.v1.SnapshotChunk
+	(*EdgePosition)(nil),        // 23: furrow.steplog.v1.EdgePosition
+	(*DeadLetter)(nil),          // 24: furrow.steplog.v1.DeadLetter
+	(*State)(nil),               // 25: furrow.steplog.v1.State
+	(*LayoutReaders_Stage)(nil), // 26: furrow.steplog.v1.LayoutReaders.Stage
+	(v1.ConsumerScope)(0),       // 27: furrow.v1.ConsumerScope
 }
 var file_furrow_steplog_v1_steplog_proto_depIdxs = []int32{
 	4,  // 0: furrow.steplog.v1.Entry.record:type_name -> furrow.steplog.v1.Record
 	3,  // 1: furrow.steplog.v1.Entry.fragment:type_name -> furrow.steplog.v1.Fragment
-	7,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
-	20, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
-	21, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
-	18, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
-	19, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
-	11, // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	5,  // 8: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
+	8,  // 2: furrow.steplog.v1.Record.step:type_name -> furrow.steplog.v1.Step
+	21, // 3: furrow.steplog.v1.Record.checkpoint:type_name -> furrow.steplog.v1.Checkpoint
+	22, // 4: furrow.steplog.v1.Record.snapshot_chunk:type_name -> furrow.steplog.v1.SnapshotChunk
+	19, // 5: furrow.steplog.v1.Record.cursor:type_name -> furrow.steplog.v1.Cursor
+	20, // 6: furrow.steplog.v1.Record.failure:type_name -> furrow.steplog.v1.Failure
+	12, // 7: furrow.steplog.v1.Record.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	6,  // 8: furrow.steplog.v1.Record.keyed_writes:type_name -> furrow.steplog.v1.KeyedWrite
 	1,  // 9: furrow.steplog.v1.Record.import_phase:type_name -> furrow.steplog.v1.ImportPhase
 	0,  // 10: furrow.steplog.v1.Record.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	9,  // 11: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
-	12, // 12: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
-	17, // 13: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
-	13, // 14: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
-	14, // 15: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
-	16, // 16: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
-	8,  // 17: furrow.steplog.v1.Step.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
-	25, // 18: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
-	25, // 19: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
-	6,  // 20: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
-	10, // 21: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
-	10, // 22: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
-	15, // 23: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
-	6,  // 24: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
-	26, // 25: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
-	24, // 26: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
-	6,  // 27: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
-	6,  // 28: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
-	9,  // 29: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
-	22, // 30: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
-	10, // 31: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
-	17, // 32: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
-	18, // 33: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
-	22, // 34: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
-	19, // 35: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
-	11, // 36: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
-	22, // 37: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
-	23, // 38: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
-	8,  // 39: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
-	1,  // 40: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
-	0,  // 41: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	5,  // 11: furrow.steplog.v1.Record.batched_steps:type_name -> furrow.steplog.v1.BatchedStep
+	8,  // 12: furrow.steplog.v1.BatchedStep.step:type_name -> furrow.steplog.v1.Step
+	10, // 13: furrow.steplog.v1.Step.upstream:type_name -> furrow.steplog.v1.Input
+	13, // 14: furrow.steplog.v1.Step.published:type_name -> furrow.steplog.v1.Published
+	18, // 15: furrow.steplog.v1.Step.timer:type_name -> furrow.steplog.v1.Timer
+	14, // 16: furrow.steplog.v1.Step.recorded_values:type_name -> furrow.steplog.v1.RecordedValue
+	15, // 17: furrow.steplog.v1.Step.outputs:type_name -> furrow.steplog.v1.Output
+	17, // 18: furrow.steplog.v1.Step.timer_changes:type_name -> furrow.steplog.v1.TimerChange
+	9,  // 19: furrow.steplog.v1.Step.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
+	26, // 20: furrow.steplog.v1.LayoutReaders.current:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	26, // 21: furrow.steplog.v1.LayoutReaders.former:type_name -> furrow.steplog.v1.LayoutReaders.Stage
+	7,  // 22: furrow.steplog.v1.Input.position:type_name -> furrow.steplog.v1.Position
+	11, // 23: furrow.steplog.v1.Producer.request_start:type_name -> furrow.steplog.v1.Producer
+	11, // 24: furrow.steplog.v1.Published.producer:type_name -> furrow.steplog.v1.Producer
+	16, // 25: furrow.steplog.v1.Output.routes:type_name -> furrow.steplog.v1.Route
+	7,  // 26: furrow.steplog.v1.Cursor.position:type_name -> furrow.steplog.v1.Position
+	27, // 27: furrow.steplog.v1.Cursor.scope:type_name -> furrow.v1.ConsumerScope
+	25, // 28: furrow.steplog.v1.Checkpoint.state:type_name -> furrow.steplog.v1.State
+	7,  // 29: furrow.steplog.v1.EdgePosition.position:type_name -> furrow.steplog.v1.Position
+	7,  // 30: furrow.steplog.v1.DeadLetter.position:type_name -> furrow.steplog.v1.Position
+	10, // 31: furrow.steplog.v1.State.inputs:type_name -> furrow.steplog.v1.Input
+	23, // 32: furrow.steplog.v1.State.outputs:type_name -> furrow.steplog.v1.EdgePosition
+	11, // 33: furrow.steplog.v1.State.producers:type_name -> furrow.steplog.v1.Producer
+	18, // 34: furrow.steplog.v1.State.timers:type_name -> furrow.steplog.v1.Timer
+	19, // 35: furrow.steplog.v1.State.cursors:type_name -> furrow.steplog.v1.Cursor
+	23, // 36: furrow.steplog.v1.State.acknowledged:type_name -> furrow.steplog.v1.EdgePosition
+	20, // 37: furrow.steplog.v1.State.failures:type_name -> furrow.steplog.v1.Failure
+	12, // 38: furrow.steplog.v1.State.producer_fences:type_name -> furrow.steplog.v1.ProducerFence
+	23, // 39: furrow.steplog.v1.State.generation_starts:type_name -> furrow.steplog.v1.EdgePosition
+	24, // 40: furrow.steplog.v1.State.dead_letters:type_name -> furrow.steplog.v1.DeadLetter
+	9,  // 41: furrow.steplog.v1.State.layout_readers:type_name -> furrow.steplog.v1.LayoutReaders
+	1,  // 42: furrow.steplog.v1.State.import_phase:type_name -> furrow.steplog.v1.ImportPhase
+	0,  // 43: furrow.steplog.v1.State.code_kind:type_name -> furrow.steplog.v1.CodeKind
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_furrow_steplog_v1_steplog_proto_init() }
@@ -2683,7 +2753,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 		(*Entry_Record)(nil),
 		(*Entry_Fragment)(nil),
 	}
-	file_furrow_steplog_v1_steplog_proto_msgTypes[5].OneofWrappers = []any{
+	file_furrow_steplog_v1_steplog_proto_msgTypes[6].OneofWrappers = []any{
 		(*Step_Upstream)(nil),
 		(*Step_Published)(nil),
 		(*Step_Timer)(nil),
@@ -2694,7 +2764,7 @@ func file_furrow_steplog_v1_steplog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_steplog_v1_steplog_proto_rawDesc), len(file_furrow_steplog_v1_steplog_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

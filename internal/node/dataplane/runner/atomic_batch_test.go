@@ -1,0 +1,92 @@
+package runner_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/platform/sim"
+	"furrow.example/furrow/internal/testing/simulator"
+	"furrow.example/furrow/task"
+)
+
+// The owner's followers receive only its first writeCount writes of a batch. The successor has another zoneOffset.
+func TestFailoverWithinABatchHidesNoDivergence(t *testing.T) {
+	const laterCount = 100
+	for writeCount := range 6 {
+		callCount, zoneOffset, hasRun := 0, 0, false
+		f := startChainWithHandler(t, 6, task.Stateful(func(ctx task.Context, count *int, message task.Message) error {
+			if callCount, *count = callCount+1, *count+1; message.Key == "zone" {
+				*count, hasRun = *count+zoneOffset, true
+			}
+			ctx.Emit("", append(fmt.Appendln(nil, *count, callCount), make([]byte, 4000)...))
+			return nil
+		}))
+		f.publishBeforeFailover(false)
+		f.producer.Publish("key", nil)
+		f.producer.Publish("zone", nil)
+		for range laterCount {
+			f.producer.Publish("key", nil)
+		}
+		owner, sentCount := f.GetTask(f.middle).Owner.Name, 0
+		f.World.Intercept = func(packet sim.Packet) bool {
+			if !hasRun || packet.From.Name != owner || packet.Service != platform.ServiceLog {
+				return true
+			}
+			if len(packet.Payload) > 10_000 {
+				sentCount++
+			}
+			return sentCount <= writeCount
+		}
+		f.World.RunFor(300 * time.Millisecond)
+		require.Greater(t, sentCount, writeCount)
+		f.World.Intercept, zoneOffset = nil, 1000
+		f.failOver(f.middle)
+		if f.GetTaskStatus(f.middle).State == runner.StateReplayDiverged {
+			continue
+		}
+
+		f.waitForResultCount(22 + laterCount)
+		require.NoError(t, f.consumer.Violation)
+		parseCount := func(index int) (count int) {
+			_, err := fmt.Fscan(bytes.NewReader(f.consumer.Results[index].Payload), &count)
+			require.NoError(t, err)
+			return count
+		}
+		require.Equal(t, laterCount, parseCount(21+laterCount)-parseCount(21), "writeCount is %d", writeCount)
+	}
+}
+
+func TestStepsShareARecordOnlyFromProtocolVersion3(t *testing.T) {
+	const messageCount = 50
+	for _, version := range []uint32{2, 3} {
+		f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 9, ProtocolVersion: version}, "handler: count")
+		f.startConsumer()
+		owner := f.GetTask(f.middle).Owner.Name
+		require.NotContains(t, []string{f.GetTask(f.source).Owner.Name, f.GetTask(f.sink).Owner.Name}, owner)
+		recordIndexes := map[uint64]bool{}
+		f.interceptEnvelopes(func(packet sim.Packet, envelope *proxypb.Envelope) bool {
+			for _, part := range envelope.GetDelivery().GetParts() {
+				if packet.From.Name == owner {
+					recordIndexes[part.Index] = true
+				}
+			}
+			return true
+		})
+		for range messageCount {
+			f.producer.Publish("key", nil)
+		}
+		f.waitForResultCount(messageCount)
+		if version == 2 {
+			require.Len(t, recordIndexes, messageCount)
+		} else {
+			require.Less(t, len(recordIndexes), messageCount/2)
+		}
+	}
+}
