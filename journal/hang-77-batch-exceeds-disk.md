@@ -10,3 +10,7 @@
 - **Rejected.** Appending the finished steps one by one would bypass the quota. Requeuing them needs an instance that has no state and has not failed.
 - **Cost.** A pause of 10 s, a restart of the task's code, and a second run of those uncommitted steps.
 - **Tests.** `oversized_batch_test.go` in `simulator`.
+
+**Repeated pauses.** The next instance grew its batches again during small steps. A model developer reproduced that lead in the simulator: a backlog of four rounds of 100 small and 24 large
+outputs paused 13 times. For a minute after a discard, batches are now sized as if each step were as large as the largest discarded one, and that backlog pauses once
+(`TestNextInstanceRemembersTheStepsThatDidNotFit`). The limit expires because small batches are slow for a task with a slow checksum.

@@ -11,15 +11,44 @@ import (
 	"furrow.example/furrow/task"
 )
 
-func TestBatchThatExceedsTheDiskRunsInSmallerOnes(t *testing.T) {
-	const messageCount, outputBytes = 24, admissionDiskBytes / 17
-	expandMessage := task.Func(func(context task.Context, message task.Message) error {
-		if string(message.Payload) == "expand" {
-			message.Payload = make([]byte, outputBytes)
+var expandMessage = task.Func(func(context task.Context, message task.Message) error {
+	if string(message.Payload) == "expand" {
+		message.Payload = make([]byte, admissionDiskBytes/17)
+	}
+	context.Emit(message.Key, message.Payload)
+	return nil
+})
+
+// runOversizedBatches publishes roundCount times a series of small steps, during which the batches grow, and 24 large ones.
+func runOversizedBatches(t *testing.T, handler task.Task, roundCount int) (discardCount int) {
+	const smallCount, largeCount = 100, 24
+	c := startSingleStage(t, func(task.Config) (task.Task, error) { return handler, nil })
+	c.setDiskCapacity(admissionDiskBytes)
+	c.requireDelivery()
+	c.OnEvent(func(_, message string) {
+		if message == "steps discarded for lack of disk space" {
+			discardCount++
 		}
-		context.Emit(message.Key, message.Payload)
-		return nil
 	})
+	for range roundCount {
+		for range smallCount {
+			c.publishPayload("key", "small")
+		}
+		for index := range largeCount {
+			c.publishPayload(fmt.Sprint("key", index), "expand")
+		}
+	}
+	c.waitForResults(len(c.published))
+	c.World.RunFor(time.Second)
+	require.Len(t, c.consumer.Results, len(c.published))
+	return discardCount
+}
+
+func TestNextInstanceRemembersTheStepsThatDidNotFit(t *testing.T) {
+	require.Equal(t, 1, runOversizedBatches(t, expandMessage, 4))
+}
+
+func TestBatchThatExceedsTheDiskRunsInSmallerOnes(t *testing.T) {
 	for kind, handler := range map[string]task.Task{
 		"stateless": expandMessage,
 		"stateful":  struct{ task.Task }{expandMessage},
@@ -28,17 +57,7 @@ func TestBatchThatExceedsTheDiskRunsInSmallerOnes(t *testing.T) {
 			return expandMessage(context, message)
 		}),
 	} {
-		t.Run(kind, func(t *testing.T) {
-			c := startSingleStage(t, func(task.Config) (task.Task, error) { return handler, nil })
-			c.setDiskCapacity(admissionDiskBytes)
-			c.requireDelivery() // The batches grow during these small steps.
-			for index := range messageCount {
-				c.publishPayload(fmt.Sprint("key", index), "expand")
-			}
-			c.waitForResults(len(c.published))
-			c.World.RunFor(time.Second)
-			require.Len(t, c.consumer.Results, len(c.published))
-		})
+		t.Run(kind, func(t *testing.T) { require.Positive(t, runOversizedBatches(t, handler, 1)) })
 	}
 }
 

@@ -123,7 +123,7 @@ func (p *processor) startBatch(limit batchLimit) {
 		}
 		p.batchSteps, p.timerBatchSteps = 1, 1
 	}
-	batch := p.inputs.takeBatch(p.batchSteps, p.timerBatchSteps, limit)
+	batch := p.inputs.takeBatch(task.throttle.limitStepCount(p.batchSteps), task.throttle.limitStepCount(p.timerBatchSteps), limit)
 	switch {
 	case len(batch) == 0:
 	case batch[0].control != nil:

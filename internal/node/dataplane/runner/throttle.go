@@ -14,6 +14,8 @@ const (
 	maxEmptyLogBytes = 4 << 10
 	// blockedInterval is the time between two requests of a blocked task for the release of its outputs.
 	blockedInterval = 500 * time.Millisecond
+	// discardLimitDuration is how long a discarded batch limits the later ones.
+	discardLimitDuration = time.Minute
 )
 
 // throttle stops a task whose log is at its quota. Its unconsumed inputs then stop the upstream tasks in the same way,
@@ -29,7 +31,10 @@ type throttle struct {
 	expansion float64
 	// discardedBytes is the size of the next step, if it has run before and did not fit.
 	discardedBytes int64
-	timerPriority  timerPriority
+	// maxDiscardedBytes is the largest step of the last batch that was discarded with its instance, at discardTime.
+	maxDiscardedBytes int64
+	discardTime       time.Duration
+	timerPriority     timerPriority
 	// isBlocked means that disk space, and not the window of uncommitted entries, stopped the last batch.
 	isBlocked bool
 	// requiredBytes, if not 0, is the free disk space for which a blocked task's next input waits.
@@ -103,6 +108,14 @@ func (t *throttle) getBatchLimit(nextInputBytes int64) batchLimit {
 		t.blockTask(wasBlocked)
 	}
 	return batchLimit{}
+}
+
+// limitStepCount reduces stepCount to what takes half the free space, if each step is like the largest of a recently discarded batch.
+func (t *throttle) limitStepCount(stepCount int) int {
+	if t.maxDiscardedBytes == 0 || t.task.env.Clock.Now()-t.discardTime > discardLimitDuration {
+		return stepCount
+	}
+	return int(max(1, min(int64(stepCount), t.admittedSpace.FreeBytes/2/t.countRequiredBytes(0, t.maxDiscardedBytes))))
 }
 
 func (t *throttle) countRequiredBytes(inputBytes, stepBytes int64) int64 {

@@ -7,7 +7,7 @@ const discardTimeout = 10 * time.Second
 
 // unloggedBatch is a batch that has run, and waits for its disk space. Only then is the size of its outputs known.
 type unloggedBatch struct {
-	inputBytes, stepBytes, firstStepBytes int64
+	inputBytes, stepBytes, firstStepBytes, maxStepBytes int64
 	// isOversized means that the batch would not have been started if its size had been known.
 	isOversized bool
 	// mayNeedLessSpace means that another run would start with less: with only its first step, or as a timer with priority.
@@ -27,7 +27,8 @@ func (p *processor) appendWhenAdmitted(batch []*pendingStep, snapshotBytes int, 
 	p.unlogged = &unloggedBatch{stepBytes: int64(snapshotBytes), discardDeadline: p.task.env.Clock.Now() + discardTimeout, appendSteps: appendSteps}
 	for index, pending := range batch {
 		p.unlogged.inputBytes += int64(getMessageSize(pending.message))
-		p.unlogged.stepBytes += int64(pending.step.SizeVT()) + measureKeyedWrites(pending.writes)
+		stepBytes := int64(pending.step.SizeVT()) + measureKeyedWrites(pending.writes)
+		p.unlogged.stepBytes, p.unlogged.maxStepBytes = p.unlogged.stepBytes+stepBytes, max(p.unlogged.maxStepBytes, stepBytes)
 		if index == 0 {
 			p.unlogged.firstStepBytes = p.unlogged.stepBytes
 		}
@@ -53,6 +54,7 @@ func (p *processor) advanceUnloggedBatch() {
 	case p.needsDiscard():
 		task.env.Logger.Warn("steps discarded for lack of disk space", "task", task.id.String(), "step_bytes", batch.stepBytes)
 		task.throttle.discardedBytes = batch.firstStepBytes
+		task.throttle.maxDiscardedBytes, task.throttle.discardTime = batch.maxStepBytes, task.env.Clock.Now()
 		task.supervisor.stop()
 	case p.instance.traits.IsStateless:
 		if checkpointer := task.checkpointer; task.throttle.isBlocked && checkpointer.canStart() && checkpointer.isDue(p.backlog) &&
