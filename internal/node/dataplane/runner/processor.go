@@ -16,6 +16,8 @@ const (
 	// maxBatchSteps and maxBatchBytes bound one call of the executor.
 	maxBatchSteps = 1024
 	maxBatchBytes = 1 << 20
+	// maxBatchStepsAfterIdle applies after a task has had no input, because its next inputs may be much slower than the last.
+	maxBatchStepsAfterIdle = 8
 	// targetBatchTime is how long a batch should run. The output of its first step waits for its last step.
 	targetBatchTime = 10 * time.Millisecond
 	// A batch that needs a state checksum runs checksumTimeFactor times as long as that, up to maxBatchTime.
@@ -126,6 +128,9 @@ func (p *processor) startBatch(limit batchLimit) {
 	batch := p.inputs.takeBatch(task.throttle.limitStepCount(p.batchSteps), task.throttle.limitStepCount(p.timerBatchSteps), limit)
 	switch {
 	case len(batch) == 0:
+		if !task.log.IsLagging() { // Each batch would wait for the commit of the previous one.
+			p.batchSteps = min(p.batchSteps, maxBatchStepsAfterIdle)
+		}
 	case batch[0].control != nil:
 		p.consumeControl(batch[0])
 	case task.router.isForwarding():

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"furrow.example/furrow/internal/execution/executor"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/platform"
@@ -40,9 +42,9 @@ func (l slowMessageLauncher) Process(steps []executor.Step, done func([]executor
 	})
 }
 
-func TestFastStepsDoNotDelayTheOutputsOfSlowMessages(t *testing.T) {
-	const messageCount = 50
-	var maxBatchDuration time.Duration
+// measureLongestBatch runs 50 slow messages. A backlog of 100 fast ones precedes them, directly unless isIdleBetween.
+func measureLongestBatch(t *testing.T, isIdleBetween bool) (maxBatchDuration time.Duration) {
+	const fastCount, slowCount = 100, 50
 	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 5, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
 		return slowMessageLauncher{Launcher: launcher, clock: clock, maxBatchDuration: &maxBatchDuration}
 	}}, "handler: number")
@@ -51,11 +53,25 @@ func TestFastStepsDoNotDelayTheOutputsOfSlowMessages(t *testing.T) {
 		f.publish(1, 0)
 		f.requireResults()
 	}
-	for range messageCount {
+	for range fastCount {
+		f.producer.Publish("fast", nil)
+	}
+	if isIdleBetween {
+		f.waitForResultCount(len(f.published) + fastCount)
+	}
+	for range slowCount {
 		f.producer.Publish("slow", nil)
 	}
-	f.World.RunFor(messageCount * time.Second)
-	f.waitForResultCount(len(f.published) + messageCount)
+	f.World.RunFor(slowCount * time.Second)
+	f.waitForResultCount(len(f.published) + fastCount + slowCount)
 	t.Log("the longest batch took", maxBatchDuration)
-	knownbug.ExpectFailure(t, "OTHER-30", maxBatchDuration <= 8*time.Second)
+	return maxBatchDuration
+}
+
+func TestFastStepsDoNotDelayTheOutputsOfSlowMessages(t *testing.T) {
+	require.LessOrEqual(t, measureLongestBatch(t, true), 8*time.Second)
+}
+
+func TestFastMessagesDoNotDelayTheOutputsOfSlowOnesInTheSameBacklog(t *testing.T) {
+	knownbug.ExpectFailure(t, "OTHER-30", measureLongestBatch(t, false) <= 8*time.Second)
 }
