@@ -18,3 +18,6 @@ restarts the process without using an attempt (`TestLateSurplusResultUsesNoAttem
 **No fix is possible for the rest.** A program that answers request 1, waits for request 2 and repeats its result sends the same bytes at
 the same times as a correct program whose second result equals its first. They differ only later, after an unbounded time. Waiting for a
 leftover result would stall every correct program, and refusing versions 1 and 2 would break all released ones.
+
+**Counters of results.** A program of protocol 3 that numbers its results instead of its steps gives a surplus result the next step's number, and so has this bug.
+The manual now excludes that explicitly. Both SDKs count once per step. A token that the program must copy would enforce it, but would change every implementation for a program that has two defects at once.
