@@ -39,16 +39,16 @@ These are sound, by reading. The other edits add cases or follow a signature.
 | `checkThreeCopies` | Stricter than ever | It skips only messages that were published before a disk's loss or rollback, instead of the rest of the run. 100 seeds check about 3,000 acknowledgements instead of about 1,100. |
 | The testbed's P3 rule for snapshots | Sound, by reading | It ignores only a repeated snapshot of an instance that has run no new step. Such an instance starts no checkpoint. |
 | Its rule after generated seed 5 | Sound, by reading | It excuses only a new planned epoch (`TestOnlyANewPlannedEpoch…`). Messages keep their deadline. |
-| P1 in `quorum_loss`, seeds 311 to 314 | **Not traced** | The suspected bug of the testbed was real (`TestWriteThatSurvivesAnInterruptedSync…`). Nothing ties the two messages to it. |
+| P1 in `quorum_loss`, seeds 311 to 314 | **Not traced** | The suspected bug of the testbed was real (`TestWriteThatSurvivesAnInterruptedSync…`). Nothing ties the two messages to it. All four seeds pass on `da677ea`. |
 | `replog`'s `TestRandomFaults` | Fixed earlier | `TestLostWriteToAFollowerThatAnswers…` covers the cause of seeds 68 and 465. 500 seeds pass, with and without claims. |
 | `TestSeedReproducesTheRun` | Sound, by reading | The order of a map changes no answer. The update's fingerprint uses a deterministic encoding, and the chunks of a snapshot carry its id or checksum. |
 | `TestFullDownlinkDoesNotSlowTheUplink` | Was too weak | No test of `congestion` failed without the discount for delayed acks. `TestSampleCountsAckDelayOnlyUpToThePacketsOwn` does, always. The other bounds of the transport are not promises, and were not measured again. |
 | Placement | No promise | The limits on peers and balance describe a heuristic. The checks of zones and colocation after placement are exact. |
 | `TestProducerRetriesAfterBackpressure` | As strict | It bounds the retries, and allows one message in each. |
 | `TestClusterOutlivesAllOriginalNodes`, dashboard sampling | As strict as the manual | It states the 7 s and the two minutes. |
-| `TestAllFaultsOnTwoWorkers` | **Not traced** | The suspected clock error has a test (`TestOnlyAContradictingClockSample…`). It was not run on two cores. |
+| `TestAllFaultsOnTwoWorkers` | **Not traced** | The suspected clock error has a test (`TestOnlyAContradictingClockSample…`). On `da677ea` it passes 4 of 4 runs on two cores. |
 | Ports of `test/audit` and `test/e2e` | Fixed earlier, for new clusters | `portlease` holds the ports of a stopped node. A resumed `furrow dev` takes no lease for its stored ports. |
-| Audit seeds 7 and 12 | **Not traced** | They timed out at a load average above 120, and a seed does not fix the timing. |
+| Audit seeds 7 and 12 | **Not traced** | They timed out at a load average above 120, and a seed does not fix the timing. Both pass on `da677ea`. |
 
 ## Tests that failed with the transport's model
 
@@ -73,4 +73,4 @@ These are sound, by reading. The other edits add cases or follow a signature.
 | `TestNewStandbyOfALongReplay…`, seed 6 | The first checkpoint followed the reset of its count, so the owner crashed before a standby was hot. | It first waits for that checkpoint. Seeds 0 to 23 pass. |
 | `TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas` | It also passed without the replicas' manifests, on `3cd1378` too. | Its body is `TestForcedRecoveryResumesWithAFollowerThatNoSurvivingWitnessNames`. The name belongs to a new test, which fails without them. |
 | `TestEveryBatchOfMessagesWithOutputsHasAChecksumUnlessTheStateIsLarge` | It asserted the exemption that is WRONG-4. | `TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow` requires more checksums. |
-| `checkHealth`, seed 44 of `TestGraphChangesUnderRandomFaults` | It demanded nine voters, counting four nodes that were rightly degraded: the trial had reduced their disks while they ran. The others, in zones of five, two and two, allow seven. | It accepts the count that the zones allow without such nodes. An independent model checker found that justified, but **weaker**: on small disks it omits nodes that are degraded for any reason. |
+| `checkHealth`, seed 44 of `TestGraphChangesUnderRandomFaults` | It demanded nine voters, counting four nodes that were rightly degraded: the trial had reduced their disks while they ran. The others, in zones of five, two and two, allow seven. | It accepts the count that the zones allow without such nodes. An independent model checker found that justified, but weaker, because it omitted every degraded node with a small disk. It now omits only those that have run since before the reduction. Seeds 0 to 1199 pass. |

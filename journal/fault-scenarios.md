@@ -80,3 +80,13 @@ It is no regression. Two further pairs ran side by side, on a host that was 66 t
 | --- | --- | --- |
 | `005bf5f` | **Failed** twice; 6,973 and 3,188 results were missing. | 26 and 25 |
 | `b8451b3` | Passed twice, with 9 and 13 s to spare. | 22 and 23 |
+
+## `dropout` at half size on steady cores
+
+Three alternating runs of each commit, on 32 cores that were 91 to 95% busy. All six passed, and delivered every message. The failures above
+thus needed a host that withheld CPU time.
+
+| Commit | Failover p50, ms | Failover p99, ms | False failovers | CPU, s | RSS, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `005bf5f` | 1,805, 1,428, 1,073 | 13,497, 10,134, 5,851 | 138, 85, 52 | 3,956, 4,000, 3,837 | 103, 100, 98 |
+| `0f54287` | 1,334, 1,164, 1,342 | 7,634, 7,424, 6,854 | 57, 55, 44 | 3,926, 3,946, 3,940 | 103, 94, 98 |
