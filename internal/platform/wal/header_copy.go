@@ -8,6 +8,13 @@ import (
 // directoryIDMask selects the bits that a disk id keeps when corruption replaces it.
 const directoryIDMask uint64 = 0xffffffff << 32
 
+// directoryIDFormatVersion introduced directoryIDMask.
+const directoryIDFormatVersion = 3
+
+func (h segmentHeader) hasSameDirectory(other segmentHeader) bool {
+	return (h.Disk^other.Disk)&directoryIDMask == 0
+}
+
 // recoverHeaders finds the segments whose first page is damaged, by the copy of the header in a later marker. Without
 // that, the loss of the last segment's header would go unnoticed.
 //
@@ -30,7 +37,7 @@ func (c *directoryContent) recoverHeaders() (err error) {
 }
 
 func (c *directoryContent) isMissing(header segmentHeader) bool {
-	isSameDirectory := func(known *segment) bool { return (known.header.Disk^header.Disk)&directoryIDMask == 0 }
+	isSameDirectory := func(known *segment) bool { return header.hasSameDirectory(known.header) }
 	return (len(c.segments) == 0 || slices.ContainsFunc(c.segments, isSameDirectory)) &&
 		!slices.ContainsFunc(c.segments, func(known *segment) bool { return known.header.Sequence == header.Sequence })
 }

@@ -61,6 +61,9 @@ func Open(options Options) (*Store, error) {
 }
 
 func recoverStore(options Options, content *directoryContent) (*Store, error) {
+	if err := content.checkSameDirectory(); err != nil {
+		return nil, err
+	}
 	last := &segment{}
 	if len(content.segments) > 0 {
 		last = content.segments[len(content.segments)-1]

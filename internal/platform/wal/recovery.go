@@ -74,6 +74,22 @@ func (f *segmentFile) readHeader() (header segmentHeader, err error) {
 	return header, cmp.Or(scan.err, err)
 }
 
+// checkSameDirectory refuses files that were copied from another directory. Before directoryIDFormatVersion, corruption
+// replaced the whole disk id, so the segments that precede the first one of that version may have any.
+func (c *directoryContent) checkSameDirectory() error {
+	index := slices.IndexFunc(c.segments, func(found *segment) bool { return found.header.Version >= directoryIDFormatVersion })
+	if index < 0 {
+		return nil
+	}
+	first := c.segments[index]
+	for _, other := range c.segments {
+		if other.header.Sequence >= first.header.Sequence && !first.header.hasSameDirectory(other.header) {
+			return fmt.Errorf("%s and %s are from two data directories; restore a backup only into an empty one", first.file.path, other.file.path)
+		}
+	}
+	return nil
+}
+
 func (c *directoryContent) close() (err error) {
 	for _, open := range c.segments {
 		if open.file != nil {
