@@ -68,7 +68,7 @@ end at that limit, as batches of messages do (`TestBatchOfTimersFitsOnASmallDisk
 
 **Fix for failovers.** From protocol 3, the steps of a batch with a checksum are one record, which has all their outputs. Delivery and trimming already handled records with many outputs, and a record that
 a failover cuts short does not exist. So only the writer and recovery had to change (`TestFailoverWithinABatchHidesNoDivergence`, `TestBatchIsRecoveredAsItsSteps`, `TestStepsShareARecordOnlyFromProtocolVersion3`).
-The simulator's random trials have no checksums, so we also ran 60 seeds of three of them with such a record for every stateful batch, and fragments of 600 bytes. All passed.
+`TestBatchesUnderRandomFaults` aims faults at such records, and requires that each replay ends with a checksum. Without the fix, two did not in 100 seeds.
 
 **Cost.** A batch's outputs and acknowledgements wait until all of it has committed. On the simulated field radio, a backlog of 3,000 outputs of 4 KB took 3.6% longer, over ten seeds.
 With the usual fragments of 256 KiB it took 12 to 22% longer, because the send window was freed too rarely. Those of a batch therefore have 30 KiB.

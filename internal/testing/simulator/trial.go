@@ -56,6 +56,7 @@ type trial struct {
 
 	wrapLauncher  func(platform.Clock, executor.Launcher) executor.Launcher
 	hasSmallDisks bool
+	hasChecksums  bool
 	// pendingActionDeadline is when the last operator action has been answered or has timed out.
 	pendingActionDeadline time.Duration
 }
@@ -82,7 +83,9 @@ func runTrial(seed uint64, run func(*trial, uint64) error) (result TrialResult) 
 func (t *trial) start(seed uint64, random *rand.Rand, drawFile func(*rand.Rand) string) (err error) {
 	getTime := func() time.Duration { return t.cluster.World.Now() }
 	hasSmallDisks := func() bool { return t.hasSmallDisks }
-	handlers := (&workload{history: t.history, getTime: getTime, hasSmallDisks: hasSmallDisks, liveInstances: map[instanceKey]*tracedTask{}}).newRegistry()
+	handlers := (&workload{
+		history: t.history, getTime: getTime, hasSmallDisks: hasSmallDisks, hasChecksums: t.hasChecksums, liveInstances: map[instanceKey]*tracedTask{},
+	}).newRegistry()
 	nodeCount := drawElement(random, 3, 4, 5, 7, 9, 9, 10, 13)
 	if random.IntN(100) == 0 {
 		nodeCount = fifteenVoterNodeCount

@@ -113,10 +113,21 @@ func TestHotStandbysUnderRandomFaults(t *testing.T) {
 	}
 }
 
+func TestBatchesUnderRandomFaults(t *testing.T) {
+	totals, seedCount := runTrials(t, simulator.RunBatchTrial)
+	if seedCount >= defaultSeedCount {
+		for _, name := range []string{"writes of a fragmented batch", "fault at: write of a fragmented batch", "hot standby promoted", "fault: lost disk"} {
+			require.Positive(t, totals[name], name)
+		}
+		require.Zero(t, totals["replays agree"], "a replay ended without a checksum")
+	}
+}
+
 func TestSeedReproducesTheRun(t *testing.T) {
 	for seed := range uint64(5) {
 		require.Equal(t, simulator.RunTrial(seed), simulator.RunTrial(seed), "seed %d", seed)
 	}
 	require.Equal(t, simulator.RunChangeTrial(1), simulator.RunChangeTrial(1))
+	require.Equal(t, simulator.RunBatchTrial(1), simulator.RunBatchTrial(1))
 	require.NotEqual(t, simulator.RunTrial(0).Digest, simulator.RunTrial(1).Digest)
 }

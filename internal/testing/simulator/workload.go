@@ -63,6 +63,7 @@ type workload struct {
 	*history
 	getTime       func() time.Duration
 	hasSmallDisks func() bool
+	hasChecksums  bool
 	// liveInstances holds, for each task, epoch and version of its config, the instance that has run steps outside replay.
 	liveInstances map[instanceKey]*tracedTask
 }
@@ -78,7 +79,11 @@ func (w *workload) newRegistry() task.Registry {
 		"stateful": func(config task.Config) (task.Task, error) {
 			stateSize, _ := splitParameters(config.Settings)
 			stateBytes, err := strconv.Atoi(stateSize)
-			return &tracedTask{workload: w, config: config, isStateful: true, padding: make([]byte, stateBytes)}, err
+			traced := &tracedTask{workload: w, config: config, isStateful: true, padding: make([]byte, stateBytes)}
+			if w.hasChecksums {
+				return checksummedTask{traced}, err
+			}
+			return traced, err
 		},
 		"keyed": w.newKeyedTask,
 		"stateless": func(config task.Config) (task.Task, error) {
@@ -147,3 +152,8 @@ func (t *tracedTask) Restore(r io.Reader) error {
 	_, err := io.ReadFull(r, t.padding)
 	return err
 }
+
+// checksummedTask lets the runtime verify each replay, whose payloads differ from those of the first run.
+type checksummedTask struct{ *tracedTask }
+
+func (t checksummedTask) ComputeChecksum(int) uint32 { return uint32(t.state^t.state>>32) | 1 }
