@@ -90,3 +90,25 @@ func TestStepsShareARecordOnlyFromProtocolVersion3(t *testing.T) {
 		}
 	}
 }
+
+func TestTimersOfOneBatchKeepTheirOrderInAFailover(t *testing.T) {
+	const timerCount = 30
+	f := startChainWithHandler(t, 6, task.Stateful(func(ctx task.Context, _ *int, message task.Message) error {
+		if message.Key == "timer" {
+			ctx.SetTimer(string(message.Payload), 5*time.Second)
+		} else {
+			ctx.Emit("", []byte(message.Timer))
+		}
+		return nil
+	}))
+	f.publishBeforeFailover(false)
+	var expected []string
+	for index := range timerCount {
+		expected = append(expected, fmt.Sprint(99-index))
+		f.producer.Publish("timer", []byte(expected[index]))
+	}
+	f.World.RunFor(2 * time.Second)
+	f.failOver(f.middle)
+	f.waitForResultCount(20 + timerCount)
+	require.Equal(t, expected, f.consumer.ListPayloads()[20:])
+}

@@ -51,9 +51,10 @@ func (r Record) splitBatch() []Record {
 	parts, outputs := make([]Record, len(r.BatchedSteps)), r.GetStep().GetOutputs()
 	for index, batched := range r.BatchedSteps {
 		batched.Step.Outputs, outputs = outputs[:batched.OutputCount], outputs[batched.OutputCount:]
-		parts[index] = Record{Record: &steplogpb.Record{Step: batched.Step}, Index: r.Index, LastIndex: r.LastIndex, Epoch: r.Epoch}
+		// The steps share an index, so only a nanosecond between them keeps the order of their timers.
+		parts[index] = Record{Record: &steplogpb.Record{Step: batched.Step, ElapsedNanoseconds: 1}, Index: r.Index, LastIndex: r.LastIndex, Epoch: r.Epoch}
 	}
-	parts[0].ElapsedNanoseconds = r.ElapsedNanoseconds
+	parts[0].ElapsedNanoseconds = max(0, r.ElapsedNanoseconds-int64(len(parts)-1))
 	return parts
 }
 

@@ -57,7 +57,7 @@ func TestBatchIsRecoveredAsItsSteps(t *testing.T) {
 		for _, timer := range history.State.ListTimers() {
 			elapsed = append(elapsed, timer.ElapsedNanoseconds)
 		}
-		require.Equal(t, []int64{0, 0, 0, 30}, elapsed)
+		require.Equal(t, []int64{2, 1, 0, 30}, elapsed)
 		require.EqualValues(t, 3, history.State.Output(1).Sequence)
 		require.Len(t, history.Steps, 3)
 		sequence := uint64(0)
