@@ -8,4 +8,7 @@
 
 **Not fixed.** The state of the stage exists only in the discarded generation, of which no service accepts anything (LOSS-17). No fix was attempted.
 
-**Test.** `TestCompletedAndUndoneRescaleCanBeRepeated` (expected failure).
+**Added stages.** An independent model tester of the operator's tools found the same for an undone addition of a stage, once its sender has trimmed. The repeated task starts with an empty log, and is `data_unavailable`
+because its first inputs are gone. Starting it after that gap would silently drop those inputs' effects on its state and outputs, so it stays stopped.
+
+**Tests.** `TestCompletedAndUndoneRescaleCanBeRepeated` and `TestUndoneAdditionOfAStageCanBeRepeatedAfterATrim` (expected failures).

@@ -179,3 +179,29 @@ func TestCompletedAndUndoneRescaleCanBeRepeated(t *testing.T) {
 	c.publishToDistinctKeys()
 	knownbug.ExpectFailure(t, "HANG-85", len(c.consumeSinks()) > 0)
 }
+
+func TestUndoneAdditionOfAStageCanBeRepeatedAfterATrim(t *testing.T) {
+	extended := formatScaledChain(1, 1) + "\n- {name: tail, inputs: [sink], handler: identity}"
+	c := startChain(t, 1, 9)
+	survivors := excludeNames(c.listNodes(), slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas)...)[:3]
+	others, tail := excludeNames(c.listNodes(), survivors...), ident.NewTaskID(c.pipeline.ID, 2, 0)
+	c.crashNodes(survivors...)
+	c.World.RunFor(10 * time.Second)
+	c.updateThrough(others[0], extended)
+	c.publish(300, 8000) // The sink trims the first inputs of the tail.
+	c.waitUntil("the tail has all messages", func() bool { return c.GetTaskStatus(tail).InputCount == 300 })
+	c.World.RunFor(time.Minute)
+	c.consumer.Close()
+	c.crashNodes(others...)
+	c.startNodes(survivors...)
+	c.forceRecovery()
+	c.startNodes(others...)
+	c.World.RunFor(time.Minute)
+
+	c.updateThrough(survivors[0], extended)
+	c.publishToDistinctKeys()
+	c.World.RunFor(30 * time.Second)
+	status := c.GetTaskStatus(tail)
+	t.Log(status.State, status.Reason)
+	knownbug.ExpectFailure(t, "HANG-85", status.State == runner.StateRunning && status.InputCount > 0)
+}
