@@ -56,6 +56,10 @@ func (c *Consumer) addPartition(task *furrowv1.TaskReference, generation, window
 		consumer: c, task: task, generation: generation, cancel: cancel, isInherited: isInherited,
 		windowBytes: min(max(windowBytes, minPartitionWindowBytes), maxPartitionWindowBytes),
 	}
+	// An earlier group that has stopped before its end is never drained, so this one would wait for credit without end.
+	partition.hasStopped = slices.ContainsFunc(c.partitions, func(q *partitionConsumer) bool {
+		return q.task.GetStage() == task.GetStage() && q.hasStopped && !q.hasEnded
+	})
 	c.partitions = append(c.partitions, partition)
 	c.streams.Go(func() { partition.run(ctx) })
 }

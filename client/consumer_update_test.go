@@ -46,3 +46,30 @@ func TestConsumerIsInheritedOnlyByTheGroupsOfALaterUpdate(t *testing.T) {
 		})
 	})
 }
+
+func TestConsumerStopsAtTheEndIfARescaleFollowsTheEndOfOnePartition(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		rescaled := &furrowv1.PipelineLayout{Revision: 2, Groups: []*furrowv1.TaskGroup{
+			{Stage: "copy", Parallelism: partitionCount, HasResults: true}, {Stage: "copy", Parallelism: 1, HasResults: true},
+		}}
+		// Old partition 0 catches up before the rescale, and has later results. Old partition 1 answers only after it.
+		rescaleTime := time.Now().Add(3 * time.Second)
+		cluster.results[0] = []*furrowv1.Result{{Id: "0/1", Sequence: 1}}
+		cluster.editResponse = func(task *furrowv1.TaskReference, response *furrowv1.ConsumeStreamResponse) {
+			if task.GetPartition() != 1 {
+				return
+			}
+			if response.HasCaughtUp = time.Now().After(rescaleTime) && response.GetHasCaughtUp(); response.GetHasCaughtUp() {
+				response.Layout, response.HasEnded = rescaled, true
+			}
+		}
+		consumer, err := cluster.newClient().NewConsumer(cluster.ctx, client.ConsumerConfig{Name: "reader", StopAtEnd: true})
+		require.NoError(t, err)
+		_, err = consumer.Receive(cluster.ctx)
+		require.NoError(t, err)
+		_, err = consumer.Receive(cluster.ctx)
+		require.ErrorIs(t, err, io.EOF)
+		require.NoError(t, consumer.Close(cluster.ctx))
+		cluster.runLocked(func() { require.Len(t, cluster.subscribedStages, partitionCount+1) })
+	})
+}

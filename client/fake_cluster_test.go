@@ -62,6 +62,8 @@ type fakeCluster struct {
 	// inheritedStages holds the stage of each stream with is_inherited. Responses have cursorIndex.
 	inheritedStages []string
 	cursorIndex     uint64
+	// editResponse, if set, may change each response to a consumer of task.
+	editResponse func(task *furrowv1.TaskReference, response *furrowv1.ConsumeStreamResponse)
 }
 
 type fakeNode struct {
@@ -262,6 +264,9 @@ func (n *fakeNode) ConsumeStream(
 			n.sentCount++
 		}
 		response.HasCaughtUp = !hasCaughtUp && int(sent) == len(results)
+		if n.editResponse != nil {
+			n.editResponse(first.GetTask(), response)
+		}
 		acknowledged, hasCaughtUp = 0, hasCaughtUp || response.GetHasCaughtUp()
 		return response
 	})

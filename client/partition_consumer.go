@@ -110,7 +110,7 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 func (s *consumeStream) getGrantableBytes() int {
 	// A node before protocol version 3 confirms the cursor only with a result, for which it needs credit.
 	needsConfirmation := s.consumer.isClosing && !s.isRegistered
-	if s.hasStopped || s.awaitsPredecessor && !needsConfirmation {
+	if (s.hasStopped || s.awaitsPredecessor) && !needsConfirmation {
 		return 0
 	}
 	return max(0, s.windowBytes-s.queuedBytes-s.creditBytes)
