@@ -6,6 +6,8 @@
   `NOT_FOUND`. Nothing is erased, but the log is never trimmed. An update back to `on_failure: dead_letter` makes them readable.
 - **Cause.** `layout.Graph.HasDeadLetters` relies on `HadDeadLetters`, which only protocol version 3 sets. After an earlier
   update, only the logs of the tasks show that the stage had dead letters.
-- **Left to try.** Offer dead letters for every stage of a pipeline that was updated before protocol version 3. Or let a task that
-  retains dead letters set `HadDeadLetters` with a command, which needs a test with running tasks instead of this one.
+- **Rejected, by reading.** Offering dead letters for every stage of a pipeline that was updated before protocol version 3. A consumer must register with each
+  task that offers them, so `consume --dead-letters` of such pipelines would fail while any stage is unplaced or out of range.
+- **Left to try.** A task that retains dead letters could set `HadDeadLetters` with a new command. That would create a layout without a new revision, which tasks
+  and streams do not expect. The update that is the workaround has the same effect.
 - **Test.** `TestDeadLettersThatAnEarlierProtocolDisabledStayReadable` is an expected failure.
