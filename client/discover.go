@@ -37,9 +37,9 @@ func (c *Client) probeNodes(ctx context.Context) probeResult {
 	results := make(chan probeResult, c.endpoints.capacity)
 	probed := map[string]bool{}
 	runningCount := 0
-	startProbes := func(count int) {
+	probeAddresses := func(addresses []string, count int) {
 		limit := min(len(probed)+count, cap(results))
-		for _, address := range c.endpoints.listAddresses() {
+		for _, address := range addresses {
 			if !probed[address] && len(probed) < limit {
 				probed[address] = true
 				runningCount++
@@ -47,6 +47,7 @@ func (c *Client) probeNodes(ctx context.Context) probeResult {
 			}
 		}
 	}
+	startProbes := func(count int) { probeAddresses(c.endpoints.listAddresses(), count) }
 
 	var best probeResult
 	var settle <-chan time.Time
@@ -72,6 +73,7 @@ func (c *Client) probeNodes(ctx context.Context) probeResult {
 			case settle != nil:
 			case result.err == nil:
 				best, settle = result, time.After(c.endpoints.getSilenceTimeout())
+				probeAddresses(c.endpoints.listConfiguredAddresses(), maxHedgeFanOut)
 			case errcode.Of(best.err) != errcode.Unavailable:
 				// An address may have passed to another cluster, so that error is final only if it is the only kind.
 				best = result

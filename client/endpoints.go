@@ -96,6 +96,32 @@ func (s *endpointSet) listAddresses() []string {
 	return addresses
 }
 
+// listConfiguredAddresses returns those that are not excluded, in order of preference. A configured node may be reachable
+// over another link than the learned ones.
+func (s *endpointSet) listConfiguredAddresses() (addresses []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, e := range s.endpoints {
+		if e.isConfigured && !time.Now().Before(e.excludedUntil) {
+			addresses = append(addresses, e.address)
+		}
+	}
+	return addresses
+}
+
+// promoteConfiguredAddress ranks the first of listConfiguredAddresses other than currentAddress at least second, if there is one.
+func (s *endpointSet) promoteConfiguredAddress(currentAddress string) (found bool) {
+	for _, address := range s.listConfiguredAddresses() {
+		if address != currentAddress {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.moveAddress(address, min(1, s.findIndex(address)))
+			return true
+		}
+	}
+	return false
+}
+
 // preferAddress makes address the first choice for calls. Staying with one node lets a client read its own writes.
 func (s *endpointSet) preferAddress(address string) {
 	s.mutex.Lock()

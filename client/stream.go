@@ -180,8 +180,13 @@ func (s *streamSupervisor) findBetterAddress() string {
 func (s *streamSupervisor) rejectCandidate() {
 	s.client.endpoints.recordFailure(s.candidate.endpoint)
 	s.candidate.cancel(nil)
+	wasLearned := !s.candidate.endpoint.isConfigured
 	s.candidate = nil
-	if s.route.GetIsDetached() {
+	if !s.route.GetIsDetached() {
+		return
+	}
+	// One configured node follows each learned one without a delay.
+	if !wasLearned || !s.client.endpoints.promoteConfiguredAddress(s.current.endpoint.address) {
 		s.searchDelay = backoff.DoubleDelay(s.searchDelay, minExclusion/2, maxExclusion)
 		s.nextSearch = time.Now().Add(s.searchDelay)
 	}

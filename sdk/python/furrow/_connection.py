@@ -178,22 +178,31 @@ class Connection:
                         raise
 
     def _search_live_node(self, timeout_seconds: float) -> None:
-        """Continue with the first to answer of the next addresses and the configured ones, or else after the former."""
+        """Continue with the first to answer of the next addresses and the configured ones, or else after the former.
+
+        A detached node is chosen only if no other answers.
+        """
+        detached_addresses: list[str] = []
 
         def probe_node(address: str) -> Any:
             with (
                 suppress(OSError, http.client.HTTPException, FurrowError),
                 closing(self._open_connection(address, timeout_seconds)) as connection,
             ):
-                return self._send_request(connection, "Discover", {})
+                answer = self._send_request(connection, "Discover", {})
+                if not answer.get("isDetached"):
+                    return answer
+                detached_addresses.append(address)
+            return None
 
         addresses = list(self._addresses)[:-1][:_SEARCH_ADDRESS_COUNT]
         configured = [address for address in self._configured_addresses if address != self._addresses[-1]]
         sampled = random.SystemRandom().sample(configured, min(len(configured), _SEARCH_ADDRESS_COUNT))
-        if (
-            self._ask_nodes(list({*addresses, *sampled}), probe_node) is None
-            and len(addresses) == _SEARCH_ADDRESS_COUNT
-        ):
+        if self._ask_nodes(list(dict.fromkeys(addresses + sampled)), probe_node) is not None:
+            return
+        if detached_addresses:
+            self._addresses.rotate(-self._addresses.index(detached_addresses[0]))
+        elif len(addresses) == _SEARCH_ADDRESS_COUNT:
             self._addresses.rotate(-len(addresses))
 
     def confirm_pipeline(self, name: str, pipeline_id: str = "0", timeout_seconds: float | None = None) -> Any:

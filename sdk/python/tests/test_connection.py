@@ -5,6 +5,7 @@ import json
 import math
 import threading
 import unittest
+from collections.abc import Callable
 from typing import Any
 from unittest import mock
 
@@ -89,6 +90,13 @@ class FakeSelector:
         return remaining_seconds <= timeout
 
 
+class InlineThread:
+    """Runs its target within start, so that probes answer in the order of their addresses."""
+
+    def __init__(self, target: Callable[..., None], args: tuple[Any, ...], daemon: bool) -> None:
+        self.start = lambda: target(*args)
+
+
 def create_connection(addresses: list[str], token: str = "secret") -> Connection:
     return Connection(addresses, token, "", 60, True, None)
 
@@ -152,6 +160,16 @@ class ConnectionTest(unittest.TestCase):
         create_connection(["mast:1"]).call_procedure("Publish", {"payload": "x" * 800_000})
         self.assertEqual(2, len(self.network.publish_requests))
         self.assertLess(self.network.now, 10)
+
+    def test_search_prefers_node_with_quorum_to_faster_detached_one(self) -> None:
+        self.network.live_addresses, self.network.detached_hosts = {"rover:1", "mast:1"}, {"rover"}
+        for mast_is_detached, expected_address in [(False, "mast:1"), (True, "rover:1")]:
+            if mast_is_detached:
+                self.network.detached_hosts.add("mast")
+            connection = create_connection(["silent:1", "rover:1", "mast:1", "silent:2"])
+            with mock.patch("threading.Thread", InlineThread):
+                connection._search_live_node(3)
+            self.assertEqual(expected_address, connection._addresses[0])
 
     def test_silent_nodes_do_not_lengthen_timeouts_of_others(self) -> None:
         create_connection([f"silent:{port}" for port in range(6)] + ["mast:1"]).call_procedure("Publish", {})
