@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,6 +19,7 @@ import (
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
+	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
@@ -158,6 +160,12 @@ func (s *server) planRestart(ctx context.Context, pipeline *controlstate.Pipelin
 	table, err := s.describeTasks(ctx, []*controlstate.Pipeline{pipeline}, &querypb.Request{Pipeline: uint64(pipeline.ID)})
 	if err != nil || table.summarizeHealth(pipeline).GetState() != health.Failed {
 		return nil, err
+	}
+	for _, row := range table.rows[pipeline.ID] {
+		if strings.HasSuffix(row.GetReason(), runner.UndoneChangeAdvice) {
+			return nil, errcode.New(errcode.Conflict, "restarting the failed tasks of pipeline %q is an update, but stage %q waits for another: %s",
+				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())
+		}
 	}
 	// At an earlier version, every update replaces the code of all stages. A paused pipeline is then only resumed.
 	subject := fmt.Sprintf("restart of the failed tasks of pipeline %q", pipeline.Spec.GetName())

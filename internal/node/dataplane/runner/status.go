@@ -132,8 +132,7 @@ func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 func (t *ownedTask) describeReplay(replay *replayer) (state, reason string) {
 	switch upstream := replay.awaitedUpstream; {
 	case t.router.awaitsUndoneChange() && t.writer.State().GetLayoutReaders() != nil:
-		return StateRecovering, t.router.describeLoggedChange() + ", but its owner has yet to receive that revision; " +
-			"if a forced recovery has undone updates, repeat them, because other ones would stop the task for good"
+		return StateRecovering, t.router.describeLoggedChange() + ", but its owner has yet to receive that revision; " + UndoneChangeAdvice
 	case t.supervisor.isPipelineStale():
 		return StateRecovering, fmt.Sprintf("the task has run a revision after %d, which its owner has yet to receive; "+
 			"if a forced recovery has undone updates, repeat them", t.pipeline.Revision)

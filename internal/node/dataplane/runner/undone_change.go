@@ -17,6 +17,9 @@ import (
 // A forced recovery can undo a change of stages by which a surviving log has already routed. The next update reuses its
 // revision and stage indexes, so each switch of the layout logs the readers that it has selected.
 
+// UndoneChangeAdvice ends the reason of a task that waits for such a change.
+const UndoneChangeAdvice = "if a forced recovery has undone updates, repeat them, because other ones would stop the task for good"
+
 func (r *router) encodeReader(stageIndex int) *steplogpb.LayoutReaders_Stage {
 	stage := r.task.pipeline.Spec.Stages[stageIndex]
 	return &steplogpb.LayoutReaders_Stage{Index: uint32(stageIndex), Name: spec.GetDefinedName(stage), Parallelism: stage.Parallelism}

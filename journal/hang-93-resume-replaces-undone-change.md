@@ -1,0 +1,8 @@
+# HANG-93: `pipeline resume` stopped a task that waited for an undone change of stages
+
+- **Found by** an independent model tester of the operator's tools, on real processes. The check that stopped the task is that of LOSS-45, and was never released.
+- **Symptom.** After a forced recovery, health advised `furrow pipeline resume` for a failed task. That made another task `data_unavailable` for good, and repeating the undone update no longer helped.
+- **Cause.** To restart failed tasks, `resume` submits the current definition as a new revision, which took the number of the undone one.
+- **Fix.** It is refused with `CONFLICT` while a task reports that it waits for such a change. The message names the change.
+- **Limit.** A task reports that only once it has read its log. An explicit update with other stages still stops it, as its status warns, and its state cannot be exported then.
+- **Test.** `TestResumeDoesNotTakeTheRevisionOfAnUndoneChange`.
