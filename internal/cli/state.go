@@ -104,6 +104,12 @@ func resolveExportPath(path string) (string, error) {
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
+		if target, err := os.Readlink(path); err == nil { // A cycle of links has another error.
+			if directory, _ := filepath.Split(path); !filepath.IsAbs(target) {
+				target = directory + target
+			}
+			return resolveExportPath(target)
+		}
 		return path, nil
 	case err != nil:
 		return "", err
