@@ -54,7 +54,7 @@ second. The owner would have to withhold the outputs until a checksum, and with 
 
 - A checksum above 1 s, and a series of short timers. The first owner of a task has replayed nothing and cannot know that its payloads vary, so its limit is 0.1 s unless it uses `record`
   (`TestDivergenceAfterTheLastChecksumIsDetectedDespiteVaryingPayloads`, an expected failure).
-- A batch that a failed step cuts short, as described below.
+- Some batches that are cut short, as described below.
 
 **Regression of the timer batches.** An independent model tester found that a fast periodic timer raised their size, so that 60 slow timers ran as one batch, and
 held back outputs and messages for 30 s. A batch of timers now ends with its checksum after 2 s, and the rest return to the queue with their deadlines
@@ -73,10 +73,13 @@ a failover cuts short does not exist. So only the writer and recovery had to cha
 **Cost.** A batch's outputs and acknowledgements wait until all of it has committed. On the simulated field radio, a backlog of 3,000 outputs of 4 KB took 3.6% longer, over ten seeds.
 With the usual fragments of 256 KiB it took 12 to 22% longer, because the send window was freed too rarely. Those of a batch therefore have 30 KiB.
 
+**Regressions.** An independent model tester found [reordered timers](wrong-41-order-of-batched-timers.md), and that a batch whose steps were far larger than the previous ones became a record of 15 MB.
+No result then left for 25 s at 10 Mbit/s, and 128 MiB would take minutes. Batches aim at 1 MiB, and one above 2 MiB now commits step by step again (`TestUnexpectedlyLargeBatchDeliversItsOutputsStepByStep`).
+
 **Failed attempt for failed steps.** The state after the completed steps is gone when the next one has failed, so no checksum of it exists. We built the only alternative: the owner discards the batch, and a new instance
 runs it again, with the failed message alone. That detected the divergence. But one bad message then made 40 of the 100 messages before it run twice, with their external effects and without the loss of any node.
 The bad message itself ran five times with `max_attempts: 4`. Every stateful task with a bad input would pay that, so we did not keep it.
 Logging the attempt at once instead would stop a task with `max_attempts: 1` before the earlier messages. A checksum before each step is the attempt measured above.
 
 **What remains** (`TestDivergenceInABatchWithoutItsLastStepIsDetected`, an expected failure). The task's first node-dependent change since its checkpoint must lie in the failed step's batch, and the task must
-move before its next checksum or checkpoint.
+move before its next checksum or checkpoint. The same holds for a batch above 2 MiB that a failover cuts short.

@@ -3,6 +3,7 @@ package runner_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,4 +112,30 @@ func TestTimersOfOneBatchKeepTheirOrderInAFailover(t *testing.T) {
 	f.failOver(f.middle)
 	f.waitForResultCount(20 + timerCount)
 	require.Equal(t, expected, f.consumer.ListPayloads()[20:])
+}
+
+func TestUnexpectedlyLargeBatchDeliversItsOutputsStepByStep(t *testing.T) {
+	const smallCount, largeCount = 100, 600
+	f := startChainWithHandler(t, 6, task.Stateful(func(ctx task.Context, _ *int, message task.Message) error {
+		_, err := ctx.Record(func() ([]byte, error) {
+			if message.Key == "large" {
+				return make([]byte, 30_000), nil
+			}
+			return nil, nil
+		})
+		ctx.Emit("", nil)
+		return err
+	}))
+	f.World.Link.BytesPerSecond = 1_250_000
+	for _, key := range slices.Concat(slices.Repeat([]string{"small"}, smallCount), slices.Repeat([]string{"large"}, largeCount)) {
+		f.producer.Publish(key, nil)
+	}
+	var maxGap time.Duration
+	for count := 0; count < smallCount+largeCount; count = len(f.consumer.Results) {
+		startTime := f.World.Now()
+		require.True(t, f.World.RunUntil(time.Minute, func() bool { return len(f.consumer.Results) > count }))
+		maxGap = max(maxGap, f.World.Now()-startTime)
+	}
+	t.Log("the longest gap between results was", maxGap)
+	require.Less(t, maxGap, 5*time.Second)
 }

@@ -144,3 +144,19 @@ func TestBatchOfTimersFitsOnASmallDisk(t *testing.T) {
 	require.Equal(t, timerCount, runCount, "a batch was discarded")
 	require.Equal(t, 2*(1+timerCount), len(f.consumer.Results))
 }
+
+func TestRequestsOfAWaitingProducerNeedOneChecksumEach(t *testing.T) {
+	const requestCount, messageCount = 10, 30
+	batchCount := 0
+	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 5, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
+		return slowChecksumLauncher{Launcher: launcher, clock: clock, batchCount: &batchCount}
+	}}, "handler: number")
+	f.startConsumer()
+	for request := 1; request <= requestCount; request++ {
+		for range messageCount {
+			f.producer.Publish("key", nil)
+		}
+		require.True(t, f.World.RunUntil(time.Minute, func() bool { return len(f.consumer.Results) == request*messageCount }))
+	}
+	require.Less(t, batchCount, requestCount*3/2)
+}

@@ -16,8 +16,11 @@ const (
 	// maxBatchSteps and maxBatchBytes bound one call of the executor.
 	maxBatchSteps = 1024
 	maxBatchBytes = 1 << 20
-	// maxBatchStepsAfterIdle applies after a task has had no input, because its next inputs may be much slower than the last.
+	// maxBatchStepsAfterIdle applies after minIdleTime without a message, because the next ones may be much slower than the last.
 	maxBatchStepsAfterIdle = 8
+	minIdleTime            = time.Second
+	// maxBatchRecordBytes bounds the steps that commit together. Their first output waits for the replication of all.
+	maxBatchRecordBytes = 2 * maxBatchBytes
 	// targetBatchTime is how long a batch should run. The output of its first step waits for its last step.
 	targetBatchTime = 10 * time.Millisecond
 	// A batch that needs a state checksum runs checksumTimeFactor times as long as that, up to maxBatchTime.
@@ -47,6 +50,9 @@ type processor struct {
 	timerBatchSteps int
 	unlogged        *unloggedBatch
 	isBusy          bool
+	// isIdle means that no message has been available since idleStartTime.
+	isIdle        bool
+	idleStartTime time.Duration
 	// isInitialCheckpoint means that no step could be replayed without the last checkpoint, so steps wait for its chunks.
 	isInitialCheckpoint bool
 	// callStartTime is valid while isBusy.
@@ -125,12 +131,9 @@ func (p *processor) startBatch(limit batchLimit) {
 		}
 		p.batchSteps, p.timerBatchSteps = 1, 1
 	}
-	batch := p.inputs.takeBatch(task.throttle.limitStepCount(p.batchSteps), task.throttle.limitStepCount(p.timerBatchSteps), limit)
+	batch := p.takeBatch(limit)
 	switch {
 	case len(batch) == 0:
-		if !task.log.IsLagging() { // Each batch would wait for the commit of the previous one.
-			p.batchSteps = min(p.batchSteps, maxBatchStepsAfterIdle)
-		}
 	case batch[0].control != nil:
 		p.consumeControl(batch[0])
 	case task.router.isForwarding():
@@ -140,6 +143,21 @@ func (p *processor) startBatch(limit batchLimit) {
 	default:
 		p.runBatch(batch, needsSnapshot)
 	}
+}
+
+func (p *processor) takeBatch(limit batchLimit) []*pendingStep {
+	task, now := p.task, p.task.env.Clock.Now()
+	// While the log lags, each further batch would wait for the commit of the previous one.
+	if p.isIdle && now-p.idleStartTime >= max(minIdleTime, checksumTimeFactor*p.lastChecksumTime) && !task.log.IsLagging() {
+		p.batchSteps = min(p.batchSteps, maxBatchStepsAfterIdle)
+	}
+	batch := p.inputs.takeBatch(task.throttle.limitStepCount(p.batchSteps), task.throttle.limitStepCount(p.timerBatchSteps), limit)
+	if len(batch) == 0 && !p.isIdle {
+		p.isIdle, p.idleStartTime = true, now
+	} else if len(batch) > 0 && batch[len(batch)-1].step.GetTimer() == nil {
+		p.isIdle = false
+	}
+	return batch
 }
 
 func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
@@ -239,11 +257,13 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 func (p *processor) appendSteps(batch []*pendingStep) (loggedBytes int) {
 	task := p.task
 	if len(batch) > 1 && batch[len(batch)-1].step.StateChecksum != 0 && task.control.State().ProtocolVersion() >= batchProtocolVersion {
-		steps := make([]*steplogpb.Step, len(batch))
+		steps, stepBytes := make([]*steplogpb.Step, len(batch)), 0
 		for index, pending := range batch {
-			steps[index] = pending.step
+			steps[index], stepBytes = pending.step, stepBytes+pending.step.SizeVT()
 		}
-		return task.writer.AppendBatch(task.timerClock.addElapsedTime(steplog.NewBatchRecord(steps)), p.inputs.markLogged).EncodedBytes
+		if stepBytes <= maxBatchRecordBytes {
+			return task.writer.AppendBatch(task.timerClock.addElapsedTime(steplog.NewBatchRecord(steps)), p.inputs.markLogged).EncodedBytes
+		}
 	}
 	for _, pending := range batch {
 		record, byteCount := task.keyed.appendRecord(task.timerClock.addElapsedTime(&steplogpb.Record{Step: pending.step}), pending.writes)

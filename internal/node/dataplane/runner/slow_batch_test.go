@@ -58,6 +58,7 @@ func measureLongestBatch(t *testing.T, isIdleBetween bool) (maxBatchDuration tim
 	}
 	if isIdleBetween {
 		f.waitForResultCount(len(f.published) + fastCount)
+		f.World.RunFor(time.Second)
 	}
 	for range slowCount {
 		f.producer.Publish("slow", nil)
