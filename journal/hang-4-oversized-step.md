@@ -17,3 +17,6 @@ key in each write and timer, so the limit of 128 MiB now counts it too (`TestKey
 reading stages (expected failure: `TestReadingStagesShareTheMemoryOfALargeOutput` in `proxy`).
 Two small changes were rejected without an implementation. Sharing decoded payloads leaves each feed's own buffer for the field in progress. Queuing a whole
 committed record beyond the credit helps only readers that have caught up, and lets a stalled one retain 128 MiB. A fix needs one decoder for several feeds.
+
+An independent model tester of the core showed the same for the partitions of one stage, because each feed also decodes the outputs for the others. A backlog of images of 12 MiB took 605 MiB
+for 64 partitions and 1.4 GiB for 128, against 200 MiB for one. `005bf5f` has it too. It needs the same fix, which was not attempted.
