@@ -24,15 +24,18 @@
 - **Symptom:** a consumer that first subscribed within 0.7 s of an update that appended or replaced a final stage was never told of the results of deleted stages.
 - **Cause:** the old task counted only for a successor of the same name. Any other inherited the consumer, and so counted nothing either.
 - **Fix:** one origin of each inheritance counts for its stage, and for the stages that inherit from that. The delay of a first subscription covers those counts too.
-  Wrong counts fell from 20 to 0 of the 160 histories with one update in progress, and from 30 to 9 of the 160 with two.
-- **Variant:** the tester's script then still failed in 1 of 12 histories. A task that had reported to one new stage counted for none of that update, although it reports to each separately.
-- **Test:** `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce`, `TestTaskCountsForASuccessorToWhichItHasYetToReport`.
+- **Variants:** the tester's script still failed in 3 of 27 histories on real processes, because tasks report at different times. A task now counts for each stage to which it has yet to
+  report. The counting origin is a running stage, not a removed one of the same name. And the first partition, which counts, reports after the others.
+- **Result:** wrong counts fell from 20 to 0 of the 160 histories with one update in progress, and from 30 to 4 of the 160 with two.
+- **Cost:** an inheritance from several partitions takes another consensus round if deleted stages had results.
+- **Test:** `TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce`, `TestTaskCountsForASuccessorToWhichItHasYetToReport`, `TestRunningOriginCountsInsteadOfARemovedOneOfTheSameName`,
+  `TestFirstPartitionCountsUntilTheOthersHaveReported`, `TestNewConsumerIsToldWhileTheInheritanceLacksAQuorum`.
 
 ## What remains
 
-- **Reports that take over 1.5 s,** as without a quorum. `consumer list` shows the count afterwards. An unlimited delay would break the promise that consumers continue without a quorum.
-  `TestNewConsumerIsToldWhileTheInheritanceLacksAQuorum` is an expected failure.
-- **Failed attempt:** the old task went on counting until it saw its report committed. That satisfied this test. But it cannot know whether the new task has seen the commit,
-  so both counted in ordinary updates: 79 histories had a wrong count instead of 9, and `TestConsumerThatFirstSubscribesDuringARescaleIsToldOnce` got 20 for 10.
+- **A last report that takes over 1.5 s,** as without a quorum. `consumer list` shows the count afterwards. An unlimited delay would break the promise that consumers continue without a quorum.
+  `TestNewConsumerIsToldWhileTheLastReportLacksAQuorum` is an expected failure.
+- **Failed attempt:** the old task went on counting until it saw its report committed. That gave the warning without a quorum. But it cannot know whether the new task has seen the commit,
+  so both counted in ordinary updates: 79 histories had a wrong count instead of 9 at that time, and `TestConsumerThatFirstSubscribesDuringARescaleIsToldOnce` got 20 for 10.
 - **Updates that overlap, or several replaced stages.** The tasks answer at different times, and a report or the deletion of a stage may come between their answers.
-  A count is then missing, or is included twice (4 of those 9). An exact count needs one snapshot of all tasks, which needs a quorum.
+  A count is then missing, or is included twice (3 of those 4). An exact count needs one snapshot of all tasks, which needs a quorum.

@@ -85,7 +85,7 @@ func (r *router) advanceInheritance() {
 			return own.Version < target.Version && own.IsDeadLetters == target.IsDeadLetters
 		}
 		switch {
-		case slices.Contains(r.reported, target) || slices.ContainsFunc(pending, isEarlier):
+		case slices.Contains(r.reported, target) || slices.ContainsFunc(pending, isEarlier) || r.graph.AwaitsOtherPartitions(task.id, target):
 		case r.lacksLog(int(target.StageIndex)) && (!r.hasEnded() || !r.areOutputsAcknowledged()): // A new consumer can read only here.
 			r.releaseAlarm.FireWithin(blockedInterval)
 		default:

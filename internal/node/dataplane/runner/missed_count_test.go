@@ -1,6 +1,7 @@
 package runner_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/knownbug"
+	"furrow.example/furrow/task"
 )
 
 // The task groups of the sink, after one and after two rescales.
@@ -55,8 +57,11 @@ func TestConsumerThatFirstSubscribesDuringARescaleIsToldOnce(t *testing.T) {
 
 // startUnfinishedRescale ends the quorum after the new task has started, and before it has inherited the consumers.
 func startUnfinishedRescale(t *testing.T) *fixture {
-	f := startSecondRescale(t, 3)
-	id := f.findTask("sink")
+	return startSecondRescale(t, 3).interruptInheritance()
+}
+
+func (f *fixture) interruptInheritance() *fixture {
+	t, id := f.t, f.findTask("sink")
 	require.True(t, f.World.RunUntil(time.Minute, func() bool { return f.GetTask(id).Witnesses.Generation != 0 }))
 	f.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceConsensus }
 	f.World.RunFor(5 * time.Second)
@@ -69,11 +74,18 @@ func TestConsumerSubscribesWhileItsInheritanceLacksAQuorum(t *testing.T) {
 }
 
 func TestNewConsumerIsToldWhileTheInheritanceLacksAQuorum(t *testing.T) {
-	knownbug.ExpectFailure(t, "WRONG-36", startUnfinishedRescale(t).sumMissedCounts("new", secondSinkIndex, thirdSinkIndex) == 10)
+	require.EqualValues(t, 10, startUnfinishedRescale(t).sumMissedCounts("new", secondSinkIndex, thirdSinkIndex))
+}
+
+func TestNewConsumerIsToldWhileTheLastReportLacksAQuorum(t *testing.T) {
+	f, _ := startChainWithDeletedSink(t, "\n- {name: first, inputs: [middle], handler: identity}")
+	f.publish(3, 0)
+	f.World.RunFor(5 * time.Second)
+	f.updatePipeline(formatChain("handler: number"))
+	knownbug.ExpectFailure(t, "WRONG-36", f.interruptInheritance().sumMissedCounts("new", secondSinkIndex, thirdSinkIndex) == 10)
 }
 
 func TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce(t *testing.T) {
-	const prefix = "name: chain\nstages:\n- {name: source, handler: identity}\n- {name: middle, inputs: [source], handler: number}"
 	formatStage := func(name, input string) string {
 		return "\n- {name: " + name + ", inputs: [" + input + "], handler: identity}"
 	}
@@ -83,12 +95,7 @@ func TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce(t *testing.T) {
 		"replaced twice": {formatStage("second", "middle"), formatStage("third", "middle")},
 	} {
 		for _, siblings := range []string{"", formatStage("sibling", "middle")} {
-			f := startChain(t, 1, "handler: number")
-			f.publish(10, 0)
-			f.requireResults()
-			f.updatePipeline(prefix + formatStage("first", "middle") + siblings)
-			f.waitUntil("the old task is deleted", func() bool { return f.GetTask(f.sink) == nil })
-			f.World.RunFor(5 * time.Second)
+			f, prefix := startChainWithDeletedSink(t, formatStage("first", "middle")+siblings)
 			for _, stages := range updates {
 				f.updatePipeline(prefix + stages)
 			}
@@ -115,4 +122,41 @@ func TestTaskCountsForASuccessorToWhichItHasYetToReport(t *testing.T) {
 	f.updatePipeline(formatChainWithSink("unplaced, constraints: {class: absent}") + "\n- {name: sibling, inputs: [middle], handler: identity}")
 	f.World.RunFor(5 * time.Second)
 	require.EqualValues(t, 10, f.sumMissedCounts("new", secondSinkIndex, thirdSinkIndex+1))
+}
+
+// startChainWithDeletedSink returns a chain whose first sink was deleted after 10 results, and the prefix of its pipeline file.
+func startChainWithDeletedSink(t *testing.T, stages string) (f *fixture, prefix string) {
+	prefix = "name: chain\nstages:\n- {name: source, handler: identity}\n- {name: middle, inputs: [source], handler: number}"
+	f = startChain(t, 1, "handler: number")
+	f.publish(10, 0)
+	f.requireResults()
+	f.updatePipeline(prefix + stages)
+	f.waitUntil("the old task is deleted", func() bool { return f.GetTask(f.sink) == nil })
+	f.World.RunFor(5 * time.Second)
+	return f, prefix
+}
+
+func TestFirstPartitionCountsUntilTheOthersHaveReported(t *testing.T) {
+	const parallelism = 3
+	require.NotZero(t, task.SelectPartition("key", parallelism), "only another partition must retain results")
+	f, prefix := startChainWithDeletedSink(t, fmt.Sprintf("\n- {name: sink, inputs: [middle], handler: identity, parallelism: %d}", parallelism))
+	f.publish(3, 0)
+	f.World.RunFor(5 * time.Second)
+	f.updatePipeline(prefix + "\n- {name: unplaced, inputs: [middle], handler: identity, constraints: {class: absent}}")
+	f.World.RunFor(5 * time.Second)
+	require.EqualValues(t, 10, f.sumMissedCounts("new", secondSinkIndex))
+}
+
+func TestRunningOriginCountsInsteadOfARemovedOneOfTheSameName(t *testing.T) {
+	const sink, other = "\n- {name: sink, inputs: [middle], handler: identity}", "\n- {name: other, inputs: [middle], handler: identity}"
+	f, prefix := startChainWithDeletedSink(t, strings.Replace(sink, "}", ", parallelism: 2}", 1))
+	f.publish(3, 0)
+	f.World.RunFor(5 * time.Second)
+	f.updatePipeline(prefix + other)
+	f.World.RunFor(5 * time.Second)
+	// Both "other" and the removed "sink" are origins of the added stage, and report only once that has a log.
+	f.updatePipeline(prefix + other + strings.Replace(sink, "}", ", constraints: {class: absent}}", 1))
+	f.World.RunFor(5 * time.Second)
+	require.EqualValues(t, 10, f.sumMissedCounts("new", thirdSinkIndex))
+	require.Zero(t, f.sumMissedCounts("new", secondSinkIndex))
 }

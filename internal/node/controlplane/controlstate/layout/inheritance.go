@@ -255,17 +255,24 @@ func (g Graph) listRepresentedTasksAfter(version uint64, id ident.TaskID, consum
 	return tasks
 }
 
-// isCountingOrigin selects one origin of an inheritance of the stage at stageIndex: that of the same name, or else the first.
+// isCountingOrigin selects one origin of an inheritance of the stage at stageIndex: the first that consumer reads. Removed
+// stages come last, and may have reported long before the others.
 func (g Graph) isCountingOrigin(id ident.TaskID, stageIndex int, inheritance *controlstatepb.Inheritance, consumer *controlstatepb.InheritedConsumer) bool {
-	if inheritance.IsDeadLetters != consumer.IsDeadLetters || findUnreportedOrigin(inheritance, id) < 0 {
-		return false
-	}
-	var origins []int
-	for _, origin := range inheritance.Origins {
-		origins = append(origins, int(origin.StageIndex))
-	}
-	selected, hasSameName := g.selectByName(origins, stageIndex)
+	first := slices.IndexFunc(inheritance.Origins, func(origin *controlstatepb.Inheritance_Origin) bool {
+		return consumer.Scope != furrowv1.ConsumerScope_CONSUMER_SCOPE_STAGE || g.haveSameName(int(origin.StageIndex), stageIndex)
+	})
 	// An origin that has reported consumer may have counted for it.
 	isReported := slices.ContainsFunc(inheritance.Consumers, func(other *controlstatepb.InheritedConsumer) bool { return other.Name == consumer.Name })
-	return selected[0] == id.StageIndex() && (hasSameName || !isReported && consumer.Scope != furrowv1.ConsumerScope_CONSUMER_SCOPE_STAGE)
+	return inheritance.IsDeadLetters == consumer.IsDeadLetters && first >= 0 && findUnreportedOrigin(inheritance, id) == first && !isReported
+}
+
+// AwaitsOtherPartitions reports whether the task id counts for target, and so must report after the unreleased tasks of its stage.
+// Otherwise they would pass on a new consumer for which no task has counted.
+func (g Graph) AwaitsOtherPartitions(id ident.TaskID, target InheritanceID) bool {
+	heir := ident.NewTaskID(g.id, int(target.StageIndex), id.Partition())
+	return g.CountDeletedOutputs(heir, target.IsDeadLetters, furrowv1.ConsumerScope_CONSUMER_SCOPE_PIPELINE) > 0 &&
+		slices.ContainsFunc(g.ListTasks(id.StageIndex()), func(other ident.TaskID) bool {
+			isReleased := slices.Contains(g.Stages[id.StageIndex()].ReleasedPartitions, uint32(other.Partition()))
+			return other != id && !isReleased && slices.Contains(g.ListMissingReports(other), target)
+		})
 }
