@@ -3,6 +3,7 @@ package simulator
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"furrow.example/furrow/internal/node/dataplane/replog"
@@ -24,7 +25,7 @@ func RunBatchTrial(seed uint64) TrialResult {
 	return runTrial(seed, func(t *trial, seed uint64) error {
 		t.useChecksOfFixedGraph()
 		t.hasChecksums = true
-		if err := t.start(seed, rand.New(rand.NewPCG(seed, 5)), drawPipelineFile); err != nil {
+		if err := t.start(seed, rand.New(rand.NewPCG(seed, 5)), drawBatchPipelineFile); err != nil {
 			return err
 		}
 		world := t.cluster.World
@@ -42,6 +43,12 @@ func RunBatchTrial(seed uint64) TrialResult {
 		t.faults.repeatDuringRounds(burstInterval, t.publishBurst)
 		return t.runRounds()
 	})
+}
+
+// drawBatchPipelineFile omits checkpoint: every_step. Such a task has no batches, and with hotStateBytes it runs about five
+// steps a second, which does not clear the bursts within SettleTimeout.
+func drawBatchPipelineFile(random *rand.Rand) string {
+	return strings.ReplaceAll(drawPipelineFile(random), "checkpoint: every_step", "checkpoint: auto")
 }
 
 func (t *trial) publishBurst() {
