@@ -18,8 +18,6 @@ func (c *Consumer) followGroups(groups []*furrowv1.TaskGroup, revision uint64, i
 		partitionCount += int(groups[index].GetParallelism())
 	}
 	mayAddGroups := !c.config.StopAtEnd || isSubscribing
-	// A stream has the layout no later than its cursor index. So if all have that index, the new groups are of a later update.
-	isInherited := !isSubscribing && !slices.ContainsFunc(c.partitions, func(q *partitionConsumer) bool { return q.cursorIndex == 0 })
 	for _, index := range indexes {
 		if mayAddGroups && !c.isGroupKnown[index] && c.failure == nil {
 			c.isGroupKnown[index] = true
@@ -32,7 +30,7 @@ func (c *Consumer) followGroups(groups []*furrowv1.TaskGroup, revision uint64, i
 			for partition := range groups[index].GetParallelism() {
 				c.addPartition(&furrowv1.TaskReference{
 					PipelineId: c.pipelineID, Stage: groups[index].GetStage(), Partition: partition, GroupIndex: new(uint32(index)), LayoutRevision: revision,
-				}, generation, c.config.WindowBytes/partitionCount, isInherited)
+				}, generation, c.config.WindowBytes/partitionCount)
 			}
 		}
 	}
@@ -50,10 +48,10 @@ func (c *Consumer) followGroups(groups []*furrowv1.TaskGroup, revision uint64, i
 	c.orderGroups()
 }
 
-func (c *Consumer) addPartition(task *furrowv1.TaskReference, generation, windowBytes int, isInherited bool) {
+func (c *Consumer) addPartition(task *furrowv1.TaskReference, generation, windowBytes int) {
 	ctx, cancel := context.WithCancel(c.lifetime)
 	partition := &partitionConsumer{
-		consumer: c, task: task, generation: generation, cancel: cancel, isInherited: isInherited,
+		consumer: c, task: task, generation: generation, cancel: cancel,
 		windowBytes: min(max(windowBytes, minPartitionWindowBytes), maxPartitionWindowBytes),
 	}
 	// An earlier group that has stopped before its end is never drained, so this one would wait for credit without end.

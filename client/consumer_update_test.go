@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"io"
-	"slices"
 	"testing"
 	"time"
 
@@ -23,27 +22,6 @@ func TestConsumerThatStopsAtTheEndSubscribesToTheGroupsOfAnEarlierUpdate(t *test
 		require.ErrorIs(t, err, io.EOF)
 		require.NoError(t, consumer.Close(cluster.ctx))
 		cluster.runLocked(func() { require.Contains(t, cluster.subscribedStages, "added") })
-	})
-}
-
-func TestConsumerIsInheritedOnlyByTheGroupsOfALaterUpdate(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		groups := []*furrowv1.TaskGroup{
-			{Stage: "copy", Parallelism: partitionCount, HasResults: true},
-			{Stage: "earlier", Parallelism: 1, HasResults: true},
-			{Stage: "later", Parallelism: 1, HasResults: true},
-		}
-		cluster.layout, cluster.cursorIndex = &furrowv1.PipelineLayout{Revision: 2, Groups: groups[:2]}, 7
-		consumer, err := cluster.newClient().NewConsumer(cluster.ctx, client.ConsumerConfig{Name: "reader"})
-		require.NoError(t, err)
-		time.Sleep(5 * time.Second)
-		cluster.runLocked(func() { cluster.layout = &furrowv1.PipelineLayout{Revision: 3, Groups: groups} })
-		time.Sleep(5 * time.Second)
-		require.NoError(t, consumer.Close(cluster.ctx))
-		cluster.runLocked(func() {
-			require.Contains(t, cluster.subscribedStages, "earlier")
-			require.Equal(t, []string{"later"}, slices.Compact(cluster.inheritedStages))
-		})
 	})
 }
 

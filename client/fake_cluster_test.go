@@ -59,9 +59,6 @@ type fakeCluster struct {
 	// layout, if set, is that of an update which GetPipeline does not return.
 	layout           *furrowv1.PipelineLayout
 	subscribedStages []string
-	// inheritedStages holds the stage of each stream with is_inherited. Responses have cursorIndex.
-	inheritedStages []string
-	cursorIndex     uint64
 	// editResponse, if set, may change each response to a consumer of task.
 	editResponse func(task *furrowv1.TaskReference, response *furrowv1.ConsumeStreamResponse)
 }
@@ -247,16 +244,12 @@ func (n *fakeNode) ConsumeStream(
 		return wire.EncodeError(errcode.New(errcode.Conflict, "the results up to sequence %d are trimmed", sent))
 	}
 	n.runLocked(func() { n.subscribedStages = append(n.subscribedStages, first.GetTask().GetStage()) })
-	if first.GetIsInherited() {
-		n.runLocked(func() { n.inheritedStages = append(n.inheritedStages, first.GetTask().GetStage()) })
-	}
 	startTime := time.Now()
 	return serveFakeStream(ctx, n, stream, handleRequest, func(route *furrowv1.Route) *furrowv1.ConsumeStreamResponse {
 		response := &furrowv1.ConsumeStreamResponse{Route: route, AcknowledgedSequence: acknowledged, Layout: n.layout}
 		if time.Since(startTime) < n.subscribeDelay {
 			return response
 		}
-		response.CursorIndex = n.cursorIndex
 		results := n.results[partition]
 		for ; creditBytes > 0 && int(sent) < len(results); sent++ {
 			response.Results = append(response.Results, results[sent])

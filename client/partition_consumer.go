@@ -16,8 +16,6 @@ type partitionConsumer struct {
 	generation  int
 	windowBytes int
 	cancel      context.CancelFunc
-	// isInherited is furrowv1.ConsumeStreamRequest.IsInherited.
-	isInherited bool
 
 	queue             []*furrowv1.Result
 	queuedBytes       int
@@ -82,7 +80,7 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 	c.mutex.Lock()
 	first := stream.buildRequest()
 	first.Task, first.Consumer, first.DeadLetters = q.task, c.config.Name, c.config.DeadLetters
-	first.Scope, first.CursorIndex, first.IsInherited = wire.SelectScope(c.config.Stage), q.cursorIndex, q.isInherited
+	first.Scope, first.CursorIndex = wire.SelectScope(c.config.Stage), q.cursorIndex
 	if q.receivedSequence > 0 {
 		first.AfterSequence, stream.streamSequence = new(q.receivedSequence), q.receivedSequence
 	}

@@ -25,14 +25,15 @@ A stream does the same before it sends the layout of a new revision, as an indep
 so keepalives continue. It costs one request for each stream and update, and delays the layout by that, or by 2 s if the task does not answer.
 `TestOnlyAStreamWhoseCursorWasDeletedGetsNoNewLayout` covers it. Five pipelines on real processes also no longer showed the bug.
 
-**Without its earlier tasks.** If all tasks that the consumer knew were gone or unreachable, none could report the deletion. As the same reviewer proposed, a subscription to a task of a
-later update now says that it is inherited. A task whose inheritance is complete refuses it if it has no cursor for it. A stream has a field for that, and `Fetch` derives it from `cursorIndexes`.
-That also covers a deletion between the check and the subscription, which a suspended `consume` showed on real processes.
+**What remains after an update.** If all tasks that the consumer knows are gone or unavailable, none can report the deletion, and the consumer subscribes
+to the new ones. So does one that is deleted between the check and its subscription. Nothing is lost, and a second deletion removes it.
+`TestDeletedConsumerGetsNoCursorAfterAllItsTasksAreGone` shows the case, as an expected failure.
 
-It could refuse a consumer that was not deleted, if an earlier run had left it with cursors in the old tasks alone, and this one started on a node that had missed the update. Its next run subscribes.
-No consumer was refused in 3,758 fetches of 150 simulated histories of changes, or in 125 updates on real processes under faults.
-Tests: `TestDeletedConsumerGetsNoCursorAfterAllItsTasksAreGone`, `…WhileItsTasksAreUnreachable`, `TestStreamOfAnInheritedConsumerFailsOnlyIfItWasDeleted`, `TestConsumerIsInheritedOnlyByTheGroupsOfALaterUpdate`.
+**Failed attempt.** A model developer built the reviewer's second proposal: a subscription to the task of a later update says that it is inherited, and a task whose inheritance is complete
+refuses it if it has no cursor. That satisfied this test, and stopped a suspended `consume` on real processes. But a missing cursor is no proof of a deletion:
 
-**What remains after an update.** A deleted consumer whose earlier tasks do not answer subscribes to a new task whose inheritance is unfinished, or whose update preceded protocol 3. Only those tasks know
-whether it has a cursor, so its request equals that of a consumer which must continue without a quorum. Nothing is lost, and a second deletion removes it.
-`TestUnfinishedInheritanceRefusesADeletedConsumer` is an expected failure.
+- An independent model tester fetched one stage and then another with the same `cursorIndexes`, and was refused (`TestConsumerMayFetchAnotherStageWithItsCursorIndexes`).
+- Restricted to task groups of the same stage, it still refused consumers that nobody had deleted in 4 of 150 simulated histories, all of which removed a stage and added it again.
+- An update before protocol 3 passes on no consumers, and an unfinished inheritance must accept every consumer, so that they continue without a quorum.
+
+A running consumer that fails is worse than a cursor that returns, so the change was undone. A proof would be a record of each deletion in the control state, and deleting would then need a quorum.

@@ -89,7 +89,7 @@ func (s *server) openConsumeSession(ctx context.Context, first *furrowv1.Consume
 	}
 	c.checkedRevision.Store(first.GetTask().GetLayoutRevision())
 	windowBytes := stageWindowBytes / max(1, int(pipeline.Spec.GetStages()[task.StageIndex()].GetParallelism()))
-	history := gateway.ConsumerHistory{CursorIndex: first.GetCursorIndex(), ReceivedEpoch: first.GetReceivedEpoch(), IsInherited: first.GetIsInherited()}
+	history := gateway.ConsumerHistory{CursorIndex: first.GetCursorIndex(), ReceivedEpoch: first.GetReceivedEpoch()}
 	c.results = s.subscribe(task, c.output, c.consumer, first.GetScope(), history, first.AfterSequence, windowBytes, false, c.changed, c.fail)
 	return c, nil
 }

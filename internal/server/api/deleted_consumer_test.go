@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +15,7 @@ import (
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/server/api/wire"
+	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/virtualtime"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -93,75 +93,35 @@ func TestOnlyAStreamWhoseCursorWasDeletedGetsNoNewLayout(t *testing.T) {
 }
 
 func TestDeletedConsumerGetsNoCursorAfterAllItsTasksAreGone(t *testing.T) {
-	for _, pipelineFile := range []string{fmt.Sprintf(twoStageFormat, 2), strings.Replace(fmt.Sprintf(twoStageFormat, 1), "name: b", "name: c", 1)} {
-		for _, deletion := range []string{"before the update", "after the update", "never"} {
-			virtualtime.RunTest(t, func(t *testing.T) {
-				cluster, pipeline := startTwoStagePipeline(t, 1)
-				ctx, s := serveInVirtualTime(t, cluster)
-				request := &furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader"}
-				response, err := s.Fetch(ctx, connect.NewRequest(request))
-				require.NoError(t, err)
-				request.CursorIndexes = response.Msg.GetCursorIndexes()
-				if deletion == "before the update" {
-					deleteReader(ctx, t, s)
-				}
-				updatePipeline(ctx, t, s, pipeline.ID, pipelineFile)
-				time.Sleep(10 * time.Second)
-				if deletion == "after the update" {
-					deleteReader(ctx, t, s)
-				}
-
-				if _, err = s.Fetch(ctx, connect.NewRequest(request)); deletion == "never" {
-					require.NoError(t, err)
-				} else {
-					require.ErrorContains(t, err, "its cursor was deleted", deletion)
-				}
-				_, err = s.Fetch(ctx, connect.NewRequest(&furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader"}))
-				require.NoError(t, err, "a new run subscribes")
-			})
-		}
-	}
-}
-
-func TestStreamOfAnInheritedConsumerFailsOnlyIfItWasDeleted(t *testing.T) {
-	for _, isDeleted := range []bool{false, true} {
-		virtualtime.RunTest(t, func(t *testing.T) {
-			cluster, pipeline := startTwoStagePipeline(t, 1)
-			ctx, s := serveInVirtualTime(t, cluster)
-			_, err := s.Fetch(ctx, connect.NewRequest(&furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader"}))
-			require.NoError(t, err)
-			if isDeleted {
-				deleteReader(ctx, t, s)
-			}
-			updatePipeline(ctx, t, s, pipeline.ID, fmt.Sprintf(twoStageFormat, 2))
-			time.Sleep(10 * time.Second)
-			session, err := s.openConsumeSession(ctx, &furrowv1.ConsumeStreamRequest{
-				Consumer: "reader", IsInherited: true, Task: &furrowv1.TaskReference{PipelineId: uint64(pipeline.ID), Stage: "b", GroupIndex: new(uint32(2))},
-			})
-			require.NoError(t, err)
-			require.Equal(t, isDeleted, findResponse(t, session, (*furrowv1.ConsumeStreamResponse).GetIsRegistered) == nil)
-			require.Equal(t, isDeleted, isCursorRefusal(context.Cause(session.ctx)))
-		})
-	}
-}
-
-func TestDeletedConsumerGetsNoCursorWhileItsTasksAreUnreachable(t *testing.T) {
+	var err error
 	virtualtime.RunTest(t, func(t *testing.T) {
 		cluster, pipeline := startTwoStagePipeline(t, 1)
 		ctx, s := serveInVirtualTime(t, cluster)
 		request := &furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader"}
-		response, err := s.Fetch(ctx, connect.NewRequest(request))
-		require.NoError(t, err)
+		response, firstErr := s.Fetch(ctx, connect.NewRequest(request))
+		require.NoError(t, firstErr)
 		request.CursorIndexes = response.Msg.GetCursorIndexes()
 		deleteReader(ctx, t, s)
-		s.loop.Post(func() {
-			cluster.World.Intercept = func(packet sim.Packet) bool {
-				return decodeEnvelope(packet, platform.ServiceGateway).GetTask() != uint64(ident.NewTaskID(pipeline.ID, 1, 0))
-			}
-		})
-		updatePipeline(ctx, t, s, pipeline.ID, addedStageFile)
+		updatePipeline(ctx, t, s, pipeline.ID, fmt.Sprintf(twoStageFormat, 2))
 		time.Sleep(10 * time.Second)
 		_, err = s.Fetch(ctx, connect.NewRequest(request))
-		require.ErrorContains(t, err, "its cursor was deleted")
 	})
+	knownbug.ExpectFailure(t, "LOSS-39", isCursorRefusal(err))
+}
+
+func TestConsumerMayFetchAnotherStageWithItsCursorIndexes(t *testing.T) {
+	for _, stage := range []string{"c", ""} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			cluster, pipeline := startTwoStagePipeline(t, 1)
+			ctx, s := serveInVirtualTime(t, cluster)
+			updatePipeline(ctx, t, s, pipeline.ID, addedStageFile)
+			time.Sleep(10 * time.Second)
+			request := &furrowv1.FetchRequest{Pipeline: "survey", Consumer: "reader", Stage: "b"}
+			response, err := s.Fetch(ctx, connect.NewRequest(request))
+			require.NoError(t, err)
+			request.Stage, request.CursorIndexes = stage, response.Msg.GetCursorIndexes()
+			_, err = s.Fetch(ctx, connect.NewRequest(request))
+			require.NoError(t, err)
+		})
+	}
 }

@@ -103,11 +103,9 @@ func (s *server) Fetch(
 	}
 	windowBytes := max(1, min(f.remainingCount*readAheadBytesPerResult, maxFetchBytes)/max(1, len(tasks)))
 	output, scope := selectOutput(request.Msg.GetDeadLetters()), wire.SelectScope(request.Msg.GetStage())
-	isEstablished := hasAllCursors(request.Msg.GetCursorIndexes(), pipeline, output)
 	for _, task := range tasks {
 		idPrefix := gateway.FormatResultIDPrefix(task, output)
-		cursorIndex, isKnown := request.Msg.GetCursorIndexes()[idPrefix]
-		history := gateway.ConsumerHistory{CursorIndex: cursorIndex, IsInherited: isEstablished && !isKnown}
+		history := gateway.ConsumerHistory{CursorIndex: request.Msg.GetCursorIndexes()[idPrefix]}
 		queue := s.subscribe(task, output, consumer, scope, history, nil, windowBytes, true, changed, fail)
 		context.AfterFunc(ctx, queue.suspendSubscription)
 		cursor := &furrowv1.Cursor{Stage: getStageName(pipeline, task), Partition: uint32(task.Partition())}
@@ -123,17 +121,6 @@ func (s *server) Fetch(
 		f.response.CursorIndexes[partition.idPrefix] = partition.cursor.GetCursorIndex()
 	}
 	return buildResponse(f.response, cmp.Or(err, s.checkFetchedRevision(ctx, f, pipeline)))
-}
-
-// hasAllCursors reports whether cursorIndexes comes from a fetch of this output at which each task group had the consumer's cursor.
-func hasAllCursors(cursorIndexes map[string]uint64, pipeline *controlstate.Pipeline, output gateway.Output) bool {
-	var known []uint64
-	for stageIndex := range pipeline.Spec.GetStages() {
-		if cursorIndex, found := cursorIndexes[gateway.FormatResultIDPrefix(ident.NewTaskID(pipeline.ID, stageIndex, 0), output)]; found {
-			known = append(known, cursorIndex)
-		}
-	}
-	return len(known) > 0 && !slices.Contains(known, 0)
 }
 
 // checkKnownCursor keeps a deleted consumer from subscribing to the tasks that an update has added since its last request.

@@ -1646,9 +1646,6 @@ type ConsumeStreamRequest struct {
 	CursorIndex uint64 `protobuf:"varint,7,opt,name=cursor_index,json=cursorIndex,proto3" json:"cursor_index,omitempty"`
 	// Set with after_sequence and acknowledge_sequence, as in Cursor.
 	ReceivedEpoch uint64 `protobuf:"varint,8,opt,name=received_epoch,json=receivedEpoch,proto3" json:"received_epoch,omitempty"`
-	// Set in the first request only: the consumer had cursors before the update that gave the task this output. The stream fails
-	// with CONFLICT if the task has inherited no cursor for it, because the consumer was then deleted.
-	IsInherited bool `protobuf:"varint,9,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
 	// Set in the first request only.
 	Scope         ConsumerScope `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1739,13 +1736,6 @@ func (x *ConsumeStreamRequest) GetReceivedEpoch() uint64 {
 		return x.ReceivedEpoch
 	}
 	return 0
-}
-
-func (x *ConsumeStreamRequest) GetIsInherited() bool {
-	if x != nil {
-		return x.IsInherited
-	}
-	return false
 }
 
 func (x *ConsumeStreamRequest) GetScope() ConsumerScope {
@@ -2026,7 +2016,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x15PublishStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x123\n" +
-	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\xb5\x03\n" +
+	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\x92\x03\n" +
 	"\x14ConsumeStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
@@ -2035,8 +2025,7 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\fcredit_bytes\x18\x05 \x01(\rR\vcreditBytes\x121\n" +
 	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequence\x12!\n" +
 	"\fcursor_index\x18\a \x01(\x04R\vcursorIndex\x12%\n" +
-	"\x0ereceived_epoch\x18\b \x01(\x04R\rreceivedEpoch\x12!\n" +
-	"\fis_inherited\x18\t \x01(\bR\visInherited\x12.\n" +
+	"\x0ereceived_epoch\x18\b \x01(\x04R\rreceivedEpoch\x12.\n" +
 	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scopeB\x11\n" +
 	"\x0f_after_sequence\"\x80\x03\n" +
 	"\x15ConsumeStreamResponse\x12&\n" +

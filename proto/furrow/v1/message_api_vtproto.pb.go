@@ -1493,16 +1493,6 @@ func (m *ConsumeStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.IsInherited {
-		i--
-		if m.IsInherited {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.ReceivedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceivedEpoch))
 		i--
@@ -2284,9 +2274,6 @@ func (m *ConsumeStreamRequest) SizeVT() (n int) {
 	}
 	if m.ReceivedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceivedEpoch))
-	}
-	if m.IsInherited {
-		n += 2
 	}
 	if m.Scope != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Scope))
@@ -6449,26 +6436,6 @@ func (m *ConsumeStreamRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsInherited", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsInherited = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Scope", wireType)

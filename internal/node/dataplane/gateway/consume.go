@@ -51,8 +51,6 @@ type ConsumerHistory struct {
 	CursorIndex uint64
 	// ReceivedEpoch is the highest epoch of the received results. A forced recovery must not have replaced them.
 	ReceivedEpoch uint64
-	// IsInherited means that the consumer had a cursor before the update that gave the task this output.
-	IsInherited bool
 }
 
 // Subscription is a consumer's stream of results from one task.
@@ -102,7 +100,7 @@ func (g *Gateway) ConsumeWithScope(
 		s.cancelOpen = g.failLater(err, s.fail)
 		return s
 	}
-	open := &proxypb.OpenCursor{Edge: uint32(edge), Consumer: consumer, Scope: scope, IsInherited: history.IsInherited}
+	open := &proxypb.OpenCursor{Edge: uint32(edge), Consumer: consumer, Scope: scope}
 	if pipeline, found := g.control.State().Pipeline(task.Pipeline()); found {
 		open.Revision = pipeline.Revision
 	}

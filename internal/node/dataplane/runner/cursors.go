@@ -23,8 +23,7 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 	state := task.writer.State()
 	acknowledged, end := state.Acknowledged(edge), state.Output(edge)
 	cursor, isRegistered := state.Cursor(edge, request.Consumer)
-	if c.request.MaxStartIndex != 0 && (!isRegistered || cursor.StartIndex > c.request.MaxStartIndex) ||
-		request.IsInherited && !isRegistered && task.router.hasInheritedAll(edge, request.Revision) {
+	if c.request.MaxStartIndex != 0 && (!isRegistered || cursor.StartIndex > c.request.MaxStartIndex) {
 		c.failIfOwner(newDeletedCursorError(task, edge, request.Consumer))
 		return
 	}

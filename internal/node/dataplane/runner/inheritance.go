@@ -42,14 +42,6 @@ func (r *router) listPendingInheritances() []*controlstatepb.Inheritance {
 	})
 }
 
-// hasInheritedAll reports whether the task inherits consumers of edge, and has registered all those up to revision.
-func (r *router) hasInheritedAll(edge steplog.Edge, revision uint64) bool {
-	inheritsEdge := slices.ContainsFunc(r.getHistory().Inheritances, func(inheritance *controlstatepb.Inheritance) bool {
-		return inheritance.IsDeadLetters == (edge == steplog.DeadLetterEdge)
-	})
-	return inheritsEdge && r.task.pipeline.Revision >= revision && len(r.listPendingInheritances()) == 0
-}
-
 // addPlaceholders precedes the record of a new layout version.
 func (r *router) addPlaceholders() {
 	for _, inheritance := range r.listPendingInheritances() {

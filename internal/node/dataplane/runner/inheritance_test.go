@@ -15,8 +15,6 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/gateway"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
-	"furrow.example/furrow/internal/testing/knownbug"
-	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
 
@@ -187,20 +185,4 @@ func TestConsumerThatSubscribesBeforeItsInheritanceHasMissedNothing(t *testing.T
 	for consumer, expected := range map[string]uint64{"consumer": 0, "new": 10} {
 		require.Equal(t, expected, f.registerConsumer(f.findTask("sink"), gateway.OutputResults, consumer), consumer)
 	}
-}
-
-func (f *fixture) subscribeAsInherited(consumer string) error {
-	return f.Await(func(done func(error)) {
-		f.DrawActiveNode().Gateway.ConsumeWithScope(f.findTask("sink"), gateway.OutputResults, consumer, furrowv1.ConsumerScope_CONSUMER_SCOPE_PIPELINE,
-			gateway.ConsumerHistory{IsInherited: true}, nil, func(_ []gateway.Result, _ uint64, err error) { done(err) })
-	})
-}
-
-func TestUnfinishedInheritanceRefusesNoRunningConsumer(t *testing.T) {
-	require.NoError(t, startUnfinishedRescale(t).subscribeAsInherited("consumer"))
-}
-
-// Like a consumer that was deleted before the update, "deleted" has a cursor in no task.
-func TestUnfinishedInheritanceRefusesADeletedConsumer(t *testing.T) {
-	knownbug.ExpectFailure(t, "LOSS-39", startUnfinishedRescale(t).subscribeAsInherited("deleted") != nil)
 }

@@ -1467,9 +1467,7 @@ type OpenCursor struct {
 	AfterSequence *uint64                `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3,oneof" json:"after_sequence,omitempty"`
 	Scope         v1.ConsumerScope       `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
 	// The revision of the pipeline that the gateway has, or 0 before protocol version 3.
-	Revision uint64 `protobuf:"varint,61,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The consumer had a cursor before the update that gave the task this output. It was deleted if the task has not inherited it.
-	IsInherited   bool `protobuf:"varint,62,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	Revision      uint64 `protobuf:"varint,61,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1537,13 +1535,6 @@ func (x *OpenCursor) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
-}
-
-func (x *OpenCursor) GetIsInherited() bool {
-	if x != nil {
-		return x.IsInherited
-	}
-	return false
 }
 
 // Reply answers a Request.
@@ -1797,15 +1788,14 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0e_previous_hash\"5\n" +
 	"\aMessage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xea\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xc7\x01\n" +
 	"\n" +
 	"OpenCursor\x12\x12\n" +
 	"\x04edge\x18\x01 \x01(\rR\x04edge\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12*\n" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12.\n" +
 	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12\x1a\n" +
-	"\brevision\x18= \x01(\x04R\brevision\x12!\n" +
-	"\fis_inherited\x18> \x01(\bR\visInheritedB\x11\n" +
+	"\brevision\x18= \x01(\x04R\brevisionB\x11\n" +
 	"\x0f_after_sequence\"\x90\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
