@@ -4,17 +4,9 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 
 ## Loss or wrong answer
 
-- After a forced recovery had undone a completed rescale (HANG-85), a deleted task restarted from an empty log and repeated acknowledged
-  results (one simulated run). Its replicas had returned without entries. A deleted source was not tried.
-- After a forced recovery, a consumer that sends no epoch may skip results: if another run of its name has subscribed meanwhile, or if a
-  repeated rescale inherits it. `Acknowledge` checks only the highest cursor of each task (LOSS-43).
-- If a pipeline is recreated while a vehicle is away, and its disk is then lost, nothing may report that (LOSS-29). Conversely, a disk record
-  may outlive its pipeline or a drain, so that a routine wipe reports a loss.
-- Two concurrent bootstraps in one directory may leave `bootstrap.json` empty (WRONG-12).
-- A program of subprocess protocol 3 that numbers its replies, instead of copying the step's number, has WRONG-25.
-- Missed counts were too low in 2 of 12 random histories of changes, before the second fix of WRONG-36. One is unexplained, and may be the checker's fault.
-
-Fixes that are left to try: atomic batches in the log (WRONG-4), a request flag for appending producers (WRONG-11), and refusing fenced nodes of earlier releases (LOSS-17).
+- A forced recovery that undoes both the deletion of a task and its first witness set may create its log anew (LOSS-46). No surviving record shows that the task has run.
+- A data directory into which only earlier releases have written the WAL files of two is not refused (LOSS-47). With such a mix, a node had lost its votes
+  and passed as intact; three runs gave no wrong answer.
 
 ## Hang
 
@@ -24,11 +16,17 @@ Fixes that are left to try: atomic batches in the log (WRONG-4), a request flag 
 - 64 consumer streams on such a link reconnect often. In the simulated radio, followers were still replaced at 8 and 20 KiB/s.
 - After the round trip jumped from 10 ms to 2.5 s, `Fetch` failed with `INSUFFICIENT_REPLICAS` for 30 s (one run).
 - On a loaded host, delivery took 21 to 25 s after a restart of all nodes but two (seven runs), and a drain on nearly full disks over 60 s.
-- After a CPU limit on the whole fleet, [23 nodes were degraded](fault-scenarios.md) for disk lag. A rescale during a failover is refused with the final code `INVALID_SPEC`.
-- A restarted instance forgets the batch size that did not fit, so alternating small and large outputs pause for 10 s each time (HANG-77).
+- After a CPU limit on the whole fleet, [23 nodes were degraded](fault-scenarios.md) for disk lag.
+- A Python call whose NAT mapping is lost within 1.5 s of its upload may wait out its allowance for replication (HANG-88). Without a quorum, a Python
+  publish of 600 KiB at 1 Mbit/s took 47 s, and repeated its upload twice. A Python spool batch of heavily escaped keys and 16 MiB may exceed the request limit.
+- `publish --spool` to a remote node needs its first batch spooled within `--timeout`, even while it uploads (HANG-86). The start of an import does not
+  extend that timeout either; one into 1,024 partitions timed out twice on a loaded host.
+- In HANG-90's case, the senders' nodes also grew, to 750 MiB. Keyed timers on a full disk ran at about 250 steps a second.
+- During a replacement of the whole fleet on small disks, a log of 27 MB stayed under-replicated for over 90 s, and its status gave no reason (one run).
+- `state export` is refused for a task that another update has stopped after a forced recovery, although its log is intact (HANG-93).
+- If most voters have empty disks, `cluster status` says that it waits for them, and does not advise a recovery.
 - A download sends one probe for each stall, and waits 60 s if that is dropped too (HANG-80).
 - While releases are mixed, a task that no node can run stays under-replicated, so the wait before the next zone does not end (one run).
-- `node revoke X --address X` took effect, but ended with `OUTCOME_UNKNOWN` (one run).
 - `Fetch` limits its senders per task group, so many final stages with large results may overload a node.
 - Matching the records of threads can take quadratic time.
 
