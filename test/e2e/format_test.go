@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// fixturePath is the directory of a stopped three-node cluster of protocol2Release. Its keys protect nothing else. Every
+	// fixturePath is the directory of a stopped three-node cluster in the current formats. Its keys protect nothing else. Every
 	// later release must open it, so a new disk format adds a fixture and keeps this one.
-	fixturePath = "testdata/disk-format-2.tar.gz"
+	fixturePath = "testdata/disk-format-3.tar.gz"
+	// secondFixturePath was written by protocol2Release.
+	secondFixturePath = "testdata/disk-format-2.tar.gz"
 	// firstFixturePath was written by the first release.
 	firstFixturePath = "testdata/disk-format-1.tar.gz"
 
@@ -60,7 +62,7 @@ func TestWriteDiskFixture(t *testing.T) {
 		t.Skip("needs -write-fixture")
 	}
 	c := newCluster(t)
-	c.binaryPath, c.ledgerPath = filepath.Join(buildRelease(t, protocol2Release), "furrow"), keyedLedgerPath
+	c.ledgerPath = keyedLedgerPath
 	c.startDev("--nodes", "3")
 	c.submitCountingPipeline("survey")
 	c.publishAsCamera("survey", 10)
@@ -124,9 +126,13 @@ func TestPrereleaseDiskFormat2Opens(t *testing.T) {
 	testFixtureOpens(t, "testdata/disk-format-2-prerelease.tar.gz")
 }
 
-// This fixture also has a rescaled keyed stage with timers, a spool of format 1 and a state file of format 1.
-func TestDiskFormat2Opens(t *testing.T) {
-	c := testFixtureOpens(t, fixturePath)
+func TestDiskFormat2Opens(t *testing.T) { testKeyedFixtureOpens(t, secondFixturePath) }
+
+func TestDiskFormat3Opens(t *testing.T) { testKeyedFixtureOpens(t, fixturePath) }
+
+// testKeyedFixtureOpens is for a fixture that also has a rescaled keyed stage with timers, a spool and a state file.
+func testKeyedFixtureOpens(t *testing.T, path string) {
+	c := testFixtureOpens(t, path)
 	c.runCommand("", "pipeline", "resume", "keyed")
 	output := c.readFile("keyed.results") + c.runCommand("", "consume", "keyed", "--consumer", "test", "--count", "20")
 	c.spoolLedger("keyed", 60)
@@ -175,7 +181,7 @@ func testFixtureOpens(t *testing.T, path string) *cluster {
 
 func TestNewerDiskFormatIsRefusedAndLeftUnchanged(t *testing.T) {
 	const checksumEnd, versionOffset, headerEnd = 4, 12, 64
-	c := unpackFixture(t, fixturePath)
+	c := unpackFixture(t, secondFixturePath)
 	paths, _ := filepath.Glob(c.getPath("node1/wal/*"))
 	for _, path := range paths {
 		segment, err := os.ReadFile(path)
