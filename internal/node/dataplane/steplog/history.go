@@ -85,7 +85,11 @@ func (h *History) addEntry(entry replog.Entry) error {
 		return newFormatError(h.LastIndex+1, "it was trimmed, and recovery needs it")
 	}
 	h.LastIndex++
+	previous := h.decoder.partial
 	record, isComplete, err := h.decoder.Decode(entry)
+	if previous.Index != record.Index && previous.Index != h.decoder.partial.Index { // Only a checkpoint frees the fragments of an incomplete record.
+		h.bytesSinceCheckpoint += int64(previous.EncodedBytes)
+	}
 	if !isComplete {
 		return err
 	}

@@ -66,7 +66,7 @@ func NewWriter(log Appender, epoch uint64, history *History, onCommit func(Recor
 		onCommit:             onCommit,
 		lastIndex:            log.LastIndex(),
 		checkpointIndex:      history.CheckpointIndex,
-		bytesSinceCheckpoint: history.bytesSinceCheckpoint,
+		bytesSinceCheckpoint: history.bytesSinceCheckpoint + int64(history.decoder.partial.EncodedBytes),
 		emptyRecordCount:     history.emptyRecordCount,
 		waiters:              []waiter{{index: log.LastIndex(), callback: func() {}}}, // The adopted entries.
 	}
