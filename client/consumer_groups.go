@@ -10,13 +10,21 @@ import (
 )
 
 // followGroups opens the streams of the task groups that the Consumer has yet to read, and closes those of the deleted
-// ones. groups may be older than an earlier argument. With StopAtEnd, it opens streams only if isSubscribing. It requires the mutex.
+// ones. groups may be older than an earlier argument. With StopAtEnd, it opens streams only if isSubscribing, or if
+// a task was deleted before it confirmed the cursor. It requires the mutex.
 func (c *Consumer) followGroups(groups []*furrowv1.TaskGroup, revision uint64, isSubscribing bool) {
 	indexes, _ := wire.SelectOutputs(c.config.Pipeline, groups, c.config.Stage, c.config.DeadLetters)
 	partitionCount := 0
 	for _, index := range indexes {
 		partitionCount += int(groups[index].GetParallelism())
 	}
+	isDeleted := func(partition *partitionConsumer) bool {
+		index := int(partition.task.GetGroupIndex())
+		return index < len(groups) && groups[index].GetIsDeleted()
+	}
+	isSubscribing = isSubscribing || slices.ContainsFunc(c.partitions, func(q *partitionConsumer) bool { return isDeleted(q) && !q.isRegistered })
+	// A task with an unacknowledged result is not released, so it passes the consumer on to a later stage.
+	mayLackCursor := isSubscribing && len(indexes) == 0 && !slices.ContainsFunc(c.partitions, func(q *partitionConsumer) bool { return q.receivedSequence > 0 })
 	mayAddGroups := !c.config.StopAtEnd || isSubscribing
 	for _, index := range indexes {
 		if mayAddGroups && !c.isGroupKnown[index] && c.failure == nil {
@@ -35,14 +43,12 @@ func (c *Consumer) followGroups(groups []*furrowv1.TaskGroup, revision uint64, i
 		}
 	}
 	c.partitions = slices.DeleteFunc(c.partitions, func(partition *partitionConsumer) bool {
-		index := int(partition.task.GetGroupIndex())
-		isDeleted := index < len(groups) && groups[index].GetIsDeleted()
-		if isDeleted { // All its results were acknowledged.
+		if isDeleted(partition) { // All its results were acknowledged.
 			partition.cancel()
 		}
-		return isDeleted
+		return isDeleted(partition)
 	})
-	if len(c.partitions) == 0 && !c.config.StopAtEnd {
+	if len(c.partitions) == 0 && (!c.config.StopAtEnd || mayLackCursor) {
 		c.recordFailure(errcode.New(errcode.NotFound, "an update has removed all outputs of pipeline %q that consumer %q reads", c.config.Pipeline, c.config.Name))
 	}
 	c.orderGroups()

@@ -120,7 +120,7 @@ func (s *server) Fetch(
 		partition.cursor.CursorIndex = partition.queue.getCursorIndex()
 		f.response.CursorIndexes[partition.idPrefix] = partition.cursor.GetCursorIndex()
 	}
-	return buildResponse(f.response, cmp.Or(err, s.checkFetchedRevision(ctx, f, pipeline)))
+	return buildResponse(f.response, cmp.Or(err, s.checkFetchedRevision(ctx, request.Msg, f, pipeline)))
 }
 
 // checkKnownCursor keeps a deleted consumer from subscribing to the tasks that an update has added since its last request.
@@ -136,8 +136,8 @@ func (s *server) checkKnownCursor(ctx context.Context, request *furrowv1.FetchRe
 	return s.checkCursor(ctx, tasks[knownIndex], output, request.GetConsumer(), getCursorIndex(tasks[knownIndex]))
 }
 
-// checkFetchedRevision keeps a fetch from succeeding if its tasks were replaced by others, at which it has not registered the consumer.
-func (s *server) checkFetchedRevision(ctx context.Context, f *fetch, fetched *controlstate.Pipeline) error {
+// checkFetchedRevision keeps a fetch from succeeding if its tasks were deleted or replaced before it has registered the consumer.
+func (s *server) checkFetchedRevision(ctx context.Context, request *furrowv1.FetchRequest, f *fetch, fetched *controlstate.Pipeline) error {
 	if !slices.ContainsFunc(f.partitions, func(p fetchedPartition) bool { return p.queue.isTaskDeleted() }) {
 		return nil
 	}
@@ -145,6 +145,9 @@ func (s *server) checkFetchedRevision(ctx context.Context, f *fetch, fetched *co
 	if err == nil && current.Revision != fetched.Revision {
 		return errcode.New(errcode.Unavailable, "the node had revision %d of pipeline %q at the start of the request, and now has %d",
 			fetched.Revision, fetched.Spec.GetName(), current.Revision)
+	}
+	if err == nil {
+		_, err = listOutputTasks(current, request.GetStage(), request.GetDeadLetters())
 	}
 	return err
 }

@@ -33,6 +33,10 @@ func openCursor(task *ownedTask, c *call, request *proxypb.OpenCursor) {
 			request.Consumer, revision, request.Revision))
 		return
 	}
+	if !isRegistered && task.router.isOrphanReportLate(steplog.Cursor{Edge: edge, Consumer: request.Consumer, Scope: request.Scope}) {
+		c.fail(errcode.New(errcode.Unavailable, "the new consumer %q must wait until the release of the removed task %s has committed", request.Consumer, task.id))
+		return
+	}
 	if !isRegistered && task.router.deferSubscription(c, edge, request.Consumer, request.Scope) {
 		return
 	}

@@ -134,15 +134,23 @@ func encodeConsumer(cursor steplog.Cursor) *controlstatepb.InheritedConsumer {
 	return &controlstatepb.InheritedConsumer{Name: cursor.Consumer, IsDeadLetters: cursor.Edge == steplog.DeadLetterEdge, Scope: cursor.Scope}
 }
 
+// needsOrphanReport reports whether the task is released, and the consumer of cursor is orphaned.
+func (r *router) needsOrphanReport(cursor steplog.Cursor) bool {
+	return r.isReleased && r.task.control.State().ProtocolVersion() >= layout.InheritanceProtocolVersion &&
+		r.graph.IsOrphaned(r.task.id.StageIndex(), encodeConsumer(cursor))
+}
+
 // reportIfOrphaned copies a cursor of a released task, or its deletion, to the pipeline's record.
 func (r *router) reportIfOrphaned(cursor steplog.Cursor, isDeleted bool) {
-	task := r.task
-	if !r.isReleased || task.control.State().ProtocolVersion() < layout.InheritanceProtocolVersion {
-		return
+	if r.needsOrphanReport(cursor) {
+		r.task.releaser.queueOperation(controlstate.SetOrphanedConsumer{Task: r.task.id, Consumer: encodeConsumer(cursor), IsDeleted: isDeleted})
 	}
-	if consumer := encodeConsumer(cursor); r.graph.IsOrphaned(task.id.StageIndex(), consumer) {
-		task.releaser.queueOperation(controlstate.SetOrphanedConsumer{Task: task.id, Consumer: consumer, IsDeleted: isDeleted})
-	}
+}
+
+// isOrphanReportLate reports whether the report of a new cursor would follow an uncommitted release, which may delete the stage.
+// If the stage outlasts that release, a later partition either reports the consumer before its own release, or refuses it.
+func (r *router) isOrphanReportLate(cursor steplog.Cursor) bool {
+	return r.needsOrphanReport(cursor) && !slices.Contains(r.getHistory().ReleasedPartitions, uint32(r.task.id.Partition()))
 }
 
 // addDeletedCounts completes the cursors that were created after placeholder, while their consumers might have been inherited.
