@@ -20,5 +20,10 @@ If the manifest has several segments, such a replica may be a new follower that 
 **Limits.** A survivor that holds a prefix of the deleted log resumes the task from it, as in any recovery that misses a newer replica set.
 If the recovery also undoes the task's first witness set, no record shows that the task has run.
 
+**Regression.** An independent model tester of this fix found that an idle task stayed `data_unavailable`. In an empty log, the replacement of a follower leaves one segment,
+so a new follower that no write had reached counted as lost. After the recovery, nothing distinguishes it from one that has deleted the log. Such a manifest is
+now sent only after that follower's first reply, which costs the replacement one round trip (`TestSalvageResumesAnEmptyLogWhoseNewFollowerWasNotReached`).
+The window remains for an owner of an earlier release, and while the witnesses are being replaced.
+
 **Tests.** `TestTaskWithADeletedLogStopsAfterAForcedRecovery` in `internal/testing/simulator`; `TestDeletedLogStaysUnavailableAcrossFailoversAndRestarts` and
 `TestSalvageIgnoresUnrestartedReplicasThatHaveDeletedTheLog` in `replog`.

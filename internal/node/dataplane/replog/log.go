@@ -230,7 +230,7 @@ func (l *Log) advanceProtocol() {
 		}
 		l.fetcher.sendRequests()
 	}
-	l.witnesses.sendRequests()
+	l.witnesses.sendRequests(l.isManifestDeferred())
 }
 
 func (l *Log) handleReply(from ident.Member, message *replogpb.Message) {

@@ -50,6 +50,12 @@ func (l *Log) hasDeletedLog(reply *fencedReplica) bool {
 	return reply != nil && reply.lacksHistory && len(l.layout.Segments) == 1
 }
 
+// isManifestDeferred reports whether the manifest must wait for the first reply of a new follower, which hasDeletedLog would
+// otherwise take for a replica that has deleted the log. No entry can commit before that reply.
+func (l *Log) isManifestDeferred() bool {
+	return l.phase == phaseOpen && len(l.layout.Segments) == 1 && slices.ContainsFunc(l.followers, func(f *follower) bool { return !f.hasAnswered })
+}
+
 // isAbandoned reports whether a salvaging failover has stopped waiting for member.
 func (s *session) isAbandoned(request *retry, member ident.Member) bool {
 	return s.isSalvaging && request.isOverdue() && s.peers.isDownFor(member.Name, 0)

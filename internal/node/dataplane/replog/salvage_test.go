@@ -178,3 +178,22 @@ func TestSalvageResumesAnEmptyLogFromOneRestartedReplica(t *testing.T) {
 	c.failNodes(replicas[0], replicas[1])
 	c.salvageOn(replicas[2]).commitEntries(1, 100)
 }
+
+func TestSalvageResumesAnEmptyLogWhoseNewFollowerWasNotReached(t *testing.T) {
+	c, first := startLog(t, 7, 0)
+	replicas := first.listReplicas()
+	c.RunFor(3 * time.Second)
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		return message.GetWrite() == nil || slices.Contains(replicas, packet.To)
+	})
+	c.failNodes(replicas[2])
+	c.RunFor(3 * time.Second)
+	require.NotContains(t, first.listReplicas(), replicas[2])
+
+	first.log.Close()
+	c.Host(replicas[2]).Start()
+	c.RunFor(time.Second)
+	c.failNodes(replicas[0], replicas[1])
+	c.Intercept = nil
+	c.salvageOn(replicas[2]).commitEntries(1, 100)
+}

@@ -249,8 +249,9 @@ func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {
 	}
 }
 
-// sendRequests repeats each unfinished round to the members that have not replied or have restarted.
-func (c *witnessClient) sendRequests() {
+// sendRequests repeats each unfinished round to the members that have not replied or have restarted. If
+// isManifestDeferred, it sends no manifest to the committed set.
+func (c *witnessClient) sendRequests(isManifestDeferred bool) {
 	c.sendBid()
 	if c.fence != nil && (!c.isClaimed(c.epoch) || !c.isFenceComplete()) && c.startAttempt(&c.fence.request) {
 		fence := &replogpb.FenceWitness{IsSalvage: c.isSalvaging}
@@ -263,7 +264,7 @@ func (c *witnessClient) sendRequests() {
 			c.askReplicas(request)
 		}
 	}
-	if c.isPublished() && c.hasMembers() {
+	if c.isPublished() && c.hasMembers() && !isManifestDeferred {
 		c.sendManifest(c.current)
 	}
 	if c.next != nil && c.mayLeaveWitnesses() {
