@@ -12,6 +12,9 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/replog/witness"
 )
 
+// NewPipelineAdvice ends the reason of a task that the return of no node can resume.
+const NewPipelineAdvice = "submit a new pipeline"
+
 // Status returns the state of the log, and why it makes no progress if that is so.
 func (l *Log) Status() Status {
 	status := Status{Phase: l.formatPhase(), Replicas: l.listReplicaNames()}
@@ -55,7 +58,7 @@ func (l *Log) explainStall() (code errcode.Code, reason string) {
 		replicas := l.layout.LastSegment().Replicas
 		if !slices.ContainsFunc(l.failover.replies[:], func(reply *fencedReplica) bool { return !l.hasDeletedLog(reply) }) {
 			return errcode.DataUnavailable, fmt.Sprintf(
-				"the replicas %s have deleted the log, and a forced recovery has undone the task's deletion; submit a new pipeline", joinNames(replicas[:]))
+				"the replicas %s have deleted the log, and a forced recovery has undone the task's deletion; %s", joinNames(replicas[:]), NewPipelineAdvice)
 		}
 		return errcode.DataUnavailable, fmt.Sprintf(
 			"the entries after index %d are stored on %s; one whose disk is known to be intact must be reachable",

@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
+	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
@@ -85,6 +86,6 @@ func (r *router) checkLoggedReaders() {
 		!isWaiting && !slices.EqualFunc(logged.Current, r.graph.ListReaders(r.task.id.StageIndex(), state.LayoutVersion()), hasIndex) {
 		r.task.outbox.StopTaskEdges()
 		r.task.supervisor.haltTask(StateDataUnavailable,
-			r.describeLoggedChange()+", but other updates have replaced those that a forced recovery has undone; submit a new pipeline")
+			r.describeLoggedChange()+", but other updates have replaced those that a forced recovery has undone; "+replog.NewPipelineAdvice)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -56,6 +57,8 @@ func assessTask(subject Subject, status TaskStatus) *furrowv1.Health {
 		health = subject.newHealth(Late, status.Reason, "find the later stage with a backlog in "+showStatus)
 	case state == runner.StateBlocked:
 		health = subject.newHealth(Stalled, status.Reason, "start a node, or raise `disk-limit` on a full one; see `furrow node list`")
+	case state == runner.StateDataUnavailable && strings.HasSuffix(status.Reason, replog.NewPipelineAdvice):
+		health = subject.newHealth(Stalled, status.Reason, "read the remaining results, and submit a new pipeline with `furrow pipeline submit FILE`")
 	case state == runner.StateDataUnavailable:
 		health = subject.newHealth(Stalled, status.Reason, "start the nodes that hold its log, with their disks; see `furrow node list`")
 	case state == runner.StateUnplaced:

@@ -8,6 +8,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 )
 
@@ -22,5 +23,19 @@ func TestConsumerRemedySubscribesToNoOtherStage(t *testing.T) {
 		{IsDeadLetters: true}:            "`furrow consume p --dead-letters --consumer NAME`",
 	} {
 		require.Contains(t, subject.formatConsumerRemedy(consumer), expected)
+	}
+}
+
+func TestRemedyOfAPermanentlyStoppedTaskIsANewPipeline(t *testing.T) {
+	file, err := spec.Parse([]byte("{name: p, stages: [{name: a, handler: identity}]}"))
+	require.NoError(t, err)
+	subject := Subject{Record: &controlstate.Pipeline{Spec: file.Pipeline}, Task: ident.NewTaskID(1, 0, 0)}
+	for reason, expected := range map[string]string{
+		"the replicas have deleted the log; " + replog.NewPipelineAdvice: "`furrow pipeline submit FILE`",
+		"no reachable node has entry 1":                                  "start the nodes",
+	} {
+		var status TaskStatus
+		status.State, status.Reason = runner.StateDataUnavailable, reason
+		require.Contains(t, assessTask(subject, status).Remedy, expected)
 	}
 }
