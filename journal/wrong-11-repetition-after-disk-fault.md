@@ -57,11 +57,23 @@ such a name only if that run existed. So after a disk fault, an unknown one is h
 
 **Cost.** Two bytes for each appending name. On a disk that has had a fault, the repetition of an unnamed run that had spooled nothing is held too.
 
+## A lost name of a released spool
+
+**Found by** a model developer, by reading. It takes two disk faults, a release between them, and a discard before the repetition.
+
+**Cause.** A released spool uploads as the producer `spool:NODE:ID`, which a new disk cannot name.
+
+**Fix.** A task that reports the position of `spool:NODE` adds the hashes and the message count of all producers `spool:NODE:ID`. The count raises the bound of the duplicates;
+without it, a discard during the repetition added 10 (`TestRepetitionOfALostReleasedRunAddsNoDuplicate`).
+
+**Cost.** One field in a reply, and one pass over a task's producers for each comparison. After a disk fault, the bound also counts released messages that the disk still knows.
+
 ## What remains, and why
 
 - A client without `mayRepeat`. When it repeats its input, it sends the same sequence numbers, hashes and bytes as an appending camera with equal frames, which the manual
   promises to upload. The node cannot hold one and upload the other (`TestRepetitionWithoutMayRepeatAfterADiskFaultAddsNoDuplicate`, an expected failure).
-- A lost name whose hash no task has, if it returns after the discard. Nodes of earlier releases neither send nor store hashes, and a released spool uploads as another producer, which a new disk cannot name
-  (`TestRepetitionOfALostReleasedRunAddsNoDuplicate`, an expected failure).
+- A lost name whose hash no task has, if it returns after the discard. Nodes of earlier releases neither send nor store hashes.
 - The same for a name that only a client without `isAppending` has used. Its requests equal those of an unnamed run, and the hashes of those would fill all 16,384 values
   (`TestRepetitionOfALostRunOfAnEarlierClientAddsNoDuplicate`, an expected failure).
+- A lost name of a released spool, if the disk lacks no other upload to the stage. The comparison then finds no fault, and using the hashes without one would hold
+  producers on intact disks (`TestRepetitionOfARunThatWasReleasedToAnotherPipelineAddsNoDuplicate`, an expected failure).

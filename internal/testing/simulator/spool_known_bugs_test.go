@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/spool"
 	"furrow.example/furrow/internal/testing/knownbug"
@@ -77,24 +78,23 @@ func TestRepetitionOfALostRunOfAnEarlierClientAddsNoDuplicate(t *testing.T) {
 	knownbug.ExpectFailure(t, "WRONG-11", len(c.consumer.Results)-c.earlierResultCount == 21)
 }
 
-func TestRepetitionOfALostReleasedRunAddsNoDuplicate(t *testing.T) {
+func TestRepetitionOfARunThatWasReleasedToAnotherPipelineAddsNoDuplicate(t *testing.T) {
 	c := startUploadedProducer(t)
-	c.replaceDisk()
-	input := spool.Request{Producer: "released", MayRepeat: true}
-	_, _, err := c.spoolNamed(input, 1, 20)
-	require.NoError(t, err)
-	c.World.RunFor(10 * time.Second)
-	require.NoError(t, c.runCommand(c.Node(c.drone.Name).Spool.Release, c.listSpools(spool.StateHeld)[0]))
-	c.World.RunFor(10 * time.Second)
-	require.Len(t, c.consumer.Results, c.earlierResultCount+25)
+	c.World.Isolate(c.drone.Name)
+	c.repeatInput(10)
+	connected := c.Node(c.getOwner(c.source))
+	c.deletePipeline()
+	require.NoError(t, c.Execute(connected, controlstate.CreatePipeline{ID: 7, Spec: c.pipeline.Spec}))
+	c.World.Rejoin(c.drone.Name)
+	c.World.RunFor(time.Minute)
+	c.pipeline = c.GetPipeline(7)
+	countInputs := func() uint64 { return c.GetTaskStatus(ident.NewTaskID(7, 0, 0)).InputCount }
+	c.releaseHeldSpool()
+	require.EqualValues(t, 5, countInputs())
 
 	c.replaceDisk()
-	_, _, err = c.spoolNamed(spool.Request{Producer: "other"}, 1, 1)
-	require.NoError(t, err)
-	c.World.RunFor(10 * time.Second)
 	c.discardReports()
-	_, _, err = c.spoolNamed(input, 1, 20)
-	require.NoError(t, err)
+	c.repeatInput(10)
 	c.World.RunFor(10 * time.Second)
-	knownbug.ExpectFailure(t, "WRONG-11", len(c.consumer.Results)-c.earlierResultCount == 26)
+	knownbug.ExpectFailure(t, "WRONG-11", countInputs() == 5)
 }

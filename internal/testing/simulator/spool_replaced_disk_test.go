@@ -146,3 +146,34 @@ func TestDiskRecordOfAnIdleProducerOutlastsARestart(t *testing.T) {
 	require.NoError(t, c.Execute(c.DrawActiveNode(), controlstate.DeletePipeline{ID: other.ID}))
 	c.waitUntil("the record has ended with its pipeline", func() bool { return !isRecorded() })
 }
+
+func (c *camera) releaseHeldSpool() {
+	require.NoError(c.t, c.runCommand(c.Node(c.drone.Name).Spool.Release, c.listSpools(spool.StateHeld)[0]))
+	c.World.RunFor(10 * time.Second)
+}
+
+func TestRepetitionOfALostReleasedRunAddsNoDuplicate(t *testing.T) {
+	c := startUploadedProducer(t)
+	spoolInput := func(request spool.Request, messageCount int) {
+		_, _, err := c.spoolNamed(request, 1, messageCount)
+		require.NoError(t, err)
+		c.World.RunFor(10 * time.Second)
+	}
+	c.replaceDisk()
+	released := spool.Request{Producer: "released", MayRepeat: true}
+	spoolInput(released, 20)
+	c.releaseHeldSpool()
+	require.Len(t, c.consumer.Results, c.earlierResultCount+25)
+
+	c.replaceDisk()
+	spoolInput(spool.Request{Producer: "other"}, 1)
+	// The second repetition continues beyond the 5 messages that the open spool had uploaded.
+	for _, messageCount := range []int{10, 20} {
+		c.discardReports()
+		spoolInput(released, messageCount)
+		require.Equal(t, 26, len(c.consumer.Results)-c.earlierResultCount)
+	}
+	c.discardReports()
+	spoolInput(spool.Request{Producer: "new", MayRepeat: true}, 2)
+	require.Equal(t, 28, len(c.consumer.Results)-c.earlierResultCount, "a new name is not held")
+}

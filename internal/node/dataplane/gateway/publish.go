@@ -208,6 +208,8 @@ type ProducerRun struct {
 	ID, MaxDeletedID uint64
 	// ClientHashes is the sorted union of those that PublishInBackground has sent with the messages up to Position.
 	ClientHashes []uint32
+	// ReleasedCount is the number of messages from the released spools of a node, if the producer is its open spool. ClientHashes includes theirs.
+	ReleasedCount uint64
 }
 
 // GetProducerRun is GetProducerPosition after the task has ended the producer's runs with ids below minRunID.
@@ -216,6 +218,7 @@ func (g *Gateway) GetProducerRun(id ident.TaskID, producer string, minRunID uint
 	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) {
 		done(ProducerRun{
 			Position: decodePosition(reply), ID: reply.GetNextIndex(), MaxDeletedID: reply.GetMaxDeletedRunId(), ClientHashes: reply.GetProducer().GetClientHashes(),
+			ReleasedCount: reply.GetReleasedCount(),
 		}, err)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
@@ -138,8 +139,9 @@ func (q *publishQueue) reportLoggedPosition(c *call, producer string) {
 	if c.request.GetPublish() == nil && canFenceProducers(q.task) {
 		reply.NextIndex, reply.MaxDeletedRunId = q.task.writer.GetNextIndex(), state.GetProducerFence(producer).GetMaxDeletedRunId()
 	}
-	if c.request.GetPublish() == nil {
-		reply.Producer.ClientHashes = state.GetClientHashes(producer)
+	if c.request.GetPublish() == nil && strings.HasPrefix(producer, ident.SpoolProducerPrefix) {
+		releasedCount, releasedHashes := state.SummarizeProducers(producer + ident.SpoolIDSeparator)
+		reply.ReleasedCount, reply.Producer.ClientHashes = releasedCount, steplog.MergeClientHashes(state.GetClientHashes(producer), releasedHashes)
 	}
 	q.task.writer.AfterCommit(func() { c.complete(reply) })
 }

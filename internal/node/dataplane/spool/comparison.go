@@ -30,6 +30,7 @@ func (s *session) readStoredPositions() {
 			}
 			stored := run.Position
 			s.storedClientHashes = steplog.MergeClientHashes(s.storedClientHashes, run.ClientHashes)
+			s.releasedCount += run.ReleasedCount
 			s.stored[partition], s.origins[partition] = position{stored.Sequence, stored.Hash}, stored.GetOrigin()
 			if remainingCount--; remainingCount == 0 {
 				s.bindTasks()
@@ -109,7 +110,7 @@ func (c *comparison) resolveDifferences() {
 			c.adoptStoredPosition(partition)
 		}
 	}
-	c.spool.markUncertainPositions(uncertainCount, c.storedClientHashes)
+	c.spool.markUncertainPositions(uncertainCount+c.releasedCount, c.storedClientHashes)
 	c.spool.reportLostPositions("upload", c.firstUnsentBatch, "the stage has %d messages from the spool of node %s, and they are not those that "+
 		"its disk knows: the disk was probably lost, damaged or rolled back, and messages that were spooled after them may be lost",
 		storedCount, c.spool.env.Self.Name)

@@ -31,7 +31,7 @@ func (s *spool) reportLostPositions(kind string, firstBatch uint64, format strin
 }
 
 // markUncertainPositions lets repetitions be held after the report has been discarded. Any producer may have sent all
-// uncertainCount messages that the tasks have beyond the trimmed batches, also one that only their clientHashes identify.
+// uncertainCount messages that the tasks have beyond the trimmed batches or from released spools, also one that only their clientHashes identify.
 func (s *spool) markUncertainPositions(uncertainCount uint64, clientHashes []uint32) {
 	s.state.UncertainCount = max(s.state.UncertainCount, uncertainCount)
 	s.state.UncertainClientHashes = steplog.MergeClientHashes(s.state.UncertainClientHashes, clientHashes)

@@ -37,7 +37,9 @@ type session struct {
 	origins []uint64
 	// storedClientHashes is the union of the tasks' ClientHashes at the start. It is not indexed by partition.
 	storedClientHashes []uint32
-	comparison         *comparison
+	// releasedCount is the sum of the tasks' ReleasedCount at the start.
+	releasedCount uint64
+	comparison    *comparison
 	// damagedBatches holds those that the comparison has left out.
 	damagedBatches []uint64
 

@@ -97,7 +97,7 @@ func (s *spool) hold(cause string) {
 // the node, so that a new disk finds the position of its predecessor.
 func (s *spool) getProducerName() string {
 	if s.state.IsClosed {
-		return ident.SpoolProducerPrefix + s.env.Self.Name + ":" + formatID(s.id)
+		return ident.SpoolProducerPrefix + s.env.Self.Name + ident.SpoolIDSeparator + formatID(s.id)
 	}
 	return ident.SpoolProducerPrefix + s.env.Self.Name
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
@@ -126,6 +127,16 @@ func (s *State) GetProducerStartIndex(name string) uint64 {
 
 // GetClientHashes returns the ClientHashes of all messages of the named producer, sorted. The caller must not modify them.
 func (s *State) GetClientHashes(name string) []uint32 { return s.producers.entries[name].clientHashes }
+
+// SummarizeProducers returns the number of messages, and the sorted ClientHashes, of the producers whose names start with prefix.
+func (s *State) SummarizeProducers(prefix string) (messageCount uint64, clientHashes []uint32) {
+	for name, entry := range s.producers.entries {
+		if strings.HasPrefix(name, prefix) {
+			messageCount, clientHashes = messageCount+entry.last.Sequence, append(clientHashes, entry.clientHashes...)
+		}
+	}
+	return messageCount, MergeClientHashes(nil, clientHashes)
+}
 
 // MergeClientHashes returns the sorted union of sorted and added, and modifies neither.
 func MergeClientHashes(sorted, added []uint32) []uint32 {

@@ -1553,11 +1553,14 @@ type Reply struct {
 	Producers   []*steplogpb.Producer `protobuf:"bytes,20,rep,name=producers,proto3" json:"producers,omitempty"`
 	// These answer get_producer from protocol version 3: the index that follows a committed record, and the producer's
 	// ProducerFence.max_deleted_run_id.
-	NextIndex       uint64        `protobuf:"varint,21,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
-	MaxDeletedRunId uint64        `protobuf:"varint,22,opt,name=max_deleted_run_id,json=maxDeletedRunId,proto3" json:"max_deleted_run_id,omitempty"`
-	StatePage       *v1.StatePage `protobuf:"bytes,60,opt,name=state_page,json=statePage,proto3" json:"state_page,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	NextIndex       uint64 `protobuf:"varint,21,opt,name=next_index,json=nextIndex,proto3" json:"next_index,omitempty"`
+	MaxDeletedRunId uint64 `protobuf:"varint,22,opt,name=max_deleted_run_id,json=maxDeletedRunId,proto3" json:"max_deleted_run_id,omitempty"`
+	// Answers get_producer for the open spool of a node: the number of messages from that node's released spools. The
+	// client_hashes of producer include theirs.
+	ReleasedCount uint64        `protobuf:"varint,23,opt,name=released_count,json=releasedCount,proto3" json:"released_count,omitempty"`
+	StatePage     *v1.StatePage `protobuf:"bytes,60,opt,name=state_page,json=statePage,proto3" json:"state_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -1663,6 +1666,13 @@ func (x *Reply) GetNextIndex() uint64 {
 func (x *Reply) GetMaxDeletedRunId() uint64 {
 	if x != nil {
 		return x.MaxDeletedRunId
+	}
+	return 0
+}
+
+func (x *Reply) GetReleasedCount() uint64 {
+	if x != nil {
+		return x.ReleasedCount
 	}
 	return 0
 }
@@ -1796,7 +1806,7 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04H\x00R\rafterSequence\x88\x01\x01\x12.\n" +
 	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x12\x1a\n" +
 	"\brevision\x18= \x01(\x04R\brevisionB\x11\n" +
-	"\x0f_after_sequence\"\x90\x04\n" +
+	"\x0f_after_sequence\"\xb7\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x122\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x18.furrow.proxy.v1.OutcomeR\aoutcome\x12,\n" +
@@ -1809,7 +1819,8 @@ const file_furrow_proxy_v1_proxy_proto_rawDesc = "" +
 	"\tproducers\x18\x14 \x03(\v2\x1b.furrow.steplog.v1.ProducerR\tproducers\x12\x1d\n" +
 	"\n" +
 	"next_index\x18\x15 \x01(\x04R\tnextIndex\x12+\n" +
-	"\x12max_deleted_run_id\x18\x16 \x01(\x04R\x0fmaxDeletedRunId\x123\n" +
+	"\x12max_deleted_run_id\x18\x16 \x01(\x04R\x0fmaxDeletedRunId\x12%\n" +
+	"\x0ereleased_count\x18\x17 \x01(\x04R\rreleasedCount\x123\n" +
 	"\n" +
 	"state_page\x18< \x01(\v2\x14.furrow.v1.StatePageR\tstatePage*P\n" +
 	"\bPressure\x12\x18\n" +

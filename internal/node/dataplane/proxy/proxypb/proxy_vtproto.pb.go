@@ -1453,6 +1453,13 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.ReleasedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.MaxDeletedRunId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxDeletedRunId))
 		i--
@@ -2253,6 +2260,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.MaxDeletedRunId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxDeletedRunId))
+	}
+	if m.ReleasedCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReleasedCount))
 	}
 	if m.MissedCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissedCount))
@@ -5563,6 +5573,25 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxDeletedRunId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCount", wireType)
+			}
+			m.ReleasedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

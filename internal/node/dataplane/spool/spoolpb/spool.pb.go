@@ -160,7 +160,7 @@ type State struct {
 	FirstDiscardableBatch *uint64 `protobuf:"varint,10,opt,name=first_discardable_batch,json=firstDiscardableBatch,proto3,oneof" json:"first_discardable_batch,omitempty"`
 	// Counts the releases of the spools that were split from this one. A released id is never used again.
 	ReleaseCount uint64 `protobuf:"varint,11,opt,name=release_count,json=releaseCount,proto3" json:"release_count,omitempty"`
-	// The messages that the tasks had beyond the positions of partitions, at the disk fault with the most.
+	// The messages that the tasks had beyond the positions of partitions or from released spools, at the disk fault with the most.
 	UncertainCount uint64 `protobuf:"varint,12,opt,name=uncertain_count,json=uncertainCount,proto3" json:"uncertain_count,omitempty"`
 	// The furrow.steplog.v1.Producer.client_hashes that the tasks had at any disk fault, sorted.
 	UncertainClientHashes []uint32 `protobuf:"varint,20,rep,packed,name=uncertain_client_hashes,json=uncertainClientHashes,proto3" json:"uncertain_client_hashes,omitempty"`
