@@ -19,6 +19,7 @@ import (
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
+	"furrow.example/furrow/internal/node/dataplane/replog"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/node/status/health"
 	"furrow.example/furrow/internal/node/status/query/querypb"
@@ -161,7 +162,20 @@ func (s *server) planRestart(ctx context.Context, pipeline *controlstate.Pipelin
 	if err != nil || table.summarizeHealth(pipeline).GetState() != health.Failed {
 		return nil, err
 	}
+	generation, err := readState(ctx, s, func(state *controlstate.State) (uint64, error) { return state.Generation(), nil })
+	if err != nil {
+		return nil, err
+	}
 	for _, row := range table.rows[pipeline.ID] {
+		// A task reports an undone change only after it has read its log.
+		if generation > 0 && row.GetState() == runner.StateDataUnavailable && !strings.HasSuffix(row.GetReason(), replog.NewPipelineAdvice) {
+			if pipeline.IsPaused {
+				return nil, nil
+			}
+			return nil, errcode.New(errcode.Conflict, "restarting the failed tasks of pipeline %q is an update, which would stop stage %q for good if a forced "+
+				"recovery has undone one that it ran; start the nodes that hold its log, or run `furrow pipeline update FILE` with the latest file: %s",
+				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())
+		}
 		if strings.HasSuffix(row.GetReason(), runner.UndoneChangeAdvice) {
 			return nil, errcode.New(errcode.Conflict, "restarting the failed tasks of pipeline %q is an update, but stage %q waits for another: %s",
 				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())

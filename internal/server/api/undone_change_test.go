@@ -22,6 +22,11 @@ import (
 )
 
 func TestResumeDoesNotTakeTheRevisionOfAnUndoneChange(t *testing.T) {
+	t.Run("after the replicas return", func(t *testing.T) { checkResumeAfterUndoneChange(t, true) })
+	t.Run("before the replicas return", func(t *testing.T) { checkResumeAfterUndoneChange(t, false) })
+}
+
+func checkResumeAfterUndoneChange(t *testing.T, haveReplicasReturned bool) {
 	const original = "name: survey\nstages:\n- {name: a, handler: identity}\n- {name: failing, handler: broken}\n"
 	const extended = original + "- {name: tail, inputs: [a], handler: identity}"
 	virtualtime.RunTest(t, func(t *testing.T) {
@@ -53,18 +58,28 @@ func TestResumeDoesNotTakeTheRevisionOfAnUndoneChange(t *testing.T) {
 		applyToHosts(survivors, (*sim.Host).Crash, 10*time.Second)
 		require.NoError(t, cluster.Execute(cluster.DrawActiveNode(), update))
 		cluster.World.RunFor(5 * time.Second)
+		senderReplicas := cluster.GetTaskStatus(sender).Replicas
 		applyToHosts(others, (*sim.Host).Crash, 0)
 		applyToHosts(survivors, (*sim.Host).Start, 0)
 		require.NoError(t, cluster.Await(func(done func(error)) {
 			cluster.DrawActiveNode().Control.ForceRecovery(false, func(_ control.RecoveryReport, err error) { done(err) })
 		}))
-		applyToHosts(others, (*sim.Host).Start, time.Minute)
-		require.Contains(t, cluster.GetTaskStatus(sender).Reason, runner.UndoneChangeAdvice)
+		expectedError := `stage "a" waits for another`
+		if haveReplicasReturned {
+			applyToHosts(others, (*sim.Host).Start, time.Minute)
+			require.Contains(t, cluster.GetTaskStatus(sender).Reason, runner.UndoneChangeAdvice)
+		} else {
+			others = slices.DeleteFunc(others, func(host *sim.Host) bool { return slices.Contains(senderReplicas, host.Name) })
+			applyToHosts(others, (*sim.Host).Start, time.Minute)
+			status := cluster.GetTaskStatus(sender)
+			require.Equal(t, runner.StateDataUnavailable, status.State, status.Reason)
+			expectedError = `would stop stage "a" for good`
+		}
 
 		ctx, s := serveInVirtualTime(t, cluster)
 		err = s.setPipelinePaused(ctx, &furrowv1.SetPipelinePausedRequest{Name: "survey"})
 		require.Equal(t, errcode.Conflict, errcode.Of(err))
-		require.ErrorContains(t, err, `stage "a" waits for another`)
+		require.ErrorContains(t, err, expectedError)
 		var revision uint64
 		require.NoError(t, s.loop.Call(ctx, func() { revision = cluster.GetPipeline(pipeline.ID).Revision }))
 		require.EqualValues(t, 1, revision)
