@@ -49,17 +49,19 @@ and its replacement raises a report even if nothing was spooled.
 **Found by** a model tester, by reading. A model developer reproduced it in the simulator.
 
 **Symptom.** A vehicle uploaded, left, spooled, and lost its disk. Nothing was reported if its pipeline had been recreated meanwhile, or if the new disk never spooled for that stage.
-Conversely, a routine wipe raised a report if an idle producer's pipeline had been deleted, or after a drain.
+Conversely, a routine wipe raised a report if an idle producer's pipeline had been deleted.
 
 **Cause.** The first upload removed the disk record, and left the report to a task's position. That ends with its pipeline, and only a spool of that stage reads it.
 A node without spools never removed its record.
 
-**Fix.** The record stays while the disk has messages, or a source stage exists under a name for which a producer has ever called the node. A drain removes it once the
-spools are empty, until the next call of a producer, a restart or the drain's cancellation.
+**Fix.** The record stays while the disk has messages, or a source stage exists under a name for which a producer has ever called the node.
+
+**Failed attempt.** A drain removed the record once the spools were empty, to spare a planned replacement its report. An independent model tester drained a node, switched it off, started it out of range,
+and lost 100 messages without a report. The cluster cannot tell that from a replacement, so the exception was removed (`TestReplacedDiskIsReportedIfItsNodeWasUsedAfterADrain`).
 
 **Rejected.** Recording the pipeline's id with the disk, to report only after a recreation. It misses the disk that never spools again.
 
-**Cost.** About 40 bytes of control state for each node that spools. Its wipe without a drain raises a report at once, besides that of each stage. A node keeps the names of all stages that it has spooled for.
+**Cost.** About 40 bytes of control state for each node that spools. Its wipe raises a report at once, besides that of each stage. A node keeps the names of all stages that it has spooled for.
 
 **Test.** `TestReplacedDiskIsReportedAfterItsPipelineWasRecreated`, `TestDiskRecordEndsWithItsPipeline`, and the others in their file.
 

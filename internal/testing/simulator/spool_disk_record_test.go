@@ -73,27 +73,14 @@ func (c *camera) drainDrone() {
 	c.World.RunFor(time.Second)
 }
 
-func TestReplacedDiskOfADrainedNodeIsNoLoss(t *testing.T) {
-	for _, frameCount := range []int{0, 5} {
-		c := startCamera(t)
-		c.selectIdleDrone()
-		require.NoError(t, c.Execute(c.DrawActiveNode(), controlstate.SetPaused{ID: c.pipeline.ID, IsPaused: true}))
-		c.World.RunFor(time.Second)
-		c.repeatInput(frameCount)
-		c.World.RunFor(10 * time.Second)
-		c.drainDrone()
-		require.NoError(t, c.Execute(c.DrawActiveNode(), controlstate.SetPaused{ID: c.pipeline.ID}))
-		c.waitUntil("the spool is empty", func() bool { return c.Node(c.drone.Name).Spool.GetUsage().UsedBytes == 0 })
-		c.World.RunFor(time.Second)
-		c.replaceDisk()
-		require.Empty(t, c.listSpools(spool.StateLoss))
-	}
-}
-
 func TestReplacedDiskIsReportedIfItsNodeWasUsedAfterADrain(t *testing.T) {
 	for name, resume := range map[string]func(*camera){
 		"request": func(c *camera) { c.repeatInput(0) },
 		"restart": (*camera).reboot,
+		"restart out of range": func(c *camera) {
+			c.World.Isolate(c.drone.Name)
+			c.reboot()
+		},
 		"cancellation": func(c *camera) {
 			require.NoError(c.t, c.Execute(c.DrawActiveNode(), controlstate.CancelDrain{Member: c.Node(c.drone.Name).Env.Self}))
 		},

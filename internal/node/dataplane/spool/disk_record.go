@@ -41,30 +41,16 @@ func (s *Service) loadUsedTargets() {
 
 // recordProducerCall follows every request of a producer.
 func (s *Service) recordProducerCall(request Request) {
-	if s.addUsedTarget(request.getTarget()) || s.isDraining && !s.hasCallDuringDrain {
-		s.hasCallDuringDrain = s.isDraining
+	if s.addUsedTarget(request.getTarget()) {
 		s.scheduleRecordUpdate()
 		s.markAlarm.FireWithin(spoolMarkInterval)
 	}
-}
-
-// updateDrainState reports whether a drain of this node has started or ended. It stays in effect while the node is Down.
-func (s *Service) updateDrainState() (hasChanged bool) {
-	node, found := s.control.State().Node(s.env.Self.Name)
-	if !found || node.Member != s.env.Self || node.Status == controlstate.NodeDown || s.isDraining == (node.Status == controlstate.NodeDraining) {
-		return false
-	}
-	s.isDraining, s.hasCallDuringDrain = !s.isDraining, false
-	return true
 }
 
 // needsDiskRecord reports whether the disk has spooled messages, or is expected to get some out of range.
 func (s *Service) needsDiskRecord() bool {
 	if s.usage.UsedBytes > 0 {
 		return true
-	}
-	if s.isDraining && !s.hasCallDuringDrain {
-		return false
 	}
 	for _, target := range s.usedTargets {
 		if pipeline, found := s.control.State().PipelineByName(target.Pipeline); found && len(listSourceTasks(pipeline, target.Stage)) > 0 {

@@ -52,9 +52,8 @@ type Service struct {
 	// When it is full, it becomes previousRuns.
 	currentRuns, previousRuns map[uint64]uint64
 	// usedTargets holds the names of the stages for which a producer has called this node, by their index in usedTargetStream.
-	usedTargets                    map[uint64]*spoolpb.Target
-	isDraining, hasCallDuringDrain bool
-	isProposingRecord              bool
+	usedTargets       map[uint64]*spoolpb.Target
+	isProposingRecord bool
 	// hasReportedReplacement keeps a discarded report from returning before the disk record has changed.
 	hasReportedReplacement bool
 }
@@ -72,7 +71,7 @@ func New(env platform.Env, control Control, gateway *gateway.Gateway, limitBytes
 	control.Watch(func(change controlstate.Change) {
 		hasJoined := control.IsMember() && !wasMember
 		wasMember, s.hasJoined = control.IsMember(), s.hasJoined || hasJoined
-		if s.updateDrainState() || hasJoined || len(change.Pipelines) > 0 {
+		if hasJoined || len(change.Pipelines) > 0 {
 			s.scheduleRecordUpdate()
 		}
 		if hasJoined || len(change.Pipelines) > 0 {
