@@ -168,10 +168,11 @@ func (s *server) planRestart(ctx context.Context, pipeline *controlstate.Pipelin
 	}
 	for _, row := range table.rows[pipeline.ID] {
 		// A task reports an undone change only after it has read its log.
+		if generation > 0 && strings.HasPrefix(row.GetReason(), runner.LogPhaseReasonPrefix) {
+			return nil, errcode.New(errcode.Unavailable, "the failed tasks of pipeline %q cannot restart before stage %q has read its log: %s",
+				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())
+		}
 		if generation > 0 && row.GetState() == runner.StateDataUnavailable && !strings.HasSuffix(row.GetReason(), replog.NewPipelineAdvice) {
-			if pipeline.IsPaused {
-				return nil, nil
-			}
 			return nil, errcode.New(errcode.Conflict, "restarting the failed tasks of pipeline %q is an update, which would stop stage %q for good if a forced "+
 				"recovery has undone one that it ran; start the nodes that hold its log, or run `furrow pipeline update FILE` with the latest file: %s",
 				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())

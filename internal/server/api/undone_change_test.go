@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,11 +23,12 @@ import (
 )
 
 func TestResumeDoesNotTakeTheRevisionOfAnUndoneChange(t *testing.T) {
-	t.Run("after the replicas return", func(t *testing.T) { checkResumeAfterUndoneChange(t, true) })
-	t.Run("before the replicas return", func(t *testing.T) { checkResumeAfterUndoneChange(t, false) })
+	for _, phase := range []string{"log opening", "log unavailable", "replicas returned"} {
+		t.Run(phase, func(t *testing.T) { checkResumeAfterUndoneChange(t, phase) })
+	}
 }
 
-func checkResumeAfterUndoneChange(t *testing.T, haveReplicasReturned bool) {
+func checkResumeAfterUndoneChange(t *testing.T, phase string) {
 	const original = "name: survey\nstages:\n- {name: a, handler: identity}\n- {name: failing, handler: broken}\n"
 	const extended = original + "- {name: tail, inputs: [a], handler: identity}"
 	virtualtime.RunTest(t, func(t *testing.T) {
@@ -64,21 +66,28 @@ func checkResumeAfterUndoneChange(t *testing.T, haveReplicasReturned bool) {
 		require.NoError(t, cluster.Await(func(done func(error)) {
 			cluster.DrawActiveNode().Control.ForceRecovery(false, func(_ control.RecoveryReport, err error) { done(err) })
 		}))
-		expectedError := `stage "a" waits for another`
-		if haveReplicasReturned {
+		expectedCode, expectedError := errcode.Conflict, `stage "a" waits for another`
+		otherNonReplicas := slices.DeleteFunc(slices.Clone(others), func(host *sim.Host) bool { return slices.Contains(senderReplicas, host.Name) })
+		switch phase {
+		case "log opening":
+			applyToHosts(otherNonReplicas, (*sim.Host).Start, 0)
+			require.True(t, cluster.World.RunUntil(time.Minute, func() bool {
+				return cluster.GetTaskStatus(ident.NewTaskID(pipeline.ID, 1, 0)).State == runner.StateFailed &&
+					strings.HasPrefix(cluster.GetTaskStatus(sender).Reason, runner.LogPhaseReasonPrefix)
+			}))
+			expectedCode, expectedError = errcode.Unavailable, `before stage "a" has read its log`
+		case "log unavailable":
+			applyToHosts(otherNonReplicas, (*sim.Host).Start, time.Minute)
+			require.Equal(t, runner.StateDataUnavailable, cluster.GetTaskStatus(sender).State)
+			expectedError = `would stop stage "a" for good`
+		default:
 			applyToHosts(others, (*sim.Host).Start, time.Minute)
 			require.Contains(t, cluster.GetTaskStatus(sender).Reason, runner.UndoneChangeAdvice)
-		} else {
-			others = slices.DeleteFunc(others, func(host *sim.Host) bool { return slices.Contains(senderReplicas, host.Name) })
-			applyToHosts(others, (*sim.Host).Start, time.Minute)
-			status := cluster.GetTaskStatus(sender)
-			require.Equal(t, runner.StateDataUnavailable, status.State, status.Reason)
-			expectedError = `would stop stage "a" for good`
 		}
 
 		ctx, s := serveInVirtualTime(t, cluster)
 		err = s.setPipelinePaused(ctx, &furrowv1.SetPipelinePausedRequest{Name: "survey"})
-		require.Equal(t, errcode.Conflict, errcode.Of(err))
+		require.Equal(t, expectedCode, errcode.Of(err))
 		require.ErrorContains(t, err, expectedError)
 		var revision uint64
 		require.NoError(t, s.loop.Call(ctx, func() { revision = cluster.GetPipeline(pipeline.ID).Revision }))

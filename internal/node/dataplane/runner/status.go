@@ -23,6 +23,9 @@ const (
 	StateUnplaced        = "unplaced"
 )
 
+// LogPhaseReasonPrefix starts the reason of a task that is StateRecovering because its log is not open.
+const LogPhaseReasonPrefix = "the log is in phase "
+
 // TaskStatus describes a task that this node owns.
 type TaskStatus struct {
 	Task  ident.TaskID
@@ -107,7 +110,7 @@ func (t *ownedTask) describeState(log replog.Status) (state, reason string) {
 	case supervisor.state != "":
 		return supervisor.state, supervisor.reason
 	case !t.isLogOpen || t.writer == nil:
-		return StateRecovering, "the log is in phase " + log.Phase
+		return StateRecovering, LogPhaseReasonPrefix + log.Phase
 	case t.router.hasEnded():
 		return StateRunning, ""
 	case supervisor.instance == nil || !supervisor.instance.isReady:
