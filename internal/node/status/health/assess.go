@@ -128,7 +128,7 @@ func (s Subject) formatConsumerRemedy(consumer runner.ConsumerStatus) string {
 		flags = append(flags, "--dead-letters")
 	}
 	var stageFlags []string // Without them, the command would subscribe the consumer to all stages permanently.
-	if consumer.IsStageScoped || consumer.Name == "" && s.countOutputStages(consumer.IsDeadLetters) > 1 {
+	if consumer.IsStageScoped || consumer.Name == "" && (spec.IsRetired(s.getStage()) || s.countOutputStages(consumer.IsDeadLetters) > 1) {
 		stageFlags = []string{"--stage", spec.GetDefinedName(s.getStage())}
 	}
 	remedy := "read them with " + s.formatCommand("consume", slices.Concat(flags, stageFlags, []string{"--consumer", name})...)

@@ -24,6 +24,9 @@ func TestConsumerRemedySubscribesToNoOtherStage(t *testing.T) {
 	} {
 		require.Contains(t, subject.formatConsumerRemedy(consumer), expected)
 	}
+	removed := subject.getStage()
+	removed.Name = spec.FormatRetiredName(removed, 0)
+	require.Contains(t, subject.formatConsumerRemedy(runner.ConsumerStatus{IsDeadLetters: true}), "--dead-letters --stage a --consumer NAME")
 }
 
 func TestRemedyOfAPermanentlyStoppedTaskIsANewPipeline(t *testing.T) {
