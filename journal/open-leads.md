@@ -5,6 +5,10 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 ## Loss or wrong answer
 
 - A forced recovery that undoes both the deletion of a task and its first witness set may create its log anew (LOSS-46). No surviving record shows that the task has run.
+- The new owner of a removed task accepts a new consumer while its predecessor's release may be under way. If the stage is added again within
+  about a second, it may not inherit that consumer (LOSS-48).
+- Three idle Python consumers had too low a `missed_count` across many updates, two of them without faults. `fetch` keeps the largest count of any
+  response, which may be the cause (WRONG-36).
 - A data directory into which only earlier releases have written the WAL files of two is not refused (LOSS-47). With such a mix, a node had lost its votes
   and passed as intact; three runs gave no wrong answer.
 
@@ -23,6 +27,10 @@ The README lists the open bugs. These suspicions come from reading, by model tes
   extend that timeout either; one into 1,024 partitions timed out twice on a loaded host.
 - In HANG-90's case, the senders' nodes also grew, to 750 MiB. Keyed timers on a full disk ran at about 250 steps a second.
 - During a replacement of the whole fleet on small disks, a log of 27 MB stayed under-replicated for over 90 s, and its status gave no reason (one run).
+- A `pipeline resume` may still stop a task that waits for an undone change, while its code starts, it is unplaced, or its owner does not answer (HANG-93).
+- An empty log may stay `data_unavailable` after a forced recovery, if its only surviving replica is a follower that no write had reached, and was chosen by an
+  owner of an earlier release or during a replacement of witnesses (LOSS-46).
+- A node of an earlier release that has rejoined after such a release's recovery may be refused if it fails again before the next barrier (LOSS-17).
 - `state export` is refused for a task that another update has stopped after a forced recovery, although its log is intact (HANG-93).
 - If most voters have empty disks, `cluster status` says that it waits for them, and does not advise a recovery.
 - A download sends one probe for each stall, and waits 60 s if that is dropped too (HANG-80).
