@@ -74,3 +74,16 @@ These are sound, by reading. The other edits add cases or follow a signature.
 | `TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas` | It also passed without the replicas' manifests, on `3cd1378` too. | Its body is `TestForcedRecoveryResumesWithAFollowerThatNoSurvivingWitnessNames`. The name belongs to a new test, which fails without them. |
 | `TestEveryBatchOfMessagesWithOutputsHasAChecksumUnlessTheStateIsLarge` | It asserted the exemption that is WRONG-4. | `TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow` requires more checksums. |
 | `checkHealth`, seed 44 of `TestGraphChangesUnderRandomFaults` | It demanded nine voters, counting four nodes that were rightly degraded: the trial had reduced their disks while they ran. The others, in zones of five, two and two, allow seven. | It accepts the count that the zones allow without such nodes. An independent model checker found that justified, but weaker, because it omitted every degraded node with a small disk. It now omits only those that have run since before the reduction. Seeds 0 to 1199 pass. |
+
+## Changes after `0f54287`
+
+An independent model checker judged these, and saw a test fail without each fix. It wrote the two replacements, which another model read.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestBatchesUnderRandomFaults`, 5 of its first 2,000 seeds | `7f9dc3e` removed `checkpoint: every_step` from the new trial. Such a task with 120 KB of state runs five steps a second, and cleared the bursts up to 115 s after the timeout, on `0f54287` too. | That was weaker. The workload is restored. After the timeout, the trial now waits while those tasks run at least a step a second. |
+| `TestStaleAndLostSpoolDisksAreReported` | It waited for the reports of the stages together with the new one of the disk. | That was weaker. The former must again exist at once. |
+| `TestFirstUploadRemovesTheDiskRecord`, `TestReplacedDiskOfADrainedNodeIsNoLoss`, `TestUpdateRetryReportsAnExistingRevision` | Deleted or reversed. | They asserted the causes of LOSS-29 and WRONG-40. |
+| `TestBatchThatExceedsTheDiskRunsInSmallerOnes` | After the fix of OTHER-30 it reached no discard, so it has more small messages, and requires one. | As strict. |
+
+No test fails without the condition on a lagging log in `takeBatch`.

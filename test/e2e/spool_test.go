@@ -152,6 +152,8 @@ func TestStaleAndLostSpoolDisksAreReported(t *testing.T) {
 	d.rebootDrone(func(directory string) { require.NoError(t, os.RemoveAll(directory)) })
 	d.spoolFrames(21, 25)
 	d.requireFrames(21, 25)
+	stageReports := slices.DeleteFunc(d.listSpools("loss"), func(report spoolStatus) bool { return report.Pipeline == "" })
+	require.Len(t, stageReports, len(d.clients))
 	d.waitUntil("the disk and each stage have a report", func() bool { return len(d.listSpools("loss")) == 1+len(d.clients) })
 	for index, report := range d.listSpools("loss") {
 		if index == 0 {

@@ -43,17 +43,23 @@ func TestFirstFetchOfARemovedStageReadsTheResultsOfItsUnreleasedPartition(t *tes
 
 // The delays span the release of the removed tasks and their deletion.
 func TestFirstFetchOfARemovedStageSucceedsOnlyIfTheConsumerIsInherited(t *testing.T) {
+	acceptedCount := 0
 	for _, parallelism := range []int{1, 2} {
 		for delay := 900 * time.Millisecond; delay < 2400*time.Millisecond; delay += 100 * time.Millisecond {
 			t.Run(fmt.Sprintf("parallelism %d, delay %v", parallelism, delay), func(t *testing.T) {
-				virtualtime.RunTest(t, func(t *testing.T) { fetchDuringRemoval(t, parallelism, delay) })
+				virtualtime.RunTest(t, func(t *testing.T) {
+					if fetchDuringRemoval(t, parallelism, delay) {
+						acceptedCount++
+					}
+				})
 			})
 		}
 	}
+	require.Positive(t, acceptedCount, "no delay precedes the release, so no case checks the inheritance")
 }
 
 // fetchDuringRemoval subscribes a consumer delay after the removal of its stage, and then adds the stage again.
-func fetchDuringRemoval(t *testing.T, parallelism int, delay time.Duration) {
+func fetchDuringRemoval(t *testing.T, parallelism int, delay time.Duration) (isAccepted bool) {
 	cluster, pipeline := startTwoStagePipeline(t, parallelism)
 	ctx, s := serveInVirtualTime(t, cluster)
 	fetchResults := func(consumer string) (*connect.Response[furrowv1.FetchResponse], error) {
@@ -63,7 +69,7 @@ func fetchDuringRemoval(t *testing.T, parallelism int, delay time.Duration) {
 	time.Sleep(delay)
 	if _, err := fetchResults("offline"); err != nil {
 		require.Contains(t, []errcode.Code{errcode.Unavailable, errcode.NotFound}, errcode.Of(err))
-		return
+		return false
 	}
 	submitUpdate(ctx, t, s, pipeline.ID, 2, fmt.Sprintf(twoStageFormat, 1))
 	time.Sleep(3 * time.Second)
@@ -79,4 +85,5 @@ func fetchDuringRemoval(t *testing.T, parallelism int, delay time.Duration) {
 	response, err = fetchResults("offline")
 	require.NoError(t, err)
 	require.Len(t, response.Msg.GetResults(), 1)
+	return true
 }

@@ -3,7 +3,6 @@ package simulator
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"furrow.example/furrow/internal/node/dataplane/replog"
@@ -18,14 +17,18 @@ const (
 	maxBurstCount = 60
 	// batchFaultChance is the probability that a write with a part of a batch triggers a fault on its sender.
 	batchFaultChance = 0.05
+	// A task with checkpoint: every_step and hotStateBytes runs about five steps a second. After SettleTimeout, such tasks
+	// must run minBacklogSteps in each backlogInterval.
+	minBacklogSteps = 5
+	backlogInterval = 5 * time.Second
 )
 
 // RunBatchTrial is RunTrial for stateful tasks that have a checksum and receive bursts, so that their steps share records.
 func RunBatchTrial(seed uint64) TrialResult {
 	return runTrial(seed, func(t *trial, seed uint64) error {
 		t.useChecksOfFixedGraph()
-		t.hasChecksums = true
-		if err := t.start(seed, rand.New(rand.NewPCG(seed, 5)), drawBatchPipelineFile); err != nil {
+		t.hasChecksums, t.hasBursts = true, true
+		if err := t.start(seed, rand.New(rand.NewPCG(seed, 5)), drawPipelineFile); err != nil {
 			return err
 		}
 		world := t.cluster.World
@@ -45,10 +48,30 @@ func RunBatchTrial(seed uint64) TrialResult {
 	})
 }
 
-// drawBatchPipelineFile omits checkpoint: every_step. Such a task has no batches, and with hotStateBytes it runs about five
-// steps a second, which does not clear the bursts within SettleTimeout.
-func drawBatchPipelineFile(random *rand.Rand) string {
-	return strings.ReplaceAll(drawPipelineFile(random), "checkpoint: every_step", "checkpoint: auto")
+// waitForEveryStepBacklog returns the result of check once it is nil, or once the stages with checkpoint: every_step have run
+// fewer than minBacklogSteps in backlogInterval.
+func (t *trial) waitForEveryStepBacklog(check func() error) error {
+	countSteps := func() (stepCount int) {
+		for stageIndex, stage := range t.pipeline.Spec.Stages {
+			for _, id := range ListTasks(t.pipeline, stageIndex) {
+				if stage.CheckpointEveryStep {
+					stepCount += int(t.cluster.GetTaskStatus(id).InputCount)
+				}
+			}
+		}
+		return stepCount
+	}
+	for {
+		previousCount := countSteps()
+		t.cluster.World.RunFor(backlogInterval)
+		t.counts["intervals of an every_step backlog"]++
+		if countSteps() < previousCount+minBacklogSteps {
+			return check()
+		}
+		if check() == nil {
+			return nil
+		}
+	}
 }
 
 func (t *trial) publishBurst() {

@@ -57,6 +57,7 @@ type trial struct {
 	wrapLauncher  func(platform.Clock, executor.Launcher) executor.Launcher
 	hasSmallDisks bool
 	hasChecksums  bool
+	hasBursts     bool
 	// pendingActionDeadline is when the last operator action has been answered or has timed out.
 	pendingActionDeadline time.Duration
 }
@@ -163,6 +164,9 @@ func (t *trial) checkRecovery() error {
 		return cmp.Or(t.undoOperatorActions(), t.checkProgress(), t.cluster.checkHealth())
 	}
 	err := t.cluster.WaitUntil(checkRecovered)
+	if err != nil && t.hasBursts {
+		err = t.waitForEveryStepBacklog(checkRecovered)
+	}
 	t.countStoredDirectories()
 	t.checkRecords(err == nil)
 	if err != nil {
