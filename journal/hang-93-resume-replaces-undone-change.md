@@ -6,6 +6,7 @@
 - **Fix.** It is refused with `CONFLICT` while a task reports that it waits for such a change. The message names the change.
 - **Variant.** A task reports that only once it has read its log, so an independent model tester of the fix stopped it with a `resume` before its replicas had returned.
   After a forced recovery, a `resume` that would restart failed tasks now waits for the logs that are opening, and is refused while one is unavailable. `pipeline update` still restarts them.
+- **Regression.** That refusal also kept a paused pipeline paused, for good if the log was lost. A further tester found it. Such a `resume` now only ends the pause.
 - **Rejected.** Refusing while any task is `recovering`. Its replay may wait for the failed task.
 - **Limit.** A `resume` while the task's code starts, or while it is unplaced or its owner does not answer, still stops it. An explicit update with other stages still stops it, as its status warns, and its state cannot be exported then.
 - **Test.** `TestResumeDoesNotTakeTheRevisionOfAnUndoneChange`.

@@ -172,12 +172,17 @@ func (s *server) planRestart(ctx context.Context, pipeline *controlstate.Pipelin
 			return nil, errcode.New(errcode.Unavailable, "the failed tasks of pipeline %q cannot restart before stage %q has read its log: %s",
 				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())
 		}
-		if generation > 0 && row.GetState() == runner.StateDataUnavailable && !strings.HasSuffix(row.GetReason(), replog.NewPipelineAdvice) {
+		lacksLog := generation > 0 && row.GetState() == runner.StateDataUnavailable && !strings.HasSuffix(row.GetReason(), replog.NewPipelineAdvice)
+		awaitsUndoneChange := strings.HasSuffix(row.GetReason(), runner.UndoneChangeAdvice)
+		if pipeline.IsPaused && (lacksLog || awaitsUndoneChange) { // Ending the pause takes no revision.
+			return nil, nil
+		}
+		if lacksLog {
 			return nil, errcode.New(errcode.Conflict, "restarting the failed tasks of pipeline %q is an update, which would stop stage %q for good if a forced "+
 				"recovery has undone one that it ran; start the nodes that hold its log, or run `furrow pipeline update FILE` with the latest file: %s",
 				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())
 		}
-		if strings.HasSuffix(row.GetReason(), runner.UndoneChangeAdvice) {
+		if awaitsUndoneChange {
 			return nil, errcode.New(errcode.Conflict, "restarting the failed tasks of pipeline %q is an update, but stage %q waits for another: %s",
 				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())
 		}

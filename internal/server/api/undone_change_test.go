@@ -89,8 +89,12 @@ func checkResumeAfterUndoneChange(t *testing.T, phase string) {
 		err = s.setPipelinePaused(ctx, &furrowv1.SetPipelinePausedRequest{Name: "survey"})
 		require.Equal(t, expectedCode, errcode.Of(err))
 		require.ErrorContains(t, err, expectedError)
-		var revision uint64
-		require.NoError(t, s.loop.Call(ctx, func() { revision = cluster.GetPipeline(pipeline.ID).Revision }))
-		require.EqualValues(t, 1, revision)
+		if expectedCode == errcode.Conflict { // That refusal can be permanent, so it must not prevent the end of a pause.
+			require.NoError(t, s.setPipelinePaused(ctx, &furrowv1.SetPipelinePausedRequest{Name: "survey", IsPaused: true}))
+			require.NoError(t, s.setPipelinePaused(ctx, &furrowv1.SetPipelinePausedRequest{Name: "survey"}))
+		}
+		require.NoError(t, s.loop.Call(ctx, func() { pipeline = cluster.GetPipeline(pipeline.ID) }))
+		require.EqualValues(t, 1, pipeline.Revision)
+		require.False(t, pipeline.IsPaused)
 	})
 }
