@@ -51,8 +51,10 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - The tests of LOSS-32 need a kernel with `NETLINK_SOCK_DIAG`.
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
 - [Untraced reports](changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
-- No tester has run anything against the fixes of SECURITY-3, 8 and 9, LOSS-45, WRONG-20's JSON form and WRONG-39, HANG-48, 61, 79, 81, 84 and 87,
-  and OTHER-27 to 29. The repairs of the latest finds were rerun only with their own scripts.
+- `TestBatchesUnderRandomFaults` misses its timeout of 60 s on seed 121113, one of 2,000. Keyed state of 825 KB shares three disks of 4 MiB with five other logs
+  there; the pipeline keeps advancing, and recovers after 115 s.
+- No tester has run anything against the fixes of SECURITY-3, 8 and 9, LOSS-45, WRONG-39, HANG-48, 61, 79, 81 and 84, and OTHER-27 to 29.
+  The last change of `pipeline resume` (HANG-93) was run only with the script that showed its bug.
 
 ## Reproducers that need an adaptation
 

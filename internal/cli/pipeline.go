@@ -185,6 +185,16 @@ func resumePipeline(ctx context.Context, in *invocation) error {
 	if status.GetIsPaused() {
 		in.Printf("Resumed pipeline %s.\n", name)
 	}
+	if status.GetIsPaused() && len(failedTasks) > 0 { // A node that cannot restart them only ends the pause.
+		resumed, err := in.client.GetPipeline(ctx, name)
+		if err != nil {
+			return err
+		}
+		if resumed.GetRevision() == status.GetRevision() {
+			in.Printf("The failed tasks of pipeline %s were not restarted: %s. Repeat the command for the reason.\n", name, formatNames(failedTasks))
+			return nil
+		}
+	}
 	if len(failedTasks) > 0 {
 		in.Printf("Restarted the failed tasks of pipeline %s: %s.\n", name, formatNames(failedTasks))
 	} else if !status.GetIsPaused() {

@@ -85,8 +85,10 @@ func serveStream[Request, Response any](stream *connect.BidiStream[Request, Resp
 	return nil
 }
 
-// runOverSlowLink runs command in virtual time against a slowLinkNode, at 500 kbit/s and a round trip time of 400 ms.
-func runOverSlowLink(t *testing.T, command *cobra.Command, timeout time.Duration, run func(context.Context, *invocation) error) (runErr error) {
+// runOverSlowLink runs command in virtual time against node, at 500 kbit/s and a round trip time of 400 ms.
+func runOverSlowLink(
+	t *testing.T, node furrowv1connect.FurrowServiceHandler, command *cobra.Command, timeout time.Duration, run func(context.Context, *invocation) error,
+) (runErr error) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		var network radio.MemoryNetwork
 		openSocket := func(port uint16) net.PacketConn {
@@ -103,7 +105,7 @@ func runOverSlowLink(t *testing.T, command *cobra.Command, timeout time.Duration
 		credentials, err := authority.IssueCredentials("node")
 		require.NoError(t, err)
 		socket := openSocket(1)
-		_, handler := furrowv1connect.NewFurrowServiceHandler(slowLinkNode{})
+		_, handler := furrowv1connect.NewFurrowServiceHandler(node)
 		server, err := radioquic.ServeHTTP3(socket, credentials.APIServerTLS(), handler, nil)
 		require.NoError(t, err)
 		defer server.Close()
@@ -129,7 +131,7 @@ func TestConsumeWithCountSucceedsWhileOtherResultsArrive(t *testing.T) {
 		command.SetOut(&output)
 		command.Flags().Uint64Var(&printer.count, "count", 0, "")
 		require.NoError(t, command.Flags().Set("count", "1"))
-		err := runOverSlowLink(t, command, timeout, printer.run)
+		err := runOverSlowLink(t, slowLinkNode{}, command, timeout, printer.run)
 		require.Equal(t, "small\n", output.String())
 		return err
 	}
@@ -139,5 +141,5 @@ func TestConsumeWithCountSucceedsWhileOtherResultsArrive(t *testing.T) {
 func TestPublishWaitsWhileItsFirstUploadProgresses(t *testing.T) {
 	command := &cobra.Command{}
 	command.SetIn(strings.NewReader(strings.Repeat("x", largePayloadBytes) + "\n"))
-	require.NoError(t, runOverSlowLink(t, command, defaultTimeout, (&publisher{}).run))
+	require.NoError(t, runOverSlowLink(t, slowLinkNode{}, command, defaultTimeout, (&publisher{}).run))
 }

@@ -179,7 +179,7 @@ func (s *server) planRestart(ctx context.Context, pipeline *controlstate.Pipelin
 		}
 		if lacksLog {
 			return nil, errcode.New(errcode.Conflict, "restarting the failed tasks of pipeline %q is an update, which would stop stage %q for good if a forced "+
-				"recovery has undone one that it ran; start the nodes that hold its log, or run `furrow pipeline update FILE` with the latest file: %s",
+				"recovery has undone one that it ran; start the nodes that hold its log, or repeat every undone update, in order (without any, the current file): %s",
 				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())
 		}
 		if awaitsUndoneChange {
