@@ -31,6 +31,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - An empty log may stay `data_unavailable` after a forced recovery, if its only surviving replica is a follower that no write had reached, and was chosen by an
   owner of an earlier release or during a replacement of witnesses (LOSS-46).
 - A node of an earlier release that has rejoined after such a release's recovery may be refused if it fails again before the next barrier (LOSS-17).
+- A `consume` without `--follow` may get `NOT_FOUND` after it has read results, if a first response arrives after the deletion of all its tasks (LOSS-48).
 - `state export` is refused for a task that another update has stopped after a forced recovery, although its log is intact (HANG-93).
 - If most voters have empty disks, `cluster status` says that it waits for them, and does not advise a recovery.
 - A download sends one probe for each stall, and waits 60 s if that is dropped too (HANG-80).
@@ -54,7 +55,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - `TestBatchesUnderRandomFaults` misses its timeout of 60 s on seed 121113, one of 2,000. Keyed state of 825 KB shares three disks of 4 MiB with five other logs
   there; the pipeline keeps advancing, and recovers after 115 s.
 - No tester has run anything against the fixes of SECURITY-3, 8 and 9, LOSS-45, WRONG-39, HANG-48, 61, 79, 81 and 84, and OTHER-27 to 29.
-  The last change of `pipeline resume` (HANG-93) was run only with the script that showed its bug.
+  The last changes of HANG-93 and OTHER-33 were run only with the scripts that showed their bugs.
 
 ## Reproducers that need an adaptation
 

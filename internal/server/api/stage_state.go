@@ -83,9 +83,9 @@ func findTaskStatus(report *querypb.Report, id ident.TaskID) *querypb.TaskStatus
 	return nil
 }
 
-// isFailingOver reports whether task has an owner that has not reported status, or is still recovering.
+// isFailingOver reports whether task has an owner that has not reported status, or has yet to recover it.
 func isFailingOver(task *controlstate.Task, status *querypb.TaskStatus) bool {
-	return !task.Owner.IsZero() && (status == nil || status.GetState() == runner.StateRecovering)
+	return !task.Owner.IsZero() && (status == nil || runner.IsAwaitingRecovery(status.GetState()))
 }
 
 // selectRefusalCode returns the code for an update that needs the task to run. It is retryable during a failover.

@@ -9,6 +9,10 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/node/status/overview"
+	"furrow.example/furrow/internal/node/status/query/querypb"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/virtualtime"
@@ -44,5 +48,15 @@ func TestUpdateIsRetryableWhileAnOwnerDoesNotAnswer(t *testing.T) {
 			_, err = s.updatePipeline(ctx, request)
 			require.NoError(t, err)
 		})
+	}
+}
+
+// After a restart of its replicas, a task is data_unavailable for some seconds before it resumes by itself.
+func TestUpdateIsRetryableWhileALogIsUnavailable(t *testing.T) {
+	owned := &controlstate.Task{Owner: ident.Member{Name: "n1"}}
+	for state, isRetryable := range map[string]bool{runner.StateDataUnavailable: true, runner.StateFailed: false} {
+		require.Equal(t, isRetryable, isFailingOver(owned, &querypb.TaskStatus{State: state}), state)
+		row := overview.TaskRow{TaskStatus: &furrowv1.TaskStatus{State: state}}
+		require.Equal(t, isRetryable, row.IsFailingOver(), state)
 	}
 }

@@ -23,6 +23,11 @@ const (
 	StateUnplaced        = "unplaced"
 )
 
+// IsAwaitingRecovery reports whether a task in state may resume by itself. Restarted replicas are unavailable for some seconds.
+func IsAwaitingRecovery(state string) bool {
+	return state == StateRecovering || state == StateDataUnavailable
+}
+
 // LogPhaseReasonPrefix starts the reason of a task that is StateRecovering because its log is not open.
 const LogPhaseReasonPrefix = "the log is in phase "
 

@@ -90,9 +90,9 @@ func (r *TaskRow) MarkHealthy(lagMs *uint64) {
 	}
 }
 
-// IsFailingOver reports whether the task has an owner that has not reported it, or is still recovering.
+// IsFailingOver reports whether the task has an owner that has not reported it, or has yet to recover it.
 func (r *TaskRow) IsFailingOver() bool {
-	return r.State == stateUnreachable || r.State == stateUnknown || r.State == runner.StateRecovering
+	return r.State == stateUnreachable || r.State == stateUnknown || runner.IsAwaitingRecovery(r.State)
 }
 
 // MarkUnanswered completes the row of a task whose owner sent no report.
