@@ -19,7 +19,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
   which the limit of two moves does not cover (HANG-69). An import of 1.2 MB took 237 s, and health then advises more disk.
 - 64 consumer streams on such a link reconnect often. In the simulated radio, followers were still replaced at 8 and 20 KiB/s.
 - After the round trip jumped from 10 ms to 2.5 s, `Fetch` failed with `INSUFFICIENT_REPLICAS` for 30 s (one run).
-- On a loaded host, delivery took 21 to 25 s after a restart of all nodes but two (seven runs), and a drain on nearly full disks over 60 s.
+- On a loaded host, delivery took 21 to 25 s after a restart of all nodes but two (ten runs), and a drain on nearly full disks over 60 s.
 - After a CPU limit on the whole fleet, [23 nodes were degraded](fault-scenarios.md) for disk lag.
 - A Python call whose NAT mapping is lost within 1.5 s of its upload may wait out its allowance for replication (HANG-88). Without a quorum, a Python
   publish of 600 KiB at 1 Mbit/s took 47 s, and repeated its upload twice. A Python spool batch of heavily escaped keys and 16 MiB may exceed the request limit.
@@ -33,6 +33,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - A node of an earlier release that has rejoined after such a release's recovery may be refused if it fails again before the next barrier (LOSS-17).
 - A `consume` without `--follow` may get `NOT_FOUND` after it has read results, if a first response arrives after the deletion of all its tasks (LOSS-48).
 - `state export` is refused for a task that another update has stopped after a forced recovery, although its log is intact (HANG-93).
+- After a fault of a spool's disk, discarding held spools instead of releasing them kept raising loss reports, also for later producer names.
 - If most voters have empty disks, `cluster status` says that it waits for them, and does not advise a recovery.
 - A download sends one probe for each stall, and waits 60 s if that is dropped too (HANG-80).
 - While releases are mixed, a task that no node can run stays under-replicated, so the wait before the next zone does not end (one run).
