@@ -90,3 +90,23 @@ thus needed a host that withheld CPU time.
 | --- | --- | --- | --- | --- | --- |
 | `005bf5f` | 1,805, 1,428, 1,073 | 13,497, 10,134, 5,851 | 138, 85, 52 | 3,956, 4,000, 3,837 | 103, 100, 98 |
 | `0f54287` | 1,334, 1,164, 1,342 | 7,634, 7,424, 6,854 | 57, 55, 44 | 3,926, 3,946, 3,940 | 103, 94, 98 |
+
+## The last code
+
+`field_half`, seed 12, three alternating runs of each commit, on 32 cores that were 88 to 94% busy. Every run delivered all messages.
+
+| Commit | Outcome | Failover p50, ms | Failover p99, ms | CPU, s | RSS, MiB |
+| --- | --- | --- | --- | --- | --- |
+| `005bf5f` | **Failed**, passed, passed | 1,654, 624, 629 | 19,646, 811, 834 | 3,136, 2,958, 2,898 | 111, 75, 70 |
+| `0c30724` | All passed | 643, 666, 641 | 1,113, 3,867, 876 | 3,053, 3,095, 2,937 | 78, 96, 70 |
+
+Against the two valid runs of `005bf5f`, the fixes cost about 15 ms of median failover time and 4% of CPU. The p99 was higher in all three runs; the worst had
+38 false failovers on a host that was 94% busy. In the failed run, the host withheld 123 s of CPU time, and the checker of `005bf5f` reported P1: a task ran step 225 anew in
+epoch 117, although that step had been accepted. Its logs were not kept, so it is not traced.
+
+At `2d85f62`, one run each on a shared 32-core VM, up to three at once:
+
+| Scenario | Outcome |
+| --- | --- |
+| `keyed_state`, `out_of_range`, `quorum_loss`, `overload`, `gray_variant.sh all` | Passed. |
+| `small_disks` | **Failed** with 5 violations: 590 of 240,345 results of one pipeline were missing at the deadline. All tasks ran, and 180 results a second still arrived. |

@@ -4,6 +4,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 
 ## Loss or wrong answer
 
+- On a starved host, one run of `field_half` on `005bf5f` [reported P1](fault-scenarios.md#the-last-code) for a step that ran again. It is not traced, so its cause may remain. All messages arrived.
 - A forced recovery that undoes both the deletion of a task and its first witness set may create its log anew (LOSS-46). No surviving record shows that the task has run.
 - The new owner of a removed task accepts a new consumer while its predecessor's release may be under way. If the stage is added again within
   about a second, it may not inherit that consumer (LOSS-48).
@@ -53,8 +54,8 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - The tests of LOSS-32 need a kernel with `NETLINK_SOCK_DIAG`.
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
 - [Untraced reports](changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
-- `TestBatchesUnderRandomFaults` misses its timeout of 60 s on seed 121113, one of 2,000. Keyed state of 825 KB shares three disks of 4 MiB with five other logs
-  there; the pipeline keeps advancing, and recovers after 115 s.
+- `TestBatchesUnderRandomFaults` fails on 4 of 4,000 seeds, all with disks of 4 MiB; CI's seeds pass. Seed 131337 shows OTHER-22. On seeds 121113, 131139 and 131398,
+  a keyed task with large values advances so slowly that the pipeline recovers after 115 to 210 s instead of 60. Nothing is lost; the slowness is not traced.
 - No tester has run anything against the fixes of SECURITY-3, 8 and 9, LOSS-45, WRONG-39, HANG-48, 61, 79, 81 and 84, and OTHER-27 to 29.
   The last changes of HANG-93 and OTHER-33 were run only with the scripts that showed their bugs.
 
