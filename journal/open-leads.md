@@ -1,10 +1,10 @@
 # Leads that nobody has reproduced or refuted
 
-The README lists the open bugs. These suspicions come from reading, by model testers and developers, unless stated. Each class is ordered worst first.
+[Known issues](../docs/known-issues.md) lists the open bugs. These suspicions come from reading, by model testers and developers, unless stated. Each class is ordered worst first.
 
 ## Loss or wrong answer
 
-- On a starved host, one run of `field_half` on `005bf5f` [reported P1](fault-scenarios.md#the-last-code) for a step that ran again. It is not traced, so its cause may remain. All messages arrived.
+- On a starved host, one run of `field_half` on `005bf5f` [reported P1](decisions/fault-scenarios.md#the-last-code) for a step that ran again. It is not traced, so its cause may remain. All messages arrived.
 - A forced recovery that undoes both the deletion of a task and its first witness set may create its log anew (LOSS-46). No surviving record shows that the task has run.
 - The new owner of a removed task accepts a new consumer while its predecessor's release may be under way. If the stage is added again within
   about a second, it may not inherit that consumer (LOSS-48).
@@ -15,13 +15,13 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 
 ## Hang
 
-- A fleet on a saturated host still [recovers slowly](fault-scenarios.md).
+- A fleet on a saturated host still [recovers slowly](decisions/fault-scenarios.md).
 - At 500 kbit/s and 400 ms, one message of 2 MB took 210 s and two moves. An owner whose downlink an upload overloads reports packet loss,
   which the limit of two moves does not cover (HANG-69). An import of 1.2 MB took 237 s, and health then advises more disk.
 - 64 consumer streams on such a link reconnect often. In the simulated radio, followers were still replaced at 8 and 20 KiB/s.
 - After the round trip jumped from 10 ms to 2.5 s, `Fetch` failed with `INSUFFICIENT_REPLICAS` for 30 s (one run).
 - On a loaded host, delivery took 21 to 25 s after a restart of all nodes but two (ten runs), and a drain on nearly full disks over 60 s.
-- After a CPU limit on the whole fleet, [23 nodes were degraded](fault-scenarios.md) for disk lag.
+- After a CPU limit on the whole fleet, [23 nodes were degraded](decisions/fault-scenarios.md) for disk lag.
 - A Python call whose NAT mapping is lost within 1.5 s of its upload may wait out its allowance for replication (HANG-88). Without a quorum, a Python
   publish of 600 KiB at 1 Mbit/s took 47 s, and repeated its upload twice. A Python spool batch of heavily escaped keys and 16 MiB may exceed the request limit.
 - `publish --spool` to a remote node needs its first batch spooled within `--timeout`, even while it uploads (HANG-86). The start of an import does not
@@ -53,7 +53,7 @@ The README lists the open bugs. These suspicions come from reading, by model tes
 - `TestRollingUpgradeKeepsKeyedStateTimersAndSpools` timed out once, at a load average of 70 on 8 cores.
 - The tests of LOSS-32 need a kernel with `NETLINK_SOCK_DIAG`.
 - The simulator's restart check misses a restart after a ballot increase. A resumed `furrow dev` takes no port leases.
-- [Untraced reports](changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
+- [Untraced reports](decisions/changed-tests.md): P1 in `quorum_loss` with seeds 311 to 314, `TestAllFaultsOnTwoWorkers`, and audit seeds 7 and 12.
 - `TestBatchesUnderRandomFaults` fails on 4 of 4,000 seeds, all with disks of 4 MiB; CI's seeds pass. Seed 131337 shows OTHER-22. On seeds 121113, 131139 and 131398,
   a keyed task with large values advances so slowly that the pipeline recovers after 115 to 210 s instead of 60. Nothing is lost; the slowness is not traced.
 - No tester has run anything against the fixes of SECURITY-3, 8 and 9, LOSS-45, WRONG-39, HANG-48, 61, 79, 81 and 84, and OTHER-27 to 29.

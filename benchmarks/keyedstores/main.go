@@ -1,5 +1,5 @@
 // Command keyedstores measures designs for keyed state on one replica: the real WAL, one commit per step, no network.
-// journal/keyed-state.md has the results.
+// journal/decisions/keyed-state.md has the results.
 package main
 
 import (

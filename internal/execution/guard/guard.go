@@ -1,7 +1,7 @@
 // Package guard runs a command so that none of its descendants outlives it, or the process that started it.
 //
 // This program starts again as the command's parent: the guard. On Linux it adopts orphans, so it also finds the
-// descendants that have left the command's process group or session. See journal/subprocess-tasks.md.
+// descendants that have left the command's process group or session. See journal/decisions/subprocess-tasks.md.
 package guard
 
 import (

@@ -1,7 +1,7 @@
 // Package sandbox starts processes that cannot access some files of their own user. It needs no privileges.
 //
 // A private mount namespace hides exactly those files. Where unprivileged namespaces are forbidden, Landlock allows
-// everything else instead, which also restricts the directories above them. See journal/access-defaults.md.
+// everything else instead, which also restricts the directories above them. See journal/decisions/access-defaults.md.
 package sandbox
 
 // Mechanism is the kernel feature that hides files from a process.

@@ -37,7 +37,7 @@ func (a *SocketAddress) Decode() netip.AddrPort {
 func (a *SocketAddress) getInterfaceIndex() int { return int(binary.NativeEndian.Uint32(a[24:])) }
 
 // transferMessage makes the system call SYS_SENDMSG or SYS_RECVMSG, without blocking. The call is raw, because an
-// ordinary one wakes the runtime's monitor thread, which then polls. See journal/idle-cpu.md.
+// ordinary one wakes the runtime's monitor thread, which then polls. See journal/decisions/idle-cpu.md.
 func transferMessage(call, descriptor uintptr, data, control []byte, address *SocketAddress) (length, controlLength int, err error) {
 	vector := unix.Iovec{Base: unsafe.SliceData(data)}
 	vector.SetLen(len(data))

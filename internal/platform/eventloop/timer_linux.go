@@ -8,7 +8,7 @@ import (
 )
 
 // descriptorTimer is a wakeupTimer that costs one wakeup. A timer of the runtime also wakes its monitor thread, and
-// its poller twice, because that rounds timeouts down to milliseconds. See journal/idle-cpu.md.
+// its poller twice, because that rounds timeouts down to milliseconds. See journal/decisions/idle-cpu.md.
 type descriptorTimer struct {
 	file       *os.File
 	descriptor int

@@ -3,7 +3,7 @@ package knownbug
 
 import "testing"
 
-// ExpectFailure ends a test that shows the open bug bugID of the README's known issues. It skips the test while the bug
+// ExpectFailure ends a test that shows the open bug bugID of docs/known-issues.md. It skips the test while the bug
 // exists, and fails it once isPromiseKept holds, so that the fix turns it into an ordinary test.
 func ExpectFailure(t testing.TB, bugID string, isPromiseKept bool) {
 	t.Helper()

@@ -3,7 +3,7 @@ package runner
 import "time"
 
 // A replay is repeated at least once, and then until the count or the duration is reached. Each repetition lowers the
-// probability that all of them make the same random choice. See journal/replay-verification.md.
+// probability that all of them make the same random choice. See journal/decisions/replay-verification.md.
 const (
 	maxTrialCount    = 64
 	maxTrialDuration = 500 * time.Millisecond

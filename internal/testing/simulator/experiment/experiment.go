@@ -20,7 +20,7 @@ import (
 	"furrow.example/furrow/task"
 )
 
-// The CPU time of a node for each message that it sends or receives. See journal/load-experiments.md.
+// The CPU time of a node for each message that it sends or receives. See journal/decisions/load-experiments.md.
 const (
 	messageTime  = 100 * time.Microsecond
 	kibibyteTime = 20 * time.Microsecond

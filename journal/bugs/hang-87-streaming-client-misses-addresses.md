@@ -9,6 +9,6 @@ spare and the standby changed their addresses within a second. The backup stream
 
 **Fix.** The client learns all three addresses of each route, from any stream.
 
-**Limit.** A client that only streams still learns no address outside its routes, so it needs [one known address that works](../docs/deployment.md).
+**Limit.** A client that only streams still learns no address outside its routes, so it needs [one known address that works](../../docs/deployment.md).
 
 **Test.** `TestClientLearnsTheAddressesThatItsBackupStreamReceives`. The audit then passed 125 of 125 runs, 16 at a time.

@@ -92,4 +92,4 @@ the timeout: the next poll for a lost publish was due after 75 s.
 
 `Alarm.ResetTimeout` now recomputes a timeout every 250 ms while the node is overloaded, and only ever advances the deadline. Without an overload it adds no timer.
 The uplink, the fetcher, the gateway's polls, subscriptions and their probes use it. A lower cap on timeouts was not tried, because slow voters need the long ones.
-[HANG-60](hang-60-voter-replaced-late.md) extended this to long round trips, and to the other timers of the control plane.
+[HANG-60](../bugs/hang-60-voter-replaced-late.md) extended this to long round trips, and to the other timers of the control plane.

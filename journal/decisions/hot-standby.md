@@ -122,7 +122,7 @@ With the prepared takeover and `--reduce-wakeups`, except that `heavy_tasks` 201
 
 ## The plot
 
-[The plot](../docs/images/failover-by-state-size.svg) is the second run. The first started all 20 measurements within 20 s and saturated the host, so
+[The plot](../../docs/images/failover-by-state-size.svg) is the second run. The first started all 20 measurements within 20 s and saturated the host, so
 Python tasks without a hot standby took up to 1,878 ms at the sizes that finished first; all others took at most 946 ms. The measurements now start over six minutes.
 Snapshots of 256 MiB add about 250 ms in both languages, which was not traced. At that size, the fault comes near the end of the first checkpoint.
 

@@ -37,7 +37,7 @@ messages that were not yet trimmed, so each restore would stop a camera's delive
 A held spool, a spool of a deleted pipeline and the report of a loss are one type, with the two commands `release` and `discard`.
 
 The comparison must stop at the messages that may have been sent. Otherwise a camera that sends equal payloads after a rollback would have its
-new messages taken for uploaded ones. Equal payloads from an earlier run after the rollback were indistinguishable until [LOSS-28](loss-28-equal-messages-after-rollback.md).
+new messages taken for uploaded ones. Equal payloads from an earlier run after the rollback were indistinguishable until [LOSS-28](../bugs/loss-28-equal-messages-after-rollback.md).
 
 ## Who can report a loss
 

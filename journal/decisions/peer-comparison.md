@@ -56,7 +56,7 @@ all systems and 26 faults per measurement; the samples were pooled.
 ## Three runs on 32 cores
 
 `compare -run '^failover' -samples 100 -failover-timeout 9m` ran three times at `1e30a29`, for about 390 s each. CPU use
-had a median of 35% and a maximum of 79%. The [results](../docs/performance.md#peers) pool the samples.
+had a median of 35% and a maximum of 79%. The [results](../../docs/performance.md#peers) pool the samples.
 
 | Failover p50 / p99 / max, ms (false failovers) | Furrow | Flink, 500 ms | Flink, 1 s | JetStream | Ratio of p99 to the better Flink |
 | --- | --- | --- | --- | --- | --- |

@@ -61,7 +61,7 @@ with the same load per node, and take 5 to 10 s each, or 24 s at the highest loa
 With `HasTransport` and 20 Mbit/s in `RadioLink`, 300 seeds of random faults broke no promise. These tests fail with
 `HasTransport`. None has been reproduced on real processes.
 
-- `TestRetriesOfAWholeFleetDoNotOverloadTheTree` (since [fixed](hang-59-control-plane-congestion.md)): of 100 requests, 24 execute in 120 s at 1 Mbit/s. All take 100 s at
+- `TestRetriesOfAWholeFleetDoNotOverloadTheTree` (since [fixed](../bugs/hang-59-control-plane-congestion.md)): of 100 requests, 24 execute in 120 s at 1 Mbit/s. All take 100 s at
   2 Mbit/s, and under 20 s at 4. Urgent consensus and relay messages fill the voters' links.
 - `TestSlowLinksCarryEachFetchedEntryOnce`: 1.5 to 2 times the log is fetched when two sources share a downlink.
 - `TestFaultCase17FullDisksSpareOtherPipelinesAndSurviveARestart`: the flooded pipeline has not delivered everything a

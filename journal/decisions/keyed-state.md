@@ -13,7 +13,7 @@ runtime stores needs neither.
 
 Compaction copies one byte per three bytes of steps. A threshold on the log's size would instead copy a cold state in one burst.
 
-[`benchmarks/keyedstores`](../benchmarks/keyedstores) builds both stores on one replica, each with both policies: logging every
+[`benchmarks/keyedstores`](../../benchmarks/keyedstores) builds both stores on one replica, each with both policies: logging every
 step's writes, or only the changed entries after every 30 steps, which is a checkpoint interval of 128 KiB. It has the real WAL and one
 commit per step, but no network, transfer or recovery. Each step reads and rewrites one entry; keys have a Zipf
 exponent of 1.1. Pebble has a 1 MiB memtable, a 4 MiB cache and no WAL of its own. *Radio* is the record, which each of the
@@ -67,7 +67,7 @@ returns with its disk, even a stale one, gets its role back and receives only wh
 `TestReturningReplicaReceivesOnlyWhatItsDiskLacks` counts those bytes. That holds until its successor has received more of the log.
 The six losses of `keyed_state` remove 13 to 23 replicas, each of 200 to 500 MB. They add about 210 to 510 MB of traffic in all, which
 includes 20 s of repair to each successor.
-[Performance](../docs/performance.md#keyed-state) has the results.
+[Performance](../../docs/performance.md#keyed-state) has the results.
 
 Not tried: fetching records without their outputs; logging the directory, so that values can be fetched on demand. A node that is no
 replica therefore still needs minutes.

@@ -1,6 +1,6 @@
 # OTHER-22: a stateful step without disk space restarts its task
 
-**Found by** the model developer of [disk admission](disk-admission.md), as its cost. It is open.
+**Found by** the model developer of [disk admission](../decisions/disk-admission.md), as its cost. It is open.
 
 **Cause.** The instance is ahead of the log, so it cannot take the checkpoint that would free the step's space. Waiting would never end.
 

@@ -6,7 +6,7 @@
   saw only the bytes copied so far. So every large log left an incomplete copy there, and the space shrank geometrically.
 - **Fix.** A repair shares that space only if all of its missing entries fit, which the owner estimates from the mean size of
   its own entries. Within the last 1/32 of the capacity there, a repair leaves twice its size, which bounds complete copies too.
-- **Rejected.** Without any share, [repairs starved](disk-admission.md) among many blocked logs.
+- **Rejected.** Without any share, [repairs starved](../decisions/disk-admission.md) among many blocked logs.
 - **Cost.** On disks with less than about 1/8 free, some logs wait longer for their third replica. An owner with a few large
   entries can overestimate the rest, and then waits for more free space than it needs. `small_disks` was not run again.
 - **The estimate,** by reading. For a follower, it is capped by the difference of the two replicas' sizes. Only an owner's own repair can

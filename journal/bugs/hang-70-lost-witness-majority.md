@@ -1,6 +1,6 @@
 # HANG-70: a task without most witnesses cannot replace a replica, even with a quorum
 
-**Found by** the model developer of the [prepared takeover](prepared-takeover.md), as its cost. It is open.
+**Found by** the model developer of the [prepared takeover](../decisions/prepared-takeover.md), as its cost. It is open.
 
 **Symptom.** A task that has lost most of its witnesses and one replica waits for either to return.
 

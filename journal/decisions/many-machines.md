@@ -18,7 +18,7 @@ kept such a machine 85% busy. The new transport saves about a fifth, so 600 node
   followed each other, the voters' uplinks filled with control traffic, and 125 tasks had not recovered at the deadline. On 47
   workers it passes. **A cluster that runs out of CPU amplifies its overload**; [timeouts now follow stalls](failure-detection.md#nodes-that-lack-cpu-time), which reduces that.
 - Does the release binary keep its promises under faults that our wrappers did not inject? Only separate machines can lose
-  power separately. On 12 of them [it did](../docs/performance.md#faults-from-outside-the-testbed).
+  power separately. On 12 of them [it did](../../docs/performance.md#faults-from-outside-the-testbed).
 
 ## Too few machines
 

@@ -62,14 +62,14 @@ These are sound, by reading. The other edits add cases or follow a signature.
 
 | Test | Cause | Now |
 | --- | --- | --- |
-| `TestOwnerIsReplacedForEachGrayFault/slow_cpu`, 5 of 24 | [OTHER-23](other-23-clients-stay-on-starved-node.md), a bug of the product. | The test is unchanged. 24 of 24 pass. |
+| `TestOwnerIsReplacedForEachGrayFault/slow_cpu`, 5 of 24 | [OTHER-23](../bugs/other-23-clients-stay-on-starved-node.md), a bug of the product. | The test is unchanged. 24 of 24 pass. |
 | `TestFailoverEntryNames…`, 5 of 40 | It measured until the assignment, but a claimant runs the task before that. | It measures until the log is open and replayed, with the same 50 ms. 60 of 60 pass. |
 | `TestNothingMovesWhenAllNodesAreEquallySlow`, 2 of 24 | Failovers after fades: two adjacent ones of 392 ms in all, and one of 287 ms at 40% loss. No node was degraded. | With fades it allows the failover of one node, which is **weaker**. Each fault also runs without fades, where no verdict or move is allowed. 12 of 12 pass, including those two. |
 | `TestSpoolUnderRandomFaults`, seed 30259 | The producer got `SPOOL_LOST`, and the disk was lost before the report to the operator. | That error counts as the report, only for the messages of its run, and only after the loss of that disk. |
 | `checkHealth` | It demanded seven voters in zones of four, two and one nodes. | It has its own rule for zones (`TestClusterWithOneLargeZone…`). |
 | The testbed's check for restarts | It missed a restart after a ballot increase without a step, and accepted a ballot of 0. | It reports both (`checker/restart_test.go`). The simulator's check still has the first gap. |
 | The testbed's check for rewinds | In a run of 300 nodes, it reported a hot standby that had replayed while its owner lived. It read the last checkpoint at the first replayed step, which can be seconds after the restore. | It reads it at the restore. The first new step must also lie beyond the checkpoint at that time (`TestStandbyIsComparedWith…`). That run was not checked again. |
-| `moveEveryTask` of the audit, once in CI | It required a move to any node to succeed, although a starved or stalled node is rightly degraded, and refuses. One cause was [OTHER-27](other-27-degraded-for-outage.md). | It repeats that move while the refusal names a degraded target, within the usual timeout. The move must then succeed as before. An independent model checker rated this **weaker**: it would no longer notice OTHER-27, which has its own test. |
+| `moveEveryTask` of the audit, once in CI | It required a move to any node to succeed, although a starved or stalled node is rightly degraded, and refuses. One cause was [OTHER-27](../bugs/other-27-degraded-for-outage.md). | It repeats that move while the refusal names a degraded target, within the usual timeout. The move must then succeed as before. An independent model checker rated this **weaker**: it would no longer notice OTHER-27, which has its own test. |
 | `TestNewStandbyOfALongReplay…`, seed 6 | The first checkpoint followed the reset of its count, so the owner crashed before a standby was hot. | It first waits for that checkpoint. Seeds 0 to 23 pass. |
 | `TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas` | It also passed without the replicas' manifests, on `3cd1378` too. | Its body is `TestForcedRecoveryResumesWithAFollowerThatNoSurvivingWitnessNames`. The name belongs to a new test, which fails without them. |
 | `TestEveryBatchOfMessagesWithOutputsHasAChecksumUnlessTheStateIsLarge` | It asserted the exemption that is WRONG-4. | `TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow` requires more checksums. |

@@ -41,7 +41,7 @@ an average of urgent messages, which pass the queue that grows.
 | Hot standbys | 352 | 414 |
 | No hot standbys | 524 | 548 |
 
-With standbys that yield and no pause, that load gives 471. [The plot](../docs/performance.md#overload) has the whole curve.
+With standbys that yield and no pause, that load gives 471. [The plot](../../docs/performance.md#overload) has the whole curve.
 
 **The upstream pause** was rejected, and never committed. A task whose window was full asked its upstream tasks to pause for as long as its
 queued inputs would last. It gained 18% in the simulator, but nothing on real processes, and needed a message and two constants.

@@ -8,7 +8,7 @@ between two samples. It then reported the outage as lag: 934 ms on average, 0.6 
 **Fix.** The monitor also discards the lag when the node's join count changes.
 
 **Wrong guess.** That this explains every such verdict. In 26 isolations on a loaded machine, one node was degraded this way, and
-one for a lag of 379 ms that had no known cause but the load. So the audit also had to [allow for a degraded target](changed-tests.md).
+one for a lag of 379 ms that had no known cause but the load. So the audit also had to [allow for a degraded target](../decisions/changed-tests.md).
 Seven outages in the fleet simulator did not show the bug.
 
 **Test.** `TestRejoinedNodeIsNotDegradedForItsOutage`.

@@ -29,7 +29,7 @@ needs bad links to all three. A reply from another incarnation is an immediate v
 disconnections per row. Time is from the fault to the first verdict. Fades are a Poisson process, so two may overlap.
 The simulator has no bandwidth limit, handshakes or CPU contention.
 
-![False verdicts per fade against median detection time, for fixed and adaptive timeouts](../docs/images/detection-curve.svg)
+![False verdicts per fade against median detection time, for fixed and adaptive timeouts](../../docs/images/detection-curve.svg)
 
 The plot shows the two tables below. Its left adaptive point is the run with 1,500 disconnections.
 
