@@ -110,7 +110,7 @@ func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
 	waitForRecovery(2)
 	upgradeNodes(old.nodes[3:], 2)
 
-	upgraded.waitForProtocolVersion(3)
+	upgraded.waitForProtocolVersion(4)
 
 	// The new protocol must handle an update during a failover of a pipeline that predates it.
 	owner := upgraded.listTasks("live")[ledgerTaskIndex].Node
@@ -188,7 +188,7 @@ func TestRollingUpgradeKeepsKeyedStateTimersAndSpools(t *testing.T) {
 		old.waitForProgress("live")
 		old.waitForTicks("live", 1)
 	}
-	upgraded.waitForProtocolVersion(3)
+	upgraded.waitForProtocolVersion(4)
 	upgraded.applyLedger("update", "live", 2, false)
 	old.waitForTicks("live", 2)
 	upgraded.rescaleLedger()

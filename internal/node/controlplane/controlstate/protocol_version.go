@@ -10,8 +10,10 @@ import (
 
 // The versions of the protocol between nodes: their messages, the control operations and the records of task logs.
 const (
-	FirstProtocolVersion   = 1
-	CurrentProtocolVersion = 3
+	FirstProtocolVersion = 1
+	// PreviousProtocolVersion is that of the last release, the only earlier one with which a node shares a cluster.
+	PreviousProtocolVersion = 3
+	CurrentProtocolVersion  = 4
 )
 
 // ProtocolVersion returns the highest version that the node's release implements.
@@ -22,6 +24,10 @@ func (n *Node) ProtocolVersion() uint32 {
 // ProtocolVersion returns a version that all present and future members implement. A node must not send or store
 // anything that this version would misread.
 func (s *State) ProtocolVersion() uint32 { return max(s.protocolVersion, FirstProtocolVersion) }
+
+// HasProtocol4 reports whether all present and future members implement version 4. Until then a node sends and stores
+// nothing that a node of version 3 would misread. The result changes only at a barrier, and reaches nodes at different times.
+func (s *State) HasProtocol4() bool { return s.protocolVersion >= 4 }
 
 // CanRaiseProtocolVersion reports whether the next barrier raises ProtocolVersion.
 func (s *State) CanRaiseProtocolVersion() bool {

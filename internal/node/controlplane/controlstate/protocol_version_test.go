@@ -24,8 +24,10 @@ func TestProtocolVersionRisesAtTheBarrierAfterTheLastUpgrade(t *testing.T) {
 	require.NoError(t, applyOperation(state, Join{Node{Member: second}}))
 	require.True(t, state.CanRaiseProtocolVersion())
 	require.EqualValues(t, FirstProtocolVersion, state.ProtocolVersion())
+	require.False(t, state.HasProtocol4())
 	state.Reconfigure(state.Voters())
 	require.False(t, state.CanRaiseProtocolVersion())
+	require.True(t, state.HasProtocol4())
 
 	decoded, err := DecodeState(state.Encode())
 	require.NoError(t, err)
@@ -40,7 +42,7 @@ func TestSnapshotOfALaterProtocolVersionIsRefused(t *testing.T) {
 	snapshot := NewState().Encode()
 	snapshot.ProtocolVersion = CurrentProtocolVersion + 1
 	_, err := DecodeState(snapshot)
-	require.ErrorContains(t, err, "protocol version 4 is unknown")
+	require.ErrorContains(t, err, "protocol version 5 is unknown")
 }
 
 func applyOperation(state *State, operation Operation) error {
