@@ -21,6 +21,7 @@ type Env struct {
 	Clock   Clock
 	Network Network
 	Store   Store
+	Budget  *Budget
 	Random  *rand.Rand
 	Logger  *slog.Logger
 }

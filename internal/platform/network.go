@@ -3,6 +3,7 @@ package platform
 import (
 	"time"
 
+	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/model/ident"
 )
 
@@ -105,6 +106,10 @@ type Network interface {
 	EnsureSession(name string)
 	// HasSession reports whether a message to the named node needs no handshake.
 	HasSession(name string) bool
+	// TimeScale returns the scale from which the network and the state machines derive their intervals.
+	TimeScale() timescale.Scale
+	// SetTimeScale replaces that scale. Only the detector calls it.
+	SetTimeScale(scale timescale.Scale)
 	// RoundTripTime returns the smoothed round-trip time to the named node. For "" or an unmeasured node it returns
 	// the typical value over all peers.
 	RoundTripTime(name string) time.Duration

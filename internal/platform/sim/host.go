@@ -73,6 +73,7 @@ func (h *Host) Start() {
 		Clock:   started,
 		Network: started.network,
 		Store:   started.store,
+		Budget:  platform.NewBudget(started, started.network),
 		Random:  rand.New(rand.NewPCG(random.Uint64(), 0)),
 		Logger:  slog.New(h.world.logHandler).With("host", h.Name),
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/network/congestion"
 	"furrow.example/furrow/internal/platform"
@@ -42,6 +43,7 @@ type network struct {
 	handlers           map[platform.Service]func(ident.Member, []byte)
 	reconnectListeners []func(string)
 	peers              map[string]*peer
+	timeScale          timescale.Scale
 	// Without Link.HasTransport, dataEndTime and bulkEndTime are when the queued messages of each class will have been sent.
 	dataEndTime, bulkEndTime time.Duration
 	// idealSentBytes counts what has been passed to an ideal link, including what still waits for its bandwidth.
@@ -193,6 +195,10 @@ func (n *network) OnReconnect(listener func(string)) {
 }
 
 func (n *network) Revoke(name string) { n.getPeer(name).isRevoked = true }
+
+func (n *network) TimeScale() timescale.Scale { return n.timeScale }
+
+func (n *network) SetTimeScale(scale timescale.Scale) { n.timeScale = scale }
 
 func (n *network) QueueDelay() time.Duration { return n.processor.urgentDelay }
 

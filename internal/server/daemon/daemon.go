@@ -196,7 +196,10 @@ func (d *Daemon) startNode() (err error) {
 	}
 	d.resources = append(d.resources, d.Transport)
 
-	env := platform.Env{Self: self, Clock: d.Loop, Network: d.Transport, Store: d.Store, Random: random, Logger: config.Logger}
+	env := platform.Env{
+		Self: self, Clock: d.Loop, Network: d.Transport, Store: d.Store, Budget: platform.NewBudget(d.Loop, d.Transport),
+		Random: random, Logger: config.Logger,
+	}
 	taskLogs := &tasklog.Store{}
 	subprocesses := subprocess.Config{Directory: filepath.Join(config.DataDirectory, taskDirectoryName), OpenOutput: taskLogs.OpenOutput}
 	artifacts, err := d.newArtifactCache()
