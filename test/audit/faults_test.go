@@ -62,6 +62,7 @@ var defaultFaults = []fault{
 // TestPromisesHoldUnderFaults injects every fault once per round, in seeded order. FURROW_AUDIT_SEEDS,
 // FURROW_AUDIT_FIRST_SEED and FURROW_AUDIT_ROUNDS select longer runs, and -artifacts keeps the logs and disks.
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
 	runSeeds(t, buildFurrow(t), scenario{nodeCount: 7, faults: defaultFaults})
 }
 

@@ -24,6 +24,7 @@ const moverCount = 3
 // TestFailoverNeedsNoDrainedNode drains the nodes that have neither a vote nor a replica, and kills them with the owner.
 // With 21 nodes they are a majority of the task's witnesses. There is no load, whose replicas would prolong the drains.
 func TestFailoverNeedsNoDrainedNode(t *testing.T) {
+	t.Parallel()
 	i := &injector{devCluster: startDevCluster(t, buildFurrow(t), 21), random: rand.New(rand.NewPCG(0, 0))}
 	name, nodes := i.startCounter()
 	status, err := nodes[1].direct.GetQuorumStatus(t.Context())

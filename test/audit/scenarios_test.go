@@ -63,6 +63,7 @@ var furtherOperationFaults = []fault{
 // TestPromisesHoldUnderOperationsAndPartitions injects moves, drains, partitions and CPU starvation: one of each, or all
 // if FURROW_AUDIT_SEEDS is set. FURROW_AUDIT_FAULT keeps only the faults whose names contain its value.
 func TestPromisesHoldUnderOperationsAndPartitions(t *testing.T) {
+	t.Parallel()
 	faults := slices.Clone(defaultOperationFaults)
 	if os.Getenv("FURROW_AUDIT_SEEDS") != "" {
 		faults = append(faults, furtherOperationFaults...)

@@ -91,6 +91,7 @@ func testDrainNamesAPinnedTask(t *testing.T, c *cluster) {
 }
 
 func TestSubmissionAtTheStartOfAPartitionReachesTheMajority(t *testing.T) {
+	t.Parallel()
 	c := startPartitionableCluster(t, 5)
 	c.waitForMembers(5)
 	c.isolateNodes([]string{"node1", "node2"}) // The configuration lists node1 first.

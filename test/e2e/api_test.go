@@ -19,6 +19,7 @@ import (
 )
 
 func TestAPI(t *testing.T) {
+	t.Parallel()
 	startCluster(t, 4).runSubtests(map[string]func(*testing.T, *cluster){
 		"JSON":                testJSONRequests,
 		"retry without hash":  testPublishWithoutPreviousHash,
@@ -165,6 +166,7 @@ func testOtherCluster(t *testing.T, c *cluster) {
 }
 
 func TestRevokedNodeLosesItsTasks(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.submitCountingPipeline("survey")
 	c.requireDelivery("survey", 1, 10)

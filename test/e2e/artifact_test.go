@@ -29,6 +29,7 @@ curl -sS --noproxy '*' --cacert ca.pem -H "Authorization: Bearer $1" --json @- "
 )
 
 func TestArtifactSurvivesFailoverAndUpdate(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 6)
 	model := make([]byte, 20_000_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(model)

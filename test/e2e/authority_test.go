@@ -11,6 +11,7 @@ import (
 )
 
 func TestForcedRecoveryAndSecondBootstrapAreGuarded(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1)
 	token := c.createToken("admin")
 	c.postJSON(token, "RecoverCluster", "{}", http.StatusForbidden)

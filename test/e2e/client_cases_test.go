@@ -13,6 +13,7 @@ import (
 
 // TestClients runs each case through the Go client, the Python client, the CLI and the JSON API.
 func TestClients(t *testing.T) {
+	t.Parallel()
 	script, err := filepath.Abs("testdata/decode_hex.py")
 	require.NoError(t, err)
 	identity := fmt.Sprint("handler: identity, parallelism: ", clientPartitionCount)

@@ -62,6 +62,7 @@ func (c *partitionableCluster) isolateNodes(names []string) (isolated, others []
 }
 
 func TestClientsOfPipelineRecreatedDuringPartition(t *testing.T) {
+	t.Parallel()
 	c := startPartitionableCluster(t, 7)
 	newFixture := func(using clientInterface, addresses ...string) *clientFixture {
 		f := newClientFixture(t, c.cluster, using, "survey", "handler: identity")

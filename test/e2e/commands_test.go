@@ -20,6 +20,7 @@ func (c *cluster) runSubtests(tests map[string]func(*testing.T, *cluster)) {
 }
 
 func TestCommands(t *testing.T) {
+	t.Parallel()
 	startCluster(t, 5).runSubtests(map[string]func(*testing.T, *cluster){
 		"pipeline lifecycle":  testPipelineLifecycle,
 		"repeated submission": testRepeatedSubmission,
@@ -135,6 +136,7 @@ func testLimits(t *testing.T, c *cluster) {
 }
 
 func TestMoveAndDrainKeepState(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.submitCountingPipeline("survey")
 	stopPublishing := c.startPublishing("survey")
@@ -153,6 +155,7 @@ func TestMoveAndDrainKeepState(t *testing.T) {
 }
 
 func TestDrainOutlastsAPauseButNoRestart(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 4)
 	c.submitCountingPipeline("survey")
 	c.runCommand("", "node", "drain", c.nodes[3].Name, "--timeout", "1m") // The other three are needed, so no further drain can finish.
@@ -181,6 +184,7 @@ func (c *cluster) waitForAddresses(name string) (address, apiAddress string) {
 }
 
 func TestManualSetup(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	c.runCommand("", "init")
 	c.requireFailure("ALREADY_EXISTS", "", "init")

@@ -18,6 +18,7 @@ import (
 )
 
 func TestNodeClosesConnectionsWithoutAToken(t *testing.T) {
+	t.Parallel()
 	const tcpLimit, quicLimit, excessCount = 512, 128, 8
 	c := startCluster(t, 1)
 	config, err := client.LoadConfig(c.getPath("client.yaml"))

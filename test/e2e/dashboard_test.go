@@ -28,6 +28,7 @@ import (
 )
 
 func TestDashboardOfRealCluster(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 9)
 	c.runCommand(string(cropsurvey.PipelineFile), "pipeline", "submit", "-")
 	c.runCommand("{name: weed-spraying, stages: [{name: spray, handler: identity, constraints: {class: sprayer}}]}", "pipeline", "submit", "-")
@@ -118,6 +119,7 @@ func serveFleet(t *testing.T, fleet *overviewtest.Fleet) (url string) {
 }
 
 func TestDashboardOf600Nodes(t *testing.T) {
+	t.Parallel()
 	fleet := overviewtest.NewFleet(600, 1000)
 	fleet.Failures[ident.NewTaskID(412, 1, 0)] = "message 1.0.5817 failed 3 attempts: ValueError: tile has no EXIF position"
 	fleet.Backlogs[ident.NewTaskID(412, 2, 0)] = 7 * overviewtest.MessageRate
@@ -157,6 +159,7 @@ func TestDashboardOf600Nodes(t *testing.T) {
 }
 
 func TestDashboardShowsMarkupAsText(t *testing.T) {
+	t.Parallel()
 	const markup = `"><em id="markup">&amp;</em>`
 	fleet := overviewtest.NewFleet(9, 1)
 	fleet.Failures[ident.NewTaskID(1, 0, 0)] = markup

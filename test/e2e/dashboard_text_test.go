@@ -11,6 +11,7 @@ import (
 )
 
 func TestDashboardShowsCommandsUnchanged(t *testing.T) {
+	t.Parallel()
 	b := startBrowser(t)
 	b.runActions(chromedp.Navigate(serveFleet(t, overviewtest.NewFleet(9, 1))))
 	for index, command := range []string{"furrow pipeline resume survey", "furrow consumer delete survey 'a`b  c'\\''d'"} {
@@ -26,6 +27,7 @@ func TestDashboardShowsCommandsUnchanged(t *testing.T) {
 }
 
 func TestDashboardSaysThatAFilterMatchesNothing(t *testing.T) {
+	t.Parallel()
 	b := startBrowser(t)
 	b.runActions(chromedp.Navigate(serveFleet(t, overviewtest.NewFleet(9, 104))))
 	b.selectPipeline("field-0002")

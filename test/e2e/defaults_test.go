@@ -16,6 +16,7 @@ import (
 )
 
 func TestCommandsPreserveTheOperatorsFiles(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	c.runCommand("", "init")
 	c.runCommand("", "node", "enroll", "node1")
@@ -29,6 +30,7 @@ func TestCommandsPreserveTheOperatorsFiles(t *testing.T) {
 }
 
 func TestDefaultsLoseNoResultAndLeakNoKey(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	c.requireFailure("authority.pem holds cluster credentials",
 		"{name: leak, stages: [{name: run, command: [python3, main.py], artifact: .}]}", "pipeline", "submit", "-")
@@ -52,6 +54,7 @@ func TestDefaultsLoseNoResultAndLeakNoKey(t *testing.T) {
 }
 
 func TestReadTokenUsesOnlyItsOwnCursors(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	c.submitCountingPipeline("survey")
 	c.requireDelivery("survey", 1, 1)
@@ -78,6 +81,7 @@ func TestReadTokenUsesOnlyItsOwnCursors(t *testing.T) {
 }
 
 func TestTaskCannotReadItsNodesCredentialsOrWAL(t *testing.T) {
+	t.Parallel()
 	if exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--mount", "true").Run() != nil {
 		t.Skip("hiding files in the temporary directory needs user namespaces")
 	}
@@ -100,6 +104,7 @@ measure_files.run()
 }
 
 func TestWipedNodeRefusesABootstrapFromARevokedToken(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	revoked := c.createToken("admin")
 	c.runCommand("", "token", "revoke", revoked)
@@ -116,6 +121,7 @@ func TestWipedNodeRefusesABootstrapFromARevokedToken(t *testing.T) {
 }
 
 func TestClientsSendNothingToARevokedNode(t *testing.T) {
+	t.Parallel()
 	const script = `
 import sys, furrow.client
 furrow.client.Client.from_config(sys.argv[1], timeout_seconds=1).create_consumer("absent", "test").fetch()
@@ -156,6 +162,7 @@ furrow.client.Client.from_config(sys.argv[1], timeout_seconds=1).create_consumer
 }
 
 func TestLargestPipelineFileSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	prefix, suffix := strings.TrimSuffix(fmt.Sprintf(countingPipeline, "large"), "}\n")+", config: {table: ", "}}\n"
 	definition := prefix + strings.Repeat("x", 1<<20-len(prefix+suffix)) + suffix
@@ -167,6 +174,7 @@ func TestLargestPipelineFileSurvivesARestart(t *testing.T) {
 }
 
 func TestConsumeKeepsTheResultsThatAFailedReaderLeftInItsPipe(t *testing.T) {
+	t.Parallel()
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux tells the writer of a pipe how much is unread")
 	}

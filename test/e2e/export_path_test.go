@@ -9,6 +9,7 @@ import (
 )
 
 func TestExportKeepsLinksAndSpecialFiles(t *testing.T) {
+	t.Parallel()
 	r := startRescaleRun(t, "{name: keys, KEYED}")
 	r.runCommand("a,x\n", "publish", "live", "--key-separator", ",")
 	require.NoError(t, os.WriteFile(r.getPath("target"), nil, 0o600))

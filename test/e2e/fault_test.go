@@ -66,6 +66,7 @@ func (c *cluster) waitForProgress(pipeline string, lostNodes ...string) taskStat
 }
 
 func TestResultsSurvivePausedOwnerAndDoubleLoss(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 9)
 	c.submitCountingPipeline("survey")
 	c.startProcess("follow", "consume", "survey", "--consumer", "follower", "--follow")
@@ -93,6 +94,7 @@ func TestResultsSurvivePausedOwnerAndDoubleLoss(t *testing.T) {
 }
 
 func TestClusterOutlivesAllOriginalNodes(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.submitCountingPipeline("survey")
 	stopPublishing := c.startPublishing("survey")
@@ -111,6 +113,7 @@ func TestClusterOutlivesAllOriginalNodes(t *testing.T) {
 }
 
 func TestSubmissionWithoutQuorumIsRefusedPermanently(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	majority := []string{c.nodes[0].Name, c.nodes[1].Name, c.nodes[2].Name}
 	c.signalNodes(syscall.SIGSTOP, majority...)
@@ -125,6 +128,7 @@ func TestSubmissionWithoutQuorumIsRefusedPermanently(t *testing.T) {
 }
 
 func TestForcedRecoveryRestoresSubmissions(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 7)
 	c.submitCountingPipeline("earlier")
 	c.requireFailure("quorum", "", "cluster", "recover", "--force")
@@ -141,6 +145,7 @@ func TestForcedRecoveryRestoresSubmissions(t *testing.T) {
 }
 
 func TestDevResumesAndArgvRestartsNode(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.submitCountingPipeline("survey")
 	c.requireDelivery("survey", 1, 100)
@@ -167,6 +172,7 @@ func TestDevResumesAndArgvRestartsNode(t *testing.T) {
 }
 
 func TestTwoNodesAcknowledgeNothing(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	c.submitCountingPipeline("survey")
 	c.requireDelivery("survey", 1, 10)

@@ -14,6 +14,7 @@ func getKeyedScriptPath(t testing.TB) string {
 }
 
 func TestPythonKeyedStateSurvivesFailover(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.runCommand(fmt.Sprintf(`{name: keyed, stages: [{name: ingest, handler: identity}, {name: count, inputs: [ingest], command: [python3, %q]}]}`,
 		getKeyedScriptPath(t)), "pipeline", "submit", "-")

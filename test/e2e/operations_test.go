@@ -15,6 +15,7 @@ import (
 )
 
 func TestOperations(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	c.startDev("--nodes", "4", "--", "--log-format", "json")
 	c.runSubtests(map[string]func(*testing.T, *cluster){
@@ -98,6 +99,7 @@ func testMetrics(t *testing.T, c *cluster) {
 }
 
 func TestRevokedTokenStopsWorkingOnEveryNode(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	c.submitCountingPipeline("survey")
 	revoked, other := c.createToken("admin"), c.createToken("read")

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,9 +15,14 @@ import (
 
 const repositoryRoot = "../.."
 
+// packageMutex serializes buildPackage, because the release hooks write to the repository.
+var packageMutex sync.Mutex
+
 // buildPackage writes a Debian package to outputDirectory, from the definition that `make release` uses. It does
 // GoReleaser's part itself, for one architecture: it runs the hooks, and adds the name, the version and the binary.
 func buildPackage(t *testing.T, outputDirectory string) (path string) {
+	packageMutex.Lock()
+	defer packageMutex.Unlock()
 	source, err := os.ReadFile(filepath.Join(repositoryRoot, ".goreleaser.yaml"))
 	require.NoError(t, err)
 	var release struct {
@@ -45,6 +51,7 @@ func buildPackage(t *testing.T, outputDirectory string) (path string) {
 
 // TestPackagedServiceCommandRunsNode runs the unit's command without systemd, so it does not test the sandbox.
 func TestPackagedServiceCommandRunsNode(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t)
 	path := buildPackage(t, c.directory)
 	runProgram(t, c.directory, "dpkg-deb", "--raw-extract", path, "root")

@@ -8,6 +8,7 @@ import (
 )
 
 func TestProducersAreListedAndDeleted(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	c.runCommand("{name: echo, stages: [{name: echo, handler: identity, parallelism: 2}]}", "pipeline", "submit", "-")
 	publish := func(producer string) {

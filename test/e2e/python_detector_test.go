@@ -13,6 +13,7 @@ import (
 )
 
 func TestPythonDetectorGivesTheMapOfTheGoDetector(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	pipelinePath, err := filepath.Abs("../../examples/cropsurvey/pipeline-python.yaml")
 	require.NoError(t, err)

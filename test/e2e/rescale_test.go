@@ -127,6 +127,7 @@ func (r *rescaleRun) requireJSONResults(output string) {
 
 // The only stage is the source and the final stage, so that producers and consumers of all kinds see its tasks change.
 func TestClientsContinueAcrossRescales(t *testing.T) {
+	t.Parallel()
 	r := startRescaleRun(t, "{name: count, parallelism: 2, KEYED}")
 	for _, consumer := range []string{"cli", "files", "python"} {
 		r.runCommand("", "consume", "live", "--consumer", consumer)
@@ -155,6 +156,7 @@ func TestClientsContinueAcrossRescales(t *testing.T) {
 }
 
 func TestRescaleKeepsTheResultsOfAnInnerStageInOrder(t *testing.T) {
+	t.Parallel()
 	const stages = "{name: ingest, handler: identity}, %s {name: count, inputs: [%s], parallelism: %d, KEYED}, {name: output, inputs: [count], handler: identity}"
 	r := startRescaleRun(t, fmt.Sprintf(stages, "", "ingest", 2))
 	r.startClients()
@@ -167,6 +169,7 @@ func TestRescaleKeepsTheResultsOfAnInnerStageInOrder(t *testing.T) {
 }
 
 func TestUpdateAddsAndRemovesStages(t *testing.T) {
+	t.Parallel()
 	const first, last = "{name: ingest, handler: identity}, {name: count, inputs: [ingest], handler: count}", ", {name: output, inputs: [count], handler: identity}"
 	r := startRescaleRun(t, first)
 	r.runCommand("", "consume", "live", "--consumer", "offline")

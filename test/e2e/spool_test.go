@@ -91,6 +91,7 @@ func (d *droneFixture) requireFrames(first, last int) {
 }
 
 func TestClientsSpoolOutOfRangeAndAcrossAReboot(t *testing.T) {
+	t.Parallel()
 	d := startDroneFixture(t)
 	d.leaveRange()
 	d.spoolFrames(6, 20)
@@ -123,6 +124,7 @@ func TestClientsSpoolOutOfRangeAndAcrossAReboot(t *testing.T) {
 }
 
 func TestStaleAndLostSpoolDisksAreReported(t *testing.T) {
+	t.Parallel()
 	d := startDroneFixture(t)
 	d.leaveRange()
 	d.spoolFrames(6, 10)
@@ -167,6 +169,7 @@ func TestStaleAndLostSpoolDisksAreReported(t *testing.T) {
 }
 
 func TestSpoolOfARecreatedPipelineIsHeldUntilItsRelease(t *testing.T) {
+	t.Parallel()
 	d := startDroneFixture(t)
 	f := d.clients[0]
 	d.leaveRange()

@@ -14,6 +14,7 @@ func formatYAMLRequest(name, stages, otherFields string) string {
 }
 
 func TestStaleNodeGivesNoFinalOrConfirmedAnswer(t *testing.T) {
+	t.Parallel()
 	c := startPartitionableCluster(t, 4)
 	token, majorityAddress := c.createToken("admin"), c.nodes[1].APIAddress
 	c.runCommand("{name: updated, stages: [{name: a, handler: identity}]}", "pipeline", "submit", "-", "--address", c.nodes[0].APIAddress)
@@ -33,6 +34,7 @@ func TestStaleNodeGivesNoFinalOrConfirmedAnswer(t *testing.T) {
 }
 
 func TestUpdateRetryReportsAnExistingRevision(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	token := c.createToken("admin")
 	for _, isRecreated := range []bool{false, true} {

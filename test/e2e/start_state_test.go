@@ -11,6 +11,7 @@ import (
 )
 
 func TestStateOfStartStepsSurvivesImportAndRescale(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	script, err := filepath.Abs("testdata/keyed_start.py")
 	require.NoError(t, err)

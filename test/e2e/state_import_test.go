@@ -7,6 +7,7 @@ import (
 )
 
 func TestRefusedImportChangesNoPartition(t *testing.T) {
+	t.Parallel()
 	r := startRescaleRun(t, "{name: keys, parallelism: 3, KEYED}")
 	r.runCommand("a,x\n", "publish", "live", "--key-separator", ",")
 	file := r.runCommand("", "state", "export", "live", "keys", "-")

@@ -9,6 +9,7 @@ import (
 )
 
 func TestStateIsExportedInspectedAndImported(t *testing.T) {
+	t.Parallel()
 	const stages = "{name: keys, parallelism: 2, KEYED}, {name: count, inputs: [keys], handler: count}"
 	r := startRescaleRun(t, stages)
 	r.runCommand("a,+x\nb,y\na,z\n", "publish", "live", "--key-separator", ",")

@@ -35,6 +35,7 @@ func (c *cluster) waitForCountState(pipeline, state string) (task taskStatus) {
 }
 
 func TestPythonStateSurvivesFailoverUpdateAndPause(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.applyPythonPipeline("submit", "survey", "standby: true, config: {faults: on}")
 	c.requireDelivery("survey", 1, 100)
@@ -64,6 +65,7 @@ func TestPythonStateSurvivesFailoverUpdateAndPause(t *testing.T) {
 }
 
 func TestFailingMessageStopsOnlyItsTask(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	causes := map[string]string{"raise": `ValueError: bad tile \(count.py`, "crash": "segmentation fault", "allocate": "memory limit", "hang": "timeout of 2s"}
 	for fault := range causes {
@@ -94,6 +96,7 @@ func TestFailingMessageStopsOnlyItsTask(t *testing.T) {
 }
 
 func TestPythonClientDeliversOnceAcrossNodeLoss(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 5)
 	c.runCommand("{name: spread, stages: [{name: store, handler: identity, parallelism: 3}]}", "pipeline", "submit", "-")
 	command := exec.CommandContext(t.Context(), "python3", "testdata/use_client.py", c.directory)

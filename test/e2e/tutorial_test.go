@@ -21,6 +21,7 @@ const tutorialTimeout = 10 * time.Minute
 var codeBlockPattern = regexp.MustCompile("(?s)```(\\w+)\n(.*?)```")
 
 func TestTutorialFromPackage(t *testing.T) {
+	t.Parallel()
 	directory := t.TempDir()
 	buildPackage(t, directory)
 	followTutorial(t, directory, "Install from a package")
@@ -38,8 +39,8 @@ func commitWorkingTree(t *testing.T) (repository string) {
 }
 
 func TestTutorialFromGitURL(t *testing.T) {
-	t.Setenv("FURROW_URL", "file://"+commitWorkingTree(t))
-	followTutorial(t, t.TempDir(), "Install from source")
+	t.Parallel()
+	followTutorial(t, t.TempDir(), "Install from source", "FURROW_URL=file://"+commitWorkingTree(t))
 }
 
 // parseTutorial converts the code blocks of docs/tutorial.md to one script. A text block is the output of the block
@@ -67,7 +68,7 @@ func parseTutorial(t *testing.T, installHeading string) (script string, expected
 	return script, expectedOutputs
 }
 
-func followTutorial(t *testing.T, directory, installHeading string) {
+func followTutorial(t *testing.T, directory, installHeading string, environment ...string) {
 	photographs := listPhotographs(t)
 	runProgram(t, directory, "cp", photographs[0], "north.png")
 	runProgram(t, directory, "cp", photographs[2], "south.jpg")
@@ -78,6 +79,7 @@ func followTutorial(t *testing.T, directory, installHeading string) {
 	defer cancel()
 	const stopClusterAtExit = "trap 'for pid in $(jobs -pr); do kill $pid; done' EXIT\n"
 	command := exec.CommandContext(ctx, "bash", "-euxo", "pipefail", "-c", stopClusterAtExit+script)
+	command.Env = append(os.Environ(), environment...)
 	var trace strings.Builder
 	command.Dir, command.Stderr, command.SysProcAttr = directory, &trace, &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }

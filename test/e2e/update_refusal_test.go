@@ -9,6 +9,7 @@ import (
 )
 
 func TestUpdatesThatWouldStallThePipelineAreRefused(t *testing.T) {
+	t.Parallel()
 	const keyed = "{name: count, parallelism: 2, KEYED}"
 	r := startRescaleRun(t, keyed)
 	script := r.writeFile("stateful.py", "import furrow\nfurrow.stateful(dict)(lambda context, state, message: None).run()\n")
@@ -27,6 +28,7 @@ func TestUpdatesThatWouldStallThePipelineAreRefused(t *testing.T) {
 }
 
 func TestRescaleAfterASourceThatWasNeverPlacedIsRefused(t *testing.T) {
+	t.Parallel()
 	const pipelineFile = "{name: live, stages: [{name: mast, handler: identity}, {name: drone, handler: identity, constraints: {class: absent}}, " +
 		"{name: detect, inputs: [mast, drone], handler: identity, parallelism: %d}]}"
 	c := startCluster(t, 3)
@@ -37,6 +39,7 @@ func TestRescaleAfterASourceThatWasNeverPlacedIsRefused(t *testing.T) {
 }
 
 func TestChangeOfTheCodeKindByWayOfStatelessCodeIsRefused(t *testing.T) {
+	t.Parallel()
 	const keyed = "{name: count, parallelism: 2, KEYED}"
 	r := startRescaleRun(t, keyed)
 	r.runCommand("tile\n", "publish", "live", "--key", "plot")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestDeadLettersStayReadableAfterTheyAreDisabled(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	script := c.writeFile("failing.py", "import furrow\nfurrow.stateless(lambda context, message: 1 / 0).run()\n")
 	applyPipeline := func(verb, settings string) {
@@ -25,6 +26,7 @@ func TestDeadLettersStayReadableAfterTheyAreDisabled(t *testing.T) {
 }
 
 func TestAddingAStageAgainKeepsTheCodeOfItsHealthyRemovedTasks(t *testing.T) {
+	t.Parallel()
 	const source = "{name: ingest, handler: identity}"
 	r := startRescaleRun(t, source)
 	signalPath := filepath.Join(t.TempDir(), "continue")
@@ -45,6 +47,7 @@ forward.run()
 }
 
 func TestStageAddedBesideAnotherInheritsOnlyConsumersOfAllStages(t *testing.T) {
+	t.Parallel()
 	const stages = "{name: ingest, handler: identity}, {name: first, inputs: [ingest], handler: identity}"
 	r := startRescaleRun(t, stages)
 	r.runCommand("", "consume", "live", "--consumer", "unbound")
@@ -58,6 +61,7 @@ func TestStageAddedBesideAnotherInheritsOnlyConsumersOfAllStages(t *testing.T) {
 }
 
 func TestConsumersOfADeletedStageAreKeptUntilTheirDeletion(t *testing.T) {
+	t.Parallel()
 	const stages = "{name: ingest, handler: identity}, {name: first, inputs: [ingest], handler: identity}"
 	const second = ", {name: second, inputs: [ingest], handler: identity, on_failure: dead_letter}"
 	r := startRescaleRun(t, stages+second)

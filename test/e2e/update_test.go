@@ -13,6 +13,7 @@ furrow.stateless(lambda context, message: context.emit(message.key, message.payl
 `
 
 func TestUpdateReplacesCodeWithoutLosingState(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	formatPipeline := func(code string) string { return "{name: tally, stages: [{name: only, " + code + "}]}" }
 	updatePipeline := func(code string) { c.runCommand(formatPipeline(code), "pipeline", "update", "-") }
@@ -38,6 +39,7 @@ func TestUpdateReplacesCodeWithoutLosingState(t *testing.T) {
 }
 
 func TestCodeThatCannotStartDoesNotReplaceCodeThatRuns(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 3)
 	formatPipeline := func(script, furtherStages string) string {
 		return "{name: tally, stages: [{name: only, command: [python3, " + script + "], artifact: " + getCountScriptPath(t) + "}" + furtherStages + "]}"

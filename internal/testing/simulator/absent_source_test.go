@@ -40,6 +40,7 @@ func startWithAbsentVehicle(t *testing.T, middleSettings string) *chain {
 }
 
 func TestReplayReadsTheLogOfAnUnplacedSource(t *testing.T) {
+	t.Parallel()
 	c := startWithAbsentVehicle(t, "handler: count")
 	c.crashNodes(c.getOwner(ident.NewTaskID(c.pipeline.ID, 2, 0)))
 	c.publishAndFlush("later", 5, 0)
@@ -47,6 +48,7 @@ func TestReplayReadsTheLogOfAnUnplacedSource(t *testing.T) {
 }
 
 func TestRescaleDoesNotWaitForAnUnplacedSource(t *testing.T) {
+	t.Parallel()
 	c := startWithAbsentVehicle(t, "handler: identity")
 	file, err := spec.Parse(fmt.Appendf(nil, twoSourcePipeline, "handler: identity, parallelism: 2"))
 	require.NoError(t, err)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestDrainingHolderIsNeededUntilThreeOthersHaveItsArtifact(t *testing.T) {
+	t.Parallel()
 	c := startArtifactCluster(t, 1, 3)
 	c.submitPipeline()
 	require.NoError(t, c.Execute(c.Node("n2"), controlstate.Drain{Member: c.Node("n1").Env.Self}))

@@ -10,6 +10,7 @@ import (
 )
 
 func TestArtifactUploadInAMinorityIsRefused(t *testing.T) {
+	t.Parallel()
 	c := startArtifactCluster(t, 1, 40)
 	c.World.Isolate("n1")
 	startTime := c.World.Now()

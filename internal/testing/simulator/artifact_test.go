@@ -87,6 +87,7 @@ func (c *artifactCluster) requireCopies(minCount, maxCount int) []string {
 }
 
 func TestArtifactUploadIsAcknowledgedAfterThreeFsyncs(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		c := startArtifactCluster(t, seed, 6)
 		c.World.Link.Duplication, c.World.Link.Reordering = 0.05, 0.05
@@ -103,6 +104,7 @@ func TestArtifactUploadIsAcknowledgedAfterThreeFsyncs(t *testing.T) {
 }
 
 func TestArtifactIsRepairedAndPrefetchedWhileAllNodesAreReplaced(t *testing.T) {
+	t.Parallel()
 	const nodeCount = 9
 	c := startArtifactCluster(t, 1, nodeCount)
 	id := c.submitPipeline()
@@ -115,6 +117,7 @@ func TestArtifactIsRepairedAndPrefetchedWhileAllNodesAreReplaced(t *testing.T) {
 }
 
 func TestArtifactIsRepairedAfterDiskLoss(t *testing.T) {
+	t.Parallel()
 	c := startArtifactCluster(t, 2, 9)
 	require.NoError(t, c.uploadArchive("n1"))
 	holders := excludeNames(c.requireCopies(3, 4), "n1")
@@ -130,6 +133,7 @@ func TestArtifactIsRepairedAfterDiskLoss(t *testing.T) {
 }
 
 func TestArtifactCopiesAreCollectedOnlyWhenUnused(t *testing.T) {
+	t.Parallel()
 	t.Run("ideal link", func(t *testing.T) { requireCollectionOfUnusedCopies(t, simulator.RadioLink) })
 	t.Run("transport", func(t *testing.T) { requireCollectionOfUnusedCopies(t, newTransportLink()) })
 }
@@ -164,6 +168,7 @@ func requireCollectionOfUnusedCopies(t *testing.T, link sim.Link) {
 }
 
 func TestArtifactAvoidsFullDisks(t *testing.T) {
+	t.Parallel()
 	c := startArtifactCluster(t, 4, 6)
 	for _, host := range c.World.Hosts()[2:] {
 		host.DiskCapacity = 1 << 20
@@ -176,6 +181,7 @@ func TestArtifactAvoidsFullDisks(t *testing.T) {
 }
 
 func TestArtifactDownloadRejectsCorruptSources(t *testing.T) {
+	t.Parallel()
 	c := startArtifactCluster(t, 5, 6)
 	require.NoError(t, c.uploadArchive("n1"))
 	sources, others := c.listCopies()
@@ -194,6 +200,7 @@ func TestArtifactDownloadRejectsCorruptSources(t *testing.T) {
 }
 
 func TestReplacedArtifactIsKeptUntilNoTaskNeedsIt(t *testing.T) {
+	t.Parallel()
 	c := startArtifactCluster(t, 6, 6)
 	require.NoError(t, c.uploadArchive("n1"))
 	// The simulator runs only handlers, so this spec bypasses the rule that an artifact requires a command.

@@ -39,6 +39,7 @@ func startLongChain(t *testing.T, seed uint64, stageCount int) *chain {
 
 // One message in each log is more than the space above the quota.
 func TestLongPipelineWithLargeMessagesDrains(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct{ stageCount, messageBytes int }{{4, 900_000}, {8, 500_000}, {12, 300_000}} {
 		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
 			c := startLongChain(t, 1, testCase.stageCount)
@@ -55,6 +56,7 @@ func TestLongPipelineWithLargeMessagesDrains(t *testing.T) {
 
 // Every log retains a message until its next checkpoint. Another program on the file system then reduces the capacity.
 func TestDisksBeyondEveryCheckpointLevelDrain(t *testing.T) {
+	t.Parallel()
 	c := startLongChain(t, 1, 16)
 	c.consumer = c.NewConsumer(c.sink, gateway.OutputResults, "consumer")
 	c.publish(1, 120_000)
@@ -64,6 +66,7 @@ func TestDisksBeyondEveryCheckpointLevelDrain(t *testing.T) {
 }
 
 func TestStatusReportsAMessageThatExceedsTheDisk(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 3)
 	c.setDiskCapacity(1 << 20)
 	c.publish(1, 1<<20)
@@ -75,6 +78,7 @@ func TestStatusReportsAMessageThatExceedsTheDisk(t *testing.T) {
 }
 
 func TestStatusReportsEntriesThatAFollowerCannotStore(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 3)
 	c.publish(1, 2<<20)
 	c.World.RunUntil(simulator.SettleTimeout, func() bool { return c.GetTaskStatus(c.source).InputCount == uint64(len(c.published)) })

@@ -10,6 +10,7 @@ import (
 )
 
 func TestDamagedArtifactIsFetchedAgain(t *testing.T) {
+	t.Parallel()
 	c := startArtifactCluster(t, 2, 5)
 	c.submitPipeline()
 	for index, name := range c.requireCopies(3, 5) {

@@ -14,7 +14,6 @@ import (
 )
 
 func forEachSeededChain(t *testing.T, seedCount uint64, nodeCount int, test func(c *chain)) {
-	t.Parallel()
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { test(startChain(t, seed, nodeCount)) })
 	}
@@ -29,6 +28,7 @@ func (c *chain) requireDeliveryWithin(limit time.Duration) {
 }
 
 func TestOwnerWithAHungDiskLosesItsRolesUntilItRecovers(t *testing.T) {
+	t.Parallel()
 	forEachSeededChain(t, 4, 6, func(c *chain) {
 		name := c.getOwner(c.sink)
 		host, state := c.World.Host(name), c.Node(excludeNames(c.listNodes(), name)[0]).Control.State()
@@ -48,6 +48,7 @@ func TestOwnerWithAHungDiskLosesItsRolesUntilItRecovers(t *testing.T) {
 }
 
 func TestStarvedNodeDetachesWithoutTheVotesOfItsPeers(t *testing.T) {
+	t.Parallel()
 	forEachSeededChain(t, 4, 6, func(c *chain) {
 		c.World.Intercept = func(packet sim.Packet) bool { return packet.Service != platform.ServiceDegradation }
 		name := c.GetTask(c.sink).Standby
@@ -62,6 +63,7 @@ func TestStarvedNodeDetachesWithoutTheVotesOfItsPeers(t *testing.T) {
 }
 
 func TestStoppingOwnerHandsOverItsTasks(t *testing.T) {
+	t.Parallel()
 	forEachSeededChain(t, 4, 6, func(c *chain) {
 		name, isDone := c.getOwner(c.sink), false
 		c.Node(name).Degradation.HandOverRoles(func() { isDone = true })
@@ -73,6 +75,7 @@ func TestStoppingOwnerHandsOverItsTasks(t *testing.T) {
 }
 
 func TestHandoverWithoutAQuorumEnds(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 6)
 	name, isDone := c.getOwner(c.sink), false
 	c.World.Isolate(name)
@@ -81,6 +84,7 @@ func TestHandoverWithoutAQuorumEnds(t *testing.T) {
 }
 
 func TestOwnerThatCannotHearTheMajorityLeavesItsLogThere(t *testing.T) {
+	t.Parallel()
 	forEachSeededChain(t, 8, 7, func(c *chain) {
 		others := excludeNames(c.listNodes(), slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas[:2])...)
 		minority := []string{others[0], others[1], c.getOwner(c.source)}
@@ -98,6 +102,7 @@ func TestOwnerThatCannotHearTheMajorityLeavesItsLogThere(t *testing.T) {
 
 // Concurrent requests leave two nodes up, so every log needs a degraded follower and a degraded witness.
 func TestDegradedNodesWithoutAReplacementServeAsReplicasAndWitnesses(t *testing.T) {
+	t.Parallel()
 	forEachSeededChain(t, 2, 4, func(c *chain) {
 		names := []string{"n1", "n3"}
 		for _, name := range names {

@@ -25,6 +25,7 @@ func (c *chain) cutOffNodes(names []string) {
 }
 
 func TestDeletionIsRefusedWhileTheReplicasOfASourceAreCutOff(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 7)
 	replicas := c.GetTaskStatus(c.source).Replicas
 	through := excludeNames(c.listNodes(), replicas...)[0]
@@ -40,6 +41,7 @@ func TestDeletionIsRefusedWhileTheReplicasOfASourceAreCutOff(t *testing.T) {
 }
 
 func TestDeletionNeedsOneReplicaEvenIfItsDiskIsLost(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 7)
 	replicas := c.GetTaskStatus(c.source).Replicas
 	c.crashNodes(replicas...)
@@ -50,6 +52,7 @@ func TestDeletionNeedsOneReplicaEvenIfItsDiskIsLost(t *testing.T) {
 }
 
 func TestSourceThatIsCutOffDuringADeletionAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 7)
 	replicas := c.GetTaskStatus(c.source).Replicas
 	majority := excludeNames(c.listNodes(), replicas...)

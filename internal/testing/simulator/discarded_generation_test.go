@@ -99,6 +99,7 @@ func (c *chain) requireCounts() {
 }
 
 func TestReturningNodesDiscardTheLogsOfTheirGeneration(t *testing.T) {
+	t.Parallel()
 	// The longer recovered logs pass the index at which the discarded ones were trimmed.
 	for seed, messageCount := range []int{10, 10, 400, 400} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -125,6 +126,7 @@ func TestReturningNodesDiscardTheLogsOfTheirGeneration(t *testing.T) {
 }
 
 func TestDiscardedTaskDoesNotStopItsRecoveredUpstreamTask(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		c := startCountingChain(t, seed)
 		_, reconnect := c.recoverOnMinority(false, func() { c.publishAndFlush("discarded", 20, 0) })
@@ -144,6 +146,7 @@ func TestDiscardedTaskDoesNotStopItsRecoveredUpstreamTask(t *testing.T) {
 }
 
 func TestDeletionInADiscardedGenerationHasNoEffect(t *testing.T) {
+	t.Parallel()
 	c := startCountingChain(t, 1)
 	majority, reconnect := c.recoverOnMinority(false, func() {
 		require.NoError(t, c.Execute(c.DrawActiveNode(), controlstate.DeletePipeline{ID: c.pipeline.ID}))

@@ -76,6 +76,7 @@ func (c *chain) requireThroughput(messageBytes int) {
 }
 
 func TestLargeStepsDrainAfterALateConsumerStarts(t *testing.T) {
+	t.Parallel()
 	var branches, sinks string
 	for index := range fanOut {
 		branches += fmt.Sprintf("- {name: branch%d, inputs: [source], handler: identity}\n", index)
@@ -105,6 +106,7 @@ func TestLargeStepsDrainAfterALateConsumerStarts(t *testing.T) {
 }
 
 func TestStepThatExceedsTheDiskTakesNoSpace(t *testing.T) {
+	t.Parallel()
 	c := startSmallDisks(t, 1, "- {name: repeater, inputs: [source], handler: repeat}")
 	unrelated, repeater := addChain(t, c.Cluster, "unrelated"), ident.NewTaskID(c.pipeline.ID, 1, 0)
 	c.publish(1, largeMessageBytes)
@@ -129,6 +131,7 @@ func (fillingTask) Snapshot(io.Writer) error { return nil }
 func (fillingTask) Restore(io.Reader) error  { return nil }
 
 func TestDiskThatFillsDuringAStepRestartsNoTask(t *testing.T) {
+	t.Parallel()
 	var c *chain
 	instanceCount, fillsDisks := 0, false
 	newTask := func(task.Config) (task.Task, error) {
@@ -164,6 +167,7 @@ func TestDiskThatFillsDuringAStepRestartsNoTask(t *testing.T) {
 
 // The nodes with the largest replicas leave one by one, so that those are repaired onto the disks of the other pipeline.
 func TestRepairOfAnUnconsumedPipelineDoesNotBlockAnother(t *testing.T) {
+	t.Parallel()
 	runDiskSeeds(t, 6, func(t *testing.T, seed uint64) {
 		flooded := startChain(t, seed, 7)
 		unrelated := addChain(t, flooded.Cluster, "unrelated")

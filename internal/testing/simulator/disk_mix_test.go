@@ -81,6 +81,7 @@ func startImportWorkload(t *testing.T, cluster *simulator.Cluster, name string) 
 
 // Each pipeline must drain while those after it in a random order are still stalled.
 func TestRandomWorkloadsDrainFullDisks(t *testing.T) {
+	t.Parallel()
 	workloads := []diskWorkload{startStalledWorkload, startKeyedWorkload, startDeadLetterWorkload, startSpoolWorkload, startImportWorkload}
 	runDiskSeeds(t, *diskSeedCount, func(t *testing.T, seed uint64) {
 		cluster := startSharedDisks(t, seed)

@@ -123,6 +123,7 @@ func (c *chain) setPipelinePaused(isPaused bool) {
 }
 
 func TestKeyedLogIsCompactedBeforeItFillsTheDisk(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		keyCount   int
 		hasBacklog bool
@@ -145,6 +146,7 @@ func TestKeyedLogIsCompactedBeforeItFillsTheDisk(t *testing.T) {
 }
 
 func TestIdleKeyedTaskFreesTheSpaceOfDeletedState(t *testing.T) {
+	t.Parallel()
 	c := addPipeline(t, startSharedDisks(t, 1), "keyed", storingSink)
 	c.setDiskCapacity(1 << 30)
 	c.startConsumer()
@@ -155,6 +157,7 @@ func TestIdleKeyedTaskFreesTheSpaceOfDeletedState(t *testing.T) {
 }
 
 func TestAbandonedProducerRequestsDoNotLockOutAConsumer(t *testing.T) {
+	t.Parallel()
 	c := addPipeline(t, startSharedDisks(t, 1), "unread", "")
 	c.fillWithBacklog()
 	for range 1100 {
@@ -179,6 +182,7 @@ func (c *chain) countStoredEntries() (entryCount int) {
 
 // A failed task takes no checkpoint, so nothing could trim such entries.
 func TestPollingConsumerAppendsNoEntries(t *testing.T) {
+	t.Parallel()
 	c := addPipeline(t, startSharedDisks(t, 1), "failed", "- {name: sink, inputs: [source], handler: store, max_attempts: 1}")
 	c.publishToKeys(1, "fail")
 	c.waitUntil("the task has failed", func() bool { return c.GetTaskStatus(c.sink).State == runner.StateFailed })
@@ -194,6 +198,7 @@ func TestPollingConsumerAppendsNoEntries(t *testing.T) {
 }
 
 func TestEmptyRecordsAreTrimmed(t *testing.T) {
+	t.Parallel()
 	for _, sink := range []string{identitySink, storingSink} {
 		c := addPipeline(t, startSharedDisks(t, 1), "idle", sink)
 		c.startConsumer()
@@ -210,6 +215,7 @@ func TestEmptyRecordsAreTrimmed(t *testing.T) {
 }
 
 func TestBacklogDrainsAfterTheCapacityFellBelowIt(t *testing.T) {
+	t.Parallel()
 	for name, laterStages := range map[string]string{"source": "", "chain": identitySink, "keyed": storingSink} {
 		t.Run(name, func(t *testing.T) {
 			c := addPipeline(t, startSharedDisks(t, 1), "unread", laterStages)
@@ -224,6 +230,7 @@ func TestBacklogDrainsAfterTheCapacityFellBelowIt(t *testing.T) {
 }
 
 func TestFullSpoolIsUploadedToALogOnItsDisk(t *testing.T) {
+	t.Parallel()
 	for _, messageBytes := range []int{admissionDiskBytes / 64, admissionDiskBytes / 17} {
 		c := addPipeline(t, startSharedDisks(t, 1), "survey", identitySink)
 		c.startConsumer()
@@ -242,6 +249,7 @@ func TestFullSpoolIsUploadedToALogOnItsDisk(t *testing.T) {
 }
 
 func TestImportThatDoesNotFitLeavesSpaceToOtherPipelines(t *testing.T) {
+	t.Parallel()
 	c := addPipeline(t, startSharedDisks(t, 1), "restored", storingSink)
 	unrelated := addChain(t, c.Cluster, "unrelated")
 	c.setPipelinePaused(true)
@@ -252,6 +260,7 @@ func TestImportThatDoesNotFitLeavesSpaceToOtherPipelines(t *testing.T) {
 }
 
 func TestArchiveLeavesTheHeadroomOfWorkingSets(t *testing.T) {
+	t.Parallel()
 	c := startArtifactCluster(t, 4, 6)
 	require.NoError(t, c.uploadArchive("n1"))
 	_, others := c.listCopies()
@@ -260,6 +269,7 @@ func TestArchiveLeavesTheHeadroomOfWorkingSets(t *testing.T) {
 }
 
 func TestFullSpoolDoesNotBlockTheSourceOfAnotherPipeline(t *testing.T) {
+	t.Parallel()
 	cluster := startSharedDisks(t, 1)
 	unrelated := addChain(t, cluster, "unrelated")
 	startSpoolWorkload(t, cluster, "survey")
@@ -268,6 +278,7 @@ func TestFullSpoolDoesNotBlockTheSourceOfAnotherPipeline(t *testing.T) {
 }
 
 func TestKeyedStateThatOutgrowsTheDiskBlocksOnlyItsPipeline(t *testing.T) {
+	t.Parallel()
 	c := addPipeline(t, startSharedDisks(t, 1), "keyed", storingSink)
 	unrelated := addChain(t, c.Cluster, "unrelated")
 	c.startConsumer()
@@ -281,6 +292,7 @@ func TestKeyedStateThatOutgrowsTheDiskBlocksOnlyItsPipeline(t *testing.T) {
 }
 
 func TestProducerRunsStopAppendingToAFullLog(t *testing.T) {
+	t.Parallel()
 	c := addPipeline(t, startSharedDisks(t, 1), "unread", "")
 	c.fillWithBacklog()
 	c.setDiskCapacity(c.measureLiveBytes())
@@ -327,9 +339,11 @@ func countLaunchesForOversizedStep(t *testing.T, isStateful bool) (launchCount i
 }
 
 func TestOversizedStepRestartsNoStatelessTask(t *testing.T) {
+	t.Parallel()
 	require.Zero(t, countLaunchesForOversizedStep(t, false))
 }
 
 func TestOversizedStepRestartsNoStatefulTask(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "OTHER-22", countLaunchesForOversizedStep(t, true) == 0)
 }

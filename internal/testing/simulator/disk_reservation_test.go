@@ -48,6 +48,7 @@ func (p paddedTask) Snapshot(w io.Writer) error {
 func (paddedTask) Restore(io.Reader) error { return nil }
 
 func TestStepsDoNotUseTheReservationOfACheckpoint(t *testing.T) {
+	t.Parallel()
 	c := startSingleStage(t, func(task.Config) (task.Task, error) { return paddedTask{snapshotBytes: 1_000_000}, nil })
 	c.publish(10, 20_000)
 	c.requireDelivery()
@@ -59,6 +60,7 @@ func TestStepsDoNotUseTheReservationOfACheckpoint(t *testing.T) {
 }
 
 func TestRemainderOfAReservationAdmitsNoStepBeyondTheQuota(t *testing.T) {
+	t.Parallel()
 	const outputBytes = admissionDiskBytes / 17
 	c := startSingleStage(t, task.Stateless(func(context task.Context, message task.Message) error {
 		context.Emit(message.Key, make([]byte, outputBytes))

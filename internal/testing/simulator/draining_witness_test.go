@@ -11,6 +11,7 @@ import (
 )
 
 func TestTwoNodesAndADrainingOneKeepCommitting(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		c := startChain(t, seed, 5)
 		require.NoError(t, c.Execute(c.Node("n1"), controlstate.Drain{Member: c.Node("n5").Env.Self}))

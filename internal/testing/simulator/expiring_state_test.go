@@ -13,6 +13,7 @@ import (
 )
 
 func TestTimersDeleteKeyedStateThatHasFilledTheDisk(t *testing.T) {
+	t.Parallel()
 	for _, laterPayload := range []string{"100000", "700000"} { // The step of the second has already run when it blocks.
 		t.Run(laterPayload, func(t *testing.T) { requireExpiryOnFullDisks(t, laterPayload) })
 	}

@@ -7,6 +7,7 @@ import (
 )
 
 func TestClusterWithOneLargeZoneIsHealthyWithFiveVoters(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 10)
 	for _, name := range []string{"n2", "n5", "n3"} { // The zones end with four, one and two nodes.
 		c.crashNodes(name)

@@ -14,6 +14,7 @@ import (
 )
 
 func TestFragmentsOfAnIncompleteStepDoNotBlockItsRepetition(t *testing.T) {
+	t.Parallel()
 	const outputBytes = admissionDiskBytes * 4 / 10
 	newTask := func(task.Config) (task.Task, error) {
 		return task.Func(func(context task.Context, _ task.Message) error {

@@ -26,6 +26,7 @@ func (c *chain) freezeViews(names ...string) {
 }
 
 func TestOwnerReportsADrainThatItHasNotSeen(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 7)
 	owner := c.getOwner(c.source)
 	drained := c.Node(excludeNames(c.listNodes(), owner)[0])
@@ -47,6 +48,7 @@ func TestOwnerReportsADrainThatItHasNotSeen(t *testing.T) {
 }
 
 func TestTaskResumesWhenAnUndoneUpdateIsRepeated(t *testing.T) {
+	t.Parallel()
 	c := startCountingChain(t, 1)
 	owner := c.getOwner(c.sink)
 	survivors := excludeNames(c.GetTaskStatus(c.sink).Replicas, owner)
@@ -70,6 +72,7 @@ func TestTaskResumesWhenAnUndoneUpdateIsRepeated(t *testing.T) {
 
 // Each further request id is another command, which the tree has to deliver to every node.
 func TestOwnerWithALaggingViewKeepsTheIDsOfItsReports(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 20)
 	learner := excludeNames(c.listNodes(), listNames(c.DrawActiveNode().Control.State().Voters())...)[0]
 	c.moveTasksTo(learner)

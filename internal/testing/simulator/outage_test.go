@@ -12,6 +12,7 @@ import (
 )
 
 func TestRolledBackFounderAndTwoNewNodesHaveNoQuorum(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		c := startChain(t, seed, 5)
 		for _, name := range c.PartitionStaleFounder() {
@@ -25,6 +26,7 @@ func TestRolledBackFounderAndTwoNewNodesHaveNoQuorum(t *testing.T) {
 }
 
 func TestIntactMajorityResumesAfterAShutdown(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct{ returnCount, nodeCount int }{{3, 4}, {4, 5}, {3, 5}, {6, 9}, {5, 9}} {
 		for seed := range uint64(3) {
 			t.Run(fmt.Sprintf("%d of %d/seed=%d", size.returnCount, size.nodeCount, seed), func(t *testing.T) {
@@ -56,6 +58,7 @@ func TestIntactMajorityResumesAfterAShutdown(t *testing.T) {
 
 // Five of nine voters delete the pipeline. After a shutdown three of them stay off, and the other two are rolled back.
 func TestTwoRolledBackVotersWaitForTheAbsentIntactOne(t *testing.T) {
+	t.Parallel()
 	forEachSeededChain(t, 12, 24, func(c *chain) {
 		c.World.RunFor(3 * time.Second) // After an idle second, a write gets its disk mark at once.
 		requireRolledBackVotersWait(c, 200*time.Millisecond)
@@ -63,6 +66,7 @@ func TestTwoRolledBackVotersWaitForTheAbsentIntactOne(t *testing.T) {
 }
 
 func TestMarksOfBusyVotersMissOnlyTheLastSecond(t *testing.T) {
+	t.Parallel()
 	forEachSeededChain(t, 4, 24, func(c *chain) { requireRolledBackVotersWait(c, 1100*time.Millisecond) })
 }
 
@@ -89,6 +93,7 @@ func requireRolledBackVotersWait(c *chain, markDelay time.Duration) {
 
 // Without a quorum nobody is marked Down, so to the early voters the nodes that stay off appear to be long-lived.
 func TestNodesThatStayOffDoNotBecomeVoters(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 30)
 	voters := listNames(c.DrawActiveNode().Control.State().Voters())
 	c.crashNodes(c.listNodes()...)

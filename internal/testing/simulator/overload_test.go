@@ -12,6 +12,7 @@ import (
 )
 
 func TestSlowVotersRecoverFromADropout(t *testing.T) {
+	t.Parallel()
 	const zoneCount = 4
 	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 80, ZoneCount: zoneCount})
 	require.NoError(t, err)

@@ -45,10 +45,12 @@ func runOversizedBatches(t *testing.T, handler task.Task, roundCount int) (disca
 }
 
 func TestNextInstanceRemembersTheStepsThatDidNotFit(t *testing.T) {
+	t.Parallel()
 	require.Equal(t, 1, runOversizedBatches(t, expandMessage, 4))
 }
 
 func TestBatchThatExceedsTheDiskRunsInSmallerOnes(t *testing.T) {
+	t.Parallel()
 	for kind, handler := range map[string]task.Task{
 		"stateless": expandMessage,
 		"stateful":  struct{ task.Task }{expandMessage},
@@ -98,6 +100,7 @@ func (c *chain) storeUntilExpiry(keyCount int, firstTimer string) {
 }
 
 func TestExpiryTimersPrecedeTheMessagesInTheBatchOfATimer(t *testing.T) {
+	t.Parallel()
 	c := startTimerStage(t)
 	c.storeUntilExpiry(20, "empty")
 	capacityBytes := c.measureLiveBytes() + 3_500_000
@@ -111,6 +114,7 @@ func TestExpiryTimersPrecedeTheMessagesInTheBatchOfATimer(t *testing.T) {
 }
 
 func TestTimerThatDeletesAValueNeedsNoSpaceToCopyIt(t *testing.T) {
+	t.Parallel()
 	c := startTimerStage(t)
 	c.publishPayload("large", "700000")
 	c.publishPayload("large", "timer:flush")
@@ -122,6 +126,7 @@ func TestTimerThatDeletesAValueNeedsNoSpaceToCopyIt(t *testing.T) {
 }
 
 func TestExpiryTimersPrecedeATimerThatDoesNotFit(t *testing.T) {
+	t.Parallel()
 	c := startTimerStage(t)
 	c.storeUntilExpiry(50, "store")
 	c.setFreeBytes(500_000)

@@ -30,6 +30,7 @@ func forEachLinkFault(t *testing.T, test func(c *chain, cutLink func(a, b string
 }
 
 func TestDeliveryIsRelayedWhileOwnersCannotReachEachOther(t *testing.T) {
+	t.Parallel()
 	forEachLinkFault(t, func(c *chain, cutLink func(a, b string)) {
 		sourceOwner, sinkOwner, relay := c.getOwner(c.source), c.getOwner(c.sink), ""
 		c.World.Intercept = func(packet sim.Packet) bool {
@@ -59,6 +60,7 @@ func TestDeliveryIsRelayedWhileOwnersCannotReachEachOther(t *testing.T) {
 }
 
 func TestGatewayReachesTheOwnerThroughARelay(t *testing.T) {
+	t.Parallel()
 	forEachLinkFault(t, func(c *chain, cutLink func(a, b string)) {
 		name := excludeNames(c.listNodes(), c.GetTaskStatus(c.source).Replicas...)[0]
 		cutLink(name, c.getOwner(c.source))

@@ -19,6 +19,7 @@ import (
 )
 
 func TestRunningTasksReplaceFollowersWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 24)
 	owners := []string{c.getOwner(c.source), c.getOwner(c.sink)}
 	voters := listNames(c.Node(owners[0]).Control.State().Voters())
@@ -58,6 +59,7 @@ func (c *chain) findRunningNode(id ident.TaskID) string {
 }
 
 func TestTasksFailOverWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		c := startChain(t, seed, 60)
 		c.crashVoters(seed%2 == 1)
@@ -79,6 +81,7 @@ func TestTasksFailOverWithoutAQuorum(t *testing.T) {
 }
 
 func TestVerdictAtTheLossOfTheQuorumStopsNoTask(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		c := startChain(t, seed, 60)
 		owner, hasVerdict := c.getOwner(c.source), false
@@ -102,6 +105,7 @@ func TestVerdictAtTheLossOfTheQuorumStopsNoTask(t *testing.T) {
 }
 
 func TestReadersReturnToAnOwnerThatHasOutbidATakeover(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 60)
 	c.crashVoters(false)
 	c.World.RunFor(5 * time.Second)
@@ -152,6 +156,7 @@ func (c *chain) listExpendable(names []string) []string {
 }
 
 func TestForcedRecoveryResumesTasksWithoutAWitnessMajority(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		c := startChain(t, seed, 9)
 		c.publish(5, 0)
@@ -172,6 +177,7 @@ func TestForcedRecoveryResumesTasksWithoutAWitnessMajority(t *testing.T) {
 
 // Only the manifest of the second owner describes its entries.
 func TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 9)
 	witnessStream, earlierRecords := platform.Stream{Space: platform.SpaceWitness}, map[string][]byte{}
 	for _, name := range c.listNodes() {
@@ -200,6 +206,7 @@ func TestForcedRecoveryFindsAManifestThatNoSurvivingWitnessHas(t *testing.T) {
 }
 
 func TestForcedRecoveryResumesWithAFollowerThatNoSurvivingWitnessNames(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 9)
 	previous := c.GetTaskStatus(c.source).Replicas
 	c.crashNodes(previous[1])
@@ -228,6 +235,7 @@ func TestForcedRecoveryResumesWithAFollowerThatNoSurvivingWitnessNames(t *testin
 }
 
 func TestForcedRecoveryWithAQuorumResumesATaskThatLostItsWitnesses(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 24)
 	voters := listNames(c.DrawActiveNode().Control.State().Voters())
 	witnesses := c.listExpendable(listNames(c.GetTask(c.source).Witnesses.Members))
@@ -239,6 +247,7 @@ func TestForcedRecoveryWithAQuorumResumesATaskThatLostItsWitnesses(t *testing.T)
 }
 
 func TestForcedRecoveryNeverRestartsALostLogEmpty(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 9)
 	replicas := c.GetTaskStatus(c.source).Replicas
 	c.crashNodes(append(excludeNames(c.listNodes(), replicas...)[:2], replicas...)...)

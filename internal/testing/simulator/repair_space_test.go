@@ -12,6 +12,7 @@ import (
 
 // Three of the five disks cannot store all backlogs, so most repairs cannot finish while two nodes are absent.
 func TestRepairsThatDoNotFitLeaveSpaceToAnotherPipeline(t *testing.T) {
+	t.Parallel()
 	runDiskSeeds(t, 6, func(t *testing.T, seed uint64) {
 		unrelated := startChain(t, seed, 5)
 		unrelated.setDiskCapacity(admissionDiskBytes)

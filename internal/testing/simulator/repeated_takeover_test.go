@@ -11,6 +11,7 @@ import (
 )
 
 func TestNodeTakesOverRepeatedlyWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 30}, "parallelism: 1")
 	c.consumer = c.NewConsumer(c.sink, gateway.OutputResults, "consumer")
 	c.crashVoters(false)

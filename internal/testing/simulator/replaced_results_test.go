@@ -69,6 +69,7 @@ func (c *chain) acknowledgeWithoutEpoch(sequence uint64) error {
 }
 
 func TestMessagesThatReplaceLostOnesHaveOtherIDs(t *testing.T) {
+	t.Parallel()
 	c := startChainWithReplacedResults(t)
 	results, err := c.fetchResults(nil)
 	require.NoError(t, err)
@@ -89,6 +90,7 @@ func TestMessagesThatReplaceLostOnesHaveOtherIDs(t *testing.T) {
 }
 
 func TestConsumerWithoutEpochsDoesNotSkipRecoveredResults(t *testing.T) {
+	t.Parallel()
 	const firstReplacedSequence, lastSequence = retainedResultCount + 1, retainedResultCount + recoveredResultCount
 	c := startChainWithReplacedResults(t)
 	_, err := c.fetchResults(new(uint64(firstReplacedSequence)))
@@ -106,6 +108,7 @@ func TestConsumerWithoutEpochsDoesNotSkipRecoveredResults(t *testing.T) {
 
 // Such a request equals the acknowledgement of a result of the second fetch.
 func TestDiscardedResultIsNotAcknowledgedWithoutItsIDAfterAnotherFetch(t *testing.T) {
+	t.Parallel()
 	c := startChainWithReplacedResults(t)
 	_, err := c.fetchResults(nil)
 	require.NoError(t, err)
@@ -113,6 +116,7 @@ func TestDiscardedResultIsNotAcknowledgedWithoutItsIDAfterAnotherFetch(t *testin
 }
 
 func TestConsumerWithoutEpochsReconnectsToTheOwnerThatServedIt(t *testing.T) {
+	t.Parallel()
 	c := startChainWithReplacedResults(t)
 	_, err := c.fetchResults(nil)
 	require.NoError(t, err)
@@ -122,6 +126,7 @@ func TestConsumerWithoutEpochsReconnectsToTheOwnerThatServedIt(t *testing.T) {
 }
 
 func TestConsumerWithoutEpochsFollowsATaskThatWasCreatedAfterARecovery(t *testing.T) {
+	t.Parallel()
 	recovered := startChainWithReplacedResults(t)
 	recovered.startNodes(recovered.listNodes()...)
 	require.NoError(t, recovered.WaitUntilHealthy())
@@ -141,6 +146,7 @@ func TestConsumerWithoutEpochsFollowsATaskThatWasCreatedAfterARecovery(t *testin
 
 // Such a request equals a reconnection of the other run.
 func TestDiscardedPositionIsRefusedAfterAnotherRunOfTheConsumer(t *testing.T) {
+	t.Parallel()
 	c := startChainWithReplacedResults(t)
 	_, err := c.fetchResults(nil)
 	require.NoError(t, err)
@@ -149,6 +155,7 @@ func TestDiscardedPositionIsRefusedAfterAnotherRunOfTheConsumer(t *testing.T) {
 }
 
 func TestConsumerWithoutEpochsDoesNotSkipTheResultsOfARepeatedRescale(t *testing.T) {
+	t.Parallel()
 	c, survivor := startChainWithUndoneUpdate(t, formatScaledChain(1, 1), formatScaledChain(1, 3))
 	c.consumeSinks() // The new tasks inherit this consumer.
 	c.updateThrough(survivor, formatScaledChain(1, 3))

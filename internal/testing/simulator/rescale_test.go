@@ -187,6 +187,7 @@ func (f *rescaleFixture) rescaleTwiceAndAddReader(beforeUpdate func()) {
 }
 
 func TestRescaleDelaysNoMessageByTwoSeconds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		f := startRescaleFixture(t, seed)
 		f.rescaleTwiceAndAddReader(func() {})
@@ -206,6 +207,7 @@ func TestRescaleDelaysNoMessageByTwoSeconds(t *testing.T) {
 }
 
 func TestRescaleSurvivesACrashAtEachStep(t *testing.T) {
+	t.Parallel()
 	for index, event := range simulator.ChangeEvents {
 		// The crash precedes the commit of the step's record, or follows it.
 		for _, delay := range []time.Duration{0, 70 * time.Millisecond} {
@@ -232,6 +234,7 @@ func TestRescaleSurvivesACrashAtEachStep(t *testing.T) {
 }
 
 func TestRescaleMovesTheBacklogOfAFailedTask(t *testing.T) {
+	t.Parallel()
 	f := startRescaleFixture(t, 1)
 	f.poisonNumber = 100
 	sink := f.startConsumer("sink")
@@ -257,6 +260,7 @@ func (f *rescaleFixture) dropMessagesFor(duration time.Duration, name string, se
 }
 
 func TestTaskThatLearnsOfItsRescaleAfterItsInputsHaveEndedSendsItsState(t *testing.T) {
+	t.Parallel()
 	f := startRescaleFixture(t, 1)
 	sink, name := f.startConsumer("sink"), f.GetTask(simulator.ListTasks(f.pipeline, 1)[0]).Owner.Name
 	f.publishFor(2 * time.Second)
@@ -274,6 +278,7 @@ func TestTaskThatLearnsOfItsRescaleAfterItsInputsHaveEndedSendsItsState(t *testi
 }
 
 func TestEndedTaskIsKeptForAReaderThatLags(t *testing.T) {
+	t.Parallel()
 	f := startRescaleFixture(t, 1)
 	sink, name := f.startConsumer("sink"), f.GetTask(simulator.ListTasks(f.pipeline, 2)[0]).Owner.Name
 	f.dropMessagesFor(7*time.Second, name, platform.ServiceDelivery)

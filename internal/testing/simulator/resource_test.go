@@ -21,6 +21,7 @@ func (c *chain) measureFullestDisk() (liveBytes int64) {
 }
 
 func TestFaultCase17FullDisksSpareOtherPipelinesAndSurviveARestart(t *testing.T) {
+	t.Parallel()
 	t.Run("ideal link", func(t *testing.T) { requireFullDisksSurviveRestart(t, startChain(t, 1, 3)) })
 	t.Run("transport", func(t *testing.T) {
 		cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 3, Link: newTransportLink()})
@@ -54,6 +55,7 @@ func requireFullDisksSurviveRestart(t *testing.T, flooded *chain) {
 
 // The simulated link gives heartbeats priority. The tests of package transport show that the real one does.
 func TestFaultCase20SaturatingRepairCausesNoMigrationLoop(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 7)
 	c.consumer.IsStalled = true
 	c.publish(200, 60_000)
@@ -75,6 +77,7 @@ func TestFaultCase20SaturatingRepairCausesNoMigrationLoop(t *testing.T) {
 }
 
 func TestDrainedNodeCanBeDestroyedWithoutAFailover(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 7)
 	drained := c.Node(c.getOwner(c.source))
 	name := drained.Env.Self.Name

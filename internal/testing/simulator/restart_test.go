@@ -11,6 +11,7 @@ import (
 )
 
 func TestFaultCase01EveryNodeLosesPowerAndTwoReplicasNeverReturn(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		c := startChain(t, seed, 9+int(seed))
 		replicas := c.GetTaskStatus(c.source).Replicas
@@ -49,6 +50,7 @@ func (c *chain) rollBackNodes(names ...string) {
 }
 
 func TestRolledBackReplicasWaitForTheAbsentIntactOne(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 13)
 	replicas := c.GetTaskStatus(c.source).Replicas
 	c.rollBackNodes(replicas[:2]...)
@@ -63,6 +65,7 @@ func TestRolledBackReplicasWaitForTheAbsentIntactOne(t *testing.T) {
 }
 
 func TestRollbackOfAllReplicasIsAnExplicitError(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 13)
 	c.rollBackNodes(c.GetTaskStatus(c.source).Replicas...)
 	c.World.RunFor(20 * time.Second)

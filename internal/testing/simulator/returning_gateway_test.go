@@ -12,6 +12,7 @@ import (
 )
 
 func TestReturningGatewayDoesNotStopARecoveredTask(t *testing.T) {
+	t.Parallel()
 	const spoolProducer = ident.SpoolProducerPrefix + "vehicle"
 	c := startCountingChain(t, 1)
 	var returning *gateway.Gateway
@@ -35,6 +36,7 @@ func TestReturningGatewayDoesNotStopARecoveredTask(t *testing.T) {
 }
 
 func TestReconnectingConsumerDoesNotSkipRecoveredResults(t *testing.T) {
+	t.Parallel()
 	c := startCountingChain(t, 1)
 	c.consumer = c.NewConsumer(c.sink, gateway.OutputResults, "consumer")
 	c.consumer.IsStalled = true

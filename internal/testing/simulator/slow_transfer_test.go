@@ -32,6 +32,7 @@ func countSentBytes(c *simulator.Cluster) (sentBytes map[platform.Service]int) {
 }
 
 func TestArtifactCrossesSlowLinksOncePerHolder(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(2) {
 		c := startArtifactCluster(t, seed, 6)
 		sentBytes, isStored := useSlowLinks(c.Cluster), false
@@ -45,6 +46,7 @@ func TestArtifactCrossesSlowLinksOncePerHolder(t *testing.T) {
 }
 
 func TestArtifactDownloadContinuesAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	c := startArtifactCluster(t, 1, 6)
 	require.NoError(t, c.uploadArchive("n1"))
 	_, withoutCopy := c.listCopies()
@@ -60,6 +62,7 @@ func TestArtifactDownloadContinuesAfterAnOutage(t *testing.T) {
 }
 
 func TestLargeMessageIsStoredWhenAllLinksAreSlow(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 0, 6)
 	c.consumer.Close() // The simulated clients have a fixed timeout.
 	useSlowLinks(c.Cluster)

@@ -13,6 +13,7 @@ import (
 
 // Three of four live nodes accept a pipeline and its messages, and two of those three are then rolled back.
 func TestFourLiveNodesSurviveTwoRollbacks(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{4, 5} {
 		for seed := range uint64(12) {
 			t.Run(fmt.Sprintf("nodes=%d/seed=%d", nodeCount, seed), func(t *testing.T) {
@@ -40,6 +41,7 @@ func TestFourLiveNodesSurviveTwoRollbacks(t *testing.T) {
 }
 
 func TestFourNodesFailOverWithinOneSecond(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		c := startChain(t, seed, 4)
 		c.crashNodes(c.getOwner(c.source))
@@ -52,6 +54,7 @@ func TestFourNodesFailOverWithinOneSecond(t *testing.T) {
 }
 
 func TestThreeNodesReplaceALostOne(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 3)
 	c.crashNodes(c.getOwner(c.source))
 	c.AddNode()
@@ -63,6 +66,7 @@ func TestThreeNodesReplaceALostOne(t *testing.T) {
 }
 
 func TestThreeNodesSurviveAWipedAndARolledBackDisk(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		c := startChain(t, seed, 3)
 		restoreDisk := c.copyDisks(c.listNodes()[seed])
@@ -76,6 +80,7 @@ func TestThreeNodesSurviveAWipedAndARolledBackDisk(t *testing.T) {
 }
 
 func TestThreeVotersCommitAcrossAFailedLink(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 3)
 	eventCounts := c.countEvents()
 	c.World.Block("n1", "n2")
@@ -91,6 +96,7 @@ func TestThreeVotersCommitAcrossAFailedLink(t *testing.T) {
 }
 
 func TestFounderRejoinsOnTheDiskFromItsBootstrap(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 1})
@@ -120,6 +126,7 @@ func TestFounderRejoinsOnTheDiskFromItsBootstrap(t *testing.T) {
 
 // The founder's disk lists three members, which it must not make the voters of a second configuration.
 func TestIsolatedFounderRejoinsOnADiskFromBeforeItsMembersVoted(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 1})
@@ -148,6 +155,7 @@ func TestIsolatedFounderRejoinsOnADiskFromBeforeItsMembersVoted(t *testing.T) {
 
 // A founder that has just restarted stays the only voter for 2 s after the third node has joined.
 func TestFirstSubmissionSurvivesARollbackOfTheFounder(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 2})

@@ -26,6 +26,7 @@ func startUploadedProducer(t *testing.T) *camera {
 }
 
 func TestReplacedDiskIsReportedAfterItsPipelineWasRecreated(t *testing.T) {
+	t.Parallel()
 	for _, isInRange := range []bool{false, true} {
 		t.Run(fmt.Sprint("in range: ", isInRange), func(t *testing.T) {
 			c := startUploadedProducer(t)
@@ -48,6 +49,7 @@ func TestReplacedDiskIsReportedAfterItsPipelineWasRecreated(t *testing.T) {
 }
 
 func TestReplacedDiskIsReportedIfItsNodeNeverSpoolsAgain(t *testing.T) {
+	t.Parallel()
 	c := startUploadedProducer(t)
 	c.World.Isolate(c.drone.Name)
 	c.repeatInput(10)
@@ -56,6 +58,7 @@ func TestReplacedDiskIsReportedIfItsNodeNeverSpoolsAgain(t *testing.T) {
 }
 
 func TestDiskRecordEndsWithItsPipeline(t *testing.T) {
+	t.Parallel()
 	for _, frameCount := range []int{0, 5} {
 		c := startCamera(t)
 		c.selectIdleDrone()
@@ -74,6 +77,7 @@ func (c *camera) drainDrone() {
 }
 
 func TestReplacedDiskIsReportedIfItsNodeWasUsedAfterADrain(t *testing.T) {
+	t.Parallel()
 	for name, resume := range map[string]func(*camera){
 		"request": func(c *camera) { c.repeatInput(0) },
 		"restart": (*camera).reboot,

@@ -35,6 +35,7 @@ func repeatFirstBatchAfterEviction(t *testing.T, runID uint64, beforeRepetition 
 }
 
 func TestSpoolRefusesALateFirstBatchOfAnEvictedProducer(t *testing.T) {
+	t.Parallel()
 	for _, laterRunCount := range []int{0, 1 << 16} {
 		c, err := repeatFirstBatchAfterEviction(t, 7, func(c *camera) { c.startRuns(laterRunCount) })
 		require.Equal(t, errcode.Conflict, errcode.Of(err), "laterRunCount %d", laterRunCount)

@@ -41,6 +41,7 @@ func (c *camera) repeatInput(frameCount int) []string {
 }
 
 func TestRepetitionAfterADiskFaultIsHeld(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"stale", "empty", "damaged"} {
 		t.Run(fault, func(t *testing.T) {
 			c := startCamera(t)
@@ -76,6 +77,7 @@ func TestRepetitionAfterADiskFaultIsHeld(t *testing.T) {
 }
 
 func TestRollbackToBeforeTheFirstSpooledMessageIsReported(t *testing.T) {
+	t.Parallel()
 	for _, rebootCount := range []int{0, 20} {
 		c := startCamera(t)
 		c.World.Isolate(c.drone.Name)
@@ -95,6 +97,7 @@ func TestRollbackToBeforeTheFirstSpooledMessageIsReported(t *testing.T) {
 }
 
 func TestRollbackOfAVehicleThatWasIdleInRangeIsReported(t *testing.T) {
+	t.Parallel()
 	for frameCount, idleTime := range map[int]time.Duration{0: 70 * time.Second, 5: 8 * time.Second} {
 		c := startCamera(t)
 		c.requireFrames(c.capture(frameCount, 0))
@@ -112,6 +115,7 @@ func TestRollbackOfAVehicleThatWasIdleInRangeIsReported(t *testing.T) {
 }
 
 func TestProducerOfADamagedBatchIsToldOfItsLoss(t *testing.T) {
+	t.Parallel()
 	for _, isRebooted := range []bool{false, true} {
 		c := startCamera(t)
 		c.World.Isolate(c.drone.Name)
@@ -139,6 +143,7 @@ func TestProducerOfADamagedBatchIsToldOfItsLoss(t *testing.T) {
 }
 
 func TestSpooledCountOfADeletedPipelineIsNoLoss(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.requireFrames(c.repeatInput(5))
 	drone := c.Node(c.drone.Name)
@@ -160,6 +165,7 @@ func TestSpooledCountOfADeletedPipelineIsNoLoss(t *testing.T) {
 }
 
 func TestDiscardSparesWhatAStalledTaskHasReceived(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	first := c.capture(1, 0)
 	c.requireFrames(first)
@@ -182,6 +188,7 @@ func TestDiscardSparesWhatAStalledTaskHasReceived(t *testing.T) {
 }
 
 func TestVehicleThatReturnsWithoutAQuorumUploads(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.requireFrames(c.capture(1, 0))
 	c.World.Isolate(c.drone.Name)
@@ -194,6 +201,7 @@ func TestVehicleThatReturnsWithoutAQuorumUploads(t *testing.T) {
 }
 
 func TestEqualMessagesOfARunAfterARollbackAreHeld(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	first := c.capture(5, 0)
 	c.requireFrames(first)
@@ -216,6 +224,7 @@ func TestEqualMessagesOfARunAfterARollbackAreHeld(t *testing.T) {
 }
 
 func TestMessagesThatAreHeldAfterAReleaseGetAnotherSpool(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	expected := c.capture(5, 0)
 	c.requireFrames(expected)
@@ -232,6 +241,7 @@ func TestMessagesThatAreHeldAfterAReleaseGetAnotherSpool(t *testing.T) {
 }
 
 func TestDiscardAfterARebootDeletesABurstThatWasNeverSent(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.requireFrames(c.capture(1, 0))
 	c.World.Isolate(c.drone.Name)
@@ -251,6 +261,7 @@ func (c *camera) discardReports() {
 }
 
 func TestRepetitionAfterADiscardedReportAddsNoDuplicate(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.requireFrames(c.repeatInput(10))
 	image := c.drone.CopyDisk()
@@ -272,6 +283,7 @@ func TestRepetitionAfterADiscardedReportAddsNoDuplicate(t *testing.T) {
 }
 
 func TestCountOfADeletedPipelineDoesNotHideARollback(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.requireFrames(c.repeatInput(5))
 	drone := c.Node(c.drone.Name)
@@ -289,6 +301,7 @@ func TestCountOfADeletedPipelineDoesNotHideARollback(t *testing.T) {
 }
 
 func TestSpoolRefusesALateBatchOfAnEarlierRun(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	earlier, later := spool.Request{RunID: 7}, spool.Request{RunID: 3}
 	for _, run := range []spool.Request{earlier, later} {
@@ -303,6 +316,7 @@ func TestSpoolRefusesALateBatchOfAnEarlierRun(t *testing.T) {
 }
 
 func TestUploadDoesNotPrecedeTheAnswerToItsClient(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.requireFrames(c.capture(1, 0))
 	uploadCount := 0
@@ -319,6 +333,7 @@ func TestUploadDoesNotPrecedeTheAnswerToItsClient(t *testing.T) {
 }
 
 func TestRetryOfAnUploadedRequestAfterARollbackIsHeld(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	spoolInRun := func(first, last int) []string {
 		frames, _, err := c.spoolNamed(spool.Request{RunID: 7, MinSpooledCount: uint64(first - 1)}, first, last)
@@ -340,6 +355,7 @@ func TestRetryOfAnUploadedRequestAfterARollbackIsHeld(t *testing.T) {
 }
 
 func TestRepetitionIsHeldUntilTheOperatorReleasesIt(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	uploaded := append(c.repeatInput(10), c.capture(30, 0)...)
 	c.requireFrames(uploaded)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestRepetitionWithoutMayRepeatAfterADiskFaultAddsNoDuplicate(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	uploaded, _, err := c.spoolNamed(spool.Request{}, 1, 20)
 	require.NoError(t, err)
@@ -27,6 +28,7 @@ func TestRepetitionWithoutMayRepeatAfterADiskFaultAddsNoDuplicate(t *testing.T) 
 }
 
 func TestRollbackWithinOneAbsenceIsReported(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.requireFrames(c.capture(1, 0))
 	c.World.Isolate(c.drone.Name)
@@ -40,6 +42,7 @@ func TestRollbackWithinOneAbsenceIsReported(t *testing.T) {
 }
 
 func TestEqualCountOfADeletedPipelineDoesNotHideARollback(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.requireFrames(c.repeatInput(5))
 	drone := c.Node(c.drone.Name)
@@ -59,11 +62,13 @@ func TestEqualCountOfADeletedPipelineDoesNotHideARollback(t *testing.T) {
 }
 
 func TestSpoolRefusesALateFirstBatchWithoutARunID(t *testing.T) {
+	t.Parallel()
 	_, err := repeatFirstBatchAfterEviction(t, 0, func(*camera) {})
 	knownbug.ExpectFailure(t, "WRONG-14", err != nil)
 }
 
 func TestReplacedDiskWhoseFirstProducerStartedOutOfRangeIsReported(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.selectIdleDrone()
 	c.World.RunFor(time.Minute)
@@ -74,11 +79,13 @@ func TestReplacedDiskWhoseFirstProducerStartedOutOfRangeIsReported(t *testing.T)
 }
 
 func TestRepetitionOfALostRunOfAnEarlierClientAddsNoDuplicate(t *testing.T) {
+	t.Parallel()
 	c := repeatLostRun(t, spool.Request{})
 	knownbug.ExpectFailure(t, "WRONG-11", len(c.consumer.Results)-c.earlierResultCount == 21)
 }
 
 func TestRepetitionOfARunThatWasReleasedToAnotherPipelineAddsNoDuplicate(t *testing.T) {
+	t.Parallel()
 	c := startUploadedProducer(t)
 	c.World.Isolate(c.drone.Name)
 	c.repeatInput(10)

@@ -16,6 +16,7 @@ import (
 // TestUploadBarelyDelaysAProducerOfTheSameTask runs on 20 Mbit/s links. The log of the task is the bottleneck, and holds the
 // messages of all producers in one order.
 func TestUploadBarelyDelaysAProducerOfTheSameTask(t *testing.T) {
+	t.Parallel()
 	const frameBytes, frameCount = 25_000, 600
 	for _, droneCount := range []int{1, 4} {
 		t.Run(fmt.Sprint(droneCount, " drones"), func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestRepetitionOfAnUnknownProducerAfterADiscardedReportAddsNoDuplicate(t *testing.T) {
+	t.Parallel()
 	for _, fault := range []string{"stale", "empty"} {
 		t.Run(fault, func(t *testing.T) {
 			c := startCamera(t)
@@ -68,6 +69,7 @@ func repeatLostRun(t *testing.T, firstRun spool.Request) *camera {
 }
 
 func TestRepetitionOfALostRunWithoutMayRepeatAddsNoDuplicate(t *testing.T) {
+	t.Parallel()
 	for name, firstRun := range map[string]spool.Request{"appending": {IsAppending: true}, "unnamed": {Producer: ident.UnnamedProducerPrefix + "A"}} {
 		t.Run(name, func(t *testing.T) {
 			c := repeatLostRun(t, firstRun)
@@ -99,6 +101,7 @@ func (c *camera) selectIdleDrone() {
 }
 
 func TestReplacedDiskThatHadUploadedNothingIsReported(t *testing.T) {
+	t.Parallel()
 	for name, inRangeCount := range map[string]int{"producer without messages": 0, "paused pipeline": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := startCamera(t)
@@ -124,6 +127,7 @@ func TestReplacedDiskThatHadUploadedNothingIsReported(t *testing.T) {
 }
 
 func TestDiskRecordOfAnIdleProducerOutlastsARestart(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.requireFrames(c.capture(1, 0))
 	other, err := c.Submit("{name: other, stages: [{name: source, handler: identity}]}")
@@ -153,6 +157,7 @@ func (c *camera) releaseHeldSpool() {
 }
 
 func TestRepetitionOfALostReleasedRunAddsNoDuplicate(t *testing.T) {
+	t.Parallel()
 	c := startUploadedProducer(t)
 	spoolInput := func(request spool.Request, messageCount int) {
 		_, _, err := c.spoolNamed(request, 1, messageCount)

@@ -86,6 +86,7 @@ func (c *camera) runCommand(command func(id string, done func(error)), status *f
 }
 
 func TestSpoolDeliversAfterRebootsOutOfRange(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	frames := c.capture(10, 0)
 	c.World.Isolate(c.drone.Name)
@@ -107,6 +108,7 @@ func TestSpoolDeliversAfterRebootsOutOfRange(t *testing.T) {
 }
 
 func TestStaleSpoolWhoseMessagesWereUploadedAddsNoDuplicate(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.World.Isolate(c.drone.Name)
 	copied := c.capture(20, 0)
@@ -121,6 +123,7 @@ func TestStaleSpoolWhoseMessagesWereUploadedAddsNoDuplicate(t *testing.T) {
 }
 
 func TestStaleSpoolHoldsTheMessagesOfEachEarlierRun(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.World.Isolate(c.drone.Name)
 	copied := c.capture(20, 0)
@@ -149,6 +152,7 @@ func TestStaleSpoolHoldsTheMessagesOfEachEarlierRun(t *testing.T) {
 }
 
 func TestStaleSpoolDoesNotMistakeEqualMessagesForUploadedOnes(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	first := c.capture(5, 0)
 	c.requireFrames(first)
@@ -166,6 +170,7 @@ func TestStaleSpoolDoesNotMistakeEqualMessagesForUploadedOnes(t *testing.T) {
 }
 
 func TestDiskMarksReportARollbackThatNoTaskHasSeen(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	uploaded := c.capture(5, 0)
 	c.requireFrames(uploaded)
@@ -184,6 +189,7 @@ func TestDiskMarksReportARollbackThatNoTaskHasSeen(t *testing.T) {
 }
 
 func TestProducerReportsARollbackThatNoOtherNodeHasSeen(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.spooler.ForgetsPosition = false
 	c.World.Isolate(c.drone.Name)
@@ -202,6 +208,7 @@ func TestProducerReportsARollbackThatNoOtherNodeHasSeen(t *testing.T) {
 }
 
 func TestLostSpoolDiskIsReportedAndCaptureContinues(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	uploaded := c.capture(10, 0)
 	c.requireFrames(uploaded)
@@ -227,6 +234,7 @@ func (c *camera) findSpoolStream(kind uint64) platform.Stream {
 }
 
 func TestDamagedSpoolRecordCostsOnlyItsMessages(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.World.Isolate(c.drone.Name)
 	frames := c.capture(5, 20_000)
@@ -238,6 +246,7 @@ func TestDamagedSpoolRecordCostsOnlyItsMessages(t *testing.T) {
 }
 
 func TestSpoolWithADamagedStateIsHeld(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.World.Isolate(c.drone.Name)
 	frames := c.capture(5, 0)
@@ -251,6 +260,7 @@ func TestSpoolWithADamagedStateIsHeld(t *testing.T) {
 }
 
 func TestSpoolOfAnUnknownFormatIsLeftUnchanged(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.World.Isolate(c.drone.Name)
 	c.capture(5, 0)
@@ -270,6 +280,7 @@ func TestSpoolOfAnUnknownFormatIsLeftUnchanged(t *testing.T) {
 }
 
 func TestSpoolOfARecreatedPipelineWaitsForTheOperator(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.World.Isolate(c.drone.Name)
 	frames := c.capture(10, 0)
@@ -293,6 +304,7 @@ func TestSpoolOfARecreatedPipelineWaitsForTheOperator(t *testing.T) {
 }
 
 func TestSpoolFollowsASourceThatWasRescaledMeanwhile(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	frames := c.capture(10, 0)
 	c.World.Isolate(c.drone.Name)
@@ -321,6 +333,7 @@ func (c *camera) updateDuringUpload(change func(*furrowv1.PipelineSpec)) (frames
 }
 
 func TestSpoolUploadContinuesThroughARescaleAndAFailover(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	frames := c.updateDuringUpload(func(updated *furrowv1.PipelineSpec) { updated.Stages[0].Parallelism = 3 })
 	c.crashNodes(c.getOwner(c.source))
@@ -329,6 +342,7 @@ func TestSpoolUploadContinuesThroughARescaleAndAFailover(t *testing.T) {
 }
 
 func TestSpoolHoldsWhatARemovedSourceHasNotAcknowledged(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	frames := c.updateDuringUpload(func(updated *furrowv1.PipelineSpec) {
 		updated.Stages[0].Name, updated.Stages[1].Inputs = "other", []string{"other"}
@@ -341,6 +355,7 @@ func TestSpoolHoldsWhatARemovedSourceHasNotAcknowledged(t *testing.T) {
 }
 
 func TestFullSpoolRefusesMessagesAndKeepsTheOthers(t *testing.T) {
+	t.Parallel()
 	const frameBytes = 3 << 20
 	c := startCamera(t)
 	c.World.Isolate(c.drone.Name)
@@ -356,6 +371,7 @@ func TestFullSpoolRefusesMessagesAndKeepsTheOthers(t *testing.T) {
 }
 
 func TestDiscardDeletesOnlyTheMessagesSpooledSoFar(t *testing.T) {
+	t.Parallel()
 	c := startCamera(t)
 	c.World.Isolate(c.drone.Name)
 	c.capture(10, 0)

@@ -65,6 +65,7 @@ func runTrials(t *testing.T, runTrial func(seed uint64) simulator.TrialResult) (
 
 // To see one seed's faults and logs: FURROW_SIM_LOG=1 FURROW_SIM_SEEDS=1 FURROW_SIM_FIRST_SEED=N go test -run RandomFaults -v.
 func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	totals, seedCount := runTrials(t, simulator.RunTrial)
 	if seedCount >= defaultSeedCount {
 		for _, name := range []string{
@@ -83,6 +84,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 }
 
 func TestSpoolUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	totals, seedCount := runTrials(t, simulator.RunSpoolTrial)
 	if seedCount >= defaultSeedCount {
 		for _, name := range []string{"spooled messages delivered", "rounds with a report", "rounds with held messages", "fault: power loss"} {
@@ -92,6 +94,7 @@ func TestSpoolUnderRandomFaults(t *testing.T) {
 }
 
 func TestGraphChangesUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	totals, seedCount := runTrials(t, simulator.RunChangeTrial)
 	if seedCount >= defaultSeedCount {
 		require.Positive(t, totals["hot standby promoted"])
@@ -102,6 +105,7 @@ func TestGraphChangesUnderRandomFaults(t *testing.T) {
 }
 
 func TestHotStandbysUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	totals, seedCount := runTrials(t, simulator.RunStandbyTrial)
 	if seedCount >= defaultSeedCount {
 		for _, name := range []string{
@@ -114,6 +118,7 @@ func TestHotStandbysUnderRandomFaults(t *testing.T) {
 }
 
 func TestBatchesUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	totals, seedCount := runTrials(t, simulator.RunBatchTrial)
 	if seedCount >= defaultSeedCount {
 		for _, name := range []string{"writes of a fragmented batch", "fault at: write of a fragmented batch", "hot standby promoted", "fault: lost disk"} {
@@ -124,6 +129,7 @@ func TestBatchesUnderRandomFaults(t *testing.T) {
 }
 
 func TestSeedReproducesTheRun(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		require.Equal(t, simulator.RunTrial(seed), simulator.RunTrial(seed), "seed %d", seed)
 	}

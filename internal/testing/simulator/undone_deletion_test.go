@@ -35,6 +35,7 @@ func deleteChain(c *chain, through string) {
 }
 
 func TestTaskWithADeletedLogStopsAfterAForcedRecovery(t *testing.T) {
+	t.Parallel()
 	newUpdate := func(pipelineFile string) func(*chain, string) {
 		return func(c *chain, through string) { c.updateThrough(through, pipelineFile) }
 	}
@@ -62,6 +63,7 @@ func TestTaskWithADeletedLogStopsAfterAForcedRecovery(t *testing.T) {
 }
 
 func TestUndoneDeletionResumesFromASurvivingReplica(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 9)
 	c.undoDeletion([]string{c.GetTaskStatus(c.source).Replicas[2], c.GetTaskStatus(c.sink).Replicas[2]}, deleteChain)
 	require.NoError(t, c.WaitUntilHealthy())

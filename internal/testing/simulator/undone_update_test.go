@@ -93,6 +93,7 @@ func (c *chain) consumeSinks() (payloads []string) {
 }
 
 func TestTaskResumesWhenAnUndoneRescaleIsRepeated(t *testing.T) {
+	t.Parallel()
 	for _, rescaled := range []string{formatScaledChain(1, 3), formatScaledChain(3, 1)} {
 		c, survivor := startChainWithUndoneUpdate(t, formatScaledChain(1, 1), rescaled)
 		require.EqualValues(t, 1, c.GetTaskStatus(c.source).StatelessRevision, "the API refuses a rescale without it")
@@ -103,6 +104,7 @@ func TestTaskResumesWhenAnUndoneRescaleIsRepeated(t *testing.T) {
 }
 
 func TestTaskStopsWhenAnotherUpdateReplacesAnUndoneRescale(t *testing.T) {
+	t.Parallel()
 	for _, parallelism := range []int{1, 2, 4} {
 		c, survivor := startChainWithUndoneUpdate(t, formatScaledChain(1, 1), formatScaledChain(1, 3))
 		require.Contains(t, c.GetTaskStatus(c.source).Reason, `sends to "sink" with parallelism 3`)
@@ -121,6 +123,7 @@ func TestTaskStopsWhenAnotherUpdateReplacesAnUndoneRescale(t *testing.T) {
 }
 
 func TestOtherCodeDoesNotReplayTheStepsOfAnUndoneUpdate(t *testing.T) {
+	t.Parallel()
 	c, survivor := startChainWithUndoneUpdate(t, formatCountingSource("original"), formatCountingSource("undone"))
 	c.updateThrough(survivor, formatCountingSource("other"))
 	c.World.RunFor(30 * time.Second)
@@ -137,6 +140,7 @@ func TestOtherCodeDoesNotReplayTheStepsOfAnUndoneUpdate(t *testing.T) {
 }
 
 func TestReplaysRevisionResumesTheStepsOfAnUndoneUpdate(t *testing.T) {
+	t.Parallel()
 	c, survivor := startChainWithUndoneUpdate(t, formatCountingSource("original"), formatCountingSource("undone"))
 	c.updateThrough(survivor, formatCountingSource("other"))
 	c.updateThrough(survivor, formatChainWithOptions("handler: count, replays_revision: 2", "parallelism: 1"))
@@ -145,6 +149,7 @@ func TestReplaysRevisionResumesTheStepsOfAnUndoneUpdate(t *testing.T) {
 }
 
 func TestTaskChecksEachOfTwoUndoneRescales(t *testing.T) {
+	t.Parallel()
 	for _, firstParallelism := range []int{2, 3} {
 		c, survivor := startChainWithUndoneUpdate(t, formatScaledChain(1, 1), formatScaledChain(1, 3), formatScaledChain(1, 4))
 		c.updateThrough(survivor, formatScaledChain(1, firstParallelism))
@@ -159,6 +164,7 @@ func TestTaskChecksEachOfTwoUndoneRescales(t *testing.T) {
 }
 
 func TestCompletedAndUndoneRescaleCanBeRepeated(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 9)
 	c.publish(300, 8000) // The source trims the first inputs of the sink.
 	survivors := excludeNames(c.listNodes(), slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas)...)[:3]
@@ -181,6 +187,7 @@ func TestCompletedAndUndoneRescaleCanBeRepeated(t *testing.T) {
 }
 
 func TestUndoneAdditionOfAStageCanBeRepeatedAfterATrim(t *testing.T) {
+	t.Parallel()
 	extended := formatScaledChain(1, 1) + "\n- {name: tail, inputs: [sink], handler: identity}"
 	c := startChain(t, 1, 9)
 	survivors := excludeNames(c.listNodes(), slices.Concat(c.GetTaskStatus(c.source).Replicas, c.GetTaskStatus(c.sink).Replicas)...)[:3]

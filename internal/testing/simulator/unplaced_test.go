@@ -54,6 +54,7 @@ func (c *chain) waitUntilUnplacedAndRepaired() {
 }
 
 func TestLogOfUnplacedTaskSurvivesSuccessiveLosses(t *testing.T) {
+	t.Parallel()
 	launchCount := 0
 	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 7, WrapLauncher: func(_ platform.Clock, launcher executor.Launcher) executor.Launcher {
 		return countingLauncher{launcher, &launchCount}
@@ -74,6 +75,7 @@ func TestLogOfUnplacedTaskSurvivesSuccessiveLosses(t *testing.T) {
 }
 
 func TestLogOfUnplacedTaskLeavesDrainingNode(t *testing.T) {
+	t.Parallel()
 	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 7}, "constraints: {name: n7}")
 	c.crashNodes("n7")
 	c.waitUntilUnplacedAndRepaired()
@@ -87,6 +89,7 @@ func TestLogOfUnplacedTaskLeavesDrainingNode(t *testing.T) {
 }
 
 func TestUnplacedTaskRunsOnTheOwnerOfItsLogWhenThatHasCapacity(t *testing.T) {
+	t.Parallel()
 	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 4}, "resources: {cpu: 3}")
 	pipelinesByOwner := map[string]ident.PipelineID{}
 	for _, name := range []string{"first", "second", "third"} {
@@ -106,6 +109,7 @@ func TestUnplacedTaskRunsOnTheOwnerOfItsLogWhenThatHasCapacity(t *testing.T) {
 }
 
 func TestUnplacedTaskKeepsItsOwnerBelowProtocolVersion3(t *testing.T) {
+	t.Parallel()
 	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 5, ProtocolVersion: 2}, "constraints: {name: n5}")
 	c.crashNodes("n5")
 	c.World.RunFor(20 * time.Second)
@@ -123,6 +127,7 @@ func (c *chain) findStatus() runner.TaskStatus {
 }
 
 func TestUnplacedTaskIsRepairedAndReturnsToItsOwnerWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 30}, "constraints: {name: n30}")
 	c.crashVoters(false)
 	c.consumer = c.NewConsumer(c.sink, gateway.OutputResults, "consumer")
@@ -149,6 +154,7 @@ func TestUnplacedTaskIsRepairedAndReturnsToItsOwnerWithoutAQuorum(t *testing.T) 
 }
 
 func TestSubscriberThatMissedALogOnlyOwnerFollowsTheRepeatedClaim(t *testing.T) {
+	t.Parallel()
 	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 30}, "constraints: {name: n30}")
 	c.crashVoters(false)
 	var runningNames []string
@@ -174,6 +180,7 @@ func TestSubscriberThatMissedALogOnlyOwnerFollowsTheRepeatedClaim(t *testing.T) 
 }
 
 func TestUnplacedTaskKeepsItsReservationOnItsFormerOwner(t *testing.T) {
+	t.Parallel()
 	const requirements = "constraints: {name: n5}, resources: {cpu: 3}"
 	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 5}, requirements)
 	for index := range 8 {

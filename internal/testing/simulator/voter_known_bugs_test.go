@@ -8,6 +8,7 @@ import (
 )
 
 func TestNewNodeReplacesTheThirdLostVoterOfFive(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 5)
 	names := c.listNodes()
 	c.crashNodesInTurn(15*time.Second, names[3:]...)
@@ -17,6 +18,7 @@ func TestNewNodeReplacesTheThirdLostVoterOfFive(t *testing.T) {
 }
 
 func TestNewNodeReplacesTheSecondLostVoterOfFour(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 4)
 	names := c.listNodes()
 	c.crashNodesInTurn(15*time.Second, names[3])

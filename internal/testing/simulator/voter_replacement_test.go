@@ -10,6 +10,7 @@ import (
 
 // Each departure follows the arrival of a fourth live node by two seconds, and no node returns.
 func TestThreeLiveNodesAreReplacedOneByOne(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{4, 5, 7} {
 		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
 			c := startChain(t, 1, nodeCount)

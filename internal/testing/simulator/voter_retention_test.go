@@ -19,6 +19,7 @@ func (c *chain) crashNodesInTurn(interval time.Duration, names ...string) {
 }
 
 func TestFleetResumesWithoutAnyTwoNodesAfterShutdownNodeByNode(t *testing.T) {
+	t.Parallel()
 	for seed, size := range []struct {
 		nodeCount, missingCount int
 		interval                time.Duration
@@ -51,6 +52,7 @@ func TestFleetResumesWithoutAnyTwoNodesAfterShutdownNodeByNode(t *testing.T) {
 }
 
 func TestFiveNodesSurviveTwoLostDisksAfterAnAbsence(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 5)
 	names := c.listNodes()
 	c.crashNodesInTurn(15*time.Second, names[4])
@@ -63,6 +65,7 @@ func TestFiveNodesSurviveTwoLostDisksAfterAnAbsence(t *testing.T) {
 
 // Most observers of the restarted disk are absent.
 func TestLastThreeNodesResumeAfterARestartOfOne(t *testing.T) {
+	t.Parallel()
 	c := startChain(t, 1, 7)
 	names := c.listNodes()
 	c.crashNodesInTurn(15*time.Second, names[:4]...)
@@ -73,6 +76,7 @@ func TestLastThreeNodesResumeAfterARestartOfOne(t *testing.T) {
 
 // No majority of the returning disk's observers is running.
 func TestReturningVoterReplacesOneOfTheLastThreeNodes(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{4, 5, 7} {
 		c := startChain(t, 1, nodeCount)
 		names := c.listNodes()

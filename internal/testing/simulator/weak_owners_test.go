@@ -8,6 +8,7 @@ import (
 )
 
 func TestEachOfThreeOwnersWithAWeakLinkIsDegraded(t *testing.T) {
+	t.Parallel()
 	const paddingBytes = 5000
 	c := startChain(t, 1, 12)
 	c.World.Link = newTransportLink()

@@ -6,6 +6,7 @@ import (
 )
 
 func TestHealthyStatusToleratesTwoLosses(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		c := startChain(t, seed, 5)
 		c.World.Link.Delay, c.World.Link.Jitter, c.World.Link.Loss = time.Millisecond, 0, 0

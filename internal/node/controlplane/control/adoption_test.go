@@ -12,6 +12,7 @@ import (
 
 // n2 is the last node of an earlier cluster, and polls the address of n1. For a second, n1 hears no other node.
 func TestEmptyNodeIgnoresTheRemnantOfAnEarlierCluster(t *testing.T) {
+	t.Parallel()
 	for _, joinAddresses := range [][]string{{"founder"}, {"founder", "n2"}, {}} {
 		t.Run(fmt.Sprint(joinAddresses), func(t *testing.T) {
 			c := startCluster(t, 1, 3, 3)
@@ -35,6 +36,7 @@ func TestEmptyNodeIgnoresTheRemnantOfAnEarlierCluster(t *testing.T) {
 
 // The remnant sends the same messages as the right cluster would if it had lost its quorum.
 func TestEmptyNodeLeavesARemnantThatWasItsOnlyContact(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 3, 3)
 	c.crashNodes("n0", "n1")
 	c.addNode("founder")

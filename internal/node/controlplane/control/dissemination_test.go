@@ -16,6 +16,7 @@ import (
 )
 
 func TestTreeReachesFleetWithBoundedFanout(t *testing.T) {
+	t.Parallel()
 	const nodeCount = 200
 	c := startCluster(t, 1, nodeCount, 5)
 	c.RunFor(5 * time.Second)
@@ -53,6 +54,7 @@ func TestTreeReachesFleetWithBoundedFanout(t *testing.T) {
 }
 
 func TestAssignmentReachesOwnerWithoutTree(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5, 3)
 	c.mustPropose("n4", newCreation(1))
 	pushCount := 0
@@ -77,6 +79,7 @@ func TestAssignmentReachesOwnerWithoutTree(t *testing.T) {
 }
 
 func TestLearnerCatchesUpByEntriesOrChunkedSnapshot(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	chunkOffsets := map[uint64]bool{}
 	c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool {
@@ -106,6 +109,7 @@ type congestedNetwork struct{ platform.Network }
 func (congestedNetwork) QueuedBytes(string) int { return 1 }
 
 func TestRepeatedFetchWaitsForQueuedAnswer(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 3, 1)
 	publisher := c.services["n0"].publisher
 	fetch := &controlpb.Fetch{Position: publisher.view.Position().Encode()}
@@ -128,6 +132,7 @@ func TestRepeatedFetchWaitsForQueuedAnswer(t *testing.T) {
 }
 
 func TestChildWithoutProgressIsAnsweredDespiteAQueue(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 2, 1)
 	publisher := c.services["n0"].publisher
 	publisher.env.Network = congestedNetwork{publisher.env.Network}
@@ -141,6 +146,7 @@ func TestChildWithoutProgressIsAnsweredDespiteAQueue(t *testing.T) {
 }
 
 func TestDroppedBroadcastIsRepeatedDespiteAQueue(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 2, 1)
 	publisher := c.services["n0"].publisher
 	publisher.env.Network = congestedNetwork{publisher.env.Network}
@@ -152,6 +158,7 @@ func TestDroppedBroadcastIsRepeatedDespiteAQueue(t *testing.T) {
 }
 
 func TestLoadReportsShareBroadcasts(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	c.RunFor(2 * time.Second)
 	messageCount, entryCount := 0, 0
@@ -176,6 +183,7 @@ func TestLoadReportsShareBroadcasts(t *testing.T) {
 }
 
 func TestFetchIsAnsweredOnceAt500Kilobits(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	c.Isolate("n3")
 	const byteCount = 400 << 10

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOutageKeepsADrainOrCancellationThatTheNodeHasMissed(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	member := c.services["n3"].env.Self
 	for _, test := range []struct {
@@ -27,6 +28,7 @@ func TestOutageKeepsADrainOrCancellationThatTheNodeHasMissed(t *testing.T) {
 }
 
 func TestMissedDrainOrCancellationOutlastsTheNodesRemoval(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	member := c.services["n3"].env.Self
 	requireStatusAfterRemoval := func(operation controlstate.Operation, expected controlstate.NodeStatus) {

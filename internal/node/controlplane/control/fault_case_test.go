@@ -12,6 +12,7 @@ import (
 )
 
 func TestFaultCase04CorruptControlSnapshot(t *testing.T) {
+	t.Parallel()
 	flipSnapshotBit := func(c *testCluster, name string) {
 		store := c.Host(name).Env().Store
 		stream := store.ListStreams(platform.SpaceControl)[0]
@@ -50,6 +51,7 @@ func TestFaultCase04CorruptControlSnapshot(t *testing.T) {
 
 // Writes are at least one 10 ms fsync or 20 ms hop apart, and a crash keeps a random prefix of the unsynced ones.
 func TestFaultCase06PowerLossDuringSubmission(t *testing.T) {
+	t.Parallel()
 	outcomeCounts := map[string]int{}
 	for delay := time.Duration(0); delay < 300*time.Millisecond; delay += 4 * time.Millisecond {
 		c := startCluster(t, uint64(delay), 4, 3)
@@ -68,6 +70,7 @@ func TestFaultCase06PowerLossDuringSubmission(t *testing.T) {
 }
 
 func TestFaultCase06PowerLossDuringBootstrap(t *testing.T) {
+	t.Parallel()
 	t.Run("with join addresses", func(t *testing.T) { checkPowerLossDuringBootstrap(t, "n0", "n1", "n2") })
 	t.Run("without", func(t *testing.T) { checkPowerLossDuringBootstrap(t, "n0") })
 }
@@ -91,6 +94,7 @@ func checkPowerLossDuringBootstrap(t *testing.T, joinAddresses ...string) {
 }
 
 func TestFaultCase08NodesReturnWithOtherAddresses(t *testing.T) {
+	t.Parallel()
 	names := nameNodes(0, 8)
 	for kind, chooseAddress := range map[string]func(index int) string{
 		"swapped": func(index int) string { return names[(index+3)%len(names)] },
@@ -120,6 +124,7 @@ func TestFaultCase08NodesReturnWithOtherAddresses(t *testing.T) {
 }
 
 func TestFaultCase09PartitionOutlastsJoinNodes(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 9, 5)
 	minority := []string{"n3", "n4", "n5", "n6"}
 	for _, name := range nameNodes(9, 12) {

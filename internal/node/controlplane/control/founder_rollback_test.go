@@ -8,6 +8,7 @@ import (
 )
 
 func TestRolledBackFounderTrustsNoPeerThatLostItsState(t *testing.T) {
+	t.Parallel()
 	for _, isPeerWiped := range []bool{true, false} {
 		c := startCluster(t, 1, 2, 1)
 		founderImage, peerImage := c.Host("n0").CopyDisk(), c.Host("n1").CopyDisk()

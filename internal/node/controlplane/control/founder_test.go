@@ -16,6 +16,7 @@ func (c *testCluster) inspectQuorum(name string) (status QuorumStatus) {
 }
 
 func TestRolledBackFounderAdmitsNoNode(t *testing.T) {
+	t.Parallel()
 	for name, joinAddresses := range map[string]struct{ founder, added []string }{
 		"all name members":                 {[]string{"n1", "n2"}, []string{"n0", "n1", "n2"}},
 		"only the founder names a member":  {[]string{"n1", "n5", "n6"}, []string{"n0"}},
@@ -55,6 +56,7 @@ func TestRolledBackFounderAdmitsNoNode(t *testing.T) {
 }
 
 func TestRestartedFounderIsConfirmedOnlyWhenItsJoinAddressesAnswer(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1)
 	c.addNode("n0", "n1")
 	c.addNode("n1", "n0")
@@ -73,6 +75,7 @@ func TestRestartedFounderIsConfirmedOnlyWhenItsJoinAddressesAnswer(t *testing.T)
 }
 
 func TestBootstrapConfirmsARestartedFounderWithoutJoinAddresses(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 1, 1)
 	clusterID := c.services["n0"].state.ClusterID()
 	c.crashNodes("n0")
@@ -87,6 +90,7 @@ func TestBootstrapConfirmsARestartedFounderWithoutJoinAddresses(t *testing.T) {
 }
 
 func TestInspectQuorumNamesSilentVoters(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 6, 5)
 	require.Equal(t, QuorumStatus{HasQuorum: true}, c.inspectQuorum("n5"))
 	c.crashNodes("n4")

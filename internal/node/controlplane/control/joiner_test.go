@@ -16,6 +16,7 @@ func (c *testCluster) getRecord(name string) controlstate.Node {
 }
 
 func TestChangedAddressesAreRecordedAndKeepADrain(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 7, 5)
 	c.mustPropose("n0", controlstate.Drain{Member: c.services["n6"].env.Self})
 	for _, name := range nameNodes(0, 7) {
@@ -38,6 +39,7 @@ func TestChangedAddressesAreRecordedAndKeepADrain(t *testing.T) {
 }
 
 func TestAddressChangeKeepsADrainThatTheNodeHasNotSeen(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 7, 5)
 	c.Isolate("n6")
 	c.mustPropose("n0", controlstate.Drain{Member: c.services["n6"].env.Self})
@@ -50,6 +52,7 @@ func TestAddressChangeKeepsADrainThatTheNodeHasNotSeen(t *testing.T) {
 }
 
 func TestProcessStopsJoiningWhenTheOneThatItReplacedRejoins(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	original := c.getRecord("n3")
 	c.crashNodes("n3")

@@ -13,6 +13,7 @@ import (
 
 // The request is that of a client without a record of the first bootstrap.
 func TestWipedIsolatedFounderRefusesAnotherBootstrap(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 3, 3)
 	c.Host("n0").WipeDisk()
 	c.Isolate("n0")
@@ -21,6 +22,7 @@ func TestWipedIsolatedFounderRefusesAnotherBootstrap(t *testing.T) {
 }
 
 func TestRetryWithoutAnEpochIsRecognizedAfterManyOtherRequests(t *testing.T) {
+	t.Parallel()
 	state := controlstate.NewState()
 	state.Apply(newCreation(1))
 	setPaused := func(requestID uint64, isPaused bool) {
@@ -36,6 +38,7 @@ func TestRetryWithoutAnEpochIsRecognizedAfterManyOtherRequests(t *testing.T) {
 }
 
 func TestFencedNodeIsIgnoredAfterAVoterOfAnEarlierReleaseAdmitsIt(t *testing.T) {
+	t.Parallel()
 	c := startClusterRecoveredByAnEarlierRelease(t)
 	downgrade := c.Intercept
 	c.Intercept = func(packet sim.Packet) bool {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestBootstrapSucceedsOnce(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 3, 3)
 	require.Equal(t, errcode.AlreadyExists, errcode.Of(c.bootstrap("n0")))
 
@@ -28,6 +29,7 @@ func TestBootstrapSucceedsOnce(t *testing.T) {
 }
 
 func TestConcurrentBootstrapsFoundOneCluster(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1)
 	for _, name := range nameNodes(0, 3) {
 		c.addNode(name, "n0")
@@ -39,6 +41,7 @@ func TestConcurrentBootstrapsFoundOneCluster(t *testing.T) {
 }
 
 func TestNodesOfDifferentClustersIgnoreEachOther(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 3, 3)
 	c.crashNodes("n0")
 	c.Host("n0").WipeDisk()
@@ -54,6 +57,7 @@ func TestNodesOfDifferentClustersIgnoreEachOther(t *testing.T) {
 }
 
 func TestNodeThatIsWronglyDownLearnsItWithinOneSecond(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"n4", "n9"} {
 		for _, outage := range []time.Duration{0, 130 * time.Millisecond, 400 * time.Millisecond, 2 * time.Second, time.Minute} {
 			t.Run(fmt.Sprint(name, "/", outage), func(t *testing.T) {
@@ -71,6 +75,7 @@ func TestNodeThatIsWronglyDownLearnsItWithinOneSecond(t *testing.T) {
 }
 
 func TestDrainSurvivesFalseVerdict(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	c.mustPropose("n3", controlstate.Drain{Member: c.services["n3"].env.Self})
 	c.markDown("n0", "n3")
@@ -81,6 +86,7 @@ func TestDrainSurvivesFalseVerdict(t *testing.T) {
 }
 
 func TestRevokedNodeCannotRejoin(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	c.requireSuccess(c.submit("n0", 0, controlstate.Revoke{Name: "n3"}))
 	c.crashNodes("n3")
@@ -92,6 +98,7 @@ func TestRevokedNodeCannotRejoin(t *testing.T) {
 }
 
 func TestClusterOutlivesAllOriginalNodes(t *testing.T) {
+	t.Parallel()
 	// Two of three voters commit only after the third has been silent for 7 s.
 	t.Run("three voters", func(t *testing.T) { replaceAllNodes(t, 3, 7*time.Second+requestTimeout) })
 	t.Run("four voters", func(t *testing.T) { replaceAllNodes(t, 4, requestTimeout) })
@@ -118,6 +125,7 @@ func replaceAllNodes(t *testing.T, voterCount int, proposalTimeout time.Duration
 }
 
 func TestClusterRestartsAfterEveryNodeLosesPower(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct{ nodeCount, voterCount int }{{3, 1}, {3, 3}, {9, 5}, {30, 15}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			c := startCluster(t, 1, size.nodeCount, size.voterCount)

@@ -46,6 +46,7 @@ func executeRequestBurst(t *testing.T, hasTransport bool) {
 }
 
 func TestResendsStayWithAVoterThatHasTheRequest(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 6, 5)
 	forwardCounts := map[string]int{}
 	c.interceptControl(func(packet sim.Packet, envelope *controlpb.Envelope) bool {
@@ -67,6 +68,7 @@ func TestResendsStayWithAVoterThatHasTheRequest(t *testing.T) {
 }
 
 func TestSubmissionPrecedesQueuedLoadReports(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 3, 3)
 	reportCount := 0
 	for range 100 {
@@ -78,6 +80,7 @@ func TestSubmissionPrecedesQueuedLoadReports(t *testing.T) {
 }
 
 func TestResendsOfALongProposalBackOff(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	forwardCount := 0
 	c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool {
@@ -100,6 +103,7 @@ func TestResendsOfALongProposalBackOff(t *testing.T) {
 }
 
 func TestBackoffEndsWithAnOutage(t *testing.T) {
+	t.Parallel()
 	for outage := 8 * time.Second; outage <= 12*time.Second; outage += time.Second {
 		c := startCluster(t, 1, 8, 5)
 		c.RunFor(2 * time.Second)
@@ -112,6 +116,7 @@ func TestBackoffEndsWithAnOutage(t *testing.T) {
 }
 
 func TestLearnerCatchesUpWhenItsOverloadEnds(t *testing.T) {
+	t.Parallel()
 	// The durations end the overload during a tick, during the wait for entries in transit, and during a Fetch.
 	for duration := 3 * time.Second; duration <= 40*time.Second; duration += 3 * time.Second {
 		c := startCluster(t, 1, 4, 3)

@@ -31,6 +31,7 @@ func (c *testCluster) clearGenerationFounder(state *controlstate.State) {
 }
 
 func TestNodeOfEarlierClusterLeavesQuorumIntact(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5, 5)
 	for range 3 { // The earlier cluster gets the higher configuration epoch.
 		c.setVoters(nameNodes(0, 4)...)
@@ -54,6 +55,7 @@ func TestNodeOfEarlierClusterLeavesQuorumIntact(t *testing.T) {
 }
 
 func TestMessageWithoutOriginNeedsKnownPeerAndEarlierProtocolVersion(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1)
 	c.addNode("n0")
 	c.addNode("n1", "n0")
@@ -70,6 +72,7 @@ func TestMessageWithoutOriginNeedsKnownPeerAndEarlierProtocolVersion(t *testing.
 
 // n5 has missed the revocation of n6, enters a new generation, and then meets the restarted cluster.
 func TestGenerationWithoutAuthorizationIsIgnored(t *testing.T) {
+	t.Parallel()
 	for name, startGeneration := range map[string]func(c *testCluster){
 		"on a revoked node": func(c *testCluster) {
 			_, err := c.forceRecovery("n6", false)

@@ -42,6 +42,7 @@ func startMixedCluster(t *testing.T) *testCluster {
 }
 
 func TestForceRecoveryIsRefusedWhileAReachableNodeRunsAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	c := startMixedCluster(t)
 	_, err := c.forceRecovery("n0", false)
 	require.ErrorContains(t, err, "[n3] run an earlier release")
@@ -51,6 +52,7 @@ func TestForceRecoveryIsRefusedWhileAReachableNodeRunsAnEarlierRelease(t *testin
 }
 
 func TestNodeOfAnEarlierReleaseJoinsARecoveredClusterOnlyAfterItsUpgrade(t *testing.T) {
+	t.Parallel()
 	c := startMixedCluster(t)
 	c.crashNodes("n3")
 	c.mustForceRecovery("n0")
@@ -77,6 +79,7 @@ func startClusterRecoveredByAnEarlierRelease(t *testing.T) *testCluster {
 }
 
 func TestNodeOfAnEarlierReleaseIsIgnoredAfterARecoveryByAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	for _, isRemoved := range []bool{false, true} {
 		c := startClusterRecoveredByAnEarlierRelease(t)
 		recovered := c.services["n0"]
@@ -97,6 +100,7 @@ func TestNodeOfAnEarlierReleaseIsIgnoredAfterARecoveryByAnEarlierRelease(t *test
 }
 
 func TestWipedOrNewNodeOfAnEarlierReleaseJoinsAfterARecoveryByAnEarlierRelease(t *testing.T) {
+	t.Parallel()
 	c := startClusterRecoveredByAnEarlierRelease(t)
 	c.Host("n3").WipeDisk()
 	c.startNodes("n3")

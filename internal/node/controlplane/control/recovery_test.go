@@ -22,6 +22,7 @@ func (c *testCluster) forceRecovery(name string, isDryRun bool) (report Recovery
 }
 
 func TestForceRecoveryIsRefusedWithQuorumOrWithoutCluster(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 5, 3)
 	c.crashNodes("n0")
 	_, err := c.forceRecovery("n4", false)
@@ -32,6 +33,7 @@ func TestForceRecoveryIsRefusedWithQuorumOrWithoutCluster(t *testing.T) {
 }
 
 func TestForceRecoveryKeepsWhatAnySurvivorStored(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 7, 3)
 	c.Isolate("n6")
 	id := ident.NewTaskID(1, 0, 0)
@@ -61,6 +63,7 @@ func TestForceRecoveryKeepsWhatAnySurvivorStored(t *testing.T) {
 }
 
 func TestForceRecoveryFencesOldQuorum(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 8, 3)
 	id := ident.NewTaskID(1, 0, 0)
 	c.mustPropose("n5", newCreation(1), controlstate.Assign{Task: id, Owner: c.services["n5"].env.Self})
@@ -84,6 +87,7 @@ func TestForceRecoveryFencesOldQuorum(t *testing.T) {
 }
 
 func TestForceRecoveryOnBothSidesConverges(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 9, 3)
 	c.crashNodes(nameNodes(0, 3)...)
 	c.partitionNodes(nameNodes(3, 6)...)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestExpiredRequestIsDefiniteOnlyIfItWasSentOnce(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	epoch := c.services["n3"].state.ConfigEpoch()
 	submitAtEpoch := func(requestID uint64) (result error) {

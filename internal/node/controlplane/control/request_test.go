@@ -14,6 +14,7 @@ import (
 )
 
 func TestSubmitIsRefusedWithoutQuorumAndResumesWithIt(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"n0", "n7"} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 1, 8, 5)
@@ -33,12 +34,14 @@ func TestSubmitIsRefusedWithoutQuorumAndResumesWithIt(t *testing.T) {
 }
 
 func TestSubmitOnIsolatedLearnerIsRefused(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	c.Isolate("n3")
 	require.Equal(t, errcode.NoQuorum, errcode.Of(c.submit("n3", 1, newCreation(1)).err))
 }
 
 func TestOutcomeStaysUnknownUntilResolved(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 6, 3)
 	c.interceptControl(func(_ sim.Packet, envelope *controlpb.Envelope) bool {
 		if envelope.GetForward() != nil {
@@ -56,6 +59,7 @@ func TestOutcomeStaysUnknownUntilResolved(t *testing.T) {
 }
 
 func TestRetryReturnsFirstResultsAcrossNodesAndBarriers(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 6, 3)
 	operations := []controlstate.Operation{controlstate.DeletePipeline{ID: 1}, newCreation(1)}
 	attempts := []*outcome{c.startSubmit("n0", 7, operations...), c.startSubmit("n1", 7, operations...), c.submit("n5", 7, operations...)}
@@ -72,6 +76,7 @@ func TestRetryReturnsFirstResultsAcrossNodesAndBarriers(t *testing.T) {
 }
 
 func TestSubmitNeedsThreeNodes(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 2, 1)
 	require.Equal(t, errcode.InsufficientReplicas, errcode.Of(c.submit("n1", 1, newCreation(1)).err))
 	c.addNode("n2", "n1")
@@ -96,6 +101,7 @@ func TestSubmitNeedsThreeNodes(t *testing.T) {
 }
 
 func TestSubmitIsRefusedByTwoOfThreeVoters(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 3, 3)
 	c.crashNodes("n2")
 	require.Equal(t, errcode.InsufficientReplicas, errcode.Of(c.submit("n1", 1, newCreation(1)).err))
@@ -106,18 +112,21 @@ func TestSubmitIsRefusedByTwoOfThreeVoters(t *testing.T) {
 }
 
 func TestSubmitWithoutClusterIsRefused(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(t, 1)
 	c.addNode("n0")
 	require.Equal(t, errcode.NoQuorum, errcode.Of(c.submit("n0", 1, newCreation(1)).err))
 }
 
 func TestRequestSizeLimit(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	c.requireSuccess(c.submit("n3", 1, c.newLargeCreation(1, maxRequestBytes-256)))
 	require.Equal(t, errcode.TooLarge, errcode.Of(c.submit("n3", 2, c.newLargeCreation(2, maxRequestBytes)).err))
 }
 
 func TestConfirmDeletedDoesNotTrustStaleView(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	confirmDeleted := func() (isDeleted bool) {
 		o := &outcome{}
@@ -136,6 +145,7 @@ func TestConfirmDeletedDoesNotTrustStaleView(t *testing.T) {
 }
 
 func TestConcurrentRequestsShareCommands(t *testing.T) {
+	t.Parallel()
 	const requestCount = 500
 	c := startCluster(t, 1, 4, 3)
 	instancesBefore := c.services["n0"].group.InstanceCount()
@@ -151,6 +161,7 @@ func TestConcurrentRequestsShareCommands(t *testing.T) {
 }
 
 func TestBarrierBoundsConsensusLog(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	voter := c.services["n1"]
 	voters, epoch := voter.state.Voters(), voter.state.ConfigEpoch()
@@ -164,6 +175,7 @@ func TestBarrierBoundsConsensusLog(t *testing.T) {
 }
 
 func TestVoterWithoutQuorumDropsObsoleteProposals(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 3, 3)
 	c.Isolate("n0")
 	for id := range ident.PipelineID(5) {
@@ -176,6 +188,7 @@ func TestVoterWithoutQuorumDropsObsoleteProposals(t *testing.T) {
 }
 
 func TestSubmissionsWithoutAnIDDoNotEvictThoseOfUsers(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 3, 3)
 	c.requireSuccess(c.submit("n0", 1, newCreation(1)))
 	c.setVoters("n1", "n0", "n2")

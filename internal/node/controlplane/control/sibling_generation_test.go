@@ -14,6 +14,7 @@ func (c *testCluster) mustForceRecovery(name string) {
 }
 
 func TestUnrelatedRecoveryDoesNotReplaceAGenerationWithThreeVoters(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 7, 7)
 	c.crashNodes(nameNodes(0, 6)...)
 	for c.services["n6"].state.Generation() <= maxGenerationStep {
@@ -36,6 +37,7 @@ func TestUnrelatedRecoveryDoesNotReplaceAGenerationWithThreeVoters(t *testing.T)
 }
 
 func TestNodeOfARecoveredGenerationAdoptsItsDescendants(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 7, 7)
 	c.crashNodes(nameNodes(3, 7)...)
 	c.mustForceRecovery("n0")
@@ -53,6 +55,7 @@ func TestNodeOfARecoveredGenerationAdoptsItsDescendants(t *testing.T) {
 }
 
 func TestSoleVoterThatRestartsAfterARecoveryNamesAWorkingRemedy(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 4)
 	c.crashNodes("n0", "n1") // n0 is the join address of the others.
 	c.mustForceRecovery("n2")

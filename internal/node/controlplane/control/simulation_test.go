@@ -34,6 +34,7 @@ type taskEpoch struct {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := &faultSimulation{testCluster: startCluster(t, seed, 10, 5), owners: map[taskEpoch]ident.Member{}}

@@ -9,6 +9,7 @@ import (
 
 // The replacement of n2 has joined before the verdict on n2 has committed.
 func TestSmallConfigurationDoesNotGrowWithASilentVoter(t *testing.T) {
+	t.Parallel()
 	c := startCluster(t, 1, 4, 3)
 	c.crashNodes("n2")
 	service := c.services["n0"]

@@ -38,6 +38,7 @@ func measureCurvePoint(t *testing.T, radio fleettest.Radio, timeout time.Duratio
 }
 
 func TestFieldRadioMeetsDetectionAndFalseVerdictLimits(t *testing.T) {
+	t.Parallel()
 	point := measureCurvePoint(t, fleettest.FieldRadio, 0, 200)
 	require.Less(t, point.p50, 410*time.Millisecond)
 	require.Less(t, point.p99, 550*time.Millisecond)
@@ -45,12 +46,14 @@ func TestFieldRadioMeetsDetectionAndFalseVerdictLimits(t *testing.T) {
 }
 
 func TestDegradedRadioMeetsDetectionAndFalseVerdictLimits(t *testing.T) {
+	t.Parallel()
 	point := measureCurvePoint(t, fleettest.DegradedRadio, 0, 80)
 	require.Less(t, point.p99, 1500*time.Millisecond)
 	require.Less(t, float64(point.falseCount), 0.005*float64(point.fadeCount))
 }
 
 func TestDetectionCurve(t *testing.T) {
+	t.Parallel()
 	if *curveFaultCount == 0 {
 		t.Skip("a measurement: run with -v -curve-faults 600")
 	}

@@ -21,6 +21,7 @@ const suspect = "n020"
 func startFieldFleet(t *testing.T) *testFleet { return startFleet(t, 1, 30, 9, fleettest.FieldRadio) }
 
 func TestCrashIsDetectedInSmallClusters(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct{ nodeCount, voterCount int }{{2, 1}, {3, 3}, {4, 3}, {5, 5}, {12, 9}} {
 		t.Run(fmt.Sprint(size.nodeCount), func(t *testing.T) {
 			for seed := range uint64(10) {
@@ -36,12 +37,14 @@ func TestCrashIsDetectedInSmallClusters(t *testing.T) {
 }
 
 func TestFailedObserversDelayVerdictSlightly(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	fleet.Disconnect(append(fleet.listObservers(suspect)[:3], suspect)...)
 	fleet.waitForVerdicts(650*time.Millisecond, suspect)
 }
 
 func TestFailedDecidersAreReplacedByFurtherVoters(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	fleet.Authority.HasQuorum = false // The failed deciders keep their ranks.
 	fleet.Disconnect(append(fleet.listFirstVoters(suspect), suspect)...)
@@ -49,6 +52,7 @@ func TestFailedDecidersAreReplacedByFurtherVoters(t *testing.T) {
 }
 
 func TestAuditDetectsNodeThatFailsWithAllObserversAndItsAuditor(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 60, 15, fleettest.FieldRadio)
 	names := append(fleet.listObservers(suspect), suspect, fleet.listFirstVoters(suspect)[0])
 	slices.Sort(names)
@@ -58,6 +62,7 @@ func TestAuditDetectsNodeThatFailsWithAllObserversAndItsAuditor(t *testing.T) {
 }
 
 func TestAuditDetectsNodeThatFailsBeforeItsFirstHeartbeat(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{3, 30} {
 		fleet := startFleet(t, 1, nodeCount, min(nodeCount, 9), fleettest.FieldRadio)
 		host := fleet.AddNode()
@@ -67,6 +72,7 @@ func TestAuditDetectsNodeThatFailsBeforeItsFirstHeartbeat(t *testing.T) {
 }
 
 func TestNodeWithoutObserversChoosesThemAtItsNextHeartbeat(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 1, 1, fleettest.FieldRadio)
 	sender := newHeartbeatSender(fleet.Hosts()[0].Env(), fleet.Authority.State())
 	now := sender.env.Clock.Now()
@@ -80,6 +86,7 @@ func TestNodeWithoutObserversChoosesThemAtItsNextHeartbeat(t *testing.T) {
 }
 
 func TestAuditDetectsNodeThatSendsButDoesNotReceive(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"n000", suspect} {
 		fleet := startFieldFleet(t)
 		for _, host := range fleet.Hosts() {
@@ -92,6 +99,7 @@ func TestAuditDetectsNodeThatSendsButDoesNotReceive(t *testing.T) {
 }
 
 func TestRestartIsVerdictOnPreviousIncarnation(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	previous := fleet.Host(suspect).Env().Self
 	fleet.Authority.ViewDelay = time.Hour // No decider learns of the new join.
@@ -102,6 +110,7 @@ func TestRestartIsVerdictOnPreviousIncarnation(t *testing.T) {
 }
 
 func TestBadLinksEvictNobodyWhileOneDeciderHearsSuspect(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	deciders := fleet.listFirstVoters(suspect)
 	for _, name := range append(fleet.listObservers(suspect), deciders[:2]...) {
@@ -114,6 +123,7 @@ func TestBadLinksEvictNobodyWhileOneDeciderHearsSuspect(t *testing.T) {
 }
 
 func TestOneBadLinkEvictsNobodyOfThreeNodes(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 3, 3, fleettest.FieldRadio)
 	fleet.blockBothWays("n000", "n001")
 	fleet.RunFor(time.Minute)
@@ -121,6 +131,7 @@ func TestOneBadLinkEvictsNobodyOfThreeNodes(t *testing.T) {
 }
 
 func TestMinorityAccusesNobodyDuringOrAfterPartition(t *testing.T) {
+	t.Parallel()
 	minority := []string{"n000", "n001", "n002", "n003", "n010", "n011", "n012", "n013", "n014", "n015", "n016", "n017"}
 	for duration := 400 * time.Millisecond; duration < 8*time.Second; duration = duration * 21 / 20 {
 		fleet := startFleet(t, uint64(duration), 30, 9, fleettest.FieldRadio)
@@ -133,6 +144,7 @@ func TestMinorityAccusesNobodyDuringOrAfterPartition(t *testing.T) {
 }
 
 func TestResumedNodesAccuseNobody(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	for _, duration := range []time.Duration{200 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second} {
 		for _, host := range fleet.Hosts() {
@@ -151,6 +163,7 @@ func TestResumedNodesAccuseNobody(t *testing.T) {
 }
 
 func TestTimeoutAdaptsToFadesThatRoundTripTimeDoesNotPredict(t *testing.T) {
+	t.Parallel()
 	radio := fleettest.FieldRadio
 	radio.MaxFade, radio.MeanFadeInterval = 600*time.Millisecond, 30*time.Second
 	fleet := startFleet(t, 1, 30, 9, radio)
@@ -168,6 +181,7 @@ func TestTimeoutAdaptsToFadesThatRoundTripTimeDoesNotPredict(t *testing.T) {
 }
 
 func TestOutagesThatEndDoNotInflateTimeout(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	for range 20 {
 		fleet.runOutage(time.Second+fleet.DrawDuration(time.Second), 2*time.Second, fleet.DrawNames(1)...)
@@ -183,6 +197,7 @@ func TestOutagesThatEndDoNotInflateTimeout(t *testing.T) {
 }
 
 func TestNoticesReachDependentsAndExpire(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	const upstream, standby, downstream, followed, unrelated = "n010", "n011", "n012", "n013", "n014"
 	assignStage := func(stageIndex int, owner, standby string) controlstate.Operation {
@@ -221,6 +236,7 @@ func TestNoticesReachDependentsAndExpire(t *testing.T) {
 }
 
 func TestNoticeAboutEarlierJoinIsIgnored(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	node, _ := fleet.Authority.State().Node(suspect)
 	notice := &detectorpb.Notice{Member: node.Member.Encode(), JoinCount: node.JoinCount, Health: uint32(Failed)}
@@ -236,6 +252,7 @@ func TestNoticeAboutEarlierJoinIsIgnored(t *testing.T) {
 }
 
 func TestMalformedMessagesCauseNoVerdict(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	member := fleet.Host(suspect).Env().Self.Encode()
 	for _, envelope := range []*detectorpb.Envelope{
@@ -257,6 +274,7 @@ func TestMalformedMessagesCauseNoVerdict(t *testing.T) {
 }
 
 func TestIdleTrafficPerNodeIsIndependentOfClusterSize(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{20, 200} {
 		fleet := startFleet(t, 1, nodeCount, 15, fleettest.FieldRadio)
 		startCount := fleet.Traffic().MessageCount
@@ -266,6 +284,7 @@ func TestIdleTrafficPerNodeIsIndependentOfClusterSize(t *testing.T) {
 }
 
 func TestSameSeedGivesSameTraffic(t *testing.T) {
+	t.Parallel()
 	computeDigest := func() uint64 {
 		fleet := startFieldFleet(t)
 		fleet.StartFades()
@@ -276,6 +295,7 @@ func TestSameSeedGivesSameTraffic(t *testing.T) {
 }
 
 func TestTimeoutReturnsToBaselineAfterAnEpisodeOfStalls(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	for index := range 60 {
 		fleet.runOutage(500*time.Millisecond+time.Duration(index)*5*time.Millisecond, 500*time.Millisecond, fleet.DrawNames(1)...)
@@ -289,6 +309,7 @@ func TestTimeoutReturnsToBaselineAfterAnEpisodeOfStalls(t *testing.T) {
 }
 
 func TestMinorityOfVotersDoesNotRaiseTheTimeoutOfTheOthers(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	for index := range 3 {
 		timing := fleet.detectors[fleettest.FormatName(index)].timing
@@ -304,6 +325,7 @@ func TestMinorityOfVotersDoesNotRaiseTheTimeoutOfTheOthers(t *testing.T) {
 }
 
 func TestFleetThatLacksCPUTimeEvictsNobodyAndThenDetectsQuickly(t *testing.T) {
+	t.Parallel()
 	fleet := startFieldFleet(t)
 	for round := range 20 {
 		for index, host := range fleet.Hosts() {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestLearnedTimeoutForgetsAnEpisodeOfLongSilences(t *testing.T) {
+	t.Parallel()
 	var estimate timing
 	var now time.Duration
 	addSilences := func(count int, duration time.Duration) {
@@ -38,6 +39,7 @@ func (*laggingNetwork) QueueDelay() time.Duration          { return 0 }
 func (n *laggingNetwork) InboxDelay() time.Duration        { return n.inboxDelay }
 
 func TestSilencesOfAnOverloadAreForgottenSoonAfterIt(t *testing.T) {
+	t.Parallel()
 	const silence = 600 * time.Millisecond
 	for inboxDelay, isKept := range map[time.Duration]bool{0: true, 200 * time.Millisecond: false} {
 		network := &laggingNetwork{inboxDelay: inboxDelay}

@@ -56,6 +56,7 @@ func (c *cluster) verifySubject(earlier ident.Member) (verdict Verdict) {
 }
 
 func TestIntactDiskNeedsAMajorityOfObservers(t *testing.T) {
+	t.Parallel()
 	for absentCount, expected := range []Verdict{Intact, Intact, Intact, Unknown} {
 		c := startCluster()
 		first := c.subject.Env().Self
@@ -69,6 +70,7 @@ func TestIntactDiskNeedsAMajorityOfObservers(t *testing.T) {
 }
 
 func TestAbsentObserversAreNotAwaited(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		stopped, absent []string
 		isRolledBack    bool
@@ -94,6 +96,7 @@ func TestAbsentObserversAreNotAwaited(t *testing.T) {
 }
 
 func TestPowerLossDuringAMarkIsNoRollback(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 60*time.Millisecond; delay += 3 * time.Millisecond {
 		c := startCluster()
 		first := c.subject.Env().Self
@@ -106,6 +109,7 @@ func TestPowerLossDuringAMarkIsNoRollback(t *testing.T) {
 }
 
 func TestMarksDuringTheVerificationAreNoRollback(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	first := c.subject.Env().Self
 	c.restartAll()
@@ -119,6 +123,7 @@ func TestMarksDuringTheVerificationAreNoRollback(t *testing.T) {
 }
 
 func TestRollbackStaysDetectableAndSparesLaterIncarnations(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	first, image := c.subject.Env().Self, c.subject.CopyDisk()
 	c.write()
@@ -136,6 +141,7 @@ func TestRollbackStaysDetectableAndSparesLaterIncarnations(t *testing.T) {
 }
 
 func TestRollbackOfAWholeIncarnationIsDetected(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	first, image := c.subject.Env().Self, c.subject.CopyDisk()
 	c.restartAll()
@@ -148,6 +154,7 @@ func TestRollbackOfAWholeIncarnationIsDetected(t *testing.T) {
 }
 
 func TestLostMarkIsRepeatedAndIdleNodeSendsNothing(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	c.Isolate("n0")
 	c.write()
@@ -161,6 +168,7 @@ func TestLostMarkIsRepeatedAndIdleNodeSendsNothing(t *testing.T) {
 }
 
 func TestDownObserverIsNotReplacedByAnotherDownNode(t *testing.T) {
+	t.Parallel()
 	world, authority := sim.NewWorld(1), controltest.NewAuthority()
 	var subject *Service
 	for index := range 3 * observerCount {

@@ -24,6 +24,7 @@ func (c *cluster) restartSubject(restartCount int) {
 }
 
 func TestOutlivedDuplicateAgentIsNoRollback(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	original, duplicate := c.subject.Env().Self, c.subject.Env().Self
 	duplicate.Incarnation++
@@ -38,6 +39,7 @@ func TestOutlivedDuplicateAgentIsNoRollback(t *testing.T) {
 }
 
 func TestRollbackIsDetectedWithAFullHistory(t *testing.T) {
+	t.Parallel()
 	for _, lostStartCount := range []int{1, 2 * maxHistoryLength} {
 		c := startCluster()
 		c.restartSubject(maxHistoryLength + 1)
@@ -51,6 +53,7 @@ func TestRollbackIsDetectedWithAFullHistory(t *testing.T) {
 }
 
 func TestDisplacedIncarnationIsNoRollback(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	first := c.subject.Env().Self
 	c.Isolate("n0")
@@ -61,6 +64,7 @@ func TestDisplacedIncarnationIsNoRollback(t *testing.T) {
 }
 
 func TestRollbackWithAFullHistoryIsDetectedWithoutStartCounts(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	c.restartSubject(maxHistoryLength + 1)
 	lost := c.subject.Env().Self
@@ -71,6 +75,7 @@ func TestRollbackWithAFullHistoryIsDetectedWithoutStartCounts(t *testing.T) {
 }
 
 func TestOutdatedMajorityDoesNotOvertakeALaterMark(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	first, image := c.subject.Env().Self, c.subject.CopyDisk()
 	for _, name := range []string{"n1", "n2", "n3", "n4"} {
@@ -87,6 +92,7 @@ func TestOutdatedMajorityDoesNotOvertakeALaterMark(t *testing.T) {
 }
 
 func TestObserversThatTheOldDiskDoesNotNameAreAsked(t *testing.T) {
+	t.Parallel()
 	c, authority := &cluster{World: sim.NewWorld(1), services: map[string]*Service{}}, controltest.NewAuthority()
 	for index := range 4 * observerCount {
 		c.AddHost(fmt.Sprint("n", index), func(env platform.Env) {
@@ -109,6 +115,7 @@ func TestObserversThatTheOldDiskDoesNotNameAreAsked(t *testing.T) {
 }
 
 func TestRollbackIsDetectedAfterLaterStartsHaveFilledTheHistory(t *testing.T) {
+	t.Parallel()
 	for _, restartCount := range []int{maxHistoryLength, 3 * maxArchivePageLength} {
 		for _, lostStartCount := range []int{0, 1, 2 * maxHistoryLength} {
 			c := startCluster()
@@ -131,6 +138,7 @@ func TestRollbackIsDetectedAfterLaterStartsHaveFilledTheHistory(t *testing.T) {
 }
 
 func TestIntactDiskIsConfirmedAfterAnyNumberOfStarts(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	c.restartSubject(3)
 	earlier := c.subject.Env().Self
@@ -140,6 +148,7 @@ func TestIntactDiskIsConfirmedAfterAnyNumberOfStarts(t *testing.T) {
 }
 
 func TestReportsAboutARecentIncarnationOmitTheArchive(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	c.restartSubject(maxArchivePageLength)
 	earlier := c.subject.Env().Self
@@ -151,6 +160,7 @@ func TestReportsAboutARecentIncarnationOmitTheArchive(t *testing.T) {
 }
 
 func TestDuplicateAgentsThatFillTheHistoryAreNoRollback(t *testing.T) {
+	t.Parallel()
 	c := startCluster()
 	original, duplicate := c.subject.Env().Self, c.subject.Env().Self
 	for range 2 * maxHistoryLength {

@@ -33,6 +33,7 @@ func (c *cluster) commitAndRollBack(rolledBack ...int) {
 }
 
 func TestIntactMajorityResumesAfterPowerLoss(t *testing.T) {
+	t.Parallel()
 	for voterCount := 4; voterCount <= MaxVoters; voterCount++ {
 		sizes := newQuorums(voterCount)
 		for returnCount := sizes.regular; returnCount < sizes.enlarged; returnCount++ {
@@ -49,6 +50,7 @@ func TestIntactMajorityResumesAfterPowerLoss(t *testing.T) {
 
 // Voter 2 alone still has the write, and answers last. No disk mark reveals the rollback.
 func TestFourOfFiveVotersSurviveAnUndetectedRollback(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 5)
 	c.commitAndRollBack(1)
 	c.hosts[2].SyncDelay = 20 * syncDelay
@@ -58,6 +60,7 @@ func TestFourOfFiveVotersSurviveAnUndetectedRollback(t *testing.T) {
 }
 
 func TestRolledBackVotersWaitForTheAbsentIntactOne(t *testing.T) {
+	t.Parallel()
 	for _, rolledBack := range [][]int{{2}, {1, 2}} {
 		t.Run(fmt.Sprint(rolledBack), func(t *testing.T) {
 			c := newCluster(t, 1, 5, 5)
@@ -75,6 +78,7 @@ func TestRolledBackVotersWaitForTheAbsentIntactOne(t *testing.T) {
 }
 
 func TestRestartedVotersJoinAnUnrestartedOneOnlyWithConfirmedDisks(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 5)
 	c.executeWrite(0, 0)
 	c.hosts[0].Crash()
@@ -90,6 +94,7 @@ func TestRestartedVotersJoinAnUnrestartedOneOnlyWithConfirmedDisks(t *testing.T)
 }
 
 func TestTwoRestartedVotersNeverResumeAlone(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 3)
 	c.shutDownAndStart(0, 1)
 	c.world.RunFor(time.Minute)

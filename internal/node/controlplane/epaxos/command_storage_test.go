@@ -13,6 +13,7 @@ import (
 )
 
 func TestCommandsOfAnySizeAreReloaded(t *testing.T) {
+	t.Parallel()
 	const framingBytes = 4
 	var store platform.Store
 	sim.NewWorld(1).AddHost("n0", func(env platform.Env) { store = env.Store }).Start()

@@ -13,6 +13,7 @@ import (
 const round = roundTripTime + syncDelay
 
 func TestFastPathTakesOneRoundTripAndOneSync(t *testing.T) {
+	t.Parallel()
 	for voterCount := 1; voterCount <= MaxVoters; voterCount++ {
 		t.Run(fmt.Sprintf("voters=%d", voterCount), func(t *testing.T) {
 			c := newCluster(t, 1, voterCount, voterCount)
@@ -28,6 +29,7 @@ func TestFastPathTakesOneRoundTripAndOneSync(t *testing.T) {
 }
 
 func TestOnlyConflictingCommandsLeaveFastPath(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 9, 9)
 	countSlowCommits := func(counters Counters) uint64 { return counters.SlowCommits }
 	for index := range 3 {
@@ -45,6 +47,7 @@ func TestOnlyConflictingCommandsLeaveFastPath(t *testing.T) {
 }
 
 func TestMissingFastQuorumCostsFractionOfRound(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 9, 9)
 	for _, host := range c.hosts[5:] {
 		host.Crash()
@@ -54,6 +57,7 @@ func TestMissingFastQuorumCostsFractionOfRound(t *testing.T) {
 }
 
 func TestSlowDisksCauseNoRecovery(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 5)
 	for _, host := range c.hosts {
 		host.SyncDelay = time.Second
@@ -63,6 +67,7 @@ func TestSlowDisksCauseNoRecovery(t *testing.T) {
 }
 
 func TestProposalWindowAndQueueAreBounded(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 3)
 	c.world.Isolate("n0")
 	for range 5 * proposalWindow {
@@ -84,6 +89,7 @@ func TestProposalWindowAndQueueAreBounded(t *testing.T) {
 }
 
 func TestProposeRejectsInvalidCalls(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 1, 2)
 	require.ErrorIs(t, c.nodes[1].group.Propose(Command{}), ErrNotVoter)
 	require.ErrorIs(t, c.nodes[0].group.Propose(Command{Payload: make([]byte, MaxCommandBytes)}), ErrInvalidCommand)
@@ -91,6 +97,7 @@ func TestProposeRejectsInvalidCalls(t *testing.T) {
 }
 
 func TestVoterCatchesUpWithoutNewCommands(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 5)
 	c.filterMessages(func(from, to int, _ *epaxospb.Envelope) bool { return from != 4 && to != 4 })
 	c.payloadPaddingBytes = maxBatchBytes / 10
@@ -104,6 +111,7 @@ func TestVoterCatchesUpWithoutNewCommands(t *testing.T) {
 }
 
 func TestIdleVoterSendsOneStatusPerInterval(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, MaxVoters, 2*MaxVoters)
 	c.executeWrite(0, 0)
 	c.world.RunFor(time.Minute)
@@ -125,6 +133,7 @@ func (c *cluster) checkQuorum(index int) bool {
 }
 
 func TestCheckQuorum(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 6)
 	require.False(t, c.checkQuorum(5), "node without a configuration")
 	c.nodes[5].learnFrom(c.nodes[0])

@@ -19,6 +19,7 @@ func (n inflatedNetwork) RoundTripTime(name string) time.Duration {
 }
 
 func TestConsensusResumesAfterLongRoundTrips(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 5)
 	runWithoutMessages := func(startWork func()) {
 		c.addedRoundTripTime, c.world.Intercept = time.Minute, func(sim.Packet) bool { return false }

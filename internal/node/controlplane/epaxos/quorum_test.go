@@ -8,6 +8,7 @@ import (
 
 // For every composition of a quorum, check the inequalities on which the proofs in recovery.go rely.
 func TestQuorumSizesSupportRecovery(t *testing.T) {
+	t.Parallel()
 	for voterCount := 3; voterCount <= MaxVoters; voterCount++ {
 		sizes := newQuorums(voterCount)
 		for size := range voterCount + 1 {

@@ -18,6 +18,7 @@ func (c *cluster) listStreams(index int) []platform.Stream {
 }
 
 func TestDisjointVotersDownloadSnapshotAndOldOnesDeleteIt(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 6)
 	c.snapshotPaddingBytes = 3 << 20
 	c.world.Link.Loss = 0.02
@@ -38,6 +39,7 @@ func TestDisjointVotersDownloadSnapshotAndOldOnesDeleteIt(t *testing.T) {
 }
 
 func TestReconfigureBoundsLog(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 3)
 	c.executeWrite(0, 0)
 	c.proposeReconfigure(0, 0, 1, 2)
@@ -47,6 +49,7 @@ func TestReconfigureBoundsLog(t *testing.T) {
 }
 
 func TestLearnerAheadOfBarrierBecomesVoterWithoutDownload(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 2, 3)
 	c.world.Isolate("n2")
 	c.proposeReconfigure(0, 0, 1, 2)
@@ -63,6 +66,7 @@ func TestLearnerAheadOfBarrierBecomesVoterWithoutDownload(t *testing.T) {
 }
 
 func TestLaggingVoterCrossesBarrierWithoutDownload(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 4, 4)
 	c.world.Isolate("n2")
 	resubmitted := c.proposeWrite(2, 0)
@@ -75,6 +79,7 @@ func TestLaggingVoterCrossesBarrierWithoutDownload(t *testing.T) {
 }
 
 func TestOnlyOneConcurrentReconfigureTakesEffect(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 5)
 	c.proposeReconfigure(0, 0, 1, 2)
 	c.proposeReconfigure(1, 1, 2, 3)
@@ -89,6 +94,7 @@ func TestOnlyOneConcurrentReconfigureTakesEffect(t *testing.T) {
 }
 
 func TestForcedRecoverySupersedesReturningVoters(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 5)
 	c.executeWrite(0, 0)
 	for _, host := range c.hosts[1:] {
@@ -111,6 +117,7 @@ func TestForcedRecoverySupersedesReturningVoters(t *testing.T) {
 
 // The other voters learn that epoch 2 exists, but its only snapshot is lost. They must finish epoch 1 themselves.
 func TestRestartedVotersFinishEpochAfterLosingOnlySnapshot(t *testing.T) {
+	t.Parallel()
 	c, survivors := newCluster(t, 1, 9, 9), listRange(1, 9)
 	c.connectOnly(listRange(0, 9), epaxospb.Kind_KIND_COMMIT)
 	c.proposeReconfigure(0, listRange(0, 9)...)
@@ -128,6 +135,7 @@ func TestRestartedVotersFinishEpochAfterLosingOnlySnapshot(t *testing.T) {
 // Voter 0 replaces voters 3 and 4 with nodes 5 and 6. One fault hits one node at each step of that, and voter 4
 // then returns on its disk from before the Reconfigure.
 func TestFaultCase07FaultAtEachStepOfReconfigure(t *testing.T) {
+	t.Parallel()
 	faults := map[string]func(c *cluster, index int){
 		"crash":     func(c *cluster, index int) { c.hosts[index].Crash() },
 		"partition": func(c *cluster, index int) { c.world.Isolate(c.hosts[index].Name) },
@@ -163,6 +171,7 @@ func TestFaultCase07FaultAtEachStepOfReconfigure(t *testing.T) {
 }
 
 func TestFaultCase07RemovedVotersDoNotReviveEpoch(t *testing.T) {
+	t.Parallel()
 	c, oldVoters, newVoters := newCluster(t, 1, 3, 6), listRange(0, 3), listRange(3, 6)
 	c.world.Isolate("n2")
 	c.executeWrite(0, 1) // The others count voter 2 as absent from now on.

@@ -40,6 +40,7 @@ func (c *cluster) beginRecovery(index int, id InstanceID) {
 // Nine voters have a majority of 5 and a fast quorum of 7. Voter 0 proposes the target, voter 8 may first propose a
 // conflicting command, voter 1 recovers the target, and voter 4 may then recover the conflicting command.
 func TestRecoveryRules(t *testing.T) {
+	t.Parallel()
 	const (
 		noKind         = epaxospb.Kind_KIND_UNSPECIFIED
 		preAcceptReply = epaxospb.Kind_KIND_PRE_ACCEPT_REPLY
@@ -129,6 +130,7 @@ func TestRecoveryRules(t *testing.T) {
 }
 
 func TestDeadCoordinatorBlocksExecutionForFewRounds(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, MaxVoters, MaxVoters)
 	blocking := c.proposeWrite(1, 0)
 	c.world.RunFor(roundTripTime / 2)
@@ -142,6 +144,7 @@ func TestDeadCoordinatorBlocksExecutionForFewRounds(t *testing.T) {
 
 // With one variable for the promised and the accepted ballot, voter 0 would report its stale value as the newest.
 func TestFaultCase16SuccessiveRecoveries(t *testing.T) {
+	t.Parallel()
 	c, target := newCluster(t, 1, 3, 3), InstanceID{0, 1}
 	for _, node := range c.nodes {
 		node.group.replica.quorums.regular = 2 // As if each voter counted another as absent.
@@ -162,6 +165,7 @@ func TestFaultCase16SuccessiveRecoveries(t *testing.T) {
 }
 
 func TestFaultCase16ConcurrentRecoveries(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			voterCount := []int{3, 5, 9, 15}[seed%4]
@@ -192,6 +196,7 @@ func TestFaultCase16ConcurrentRecoveries(t *testing.T) {
 }
 
 func TestEachRecoveryProlongsTheNextInquiry(t *testing.T) {
+	t.Parallel()
 	measureInquiry := func(recoveryCount int) time.Duration {
 		c := newCluster(t, 1, 5, 5)
 		c.proposeAmong(listRange(0, 3), epaxospb.Kind_KIND_PRE_ACCEPT_REPLY)

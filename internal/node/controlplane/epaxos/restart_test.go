@@ -30,6 +30,7 @@ func (c *cluster) forbidVotes(index int, epoch uint64) {
 }
 
 func TestRestartAfterPowerLossIsUnattended(t *testing.T) {
+	t.Parallel()
 	for voterCount := 1; voterCount <= MaxVoters; voterCount++ {
 		t.Run(fmt.Sprintf("voters=%d", voterCount), func(t *testing.T) {
 			c := newCluster(t, 1, voterCount, voterCount)
@@ -58,6 +59,7 @@ func TestRestartAfterPowerLossIsUnattended(t *testing.T) {
 // The command has a bare fast quorum, and all other voters hold a conflicting one. Its coordinator and another of its
 // voters then return with old disks, and two more never return.
 func TestFastCommitSurvivesTwoRollbacks(t *testing.T) {
+	t.Parallel()
 	for _, voterCount := range []int{5, 7, 9, 15} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprintf("voters=%d/seed=%d", voterCount, seed), func(t *testing.T) {
@@ -88,6 +90,7 @@ func TestFastCommitSurvivesTwoRollbacks(t *testing.T) {
 
 // Only voter 8, which is absent during the restart, has seen the instance of voter 0's first incarnation.
 func TestRestartedCoordinatorReusesNoIndex(t *testing.T) {
+	t.Parallel()
 	c, survivors := newCluster(t, 1, 9, 9), listRange(0, 8)
 	image := c.hosts[0].CopyDisk()
 	c.proposeAmong([]int{0, 8}, epaxospb.Kind_KIND_UNSPECIFIED)
@@ -100,6 +103,7 @@ func TestRestartedCoordinatorReusesNoIndex(t *testing.T) {
 }
 
 func TestRestartedVoterDoesNotVoteWhileMajorityExists(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 5)
 	image := c.hosts[4].CopyDisk()
 	c.executeWrite(4, 0)
@@ -118,6 +122,7 @@ func TestRestartedVoterDoesNotVoteWhileMajorityExists(t *testing.T) {
 }
 
 func TestVoterWithAnotherDiskIsNotCounted(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 3)
 	c.hosts[1].Pause()
 	c.hosts[2].WipeDisk()
@@ -134,6 +139,7 @@ func TestVoterWithAnotherDiskIsNotCounted(t *testing.T) {
 }
 
 func TestUnusableSnapshotIsReplacedAndVotesAreKept(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 3)
 	c.executeWrite(0, 0)
 	store := c.hosts[2].Env().Store
@@ -150,6 +156,7 @@ func TestUnusableSnapshotIsReplacedAndVotesAreKept(t *testing.T) {
 }
 
 func TestFaultCase02RestartedVoterCompletesNoMajority(t *testing.T) {
+	t.Parallel()
 	for _, isRolledBack := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isRolledBack=%t", isRolledBack), func(t *testing.T) {
 			c := newCluster(t, 1, 5, 5)
@@ -183,6 +190,7 @@ func TestFaultCase02RestartedVoterCompletesNoMajority(t *testing.T) {
 
 // Only a bare majority has the command, and two of those voters lose it during a power loss of all.
 func TestPowerLossWithWipedVotersIsUnattended(t *testing.T) {
+	t.Parallel()
 	for _, voterCount := range []int{5, 7} {
 		for wipedCount := 1; wipedCount <= maxRollbacks; wipedCount++ {
 			t.Run(fmt.Sprintf("voters=%d/wiped=%d", voterCount, wipedCount), func(t *testing.T) {
@@ -204,6 +212,7 @@ func TestPowerLossWithWipedVotersIsUnattended(t *testing.T) {
 }
 
 func TestWipedVotersDoNotReplaceTheAbsentIntactOne(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 5)
 	c.blockLinks([]int{0, 1, 2}, []int{3, 4})
 	c.executeWrite(0, 0)
@@ -221,6 +230,7 @@ func TestWipedVotersDoNotReplaceTheAbsentIntactOne(t *testing.T) {
 }
 
 func TestThreeVotersSurviveTwoLosses(t *testing.T) {
+	t.Parallel()
 	for _, isWiped := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isWiped=%t", isWiped), func(t *testing.T) {
 			c := newCluster(t, 1, 3, 3)
@@ -247,6 +257,7 @@ func TestThreeVotersSurviveTwoLosses(t *testing.T) {
 }
 
 func TestTwoOfThreeVotersCommitOnlyWhileTheThirdIsAbsent(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 3)
 	for range 2 {
 		c.world.Isolate(c.hosts[2].Name)
@@ -258,6 +269,7 @@ func TestTwoOfThreeVotersCommitOnlyWhileTheThirdIsAbsent(t *testing.T) {
 }
 
 func TestIsolatedVoterCountsNoOtherAsAbsent(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 3)
 	c.world.Isolate(c.hosts[0].Name)
 	proposed := c.proposeWrite(0, 0)
@@ -269,6 +281,7 @@ func TestIsolatedVoterCountsNoOtherAsAbsent(t *testing.T) {
 }
 
 func TestVoterWithSlowDiskIsNotAbsent(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 3)
 	c.hosts[2].SyncDelay = 2 * absenceProbeTimeout
 	for range 10 {
@@ -279,6 +292,7 @@ func TestVoterWithSlowDiskIsNotAbsent(t *testing.T) {
 
 // Voter 2 alone executes a Reconfigure and announces the next epoch. It then loses all state of the ended one.
 func TestEpochEndsAgainWithoutTheVoterThatSkipsIt(t *testing.T) {
+	t.Parallel()
 	for _, isWiped := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isWiped=%t", isWiped), func(t *testing.T) {
 			c, voters := newCluster(t, 1, 5, 5), listRange(0, 5)

@@ -28,6 +28,7 @@ type simulationSize struct {
 var simulationSizes = []simulationSize{{1, 1, 3, 0}, {3, 2, 4, 1}, {5, 4, 6, 2}, {9, 7, 10, 2}, {15, 13, 15, 2}, {3, 3, 4, 2}}
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	firstSeed, seedCount := readSetting(t, "FURROW_SIM_FIRST_SEED", 1), readSetting(t, "FURROW_SIM_SEEDS", defaultSeedCount)
 	totals, runCount := map[string]uint64{}, 0
 	for _, size := range simulationSizes {
@@ -53,6 +54,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestSeedReproducesRun(t *testing.T) {
+	t.Parallel()
 	first, _ := runSimulation(t, 1, simulationSizes[2])
 	second, _ := runSimulation(t, 1, simulationSizes[2])
 	require.Equal(t, first.world.Traffic(), second.world.Traffic())

@@ -23,6 +23,7 @@ func newChainDefinition(name string, constraints map[string]string, parallelisms
 }
 
 func TestFootprintIsBoundedPerNode(t *testing.T) {
+	t.Parallel()
 	label := map[string]string{"class": "mast"}
 	nodes := []*controlstate.Node{{Labels: label}}
 	for range 599 {
@@ -46,6 +47,7 @@ func TestFootprintIsBoundedPerNode(t *testing.T) {
 }
 
 func TestUnmetRequirementIsShort(t *testing.T) {
+	t.Parallel()
 	text := strings.Repeat("x", 500_000)
 	for _, stage := range []*furrowv1.StageSpec{{Handler: text}, {Constraints: map[string]string{text: text}}} {
 		_, requirement := SelectMatchingNodes([]*controlstate.Node{{}}, stage)

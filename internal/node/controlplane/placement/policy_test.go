@@ -103,12 +103,14 @@ func newAssignedCluster(nodeCount int) *testCluster {
 }
 
 func TestFollowersAreStandbyAndConsumerOwner(t *testing.T) {
+	t.Parallel()
 	c := newAssignedCluster(20)
 	require.Equal(t, listMembers(1, 2), c.policy.RankFollowers(producerTask, nil, nil))
 	require.Equal(t, listMembers(1, 2), c.policy.RankFollowers(producerTask, listMembers(8, 9), nil))
 }
 
 func TestSuspicionKeepsFollowerButAddsNone(t *testing.T) {
+	t.Parallel()
 	c := newAssignedCluster(20)
 	c.health["n001"] = detector.Suspected
 	require.Equal(t, listMembers(1, 2), c.policy.RankFollowers(producerTask, listMembers(1, 2), nil))
@@ -116,12 +118,14 @@ func TestSuspicionKeepsFollowerButAddsNone(t *testing.T) {
 }
 
 func TestFailedConsumerIsReplacedByItsStandby(t *testing.T) {
+	t.Parallel()
 	c := newAssignedCluster(20)
 	c.health["n002"] = detector.Failed
 	require.Equal(t, listMembers(1, 3), c.policy.RankFollowers(producerTask, listMembers(1, 2), nil))
 }
 
 func TestExcludedFollowerIsReplacedByConnectedNodeInThirdZone(t *testing.T) {
+	t.Parallel()
 	c := newAssignedCluster(20)
 	c.connected = listMembers(5, 7, 14)
 	isExcluded := func(member ident.Member) bool { return member == newMember(1) }
@@ -131,6 +135,7 @@ func TestExcludedFollowerIsReplacedByConnectedNodeInThirdZone(t *testing.T) {
 }
 
 func TestReplicasShareOneZoneOnlyIfThereIsNoOther(t *testing.T) {
+	t.Parallel()
 	for _, zoneCount := range []int{1, 2} {
 		c := newTestCluster(10, zoneCount)
 		c.assignTask(producerTask, 0, 2)
@@ -142,6 +147,7 @@ func TestReplicasShareOneZoneOnlyIfThereIsNoOther(t *testing.T) {
 }
 
 func TestDrainingFollowerStaysOnlyIfThereIsNoOther(t *testing.T) {
+	t.Parallel()
 	c := newAssignedCluster(3)
 	c.applyOperation(controlstate.Drain{Member: newMember(1)})
 	require.Equal(t, listMembers(2, 1), c.policy.RankFollowers(producerTask, listMembers(1, 2), nil))
@@ -150,6 +156,7 @@ func TestDrainingFollowerStaysOnlyIfThereIsNoOther(t *testing.T) {
 }
 
 func TestRestartedFollowerIsNamedByItsNewIncarnation(t *testing.T) {
+	t.Parallel()
 	c := newAssignedCluster(3)
 	c.markDown(newMember(1))
 	require.Equal(t, listMembers(2), c.policy.RankFollowers(producerTask, listMembers(1, 2), nil))
@@ -158,6 +165,7 @@ func TestRestartedFollowerIsNamedByItsNewIncarnation(t *testing.T) {
 }
 
 func TestWitnessesAreSpreadAndStableUntilTwoAreStale(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(30, 12)
 	voters := listMembers(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 18, 19, 20, 21, 22, 23)
 	c.state.Reconfigure(voters)
@@ -177,6 +185,7 @@ func TestWitnessesAreSpreadAndStableUntilTwoAreStale(t *testing.T) {
 }
 
 func TestWitnessesOfSmallClusterGrowAndNeverShrinkBelowThree(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(3, 3)
 	require.Equal(t, listMembers(0, 1, 2), c.policy.ChooseWitnesses())
 	c.applyOperation(newJoin(3, 3))
@@ -188,6 +197,7 @@ func TestWitnessesOfSmallClusterGrowAndNeverShrinkBelowThree(t *testing.T) {
 }
 
 func TestFailoverPrefersStandbyThenLikelyReplicas(t *testing.T) {
+	t.Parallel()
 	c := newAssignedCluster(20)
 	restarted := c.restartNode(newMember(0))
 	task, _ := c.state.Task(producerTask)
@@ -203,6 +213,7 @@ func TestFailoverPrefersStandbyThenLikelyReplicas(t *testing.T) {
 }
 
 func TestRestartedOwnerKeepsItsTaskAfterAFleetRestart(t *testing.T) {
+	t.Parallel()
 	c := newAssignedCluster(20)
 	restarted := c.restartNode(newMember(0))
 	record, _ := c.state.Task(producerTask)
@@ -221,6 +232,7 @@ func BenchmarkRankFollowers(b *testing.B) {
 }
 
 func TestOverloadedSubstituteIsReplaced(t *testing.T) {
+	t.Parallel()
 	c := newAssignedCluster(20)
 	c.assignTask(consumerTask, 0, 1)
 	c.connected = listMembers(8, 9)

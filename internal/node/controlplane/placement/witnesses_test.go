@@ -10,6 +10,7 @@ import (
 )
 
 func TestDrainingNodeIsAWitnessOfLastResort(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(4, 3)
 	c.applyOperation(controlstate.Drain{Member: newMember(3)})
 	require.Equal(t, listMembers(0, 1, 2), c.policy.ChooseWitnesses())
@@ -20,6 +21,7 @@ func TestDrainingNodeIsAWitnessOfLastResort(t *testing.T) {
 }
 
 func TestStaleWitnessIsReplacedIfAZoneLossWouldLeaveNoMajority(t *testing.T) {
+	t.Parallel()
 	c := newTestCluster(7, 3)
 	witnesses := c.policy.ChooseWitnesses()
 	c.applyOperation(controlstate.Drain{Member: newMember(5)})
@@ -54,6 +56,7 @@ func requireMajorityAfterAnyZoneLoss(t *testing.T, c *testCluster) {
 }
 
 func TestUnequalZonesGetTheMostWitnessesThatSurviveAZoneLoss(t *testing.T) {
+	t.Parallel()
 	for sizes, expectedCount := range map[[3]int]int{
 		{2, 2, 2}: 6, {4, 3, 2}: 9, {5, 2, 2}: 7, {4, 2, 1}: 5, {1, 2, 40}: 5, {1, 5, 5}: 11, {3, 3, 60}: 11,
 	} {
@@ -65,6 +68,7 @@ func TestUnequalZonesGetTheMostWitnessesThatSurviveAZoneLoss(t *testing.T) {
 }
 
 func TestReturningZoneGetsWitnessesAgain(t *testing.T) {
+	t.Parallel()
 	c := newZonedCluster([3]int{6, 6, 6})
 	for index := range 6 {
 		c.markDown(newMember(12 + index))

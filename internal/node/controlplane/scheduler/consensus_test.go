@@ -68,6 +68,7 @@ func (c *consensusCluster) waitUntilConverged(timeout time.Duration) time.Durati
 }
 
 func TestStandbyLearnsOfAssignmentThroughConsensus(t *testing.T) {
+	t.Parallel()
 	var delays []time.Duration
 	for seed := range uint64(12) {
 		c := startConsensusCluster(t, seed)
@@ -85,6 +86,7 @@ func TestStandbyLearnsOfAssignmentThroughConsensus(t *testing.T) {
 }
 
 func TestHealedPartitionMovesNoTaskOfMajority(t *testing.T) {
+	t.Parallel()
 	minority := []string{"n000", "n004", "n008", "n001"}
 	for seed := range uint64(5) {
 		c := startConsensusCluster(t, seed)
@@ -104,6 +106,7 @@ func TestHealedPartitionMovesNoTaskOfMajority(t *testing.T) {
 }
 
 func TestTasksAreReassignedAfterPowerCutOfAllNodes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		c := startConsensusCluster(t, seed)
 		for _, host := range c.Hosts() {

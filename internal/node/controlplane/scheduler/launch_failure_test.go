@@ -30,6 +30,7 @@ func startOverloadedFleet(t *testing.T, hasLaunchFailed bool) (fleet *testFleet,
 }
 
 func TestSheddingKeepsTasksWhoseCodeStartsNowhereElse(t *testing.T) {
+	t.Parallel()
 	fleet, owner := startOverloadedFleet(t, true)
 	fleet.RunFor(3 * time.Minute)
 	require.Len(t, fleet.state.TasksOwnedBy(owner.Name), overloadTaskCount)
@@ -38,6 +39,7 @@ func TestSheddingKeepsTasksWhoseCodeStartsNowhereElse(t *testing.T) {
 
 // The launch fails only after the timeout of the move, and the target then gives the task back.
 func TestSheddingDoesNotRepeatAMoveThatItsTargetHasUndone(t *testing.T) {
+	t.Parallel()
 	fleet, owner := startOverloadedFleet(t, false)
 	returnCounts := map[ident.TaskID]int{}
 	for range 20 {

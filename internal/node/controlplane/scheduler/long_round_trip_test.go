@@ -21,6 +21,7 @@ func (n inflatedNetwork) RoundTripTime(name string) time.Duration {
 }
 
 func TestVoterWithALostDiskIsReplacedAfterLongRoundTrips(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 5, 3, nil)
 	fleet.addedRoundTripTime = 10 * time.Second
 	fleet.Host("n001").WipeDisk()
@@ -32,6 +33,7 @@ func TestVoterWithALostDiskIsReplacedAfterLongRoundTrips(t *testing.T) {
 }
 
 func TestSchedulingResumesAfterAQuorumLossWithLongRoundTrips(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 5, 3, nil)
 	fleet.addedRoundTripTime = 10 * time.Second
 	fleet.Disconnect("n001")

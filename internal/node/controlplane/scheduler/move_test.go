@@ -36,6 +36,7 @@ func (f *testFleet) requireMove(task ident.TaskID, target string) {
 }
 
 func TestRebalancingFillsNewNodesGraduallyAndEnds(t *testing.T) {
+	t.Parallel()
 	fleet := startLoadedFleet(t, 1)
 	for range 3 {
 		fleet.AddNode()
@@ -57,6 +58,7 @@ func TestRebalancingFillsNewNodesGraduallyAndEnds(t *testing.T) {
 }
 
 func TestOnlyRequestedMovesProceedWithoutReadyTarget(t *testing.T) {
+	t.Parallel()
 	fleet := startLoadedFleet(t, 1)
 	fleet.warmupTime = time.Hour
 	fleet.AddNode()
@@ -75,6 +77,7 @@ func TestOnlyRequestedMovesProceedWithoutReadyTarget(t *testing.T) {
 }
 
 func TestLaterMoveSupersedesAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 4, 4, nil)
 	id := fleet.createPipeline(&furrowv1.StageSpec{Name: "a"})
 	fleet.RunFor(5 * time.Second)
@@ -94,6 +97,7 @@ func TestLaterMoveSupersedesAnEarlierOne(t *testing.T) {
 }
 
 func TestRebalancerDoesNotSupersedeARequestedMove(t *testing.T) {
+	t.Parallel()
 	for taskIndex := range 18 {
 		fleet := startLoadedFleet(t, 1)
 		fleet.warmupTime = quietJoinWindow
@@ -105,6 +109,7 @@ func TestRebalancerDoesNotSupersedeARequestedMove(t *testing.T) {
 }
 
 func TestRetryOfAnAbandonedMoveGetsItsOwnDeadline(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 6, 2, nil)
 	fleet.RunFor(5 * time.Second)
 	id := fleet.createPipeline(&furrowv1.StageSpec{Name: "a"})
@@ -123,6 +128,7 @@ func TestRetryOfAnAbandonedMoveGetsItsOwnDeadline(t *testing.T) {
 }
 
 func TestUnreadyTaskDoesNotKeepANewNodeEmpty(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		fleet := startLoadedFleet(t, seed)
 		added := fleet.AddNode()
@@ -139,6 +145,7 @@ func TestUnreadyTaskDoesNotKeepANewNodeEmpty(t *testing.T) {
 }
 
 func TestSlowCommitDoesNotRepeatAMove(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 4*nodesPerMove, 3, nil)
 	fleet.RunFor(quietJoinWindow)
 	for range 3 * len(fleet.Hosts()) {
@@ -159,6 +166,7 @@ func TestSlowCommitDoesNotRepeatAMove(t *testing.T) {
 }
 
 func TestRunningTaskStaysWhileMostOfItsWitnessesAreDown(t *testing.T) {
+	t.Parallel()
 	fleet := startLoadedFleet(t, 1)
 	witnesses := []ident.Member{fleet.getNode("n000").Member, {Name: "absent1"}, {Name: "absent2"}}
 	for _, task := range fleet.listTasks() {

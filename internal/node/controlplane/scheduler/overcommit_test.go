@@ -12,6 +12,7 @@ import (
 )
 
 func TestRestartedOvercommittedNodeRunsTheTasksThatFit(t *testing.T) {
+	t.Parallel()
 	state, node := controlstate.NewState(), controlstate.Node{Member: ident.Member{Name: "n0", Incarnation: 1}, CPU: 4}
 	definition := &furrowv1.PipelineSpec{Name: "p", Stages: []*furrowv1.StageSpec{{Name: "a", Parallelism: 4, Cpu: 2}}}
 	state.Apply(controlstate.Join{Node: node}, controlstate.CreatePipeline{ID: 1, Spec: definition})

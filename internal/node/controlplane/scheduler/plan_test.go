@@ -115,6 +115,7 @@ func countDistinct(values []string) int {
 }
 
 func TestPlacementOfFieldFleetIsSpreadAndBalanced(t *testing.T) {
+	t.Parallel()
 	placed := measureLayout(t, buildFieldState(rand.New(rand.NewPCG(1, 0))))
 	require.Zero(t, placed.twoZoneCount)
 	require.Zero(t, placed.colocatedCount)
@@ -126,6 +127,7 @@ func TestPlacementOfFieldFleetIsSpreadAndBalanced(t *testing.T) {
 }
 
 func TestPlacementStaysBalancedUnderChurnWithoutRebalancing(t *testing.T) {
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	state := buildFieldState(random)
 	for range 1200 {
@@ -142,6 +144,7 @@ func TestPlacementStaysBalancedUnderChurnWithoutRebalancing(t *testing.T) {
 
 // With 12 nodes in a class, concurrent planners that compare all of them choose the same owner and the same standby.
 func TestConcurrentPlansSpreadTheTasksOfOneOwnerOverItsClass(t *testing.T) {
+	t.Parallel()
 	var largestTakeovers []int
 	for seed := range uint64(10) {
 		state := buildSurveyState(rand.New(rand.NewPCG(seed, 0)), 60, 5)
@@ -165,6 +168,7 @@ func BenchmarkPlanFailover(b *testing.B) {
 }
 
 func TestRepairsOfOneFailureSpreadBeyondAnEmptyNode(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 12, 12, nil)
 	for range 96 {
 		fleet.createPipeline(&furrowv1.StageSpec{Name: "a"})

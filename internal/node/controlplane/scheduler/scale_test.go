@@ -16,6 +16,7 @@ import (
 var dropoutPipelineCount = flag.Int("dropout-pipelines", 200, "the number of pipelines in the dropout test")
 
 func TestFaultCase19RepeatedDropoutsKeepProposalsAndQueuesBounded(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 19, 600, 12, describeFieldNode)
 	for range *dropoutPipelineCount {
 		fleet.createPipeline(newSurveyStages()...)

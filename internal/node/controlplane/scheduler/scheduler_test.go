@@ -32,6 +32,7 @@ func labelWithIndex(index int, node *controlstate.Node) {
 }
 
 func TestFailoverIsOneCommandThatPromotesStandbys(t *testing.T) {
+	t.Parallel()
 	fleet := startSurveyFleet(t, 1)
 	name := fleet.listTasks()[0].Owner.Name
 	tasks := fleet.state.TasksOwnedBy(name)
@@ -46,6 +47,7 @@ func TestFailoverIsOneCommandThatPromotesStandbys(t *testing.T) {
 }
 
 func TestSecondDeciderActsWhenFirstFailsWithSuspect(t *testing.T) {
+	t.Parallel()
 	fleet := startSurveyFleet(t, 1)
 	name := fleet.listTasks()[0].Owner.Name
 	fleet.Disconnect(name, detector.RankVoters(fleet.state, name)[0])
@@ -53,6 +55,7 @@ func TestSecondDeciderActsWhenFirstFailsWithSuspect(t *testing.T) {
 }
 
 func TestSecondDeciderActsWhenFirstFailsAfterItsVerdict(t *testing.T) {
+	t.Parallel()
 	fleet := startSurveyFleet(t, 1)
 	name := fleet.listTasks()[0].Owner.Name
 	fleet.Disconnect(name)
@@ -63,6 +66,7 @@ func TestSecondDeciderActsWhenFirstFailsAfterItsVerdict(t *testing.T) {
 }
 
 func TestQuickRestartFailsTasksOver(t *testing.T) {
+	t.Parallel()
 	fleet := startSurveyFleet(t, 1)
 	previous := fleet.listTasks()[0]
 	fleet.Host(previous.Owner.Name).Crash()
@@ -72,6 +76,7 @@ func TestQuickRestartFailsTasksOver(t *testing.T) {
 }
 
 func TestTaskWithOneEligibleNodeWaitsForIt(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 6, 3, labelWithIndex)
 	id := fleet.createPipeline(&furrowv1.StageSpec{Name: "pinned", Constraints: map[string]string{"index": "5"}})
 	fleet.RunFor(time.Second)
@@ -98,6 +103,7 @@ func TestTaskWithOneEligibleNodeWaitsForIt(t *testing.T) {
 }
 
 func TestTasksWaitForHandlerAndCapacity(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 3, 3, func(index int, node *controlstate.Node) {
 		node.CPU, node.MemoryBytes = 1, 1<<30
 		if index >= 3 {
@@ -123,6 +129,7 @@ func TestTasksWaitForHandlerAndCapacity(t *testing.T) {
 }
 
 func TestConcurrentPlacementsEndWithinCapacity(t *testing.T) {
+	t.Parallel()
 	for _, pipelineCount := range []int{10, 14} {
 		fleet := startFleet(t, 1, 5, 5, func(_ int, node *controlstate.Node) { node.CPU = 2 })
 		for range pipelineCount {
@@ -137,6 +144,7 @@ func TestConcurrentPlacementsEndWithinCapacity(t *testing.T) {
 }
 
 func TestUpdatedConstraintsMoveTask(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 4, 2, labelWithIndex)
 	id := fleet.createPipeline(&furrowv1.StageSpec{Name: "a", Constraints: map[string]string{"index": "1"}})
 	fleet.RunFor(time.Second)
@@ -148,6 +156,7 @@ func TestUpdatedConstraintsMoveTask(t *testing.T) {
 }
 
 func TestDrainMovesTasksStandbysAndVote(t *testing.T) {
+	t.Parallel()
 	fleet := startSurveyFleet(t, 1)
 	voters := fleet.state.Voters()
 	member := voters[slices.IndexFunc(voters, func(voter ident.Member) bool {
@@ -162,6 +171,7 @@ func TestDrainMovesTasksStandbysAndVote(t *testing.T) {
 }
 
 func TestMoveMakesTargetStandbyFirst(t *testing.T) {
+	t.Parallel()
 	fleet := startSurveyFleet(t, 1)
 	task := fleet.listTasks()[0]
 	drones := []string{"n000", "n001", "n002"}
@@ -198,6 +208,7 @@ func TestMoveMakesTargetStandbyFirst(t *testing.T) {
 }
 
 func TestProposalsStopWithoutQuorumAndResumeAfterwards(t *testing.T) {
+	t.Parallel()
 	fleet := startSurveyFleet(t, 1)
 	fleet.Authority.HasQuorum = false
 	fleet.createPipeline(newSurveyStages()...)
@@ -208,6 +219,7 @@ func TestProposalsStopWithoutQuorumAndResumeAfterwards(t *testing.T) {
 }
 
 func TestFlappingNodeGetsNoNewRoles(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 8, 4, nil)
 	for range 2 {
 		fleet.Disconnect("n007")
@@ -225,6 +237,7 @@ func TestFlappingNodeGetsNoNewRoles(t *testing.T) {
 }
 
 func TestStandbysLeaveTheOwnersZoneWhenAnotherAppears(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 4, 1, func(index int, node *controlstate.Node) { node.Zone = strconv.Itoa(index / 4) })
 	id := fleet.createPipeline(&furrowv1.StageSpec{Name: "a"})
 	fleet.RunFor(5 * time.Second)
@@ -254,6 +267,7 @@ func runChurn(t *testing.T, seed uint64) *testFleet {
 }
 
 func TestChurnConvergesAndHonorsConstraints(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		fleet := runChurn(t, seed)
 		for _, task := range fleet.listTasks() {
@@ -265,10 +279,12 @@ func TestChurnConvergesAndHonorsConstraints(t *testing.T) {
 }
 
 func TestSameSeedGivesSameAssignments(t *testing.T) {
+	t.Parallel()
 	require.Equal(t, runChurn(t, 1).listTasks(), runChurn(t, 1).listTasks())
 }
 
 func TestTaskIsAssignedOnceWhenItsStandbyFailsWithItsOwner(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		fleet := startSurveyFleet(t, seed)
 		task := fleet.listTasks()[0]

@@ -14,6 +14,7 @@ import (
 )
 
 func TestSurvivorsShedTasksAndStandbysToFlappingNodes(t *testing.T) {
+	t.Parallel()
 	const mastCount, taskCount = 10, 80
 	labels := map[string]string{"class": "mast"}
 	fleet := startFleet(t, 1, 40, 5, func(index int, node *controlstate.Node) {
@@ -51,6 +52,7 @@ func TestSurvivorsShedTasksAndStandbysToFlappingNodes(t *testing.T) {
 }
 
 func TestSheddingPlanIsBounded(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		loads             []uint32
 		expectedMoveCount int
@@ -74,6 +76,7 @@ func TestSheddingPlanIsBounded(t *testing.T) {
 }
 
 func TestSheddingResumesAfterItsVoterFails(t *testing.T) {
+	t.Parallel()
 	const nodeCount, taskCount = 12, 60
 	fleet := startFleet(t, 1, nodeCount, 4, nil)
 	fleet.RunFor(40 * time.Second)

@@ -48,6 +48,7 @@ func (f *testFleet) failOver(name string) {
 }
 
 func TestSecondStandbySucceedsTheFirst(t *testing.T) {
+	t.Parallel()
 	fleet, initial := startPlacedTask(t)
 	fleet.failOver(initial.Owner.Name)
 	afterOwner := fleet.getTask(initial.ID)
@@ -61,6 +62,7 @@ func TestSecondStandbySucceedsTheFirst(t *testing.T) {
 }
 
 func TestOnlyLastStagesAndLargeStateHaveASecondStandby(t *testing.T) {
+	t.Parallel()
 	fleet, _ := startPlacedTask(t)
 	source := fleet.createPipeline(&furrowv1.StageSpec{Name: "a"}, &furrowv1.StageSpec{Name: "b", Inputs: []string{"a"}})
 	fleet.waitUntil(time.Second, fleet.areAllTasksProtected)
@@ -75,6 +77,7 @@ func TestOnlyLastStagesAndLargeStateHaveASecondStandby(t *testing.T) {
 }
 
 func TestLargeStateFailsOverToTheCompleteReplica(t *testing.T) {
+	t.Parallel()
 	fleet, task := startPlacedTask(t)
 	follower := fleet.findNodeWithoutRole(task)
 	fleet.reportLargeState(task.ID, []string{task.Owner.Name, follower})
@@ -83,6 +86,7 @@ func TestLargeStateFailsOverToTheCompleteReplica(t *testing.T) {
 }
 
 func TestFormerReplicaReplacesAnIncompleteStandby(t *testing.T) {
+	t.Parallel()
 	fleet, task := startPlacedTask(t)
 	returned := fleet.findNodeWithoutRole(task)
 	fleet.reportLargeState(task.ID, []string{task.Owner.Name, task.Standby}, returned)
@@ -91,6 +95,7 @@ func TestFormerReplicaReplacesAnIncompleteStandby(t *testing.T) {
 }
 
 func TestDrainOfLargeStateWaitsForACompleteReplica(t *testing.T) {
+	t.Parallel()
 	fleet, task := startPlacedTask(t)
 	fleet.reportLargeState(task.ID, []string{task.Owner.Name})
 	require.NoError(t, fleet.Authority.Apply(controlstate.Drain{Member: task.Owner})[0])
@@ -102,6 +107,7 @@ func TestDrainOfLargeStateWaitsForACompleteReplica(t *testing.T) {
 }
 
 func TestMoveOfLargeStateKeepsTheStandbyAndNeverPrecedesTheCopy(t *testing.T) {
+	t.Parallel()
 	fleet, task := startPlacedTask(t)
 	fleet.reportLargeState(task.ID, []string{task.Owner.Name, task.Standby, task.SecondStandby})
 	target := fleet.findNodeWithoutRole(task)
@@ -118,6 +124,7 @@ func TestMoveOfLargeStateKeepsTheStandbyAndNeverPrecedesTheCopy(t *testing.T) {
 }
 
 func TestStandbyInstancesReserveMemory(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 8, 8, func(_ int, node *controlstate.Node) { node.MemoryBytes = 100 })
 	for range 4 {
 		fleet.createPipeline(&furrowv1.StageSpec{Name: "a", MemoryBytes: 60, Standby: true})

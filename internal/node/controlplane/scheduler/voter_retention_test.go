@@ -29,6 +29,7 @@ func applyChosenVoters(state *controlstate.State, conditions map[string]placemen
 }
 
 func TestOnlyDrainAndRevocationReduceVotersBelowFive(t *testing.T) {
+	t.Parallel()
 	state, members := newZonedState("aaaaa")
 	state.Reconfigure(members)
 	state.Apply(controlstate.MarkDown{Member: members[0], JoinCount: 1})
@@ -44,6 +45,7 @@ func TestOnlyDrainAndRevocationReduceVotersBelowFive(t *testing.T) {
 }
 
 func TestNoZoneGetsTheMajorityOfVoters(t *testing.T) {
+	t.Parallel()
 	for _, zones := range []string{"aabbcccc", "aabbccccc", "aabccccc", "aabcccccc"} {
 		state, members := newZonedState(zones)
 		state.Reconfigure(members[1:2])
@@ -61,6 +63,7 @@ func TestNoZoneGetsTheMajorityOfVoters(t *testing.T) {
 
 // A voter of an earlier release would restore the higher count, without end.
 func TestZonesReduceTheVoterCountOnlyAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
 	state, members := newZonedState("aaaabbc")
 	state.Apply(controlstate.Join{Node: controlstate.Node{Member: members[0], Zone: "a", OtherProtocolVersion: 2}})
 	state.Reconfigure(members)

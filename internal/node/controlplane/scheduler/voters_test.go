@@ -17,6 +17,7 @@ import (
 )
 
 func TestCountVoters(t *testing.T) {
+	t.Parallel()
 	for nodeCount, expected := range map[int]int{0: 1, 1: 1, 2: 1, 3: 3, 4: 4, 6: 5, 8: 7, 9: 9, 32: 9, 33: 11, 44: 13, 45: 15, 600: 15} {
 		require.Equal(t, expected, CountVoters(nodeCount), "%d nodes", nodeCount)
 	}
@@ -24,6 +25,7 @@ func TestCountVoters(t *testing.T) {
 
 // Voters disagree about uptimes, so each must accept the choice of another, or they would reconfigure forever.
 func TestChooseVotersAcceptsItsOwnResult(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		state, uptimes := controlstate.NewState(), map[string]time.Duration{}
 		var members []ident.Member
@@ -50,6 +52,7 @@ func TestChooseVotersAcceptsItsOwnResult(t *testing.T) {
 }
 
 func TestVotersSpreadOverZonesAndAreReplacedAfterFailover(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 48, 5, nil)
 	voters, zoneCounts := fleet.state.Voters(), map[string]int{}
 	for _, voter := range voters {
@@ -67,6 +70,7 @@ func TestVotersSpreadOverZonesAndAreReplacedAfterFailover(t *testing.T) {
 }
 
 func TestThreeNodesKeepAbsentVoterAndRefreshItAfterRestart(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 3, 3, nil)
 	voters := fleet.state.Voters()
 	fleet.Host("n001").Crash()
@@ -78,6 +82,7 @@ func TestThreeNodesKeepAbsentVoterAndRefreshItAfterRestart(t *testing.T) {
 }
 
 func TestFailedNodeDoesNotReplaceAbsentVoter(t *testing.T) {
+	t.Parallel()
 	members := []ident.Member{{Name: "n1"}, {Name: "n2"}, {Name: "n3"}, {Name: "n4"}}
 	authority := controltest.NewAuthority()
 	for _, member := range members {
@@ -97,6 +102,7 @@ func TestFailedNodeDoesNotReplaceAbsentVoter(t *testing.T) {
 }
 
 func TestLabeledNodesBecomeVoters(t *testing.T) {
+	t.Parallel()
 	fleet := startFleet(t, 1, 20, 3, func(index int, node *controlstate.Node) {
 		if index%3 == 1 {
 			node.Labels = map[string]string{"voter": "preferred"}
@@ -110,6 +116,7 @@ func TestLabeledNodesBecomeVoters(t *testing.T) {
 
 // All voters restart, and so none has observed how long the tenth node has been up.
 func TestNodeThatOutlastsAShutdownBecomesAVoter(t *testing.T) {
+	t.Parallel()
 	world, state := sim.NewWorld(1), controlstate.NewState()
 	joinNodes := func(nodeCount int, incarnation uint64) (members []ident.Member) {
 		for index := range nodeCount {

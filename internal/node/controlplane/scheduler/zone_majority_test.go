@@ -29,6 +29,7 @@ func hasMajorityAfterAnyZoneLoss(state *controlstate.State) bool {
 }
 
 func TestUnequalZonesGetTheMostVotersThatSurviveAZoneLoss(t *testing.T) {
+	t.Parallel()
 	for sizes, expectedCount := range map[[3]int]int{
 		{1, 1, 1}: 3, {1, 2, 2}: 5, {1, 2, 40}: 5, {2, 2, 28}: 7, {2, 2, 29}: 7, {2, 2, 596}: 7,
 		{3, 2, 40}: 9, {3, 3, 60}: 11, {1, 6, 60}: 13, {4, 4, 60}: 15, {1, 30, 30}: 15,
@@ -42,6 +43,7 @@ func TestUnequalZonesGetTheMostVotersThatSurviveAZoneLoss(t *testing.T) {
 }
 
 func TestReplacementOfADegradedVoterGivesNoZoneTheMajority(t *testing.T) {
+	t.Parallel()
 	for sizes, expectedCount := range map[[3]int]int{{2, 2, 9}: 5, {2, 2, 29}: 5, {3, 3, 9}: 9, {3, 3, 3}: 9} {
 		state := newThreeZoneState(sizes)
 		applyChosenVoters(state, nil)
@@ -55,12 +57,14 @@ func TestReplacementOfADegradedVoterGivesNoZoneTheMajority(t *testing.T) {
 }
 
 func TestQuorumSurvivesAZoneLossThatLeavesTwoNodes(t *testing.T) {
+	t.Parallel()
 	state := newThreeZoneState([3]int{1, 1, 7})
 	require.NotEmpty(t, applyChosenVoters(state, nil))
 	knownbug.ExpectFailure(t, "OTHER-1", hasMajorityAfterAnyZoneLoss(state))
 }
 
 func TestQuorumSurvivesTheLossOfAZoneWithAllPreferredVoters(t *testing.T) {
+	t.Parallel()
 	state, members := newZonedState("aaaaabbbbbccccc")
 	for _, member := range members[:5] {
 		state.Apply(controlstate.Join{Node: controlstate.Node{Member: member, Zone: "a", Labels: map[string]string{voterLabelKey: preferredVoterLabelValue}}})
@@ -71,6 +75,7 @@ func TestQuorumSurvivesTheLossOfAZoneWithAllPreferredVoters(t *testing.T) {
 }
 
 func TestPreferredVotersOfSeveralZonesGiveNoZoneTheMajority(t *testing.T) {
+	t.Parallel()
 	state := newThreeZoneState([3]int{8, 4, 4})
 	for _, node := range state.Nodes() {
 		if node.Zone == "a" || node.Member.Name == "n8" {

@@ -9,6 +9,7 @@ import (
 )
 
 func TestLateMessageWithoutRunIDIsNotStoredAgain(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 3)
 	require.NoError(t, f.publish(1, nil, "a"))
 	f.evictProducer(t)

@@ -41,6 +41,7 @@ func (n *slowNetwork) Send(to string, service platform.Service, class platform.C
 func (n *slowNetwork) QueuedBytes(string) int { return n.queuedBytes }
 
 func TestLargeMessageCrossesSlowLinkOnce(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 3)
 	node := f.Node(f.GetTask(f.task).Standby)
 	env := node.Env
@@ -52,6 +53,7 @@ func TestLargeMessageCrossesSlowLinkOnce(t *testing.T) {
 }
 
 func TestStalledPipelineDoesNotBlockOthers(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 3)
 	images, err := f.Submit("{name: images, stages: [{name: echo, handler: identity, parallelism: 5}]}")
 	require.NoError(t, err)
@@ -67,6 +69,7 @@ func TestStalledPipelineDoesNotBlockOthers(t *testing.T) {
 }
 
 func TestSubscriptionUsesItsOwnWindow(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 3)
 	require.NoError(t, f.publish(1, nil, "a", "b", "c"))
 	resultCount := 0
@@ -79,6 +82,7 @@ func TestSubscriptionUsesItsOwnWindow(t *testing.T) {
 }
 
 func TestSubscriptionContinuesAfterItsConsumersOwnCursor(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 3)
 	require.NoError(t, f.publish(1, nil, "a", "b", "c"))
 	f.requireResults(t, "consumer", "a", "b", "c")

@@ -77,6 +77,7 @@ func (f *fixture) acknowledge(consumer string, sequence uint64) error {
 func (f *fixture) crashOwner() { f.World.Host(f.GetTask(f.task).Owner.Name).Crash() }
 
 func TestPublishDeduplicatesAndRefusesOtherMessages(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 5)
 	require.NoError(t, f.publish(1, nil, "a", "b"))
 	f.crashOwner()
@@ -103,6 +104,7 @@ func TestPublishDeduplicatesAndRefusesOtherMessages(t *testing.T) {
 }
 
 func TestSplitPublishKeepsTheRunningHash(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 3)
 	first, second := strings.Repeat("a", 200_000), strings.Repeat("b", 200_000)
 	require.NoError(t, f.publish(1, nil, first, second))
@@ -112,6 +114,7 @@ func TestSplitPublishKeepsTheRunningHash(t *testing.T) {
 }
 
 func TestCursorsAreDurableAndIndependent(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 5)
 	require.NoError(t, f.publish(1, nil, "a", "b", "c"))
 	f.requireResults(t, "fast", "a", "b", "c")
@@ -136,6 +139,7 @@ func TestCursorsAreDurableAndIndependent(t *testing.T) {
 }
 
 func TestSubscriptionStopsWithoutCredit(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 3)
 	for sequence := range uint64(30) {
 		require.NoError(t, f.publish(sequence+1, nil, strings.Repeat("a", 100_000)))
@@ -146,6 +150,7 @@ func TestSubscriptionStopsWithoutCredit(t *testing.T) {
 }
 
 func TestPublishIsRefusedWithTwoNodes(t *testing.T) {
+	t.Parallel()
 	for _, isOwnerLost := range []bool{false, true} {
 		f := startFixture(t, 3)
 		record := f.GetTask(f.task)
@@ -163,6 +168,7 @@ func TestPublishIsRefusedWithTwoNodes(t *testing.T) {
 }
 
 func TestRefusalsHaveTheirCodes(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 3)
 	require.Equal(t, errcode.InvalidArgument, errcode.Of(f.publish(0, nil, "a")))
 	require.Equal(t, errcode.TooLarge, errcode.Of(f.publish(1, nil, strings.Repeat("a", task.MaxMessageBytes+1))))
@@ -176,6 +182,7 @@ func TestRefusalsHaveTheirCodes(t *testing.T) {
 }
 
 func TestSubscriptionContinuesAfterALongPartition(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 5)
 	isolated := f.Node(f.GetTask(f.task).Standby)
 	f.gateway = f.Node(f.GetTask(f.task).Owner.Name).Gateway

@@ -38,6 +38,7 @@ func (f *fixture) setPaused(t *testing.T, isPaused bool) {
 }
 
 func TestRepeatedDeletionDoesNotAffectReusedName(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 5)
 	require.NoError(t, f.publish(1, nil, "a"))
 	f.requireResults(t, "consumer", "a")
@@ -65,6 +66,7 @@ func TestRepeatedDeletionDoesNotAffectReusedName(t *testing.T) {
 }
 
 func TestLaterRunEndsEarlierRun(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 5)
 	earlier, later := f.getRun(t, 0), f.getRun(t, 0)
 	f.getRun(t, later.ID)
@@ -76,6 +78,7 @@ func TestLaterRunEndsEarlierRun(t *testing.T) {
 }
 
 func TestQueuedMessageDoesNotRestoreProducer(t *testing.T) {
+	t.Parallel()
 	for name, removeProducer := range map[string]func(*fixture){
 		"deleted":   func(f *fixture) { require.Equal(t, 1, f.deleteProducers(t, "producer")) },
 		"forgotten": func(f *fixture) { f.gateway.ForgetProducer(f.task, "producer") },
@@ -93,6 +96,7 @@ func TestQueuedMessageDoesNotRestoreProducer(t *testing.T) {
 }
 
 func TestMessageIDsDifferAfterDeletion(t *testing.T) {
+	t.Parallel()
 	emitID := task.Stateless(func(ctx task.Context, message task.Message) error {
 		ctx.Emit("", []byte(message.ID))
 		return nil
@@ -116,6 +120,7 @@ func TestMessageIDsDifferAfterDeletion(t *testing.T) {
 }
 
 func TestReuseOfEvictedNameIsNoDataLoss(t *testing.T) {
+	t.Parallel()
 	t.Run("without a run", func(t *testing.T) {
 		requireReuseOfEvictedName(t, func(f *fixture, payload string) error { return f.publish(1, nil, payload) })
 	})
@@ -152,6 +157,7 @@ func (f *fixture) evictProducer(t *testing.T) {
 }
 
 func TestLateMessageOfEvictedProducerIsNotStoredAgain(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 5)
 	finishedRun := f.getRun(t, 0)
 	require.NoError(t, f.publishInRun("producer", finishedRun, []byte("a")))

@@ -37,6 +37,7 @@ func (f *fixture) deleteProducers(t *testing.T, names ...string) (deletedCount i
 }
 
 func TestDeletedProducerCannotContinueAndItsNameStartsAgain(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 5)
 	require.NoError(t, f.publish(1, nil, "a", "b"))
 	listed := f.listProducers(t)
@@ -54,6 +55,7 @@ func TestDeletedProducerCannotContinueAndItsNameStartsAgain(t *testing.T) {
 }
 
 func TestProducerLimitRefusesOnlyNewNames(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 5)
 	require.NoError(t, f.publish(1, nil, "a"))
 	countByCode, completedCount := map[errcode.Code]int{}, 0

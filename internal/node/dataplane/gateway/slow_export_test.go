@@ -39,6 +39,7 @@ func (n *slowPageNetwork) MeasureProgress(string, platform.Class) platform.Progr
 }
 
 func TestExportedPageCrossesSlowLinkOnce(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 3)
 	node := f.Node(f.GetTask(f.task).Standby)
 	env := node.Env

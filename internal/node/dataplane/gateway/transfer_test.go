@@ -13,6 +13,7 @@ import (
 )
 
 func TestSlowTransferContinuesAcrossSubscriptions(t *testing.T) {
+	t.Parallel()
 	link := simulator.RadioLink
 	link.BytesPerSecond = 2_500_000
 	f := startFixtureWithOptions(t, simulator.Options{Seed: 1, NodeCount: 4, Link: link}, "identity")
@@ -48,6 +49,7 @@ func TestSlowTransferContinuesAcrossSubscriptions(t *testing.T) {
 }
 
 func TestDeferredSubscriptionPullsNoResultBeforeResume(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, 3)
 	require.NoError(t, f.publish(1, nil, strings.Repeat("a", 1<<20)))
 	resultCount := 0

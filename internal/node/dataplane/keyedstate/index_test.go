@@ -3,6 +3,7 @@ package keyedstate
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -129,7 +130,7 @@ func TestLostPageIsReportedByAReadOrByTheScrub(t *testing.T) {
 // BenchmarkDirectory rewrites uniformly drawn entries. Its memory excludes the pages, which the simulated disk also holds.
 func BenchmarkDirectory(b *testing.B) {
 	for _, entryCount := range []int{52_429, 524_288, 5_242_880} {
-		for name, recentBytes := range map[string]int{"disk": maxRecentBytes, "memory": 1 << 40} {
+		for name, recentBytes := range map[string]int{"disk": maxRecentBytes, "memory": math.MaxInt} {
 			b.Run(fmt.Sprintf("%d/%s", entryCount, name), func(b *testing.B) {
 				disk, random := newTestDisk(), rand.New(rand.NewPCG(1, 1))
 				disk.maxRecentBytes, disk.host.DiskCapacity = recentBytes, 1<<40

@@ -40,17 +40,20 @@ func runBacklogs(t *testing.T, loads []uint32, ownerNames []string, standby stri
 }
 
 func TestBacklogsShareTheUplinkOfTheirOwner(t *testing.T) {
+	t.Parallel()
 	windows := runBacklogs(t, []uint32{100, 50, 50, 50, 50}, []string{"n0"}, "")
 	const eighth = flowcontrol.NodeWindowBytes / 8
 	require.Equal(t, []int64{4 * eighth, eighth, eighth, eighth, eighth}, windows)
 }
 
 func TestBacklogsOfDifferentOwnersShareTheDownlinkOfTheirFollower(t *testing.T) {
+	t.Parallel()
 	windows := runBacklogs(t, []uint32{100, 50}, []string{"n0", "n1"}, "n2")
 	require.Equal(t, []int64{4 * flowcontrol.NodeWindowBytes / 5, flowcontrol.NodeWindowBytes / 5}, windows)
 }
 
 func TestLogsThatCouldEachFillTheLinkShareItEqually(t *testing.T) {
+	t.Parallel()
 	windows := runBacklogs(t, []uint32{2000, 300}, []string{"n0"}, "")
 	require.Equal(t, []int64{flowcontrol.NodeWindowBytes / 2, flowcontrol.NodeWindowBytes / 2}, windows)
 }

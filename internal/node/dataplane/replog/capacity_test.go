@@ -33,6 +33,7 @@ func runWithinCapacity(c *cluster, duration time.Duration) {
 }
 
 func TestFullDisksBlockLargeLogsAndKeepRoomForCheckpoints(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 25)
 	limitDisks(c, smallDiskBytes)
 	var owners []*testOwner
@@ -68,6 +69,7 @@ func TestFullDisksBlockLargeLogsAndKeepRoomForCheckpoints(t *testing.T) {
 }
 
 func TestFullFollowerIsReplacedByNodeWithRoom(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 5, 0)
 	c.Host("n1").DiskCapacity = 4 << 20
 	owner.appendWhileWritable(500, 16<<10)
@@ -82,6 +84,7 @@ func TestFullFollowerIsReplacedByNodeWithRoom(t *testing.T) {
 }
 
 func TestLogResumesWhenFileSystemHasSpaceAgain(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"n0", "n1"} {
 		t.Run(name, func(t *testing.T) {
 			c, owner := startLog(t, 3, 5)
@@ -99,6 +102,7 @@ func TestLogResumesWhenFileSystemHasSpaceAgain(t *testing.T) {
 }
 
 func TestIdleOwnerLearnsOfPressureOnFollower(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 3, 0)
 	owner.commitEntries(10, 100<<10)
 	c.RunFor(10 * time.Second)
@@ -109,6 +113,7 @@ func TestIdleOwnerLearnsOfPressureOnFollower(t *testing.T) {
 }
 
 func TestLogsOfOneNodeShareASendWindow(t *testing.T) {
+	t.Parallel()
 	const logCount, entryBytes = 16, 4096
 	c := newCluster(t, 1, 3, logCount)
 	var owners []*testOwner
@@ -127,6 +132,7 @@ func TestLogsOfOneNodeShareASendWindow(t *testing.T) {
 }
 
 func TestRepairLeavesAFullFollowerForAnyDiskOnWhichItFits(t *testing.T) {
+	t.Parallel()
 	const ballastBytes = 6 << 20
 	const fullPercent, targetPercent = 93, 70 // A repair of this size stops at 92.3%, and planned copies at 50%.
 	for targetIndex := range 5 {
@@ -150,6 +156,7 @@ func TestRepairLeavesAFullFollowerForAnyDiskOnWhichItFits(t *testing.T) {
 }
 
 func TestStepLeavesTheReservationOfACheckpointUnlessItsSpareBytesAreFree(t *testing.T) {
+	t.Parallel()
 	const checkpointBytes = smallDiskBytes / 4
 	c, owner := startLog(t, 3, 1)
 	limitDisks(c, smallDiskBytes)

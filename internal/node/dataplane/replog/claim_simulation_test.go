@@ -10,6 +10,7 @@ import (
 
 // TestRandomFaultsWithClaims adds competing, outdated and unconfirmed claims to the faults of TestRandomFaults.
 func TestRandomFaultsWithClaims(t *testing.T) {
+	t.Parallel()
 	firstSeed := readSetting(t, "FURROW_SIM_FIRST_SEED", 1)
 	for offset := range readSetting(t, "FURROW_SIM_SEEDS", 40) {
 		seed := firstSeed + offset

@@ -39,6 +39,7 @@ func (h *history) takeOverOn(claimant, standby string) *testOwner {
 }
 
 func TestPreparedTakeoverCommitsOneRoundAfterTheVerdict(t *testing.T) {
+	t.Parallel()
 	c, first, spare := startWithClaims(t)
 	c.Host("n0").Crash()
 	first.history.claimOn("n1", spare, false)
@@ -58,6 +59,7 @@ func TestPreparedTakeoverCommitsOneRoundAfterTheVerdict(t *testing.T) {
 }
 
 func TestClaimDelaysNoCommitAndIsOutbid(t *testing.T) {
+	t.Parallel()
 	c, owner, spare := startWithClaims(t)
 	h, ballot := owner.history, owner.log.Ballot()
 	h.claimOn("n1", spare, false)
@@ -75,6 +77,7 @@ func TestClaimDelaysNoCommitAndIsOutbid(t *testing.T) {
 }
 
 func TestOwnerOutbidsAClaimToReplaceAFollower(t *testing.T) {
+	t.Parallel()
 	c, owner, spare := startWithClaims(t)
 	owner.history.claimOn("n1", spare, false)
 	c.RunFor(2 * testRound)
@@ -86,6 +89,7 @@ func TestOwnerOutbidsAClaimToReplaceAFollower(t *testing.T) {
 }
 
 func TestClaimantRequestsTheAssignmentThatNoVoterHasProposed(t *testing.T) {
+	t.Parallel()
 	c, first, spare := startWithClaims(t)
 	second := first.history.takeOverOn("n1", spare)
 	second.commitEntries(1, 100)
@@ -96,6 +100,7 @@ func TestClaimantRequestsTheAssignmentThatNoVoterHasProposed(t *testing.T) {
 }
 
 func TestEntriesThatCommitAfterTheClaimAreAdopted(t *testing.T) {
+	t.Parallel()
 	c, first, spare := startWithClaims(t)
 	first.history.claimOn("n1", spare, false)
 	c.RunFor(2 * testRound)
@@ -108,6 +113,7 @@ func TestEntriesThatCommitAfterTheClaimAreAdopted(t *testing.T) {
 }
 
 func TestOneBallotGoesToOneClaimant(t *testing.T) {
+	t.Parallel()
 	c, first, _ := startWithClaims(t)
 	others := c.listOtherNodes(first.listReplicas()...)
 	ownerCount := len(first.history.owners)
@@ -121,6 +127,7 @@ func TestOneBallotGoesToOneClaimant(t *testing.T) {
 }
 
 func TestOwnerEndsWhenItsBidFindsATakeover(t *testing.T) {
+	t.Parallel()
 	c, first, spare := startWithClaims(t)
 	c.Isolate("n0")
 	c.nodes["n0"].control.SetConnected(false)
@@ -138,6 +145,7 @@ func TestOwnerEndsWhenItsBidFindsATakeover(t *testing.T) {
 }
 
 func TestOwnerOpensANewRangeBeforeItsBallotsRunOut(t *testing.T) {
+	t.Parallel()
 	c, owner, spare := startWithClaims(t)
 	for range controlstate.BallotRange {
 		owner.history.claimOn("n1", spare, false)
@@ -169,6 +177,7 @@ func (c *cluster) freezeViews(names ...string) {
 }
 
 func TestClaimantCannotCommitThroughReplacedWitnesses(t *testing.T) {
+	t.Parallel()
 	c, owner := startWithClaimsAndSeparateWitnesses(t)
 	h, ownerCount := owner.history, len(owner.history.owners)
 	c.freezeViews(append([]string{"n1"}, oldWitnesses...)...)
@@ -185,6 +194,7 @@ func TestClaimantCannotCommitThroughReplacedWitnesses(t *testing.T) {
 }
 
 func TestOwnerCannotLeaveWitnessesThatHaveItsSuccessor(t *testing.T) {
+	t.Parallel()
 	c, first := startWithClaimsAndSeparateWitnesses(t)
 	c.freezeViews("n1")
 	c.Block("n1", "n0")
@@ -197,6 +207,7 @@ func TestOwnerCannotLeaveWitnessesThatHaveItsSuccessor(t *testing.T) {
 }
 
 func TestAssignedClaimantEndsIfAnotherHasTakenOverFromIt(t *testing.T) {
+	t.Parallel()
 	c, first := startWithClaimsAndSeparateWitnesses(t)
 	h := first.history
 	c.Host("n0").Crash()
@@ -213,6 +224,7 @@ func TestAssignedClaimantEndsIfAnotherHasTakenOverFromIt(t *testing.T) {
 }
 
 func TestClaimNeedsEveryOneOfThreeWitnesses(t *testing.T) {
+	t.Parallel()
 	c, first := startWithClaimsAndSeparateWitnesses(t)
 	ownerCount := len(first.history.owners)
 	c.Block("n1", oldWitnesses[0])
@@ -222,6 +234,7 @@ func TestClaimNeedsEveryOneOfThreeWitnesses(t *testing.T) {
 }
 
 func TestReplicasTakeOverFromASilentOwnerWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	c, first := startWithClaimsAndSeparateWitnesses(t)
 	h := first.history
 	c.freezeViews(c.listOtherNodes()...)
@@ -241,6 +254,7 @@ func TestReplicasTakeOverFromASilentOwnerWithoutAQuorum(t *testing.T) {
 }
 
 func TestIsolatedReplicaClaimsNothing(t *testing.T) {
+	t.Parallel()
 	c, owner := startWithClaimsAndSeparateWitnesses(t)
 	ballot := owner.log.Ballot()
 	c.freezeViews("n1")
@@ -253,6 +267,7 @@ func TestIsolatedReplicaClaimsNothing(t *testing.T) {
 }
 
 func TestClaimantCannotCommitThroughWitnessesThatLostTheEndOfTheRange(t *testing.T) {
+	t.Parallel()
 	c, first := startWithClaimsAndSeparateWitnesses(t)
 	h := first.history
 	c.Block("n0", "n1")
@@ -280,6 +295,7 @@ func TestClaimantCannotCommitThroughWitnessesThatLostTheEndOfTheRange(t *testing
 }
 
 func TestBidThatArrivesAfterItsManifestEndsNoOwner(t *testing.T) {
+	t.Parallel()
 	c, owner := startWithClaimsAndSeparateWitnesses(t)
 	c.authority.CommitDelay = 10 * testRound
 	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestReplacedOwnerCannotConfirmItsOwnership(t *testing.T) {
+	t.Parallel()
 	c, first := startWithSeparateWitnesses(t)
 	c.nodes["n0"].control.SetConnected(false)
 	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
@@ -23,6 +24,7 @@ func TestReplacedOwnerCannotConfirmItsOwnership(t *testing.T) {
 }
 
 func TestOwnershipIsConfirmedDespiteLostWritesAndFollowers(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 5, 3)
 	writeCount, confirmedCount := 0, 0
 	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool {

@@ -20,6 +20,7 @@ func (o *testOwner) damageEntry(name string, index uint64, scrubDelay time.Durat
 }
 
 func TestDamagedReplicaIsReportedAndRestoredInPlace(t *testing.T) {
+	t.Parallel()
 	for position := range 3 {
 		t.Run(fmt.Sprintf("replica=%d", position), func(t *testing.T) {
 			c, owner := startLog(t, 5, 200)
@@ -43,6 +44,7 @@ func TestDamagedReplicaIsReportedAndRestoredInPlace(t *testing.T) {
 }
 
 func TestEntryThatNoReplicaHasDoesNotBlockTheRestoreOfTheNext(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 3, 20)
 	for _, name := range owner.listReplicas() {
 		c.Host(name).DamageRecord(replica.EntryStream(owner.history.task, owner.log.epoch), 10, 0)
@@ -53,6 +55,7 @@ func TestEntryThatNoReplicaHasDoesNotBlockTheRestoreOfTheNext(t *testing.T) {
 }
 
 func TestOwnerReadsADamagedEntryFromAFollower(t *testing.T) {
+	t.Parallel()
 	_, owner := startLog(t, 3, 20)
 	owner.damageEntry("n0", 1, time.Hour)
 	owner.damageEntry("n0", 10, time.Hour)
@@ -60,6 +63,7 @@ func TestOwnerReadsADamagedEntryFromAFollower(t *testing.T) {
 }
 
 func TestOwnerRewritesADamagedEntryThatNoFollowerHas(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 3, 20)
 	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool { return message.GetWrite() == nil })
 	owner.appendEntries(1, 100)
@@ -72,6 +76,7 @@ func TestOwnerRewritesADamagedEntryThatNoFollowerHas(t *testing.T) {
 }
 
 func TestDamagedReplicaIsNeitherCompleteNorShortInAFailover(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		for _, isNewOwner := range []bool{false, true} {
 			for _, scrubDelay := range []time.Duration{0, time.Hour} {
@@ -110,6 +115,7 @@ func testFailoverWithDamagedReplica(t *testing.T, isRestarted, isNewOwner bool, 
 }
 
 func TestDamagedUncommittedEntryDoesNotBlockAFailover(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 5, 20)
 	c.Isolate("n0")
 	first.appendEntries(1, 100)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestLateRolledBackReplicaIsNotAdopted(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 12, 0)
 	replicas := first.listReplicas()
 	c.RunFor(3 * time.Second)

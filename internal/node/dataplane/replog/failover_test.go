@@ -27,6 +27,7 @@ func startWithUnknownTail(t *testing.T) (*cluster, *history) {
 }
 
 func TestStandbyCommitsItsFirstAppendInTwoRounds(t *testing.T) {
+	t.Parallel()
 	c, h := startWithUnknownTail(t)
 	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
 		if owner := h.findOwner(); owner != nil && !owner.isOpen {
@@ -43,6 +44,7 @@ func TestStandbyCommitsItsFirstAppendInTwoRounds(t *testing.T) {
 }
 
 func TestNodeWithoutReplicaFailsOverInFiveRounds(t *testing.T) {
+	t.Parallel()
 	c, h := startWithUnknownTail(t)
 	owner := h.openOn(c.listOtherNodes(h.findOwner().listReplicas()...)[0], "n19")
 	require.LessOrEqual(t, owner.openTime-owner.startTime, 5*testRound)
@@ -50,6 +52,7 @@ func TestNodeWithoutReplicaFailsOverInFiveRounds(t *testing.T) {
 }
 
 func TestSilentCandidateAndWitnessesDelayFailoverByOneReplyTimeout(t *testing.T) {
+	t.Parallel()
 	c, h := startWithUnknownTail(t)
 	silent := c.listOtherNodes(h.findOwner().listReplicas()...)[:4]
 	for _, name := range silent {
@@ -61,6 +64,7 @@ func TestSilentCandidateAndWitnessesDelayFailoverByOneReplyTimeout(t *testing.T)
 }
 
 func TestStandbyWithOutdatedManifestAdoptsTheLastSegment(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 9, 5)
 	c.Isolate("n1")
 	first.commitEntries(5, 100)
@@ -73,6 +77,7 @@ func TestStandbyWithOutdatedManifestAdoptsTheLastSegment(t *testing.T) {
 }
 
 func TestUnavailableLogResumesWhenOneReplicaReturns(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 15, 5)
 	replicas := first.listReplicas()
 	for _, name := range replicas {
@@ -92,6 +97,7 @@ func TestUnavailableLogResumesWhenOneReplicaReturns(t *testing.T) {
 }
 
 func TestRestartedReplicaIsNotTrustedAlone(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 15, 5)
 	image, intact := c.Host("n1").CopyDisk(), first.listReplicas()[2]
 	first.commitEntries(5, 100)
@@ -110,6 +116,7 @@ func TestRestartedReplicaIsNotTrustedAlone(t *testing.T) {
 }
 
 func TestLogWithoutAnyDiskNeverRestartsEmpty(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 15, 5)
 	for _, name := range first.listReplicas() {
 		c.damageDisk(name, (*sim.Host).WipeDisk)
@@ -122,6 +129,7 @@ func TestLogWithoutAnyDiskNeverRestartsEmpty(t *testing.T) {
 }
 
 func TestCreationWaitsForThreeNodesAndConsensus(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 2, 1)
 	c.authority.HasQuorum = false
 	owner := c.histories[0].startOn("n0", "n1")
@@ -140,6 +148,7 @@ func TestCreationWaitsForThreeNodesAndConsensus(t *testing.T) {
 }
 
 func TestEpochCannotBeOpenedTwice(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 3, 1)
 	first.log.Close()
 	second := &testOwner{history: first.history}
@@ -150,6 +159,7 @@ func TestEpochCannotBeOpenedTwice(t *testing.T) {
 }
 
 func TestFailoverSyncsEntriesFromTheClaimOfAnotherNode(t *testing.T) {
+	t.Parallel()
 	c, h := startWithUnknownTail(t)
 	name := c.listOtherNodes(h.findOwner().listReplicas()...)[0]
 	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool { return message.GetReadReply() == nil })
@@ -168,6 +178,7 @@ func TestFailoverSyncsEntriesFromTheClaimOfAnotherNode(t *testing.T) {
 }
 
 func TestIdleLogCountsCommittedEntriesThatItsFirstFsyncMissed(t *testing.T) {
+	t.Parallel()
 	c, previous := startLog(t, 5, 10)
 	previous.commitEntries(1, maxUnannouncedBytes)
 	c.RunFor(2 * noticeDelay)

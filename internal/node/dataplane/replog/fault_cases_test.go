@@ -14,6 +14,7 @@ import (
 )
 
 func TestFaultCase01AllReplicasLosePowerAfterAcknowledgement(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{3, 5, 15} {
 		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
 			c, first := startLog(t, nodeCount, 5)
@@ -29,6 +30,7 @@ func TestFaultCase01AllReplicasLosePowerAfterAcknowledgement(t *testing.T) {
 }
 
 func TestFaultCase03CorruptReplicasAreRepaired(t *testing.T) {
+	t.Parallel()
 	for _, positions := range [][]int{{0}, {1}, {0, 1}, {1, 2}} {
 		t.Run(fmt.Sprintf("replicas=%v", positions), func(t *testing.T) {
 			c, owner := startLog(t, 3, 200)
@@ -52,6 +54,7 @@ func TestFaultCase03CorruptReplicasAreRepaired(t *testing.T) {
 }
 
 func TestFaultCase05CorruptReplicaAnswersFirst(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 15, 20)
 	h, replicas := first.history, first.listReplicas()
 	c.failNodes("n0")
@@ -73,6 +76,7 @@ func TestFaultCase05CorruptReplicaAnswersFirst(t *testing.T) {
 }
 
 func TestFaultCase11OwnerAndFollowerDestroyedAfterTrim(t *testing.T) {
+	t.Parallel()
 	for _, nodeCount := range []int{3, 4, 15} {
 		for _, firstIndex := range []uint64{15, 21} {
 			t.Run(fmt.Sprintf("nodes=%d/firstIndex=%d", nodeCount, firstIndex), func(t *testing.T) {
@@ -94,6 +98,7 @@ func TestFaultCase11OwnerAndFollowerDestroyedAfterTrim(t *testing.T) {
 }
 
 func TestFaultCase12FenceIsLostOrDelayedWhileOldOwnerAppends(t *testing.T) {
+	t.Parallel()
 	for reached := range 3 {
 		for _, isDelayed := range []bool{false, true} {
 			t.Run(fmt.Sprintf("reached=%d/delayed=%t", reached, isDelayed), func(t *testing.T) {
@@ -126,6 +131,7 @@ func TestFaultCase12FenceIsLostOrDelayedWhileOldOwnerAppends(t *testing.T) {
 }
 
 func TestFaultCase13MessagesOfOldEpochsAndDeletedPipelinesHaveNoEffect(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 5, 1)
 	var recorded []sim.Packet
 	c.Intercept = func(packet sim.Packet) bool {

@@ -48,6 +48,7 @@ func (c *cluster) countFetchedBytes() map[string]int {
 }
 
 func TestLargeReadUsesBothReplicasAndOneRoundTrip(t *testing.T) {
+	t.Parallel()
 	c, owner := openWithoutReplica(t)
 	fetchedBytes := c.countFetchedBytes()
 	require.Equal(t, testRoundTrip, owner.readAll())
@@ -55,6 +56,7 @@ func TestLargeReadUsesBothReplicasAndOneRoundTrip(t *testing.T) {
 }
 
 func TestSlowLinksCarryEachFetchedEntryOnce(t *testing.T) {
+	t.Parallel()
 	c, owner := openWithoutReplica(t)
 	c.Link.BytesPerSecond = 256 << 10
 	fetchedBytes := c.countFetchedBytes()
@@ -63,6 +65,7 @@ func TestSlowLinksCarryEachFetchedEntryOnce(t *testing.T) {
 }
 
 func TestReadLeavesASilentSourceAfterOneTimeout(t *testing.T) {
+	t.Parallel()
 	c, owner := openWithoutReplica(t)
 	c.Host("n1").Crash()
 	c.RunFor(testRound) // Its last replies arrive.
@@ -70,6 +73,7 @@ func TestReadLeavesASilentSourceAfterOneTimeout(t *testing.T) {
 }
 
 func TestReadIsRepeatedToASourceThatAnswersProbes(t *testing.T) {
+	t.Parallel()
 	c, owner := openWithoutReplica(t)
 	requestCounts := map[string]int{}
 	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
@@ -86,6 +90,7 @@ func TestReadIsRepeatedToASourceThatAnswersProbes(t *testing.T) {
 }
 
 func TestSourcesThatShareAFullDownlinkSendEachEntryOnce(t *testing.T) {
+	t.Parallel()
 	for _, bytesPerSecond := range []int64{128 << 10, 256 << 10, 1 << 20} {
 		c, owner := openWithoutReplica(t)
 		c.Link.BytesPerSecond, c.Link.HasTransport = bytesPerSecond, true

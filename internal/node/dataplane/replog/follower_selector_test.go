@@ -11,6 +11,7 @@ import (
 )
 
 func TestFollowerThatAnsweredOnlyProbesReturnsWhenLargeMessagesArrive(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 6, 1)
 	c.Intercept = func(packet sim.Packet) bool { return packet.To != "n1" || len(packet.Payload) <= 1000 }
 	owner.appendEntries(1, 4000)

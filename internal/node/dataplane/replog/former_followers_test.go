@@ -21,6 +21,7 @@ func (o *testOwner) startChangeTo(spare string) {
 }
 
 func TestPartitionDuringAnOptionalFollowerChangeStopsNoCommit(t *testing.T) {
+	t.Parallel()
 	c, owner, spare := startWithClaims(t)
 	others := c.listOtherNodes(append(owner.listReplicas(), spare)...)
 	owner.startChangeTo(spare)
@@ -41,6 +42,7 @@ func TestPartitionDuringAnOptionalFollowerChangeStopsNoCommit(t *testing.T) {
 }
 
 func TestFollowerThatReturnsWithoutMostWitnessesResumesTheLog(t *testing.T) {
+	t.Parallel()
 	c, owner, spare := startWithClaims(t)
 	replicas := owner.listReplicas()
 	c.failNodes(c.listOtherNodes(append([]string{spare}, replicas...)...)...)
@@ -59,6 +61,7 @@ func TestFollowerThatReturnsWithoutMostWitnessesResumesTheLog(t *testing.T) {
 }
 
 func TestSuccessorThatFencesOnlyAFormerFollowerStopsTheOwner(t *testing.T) {
+	t.Parallel()
 	c, first, spare := startWithClaims(t)
 	former := first.listReplicas()
 	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
@@ -97,6 +100,7 @@ func startChangeWithoutWitnesses(t *testing.T) (c *cluster, owner *testOwner, fo
 }
 
 func TestBacklogLeavesSpaceOnTheDiskOfAFormerFollower(t *testing.T) {
+	t.Parallel()
 	const capacityBytes, lastIndex = 4 << 20, 400
 	c, owner, former := startChangeWithoutWitnesses(t)
 	c.Host(former).DiskCapacity = capacityBytes
@@ -118,6 +122,7 @@ func TestBacklogLeavesSpaceOnTheDiskOfAFormerFollower(t *testing.T) {
 }
 
 func TestOwnerCommitsWithoutItsFormerFollowerAndMostWitnesses(t *testing.T) {
+	t.Parallel()
 	c, owner, former := startChangeWithoutWitnesses(t)
 	c.Isolate(former)
 	owner.appendEntries(1, 100)

@@ -38,6 +38,7 @@ func (c *cluster) waitForForwardedWrite() (forwarder, target string) {
 }
 
 func TestBacklogCrossesTheUplinkOfTheOwnerOnce(t *testing.T) {
+	t.Parallel()
 	const entryCount = 4 * backlogEntriesPerSecond
 	c, owner := startBacklog(t, entryCount)
 
@@ -49,6 +50,7 @@ func TestBacklogCrossesTheUplinkOfTheOwnerOnce(t *testing.T) {
 }
 
 func TestOwnerWithAnIdleUplinkSendsToBothFollowers(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 5, 1)
 	c.Link.BytesPerSecond = testLinkBytesPerSecond
 	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool {
@@ -61,6 +63,7 @@ func TestOwnerWithAnIdleUplinkSendsToBothFollowers(t *testing.T) {
 }
 
 func TestWritesLostWithTheForwarderAreSentAgainWithoutATimeout(t *testing.T) {
+	t.Parallel()
 	c, owner := startBacklog(t, backlogEntriesPerSecond/8)
 	forwarder, target := c.waitForForwardedWrite()
 	c.failNodes(forwarder)
@@ -71,6 +74,7 @@ func TestWritesLostWithTheForwarderAreSentAgainWithoutATimeout(t *testing.T) {
 }
 
 func TestOwnerStopsForwardingBetweenFollowersThatCannotReachEachOther(t *testing.T) {
+	t.Parallel()
 	const entryCount = 2 * backlogEntriesPerSecond
 	c, owner := startBacklog(t, entryCount)
 	replicas := owner.listReplicas()
@@ -83,6 +87,7 @@ func TestOwnerStopsForwardingBetweenFollowersThatCannotReachEachOther(t *testing
 }
 
 func TestSaturatedFollowersDoNotForward(t *testing.T) {
+	t.Parallel()
 	c, owner := startBacklog(t, backlogEntriesPerSecond)
 	c.waitForForwardedWrite()
 	log := owner.log

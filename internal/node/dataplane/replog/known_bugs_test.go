@@ -8,10 +8,12 @@ import (
 )
 
 func TestBareMajorityOfAnOddSetCountsASlowRestart(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "HANG-23", commitsAfterRestart(t, 2*absenceTimeout))
 }
 
 func TestFollowerIsReplacedWithAQuorumButWithoutMostWitnesses(t *testing.T) {
+	t.Parallel()
 	c, owner, spare := startWithClaims(t)
 	c.failNodes(c.listOtherNodes("n0", owner.listReplicas()[1], spare)...)
 	owner.appendEntries(1, 100)

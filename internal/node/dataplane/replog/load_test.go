@@ -7,6 +7,7 @@ import (
 )
 
 func TestNextOwnerStartsFromTheRecordedLoad(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 4, 1)
 	for range 3 * 50 {
 		owner.log.AddLoad(20 << 10)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestLostWriteToAFollowerThatAnswersCostsOneTimeout(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 8, 1)
 	replicas, isLost := owner.listReplicas(), false
 	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
@@ -27,6 +28,7 @@ func TestLostWriteToAFollowerThatAnswersCostsOneTimeout(t *testing.T) {
 }
 
 func TestLateFollowersGetNoCopyAndAreNotReplaced(t *testing.T) {
+	t.Parallel()
 	const delay = 8 * time.Second
 	c, owner := startLog(t, 8, 1)
 	replicas, entryWriteCount := owner.listReplicas(), 0

@@ -17,6 +17,7 @@ func (c *cluster) loseQuorum() {
 }
 
 func TestIdleLogReplacesAFollowerWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	c, owner, _ := startWithClaims(t)
 	c.RunFor(5 * time.Second)
 	lost := owner.listReplicas()[2]
@@ -30,6 +31,7 @@ func TestIdleLogReplacesAFollowerWithoutAQuorum(t *testing.T) {
 }
 
 func TestIdleLogReportsSilentFollowersWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	c, owner, _ := startWithClaims(t)
 	c.RunFor(5 * time.Second)
 	c.loseQuorum()
@@ -40,6 +42,7 @@ func TestIdleLogReportsSilentFollowersWithoutAQuorum(t *testing.T) {
 }
 
 func TestOptionalFollowerChangeWaitsForWitnesses(t *testing.T) {
+	t.Parallel()
 	for name, requestChange := range map[string]func(owner *testOwner, spare string){
 		"new standby": func(owner *testOwner, spare string) {
 			owner.history.apply(controlstate.SetStandby{Task: owner.history.task, Epoch: owner.history.getRecord().Epoch, Standby: spare})
@@ -80,6 +83,7 @@ type slowDetector struct{ Detector }
 func (slowDetector) FollowerTimeout() time.Duration { return 5 * time.Second }
 
 func TestTakeoverWithoutAQuorumOutlastsALongFollowerTimeout(t *testing.T) {
+	t.Parallel()
 	c, first, _ := startWithClaims(t)
 	for _, node := range c.nodes {
 		node.service.detector = slowDetector{node.service.detector}
@@ -103,6 +107,7 @@ func startWithBareWitnessMajority(t *testing.T, spareCount int) (c *cluster, own
 }
 
 func TestRestartedWitnessCompletesABareMajorityWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	c, owner, _ := startWithBareWitnessMajority(t, 1)
 	c.Host("n1").Crash()
 	c.Host("n1").Start()
@@ -111,6 +116,7 @@ func TestRestartedWitnessCompletesABareMajorityWithoutAQuorum(t *testing.T) {
 }
 
 func TestRolledBackWitnessDoesNotCompleteABareMajority(t *testing.T) {
+	t.Parallel()
 	c, owner, _ := startWithBareWitnessMajority(t, 1)
 	rollBack := c.copyDisks("n1")
 	owner.commitEntries(1, 100)
@@ -121,6 +127,7 @@ func TestRolledBackWitnessDoesNotCompleteABareMajority(t *testing.T) {
 }
 
 func TestRestartedWitnessCompletesTheBareMajorityOfAClaim(t *testing.T) {
+	t.Parallel()
 	c, first, spares := startWithBareWitnessMajority(t, 2)
 	c.Host(spares[0]).Crash()
 	c.Host(spares[0]).Start()
@@ -152,5 +159,6 @@ func commitsAfterRestart(t *testing.T, downtime time.Duration) bool {
 }
 
 func TestBareMajorityOfAnOddSetCountsAPromptRestart(t *testing.T) {
+	t.Parallel()
 	require.True(t, commitsAfterRestart(t, time.Second))
 }

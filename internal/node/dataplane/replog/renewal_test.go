@@ -24,6 +24,7 @@ func (c *proposalCounter) Propose(id uint64, operations []controlstate.Operation
 }
 
 func TestFencedTasksShareRenewalProposals(t *testing.T) {
+	t.Parallel()
 	world, authority := sim.NewWorld(1), controltest.NewAuthority()
 	var control proposalCounter
 	host := world.AddHost("n1", func(env platform.Env) { control.Control = authority.Join(env, controlstate.Node{}) })

@@ -28,6 +28,7 @@ func openAllOn(c *cluster, name, standby string) (owners []*testOwner) {
 }
 
 func TestAppendsOfOneIterationShareMessagesAndIdleLogsSendNone(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 3, 8)
 	owners := openAllOn(c, "n0", "n1")
 	messageCounts := map[platform.Service]int{}
@@ -52,6 +53,7 @@ func TestAppendsOfOneIterationShareMessagesAndIdleLogsSendNone(t *testing.T) {
 }
 
 func TestFollowersOfIdleLogLearnTrimAndCommitIndex(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 3, 0)
 	owner.commitEntries(10, 4096)
 	c.RunFor(time.Second)
@@ -71,6 +73,7 @@ func TestFollowersOfIdleLogLearnTrimAndCommitIndex(t *testing.T) {
 }
 
 func TestSilentFollowersAreReplacedWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 30, 5)
 	c.authority.HasQuorum = false
 	isWitness := func(name string) bool {
@@ -87,6 +90,7 @@ func TestSilentFollowersAreReplacedWithoutQuorum(t *testing.T) {
 }
 
 func TestFadeAndOwnerPauseReplaceNoFollower(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 9, 5)
 	c.Link.RetransmitFor = time.Minute
 	segment := owner.log.segmentVersion
@@ -107,6 +111,7 @@ func TestFadeAndOwnerPauseReplaceNoFollower(t *testing.T) {
 }
 
 func TestIsolatedOwnerContactsFewNodes(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 60, 5)
 	contacted := map[string]bool{}
 	c.interceptMessages(func(packet sim.Packet, _ *replogpb.Message) bool {
@@ -122,6 +127,7 @@ func TestIsolatedOwnerContactsFewNodes(t *testing.T) {
 }
 
 func TestIdleLogIsRepairedOnlyOnTheNewFollower(t *testing.T) {
+	t.Parallel()
 	const entryCount, entryBytes = 1000, 4096
 	c, owner := startLog(t, 9, 0)
 	owner.commitEntries(entryCount, entryBytes)
@@ -142,6 +148,7 @@ func TestIdleLogIsRepairedOnlyOnTheNewFollower(t *testing.T) {
 }
 
 func TestRepairServesFewestCopiesFirst(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 15, 6)
 	var owners []*testOwner
 	for position, h := range c.histories {
@@ -160,6 +167,7 @@ func TestRepairServesFewestCopiesFirst(t *testing.T) {
 }
 
 func TestNewStandbyBecomesFollowerOnceItAnswers(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 9, 5)
 	previous := owner.listReplicas()
 	standby := c.listOtherNodes(previous...)[0]
@@ -176,6 +184,7 @@ func TestNewStandbyBecomesFollowerOnceItAnswers(t *testing.T) {
 }
 
 func TestReturningReplicaDeletesOnlyOnEvidence(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 9, 5)
 	replaced := owner.listReplicas()[2]
 	c.failNodes(replaced)
@@ -190,6 +199,7 @@ func TestReturningReplicaDeletesOnlyOnEvidence(t *testing.T) {
 }
 
 func TestWitnessesOfAllLogsAreReplacedByOneProposal(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 20, 8)
 	owners := openAllOn(c, "n0", "n1")
 	require.Equal(t, 1, c.authority.ProposalCount)
@@ -210,6 +220,7 @@ func TestWitnessesOfAllLogsAreReplacedByOneProposal(t *testing.T) {
 }
 
 func TestDeletedPipelineLeavesNoRecordOnceConfirmed(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 5, 5)
 	c.Host("n1").Crash()
 	c.authority.HasQuorum = false
@@ -246,6 +257,7 @@ type discardingObserver struct{ Observer }
 func (discardingObserver) OnCommit(uint64) {}
 
 func TestCongestedPathCarriesOneWriteOfALogAtATime(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 8, 1)
 	c.CongestionChance = 1
 	owner.appendEntries(5, maxWriteBytes*3/4)
@@ -257,6 +269,7 @@ func TestCongestedPathCarriesOneWriteOfALogAtATime(t *testing.T) {
 }
 
 func TestCongestionReplacesOnlyAnUnreachableFollower(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 8, 1)
 	replicas := owner.listReplicas()
 	c.CongestionChance = 1

@@ -7,6 +7,7 @@ import (
 )
 
 func TestWitnessThatRestartedWithAQuorumCompletesALaterBareMajority(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 11, 10)
 	owner = owner.history.reopenWithClaims()
 	c.RunFor(20 * time.Second)

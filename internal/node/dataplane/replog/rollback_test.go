@@ -35,6 +35,7 @@ func (c *cluster) hideFailover() {
 }
 
 func TestReplacedOwnerCannotCommitThroughWitnessesThatLostTheFence(t *testing.T) {
+	t.Parallel()
 	c, first := startWithSeparateWitnesses(t)
 	rollBack := c.copyDisks(oldWitnesses[:2]...)
 	c.nodes["n0"].control.SetConnected(false)
@@ -63,6 +64,7 @@ func TestReplacedOwnerCannotCommitThroughWitnessesThatLostTheFence(t *testing.T)
 
 // A claim needs all three witnesses, so the owner can pass it unnoticed only if all of them lose it.
 func TestClaimIsRepeatedOnWitnessesThatRestartBeforeTheAssignment(t *testing.T) {
+	t.Parallel()
 	c, first := startWithSeparateWitnesses(t)
 	first = first.history.reopenWithClaims()
 	rollBack := c.copyDisks(oldWitnesses...)

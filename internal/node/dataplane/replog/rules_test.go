@@ -39,6 +39,7 @@ func requireNoCommit(t *testing.T, owner *testOwner) {
 }
 
 func TestWitnessFenceStopsOwnerThatReplacesFencedFollowers(t *testing.T) {
+	t.Parallel()
 	c, first := startWithSeparateWitnesses(t)
 	c.nodes["n0"].control.SetConnected(false)
 	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
@@ -52,6 +53,7 @@ func TestWitnessFenceStopsOwnerThatReplacesFencedFollowers(t *testing.T) {
 }
 
 func TestProposedWitnessesAreNeededUntilTheOutcomeIsKnown(t *testing.T) {
+	t.Parallel()
 	c, owner := startWithSeparateWitnesses(t)
 	c.authority.HasQuorum = false
 	c.preferWitnesses("n0", newWitnesses...)
@@ -67,6 +69,7 @@ func TestProposedWitnessesAreNeededUntilTheOutcomeIsKnown(t *testing.T) {
 }
 
 func TestWitnessAcknowledgementsOfAnotherGenerationDoNotCount(t *testing.T) {
+	t.Parallel()
 	c, owner := startWithSeparateWitnesses(t)
 	var acknowledgements []sim.Packet
 	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
@@ -92,6 +95,7 @@ func TestWitnessAcknowledgementsOfAnotherGenerationDoNotCount(t *testing.T) {
 }
 
 func TestReplacedFollowerKeepsEntriesUntilTheRepairIsDurable(t *testing.T) {
+	t.Parallel()
 	c, owner := startWithSeparateWitnesses(t)
 	c.interceptMessages(func(_ sim.Packet, message *replogpb.Message) bool {
 		return len(message.GetStoreManifest().GetManifest().GetSegments()) != 1
@@ -109,6 +113,7 @@ func TestReplacedFollowerKeepsEntriesUntilTheRepairIsDurable(t *testing.T) {
 }
 
 func TestRestartedReplicaAcceptsNoWriteForItsEarlierReplicaSet(t *testing.T) {
+	t.Parallel()
 	c, owner := startLog(t, 3, 5)
 	c.nodes["n0"].control.SetConnected(false)
 	c.Block("n1", "n0")
@@ -123,6 +128,7 @@ func TestRestartedReplicaAcceptsNoWriteForItsEarlierReplicaSet(t *testing.T) {
 }
 
 func TestRolledBackWitnessDoesNotCompleteAFenceQuorum(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 15, 5)
 	witnesses := c.listOtherNodes(first.listReplicas()...)[:5]
 	c.preferWitnesses("n0", witnesses...)
@@ -148,6 +154,7 @@ func TestRolledBackWitnessDoesNotCompleteAFenceQuorum(t *testing.T) {
 }
 
 func TestReplyOfALostReplicaDoesNotBlockAdoption(t *testing.T) {
+	t.Parallel()
 	c, first := startWithSeparateWitnesses(t)
 	c.Isolate("n0")
 	first.appendEntries(1, 100)

@@ -42,6 +42,7 @@ func (c *cluster) editWrites(edit func(*replogpb.Write)) {
 }
 
 func TestOwnerOfProtocolVersion2ReplacesTheBoundsOfADiscardedGeneration(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 6, 10)
 	replicas := first.listReplicas()
 	survivors := append(c.listOtherNodes(replicas...), replicas[1])
@@ -68,6 +69,7 @@ func TestOwnerOfProtocolVersion2ReplacesTheBoundsOfADiscardedGeneration(t *testi
 }
 
 func TestSalvageResumesFromARestartedReplicaThatFollowedALaterOwner(t *testing.T) {
+	t.Parallel()
 	for expectedCount, isManifestLost := range map[uint64]bool{1010: false, 10: true} {
 		c, first := startLog(t, 7, 10)
 		replicas := first.listReplicas()
@@ -105,6 +107,7 @@ func TestSalvageResumesFromARestartedReplicaThatFollowedALaterOwner(t *testing.T
 }
 
 func TestWriteOfProtocolVersion2BeforeTheViewKeepsDiscardedBoundsReplaceable(t *testing.T) {
+	t.Parallel()
 	const recoveredEpoch = 1<<32 + 1
 	c, owner := startLog(t, 3, 10)
 	owner.trim(11)
@@ -134,6 +137,7 @@ func (c *cluster) deleteReplica(name string) {
 }
 
 func TestSalvageIgnoresUnrestartedReplicasThatHaveDeletedTheLog(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 6, 10)
 	replicas := first.listReplicas()
 	c.RunFor(3 * time.Second)
@@ -148,6 +152,7 @@ func TestSalvageIgnoresUnrestartedReplicasThatHaveDeletedTheLog(t *testing.T) {
 }
 
 func TestDeletedLogStaysUnavailableAcrossFailoversAndRestarts(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 6, 10)
 	replicas := first.listReplicas()
 	c.RunFor(3 * time.Second)
@@ -169,6 +174,7 @@ func TestDeletedLogStaysUnavailableAcrossFailoversAndRestarts(t *testing.T) {
 }
 
 func TestSalvageResumesAnEmptyLogFromOneRestartedReplica(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 6, 0)
 	replicas := first.listReplicas()
 	c.RunFor(3 * time.Second)
@@ -180,6 +186,7 @@ func TestSalvageResumesAnEmptyLogFromOneRestartedReplica(t *testing.T) {
 }
 
 func TestSalvageResumesAnEmptyLogWhoseNewFollowerWasNotReached(t *testing.T) {
+	t.Parallel()
 	c, first := startLog(t, 7, 0)
 	replicas := first.listReplicas()
 	c.RunFor(3 * time.Second)

@@ -25,6 +25,7 @@ const (
 // TestRandomFaults checks the invariants under random faults, and liveness after each round of them.
 // FURROW_SIM_SEEDS and FURROW_SIM_FIRST_SEED select the seeds.
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	firstSeed := readSetting(t, "FURROW_SIM_FIRST_SEED", 1)
 	for offset := range readSetting(t, "FURROW_SIM_SEEDS", 40) {
 		t.Run(fmt.Sprintf("seed=%d", firstSeed+offset), func(t *testing.T) {
@@ -39,12 +40,14 @@ func damageRecords(host *sim.Host) { host.DamageRandomRecords(2 * time.Second) }
 
 // In these seeds, a new follower's first reply and its second write are both lost.
 func TestLostFirstReplyCostsOneTimeout(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []uint64{910255, 910618, 910818} {
 		simulateSeed(t, seed)
 	}
 }
 
 func TestSimulationIsDeterministic(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		require.Equal(t, simulateSeed(t, seed), simulateSeed(t, seed))
 	}

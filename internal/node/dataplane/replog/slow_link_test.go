@@ -26,6 +26,7 @@ func runOnSlowLinks(t *testing.T, test func(c *cluster, owner *testOwner, slowLi
 }
 
 func TestSlowWritesKeepTheirFollowers(t *testing.T) {
+	t.Parallel()
 	runOnSlowLinks(t, func(_ *cluster, owner *testOwner, slowLink func()) int64 {
 		version := owner.log.segmentVersion
 		slowLink()
@@ -37,6 +38,7 @@ func TestSlowWritesKeepTheirFollowers(t *testing.T) {
 }
 
 func TestSlowRepairIsNotRepeated(t *testing.T) {
+	t.Parallel()
 	runOnSlowLinks(t, func(c *cluster, owner *testOwner, slowLink func()) int64 {
 		owner.commitEntries(slowEntryCount, MaxEntryBytes)
 		slowLink()
@@ -48,6 +50,7 @@ func TestSlowRepairIsNotRepeated(t *testing.T) {
 }
 
 func TestSlowFetchKeepsItsSource(t *testing.T) {
+	t.Parallel()
 	runOnSlowLinks(t, func(c *cluster, first *testOwner, slowLink func()) int64 {
 		first.commitEntries(slowEntryCount, MaxEntryBytes)
 		c.RunFor(time.Second)

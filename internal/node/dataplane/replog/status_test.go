@@ -10,6 +10,7 @@ import (
 )
 
 func TestLogIsUnderReplicatedWhileADrainingWitnessMayCommit(t *testing.T) {
+	t.Parallel()
 	c, owner := startWithSeparateWitnesses(t)
 	c.authority.HasQuorum = false
 	c.preferWitnesses("n0", newWitnesses...)

@@ -19,6 +19,7 @@ func (o *testOwner) hasReplicaOutsideFirstZone() bool {
 }
 
 func TestTakeoverKeepsAReplicaOutsideTheZoneOfItsStandbys(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 13, 1)
 	c.enablesClaims = true
 	h := c.histories[0]
@@ -34,6 +35,7 @@ func TestTakeoverKeepsAReplicaOutsideTheZoneOfItsStandbys(t *testing.T) {
 }
 
 func TestLogLeavesASingleZoneForAHalfFullDisk(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1, 13, 1)
 	limitDisks(c, 2<<20)
 	others := c.listOtherNodes(firstZone...)

@@ -19,6 +19,7 @@ import (
 
 // The owner's followers receive only its first writeCount writes of a batch. The successor has another zoneOffset.
 func TestFailoverWithinABatchHidesNoDivergence(t *testing.T) {
+	t.Parallel()
 	const laterCount = 100
 	for writeCount := range 6 {
 		callCount, zoneOffset, hasRun := 0, 0, false
@@ -65,6 +66,7 @@ func TestFailoverWithinABatchHidesNoDivergence(t *testing.T) {
 }
 
 func TestStepsShareARecordOnlyFromProtocolVersion3(t *testing.T) {
+	t.Parallel()
 	const messageCount = 50
 	for _, version := range []uint32{2, 3} {
 		f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 9, ProtocolVersion: version}, "handler: count")
@@ -93,6 +95,7 @@ func TestStepsShareARecordOnlyFromProtocolVersion3(t *testing.T) {
 }
 
 func TestTimersOfOneBatchKeepTheirOrderInAFailover(t *testing.T) {
+	t.Parallel()
 	const timerCount = 30
 	f := startChainWithHandler(t, 6, task.Stateful(func(ctx task.Context, _ *int, message task.Message) error {
 		if message.Key == "timer" {
@@ -115,6 +118,7 @@ func TestTimersOfOneBatchKeepTheirOrderInAFailover(t *testing.T) {
 }
 
 func TestUnexpectedlyLargeBatchDeliversItsOutputsStepByStep(t *testing.T) {
+	t.Parallel()
 	const smallCount, largeCount = 100, 600
 	f := startChainWithHandler(t, 6, task.Stateful(func(ctx task.Context, _ *int, message task.Message) error {
 		_, err := ctx.Record(func() ([]byte, error) {

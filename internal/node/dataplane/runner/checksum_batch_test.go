@@ -56,6 +56,7 @@ func (l slowChecksumLauncher) Process(steps []executor.Step, done func([]executo
 }
 
 func TestMessagesOfABacklogShareASlowChecksum(t *testing.T) {
+	t.Parallel()
 	batchCount := 0
 	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 5, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
 		return slowChecksumLauncher{Launcher: launcher, clock: clock, batchCount: &batchCount}
@@ -67,10 +68,12 @@ func TestMessagesOfABacklogShareASlowChecksum(t *testing.T) {
 }
 
 func TestTimersOfABurstShareASlowChecksum(t *testing.T) {
+	t.Parallel()
 	require.Less(t, runTimerBurst(t, 0), 40)
 }
 
 func TestTimersAfterTheTimeoutOfTheirBatchStayPending(t *testing.T) {
+	t.Parallel()
 	require.Greater(t, runTimerBurst(t, 3), 40)
 }
 
@@ -120,6 +123,7 @@ func runTimerBurst(t *testing.T, maxTimerCount int) (burstBatchCount int) {
 }
 
 func TestBatchOfTimersFitsOnASmallDisk(t *testing.T) {
+	t.Parallel()
 	const timerCount = 100
 	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 3, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
 		return slowChecksumLauncher{Launcher: launcher, clock: clock, batchCount: new(int)}
@@ -146,6 +150,7 @@ func TestBatchOfTimersFitsOnASmallDisk(t *testing.T) {
 }
 
 func TestRequestsOfAWaitingProducerNeedOneChecksumEach(t *testing.T) {
+	t.Parallel()
 	const requestCount, messageCount = 10, 30
 	batchCount := 0
 	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 5, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {

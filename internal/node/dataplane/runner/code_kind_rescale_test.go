@@ -16,6 +16,7 @@ import (
 
 // These updates have no start check, which would refuse the first.
 func TestRescaleToStatefulCodeWithARandomInitialStateCanBeReverted(t *testing.T) {
+	t.Parallel()
 	countMessage := func(ctx task.Context, count *int, _ task.Message) error {
 		*count++
 		ctx.Emit("", []byte(strconv.Itoa(*count)))
@@ -42,6 +43,7 @@ func TestRescaleToStatefulCodeWithARandomInitialStateCanBeReverted(t *testing.T)
 }
 
 func TestRescaledSourcePassesOnItsCodeKind(t *testing.T) {
+	t.Parallel()
 	countMessage := func(_ task.Context, count *int, _ task.Message) error {
 		*count++
 		return nil

@@ -13,6 +13,7 @@ import (
 
 // These updates have no start check, which would refuse the first.
 func TestRevertFromStatefulToKeyedCodeResumesEveryPartition(t *testing.T) {
+	t.Parallel()
 	for _, parallelisms := range [][2]int{{2, 2}, {1, 3}, {2, 4}} {
 		t.Run(fmt.Sprint(parallelisms), func(t *testing.T) {
 			require.Zero(t, countMissingResults(t, parallelisms[0], parallelisms[1], "keyed", "stateful", "keyed"))
@@ -21,10 +22,12 @@ func TestRevertFromStatefulToKeyedCodeResumesEveryPartition(t *testing.T) {
 }
 
 func TestRevertFromKeyedToStatefulCodeResumesEveryPartition(t *testing.T) {
+	t.Parallel()
 	require.Zero(t, countMissingResults(t, 2, 2, "stateful", "keyed", "stateful"))
 }
 
 func TestRevertAfterADetourThroughStatelessCodeResumesEveryPartition(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "HANG-29", countMissingResults(t, 2, 2, "keyed", "stateless", "stateful", "keyed") == 0)
 }
 

@@ -10,6 +10,7 @@ import (
 )
 
 func TestOwnerWithoutTheLabelsOfAnUpdateRunsNoStep(t *testing.T) {
+	t.Parallel()
 	for _, settings := range []string{"handler: number", "handler: number, config: {version: 2}"} {
 		f := startChain(t, 1, "handler: number")
 		f.publish(5, 0)

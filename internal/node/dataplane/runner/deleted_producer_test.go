@@ -14,6 +14,7 @@ import (
 )
 
 func TestProducerExposesLostEntriesAfterADeletion(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 2, "handler: number")
 	pipeline, err := f.Submit("{name: single, stages: [{name: source, handler: identity}]}")
 	require.NoError(t, err)

@@ -17,6 +17,7 @@ import (
 )
 
 func TestLargestMessagesSurviveFailover(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	f.publish(1, task.MaxMessageBytes-10)
 	f.publish(3, 0)
@@ -27,6 +28,7 @@ func TestLargestMessagesSurviveFailover(t *testing.T) {
 }
 
 func TestDeliveryToleratesLossDuplicationAndReordering(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f := startChain(t, seed, "handler: number")
 		f.World.Link.Duplication, f.World.Link.Reordering = 0.05, 0.05
@@ -42,6 +44,7 @@ func TestDeliveryToleratesLossDuplicationAndReordering(t *testing.T) {
 }
 
 func TestEdgeSendsReferencesAndIsSilentWhenIdle(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 2, "handler: number")
 	messageCount, byteCount := 0, 0
 	f.interceptEnvelopes(func(packet sim.Packet, envelope *proxypb.Envelope) bool {
@@ -68,6 +71,7 @@ func TestEdgeSendsReferencesAndIsSilentWhenIdle(t *testing.T) {
 }
 
 func TestIncompleteMessagesAreIgnored(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 3, "handler: number")
 	f.publish(3, 0)
 	newRequest := func(request *proxypb.Request) *proxypb.Envelope {
@@ -105,6 +109,7 @@ func TestIncompleteMessagesAreIgnored(t *testing.T) {
 }
 
 func TestCongestedPathCarriesOneDeliveryOfPayloadsAtATime(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	f.World.CongestionChance = 1
 	deliveryCount := 0
@@ -127,6 +132,7 @@ func TestCongestedPathCarriesOneDeliveryOfPayloadsAtATime(t *testing.T) {
 }
 
 func TestCongestedDeliveryWaitsOnlyForOneRoundTrip(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	f.World.Link.Loss = 0 // A retransmission would add a round trip to either measurement.
 	measureLatency := func() time.Duration {

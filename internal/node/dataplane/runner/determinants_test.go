@@ -31,6 +31,7 @@ func (f *fixture) setTimer(delay time.Duration) (actualDelay *time.Duration) {
 }
 
 func TestTimerDoesNotExpireEarlyOnALaterCalendarClock(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	f.World.RunFor(time.Minute) // Time before the timer is set must not count.
 	f.getOwner(f.middle).WallTimeOffset = -60 * 365 * 24 * time.Hour
@@ -42,6 +43,7 @@ func TestTimerDoesNotExpireEarlyOnALaterCalendarClock(t *testing.T) {
 }
 
 func TestTimerOutlastsManyOwners(t *testing.T) {
+	t.Parallel()
 	const delay, failoverInterval, maxLossPerFailover = 10 * time.Minute, time.Minute, 11 * time.Second
 	f := startChain(t, 2, "handler: number")
 	actualDelay := f.setTimer(delay)
@@ -61,6 +63,7 @@ func TestTimerOutlastsManyOwners(t *testing.T) {
 }
 
 func TestReplayObservesTheSameContext(t *testing.T) {
+	t.Parallel()
 	returnBytes := func(value []byte) func() ([]byte, error) { return func() ([]byte, error) { return value, nil } }
 	for name, observe := range map[string]func(task.Context, task.Config, task.Message) any{
 		"message, time and epoch": func(ctx task.Context, _ task.Config, message task.Message) any {

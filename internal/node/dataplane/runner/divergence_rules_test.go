@@ -14,6 +14,7 @@ import (
 
 // Each case replays two steps of a 64-bit runtime. The first has the effects checksum 1, and the second the state checksum 1.
 func TestDivergenceRules(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		runtime                        string
 		effectsChecksum, stateChecksum uint32
@@ -42,6 +43,7 @@ func TestDivergenceRules(t *testing.T) {
 }
 
 func TestReplayTrialCount(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		replayDuration     time.Duration
 		getEffectsChecksum func(index uint32) uint32
@@ -64,6 +66,7 @@ func TestReplayTrialCount(t *testing.T) {
 }
 
 func TestStateOfStandbyDoesNotStopTheTask(t *testing.T) {
+	t.Parallel()
 	var trials replayTrials
 	require.True(t, trials.addTrial(replayTrial{stateChecksum: 1, isStandby: true}, 0))
 	require.True(t, trials.addTrial(replayTrial{stateChecksum: 2}, time.Minute))

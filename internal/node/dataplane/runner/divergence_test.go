@@ -62,6 +62,7 @@ func (r *reorderingTask) Restore(reader io.Reader) error {
 }
 
 func TestReplayRepeatsTheSnapshotOfAnIncompleteCheckpoint(t *testing.T) {
+	t.Parallel()
 	for _, isComplete := range []bool{false, true} {
 		snapshotCount := 0
 		f := startChainWithHandler(t, 1, func(task.Config) (task.Task, error) {
@@ -97,6 +98,7 @@ type surveyState struct {
 }
 
 func TestStateThatDependsOnMapOrderStopsTheTask(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		imageBytes                int
 		hasHotStandby, isRecorded bool
@@ -145,6 +147,7 @@ func (f *fixture) publishBeforeFailover(hasCheckpoint bool) {
 }
 
 func TestNondeterministicPayloadsDoNotStopTheTask(t *testing.T) {
+	t.Parallel()
 	for _, imageBytes := range []int{0, 1_100_000} {
 		for _, hasCheckpoint := range []bool{false, true} {
 			callCount := 0
@@ -171,6 +174,7 @@ func TestNondeterministicPayloadsDoNotStopTheTask(t *testing.T) {
 
 // Gob restores an empty slice as nil, and two pointers to one value as two values.
 func TestRestoredGoStateBehavesLikeTheLiveOne(t *testing.T) {
+	t.Parallel()
 	type counter struct{ Count int }
 	type state struct {
 		First, Second *counter

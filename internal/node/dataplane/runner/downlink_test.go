@@ -13,6 +13,7 @@ import (
 )
 
 func TestStandbysOfANodeCatchUpInTurn(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number, parallelism: 6, config: {state_bytes: 250000}")
 	for index := range 600 {
 		f.producer.Publish(fmt.Sprint(index), make([]byte, 4000))

@@ -8,6 +8,7 @@ import (
 )
 
 func TestEndedTaskReportsNoBacklogAfterAFailover(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	chain := formatChain("handler: number")
 	f.updatePipeline(chain + "\n- {name: removed, inputs: [source], handler: number}")

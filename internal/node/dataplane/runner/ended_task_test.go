@@ -11,6 +11,7 @@ import (
 )
 
 func TestEndedTaskNeedsNoResourcesAndNoCode(t *testing.T) {
+	t.Parallel()
 	f := startChainWithoutConsumer(t, 1, "handler: identity")
 	chain := formatChain("handler: identity")
 	f.updatePipeline(chain + "\n- {name: last, inputs: [sink], handler: number, resources: {cpu: 0.5}, standby: true, config: {state_bytes: 200000}}")

@@ -26,6 +26,7 @@ func startNondeterministicSum(t *testing.T, seed uint64) *fixture {
 }
 
 func TestUpdateToEveryStepSavesTheStateOfAnIdleTask(t *testing.T) {
+	t.Parallel()
 	f := startNondeterministicSum(t, 1)
 	f.updateChain(1, "handler: tested, checkpoint: every_step")
 	f.World.RunFor(2 * time.Second)
@@ -36,6 +37,7 @@ func TestUpdateToEveryStepSavesTheStateOfAnIdleTask(t *testing.T) {
 }
 
 func TestUpdateToEveryStepAcceptsOnlyAReportedDivergence(t *testing.T) {
+	t.Parallel()
 	f := startNondeterministicSum(t, 2)
 	f.getOwner(f.middle).Crash()
 	f.updateChain(1, "handler: tested, checkpoint: every_step")

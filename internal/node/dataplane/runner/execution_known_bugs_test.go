@@ -13,6 +13,7 @@ import (
 )
 
 func TestUnchangedCodeReplaysAfterAnUpdateInProtocolVersion1(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 9, ProtocolVersion: 1}, "handler: number, max_attempts: 1")
 	f.startConsumer()
 	f.publish(1, 0)
@@ -27,6 +28,7 @@ func TestUnchangedCodeReplaysAfterAnUpdateInProtocolVersion1(t *testing.T) {
 }
 
 func TestFatalMessageEndsAtMostOneNode(t *testing.T) {
+	t.Parallel()
 	f := startFatalHandler(t, 3)
 	f.publish(3, 0)
 	f.waitForResultCount(2)
@@ -35,6 +37,7 @@ func TestFatalMessageEndsAtMostOneNode(t *testing.T) {
 
 // The missing checksums stand for those that are too slow to follow each batch.
 func TestDivergenceAfterTheLastChecksumIsDetectedDespiteVaryingPayloads(t *testing.T) {
+	t.Parallel()
 	callCount, zoneOffset := 0, uint64(0)
 	f := startChainWithHandler(t, 6, func(task.Config) (task.Task, error) {
 		created := &partlyVerifiedTask{numberingTask: numberingTask{fixture: &fixture{}}}
@@ -54,6 +57,7 @@ func TestDivergenceAfterTheLastChecksumIsDetectedDespiteVaryingPayloads(t *testi
 
 // A failed step cuts its batch short.
 func TestDivergenceInABatchWithoutItsLastStepIsDetected(t *testing.T) {
+	t.Parallel()
 	callCount, zoneOffset := 0, 0
 	f := startChainWithHandler(t, 6, task.Stateful(func(ctx task.Context, count *int, message task.Message) error {
 		if message.Key == "failing" && zoneOffset == 0 {

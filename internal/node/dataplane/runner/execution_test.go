@@ -17,6 +17,7 @@ import (
 )
 
 func TestTimersSurviveFailoverToAWrongClock(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: ticker")
 	for _, offset := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		for _, host := range f.World.Hosts() {
@@ -37,6 +38,7 @@ func TestTimersSurviveFailoverToAWrongClock(t *testing.T) {
 }
 
 func TestDeadLettersOutliveTheirEntries(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 2, "handler: number, on_failure: dead_letter")
 	f.onProcess = func(_ task.Context, _ task.Config, message task.Message) error {
 		if slices.Contains([]string{"m2", "m4"}, string(message.Payload)) {
@@ -57,6 +59,7 @@ func TestDeadLettersOutliveTheirEntries(t *testing.T) {
 }
 
 func TestDivergedReplayStopsUntilEveryStepIsCheckpointed(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 3, "handler: number")
 	f.onProcess = func(ctx task.Context, _ task.Config, _ task.Message) error {
 		if ctx.IsReplay() {
@@ -82,6 +85,7 @@ func TestDivergedReplayStopsUntilEveryStepIsCheckpointed(t *testing.T) {
 }
 
 func TestNewRevisionKeepsStateWithoutReplay(t *testing.T) {
+	t.Parallel()
 	forEachStandbyKind(t, func(t *testing.T, stateBytes int) {
 		f := startChain(t, 4, fmt.Sprintf("handler: number, config: {version: old, state_bytes: %d}", stateBytes))
 		var versions []string
@@ -104,6 +108,7 @@ func TestNewRevisionKeepsStateWithoutReplay(t *testing.T) {
 }
 
 func TestPausedPipelineRefusesPublishesUntilResumed(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 5, "handler: number")
 	f.execute(controlstate.SetPaused{ID: f.pipeline.ID, IsPaused: true})
 	f.waitForState(f.source, runner.StatePaused)

@@ -12,6 +12,7 @@ import (
 
 // With another id, the gateway would discard a large page that the answer to its poll has overtaken.
 func TestResentRequestForAPageKeepsItsID(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	var replyIDs []uint64
 	f.interceptEnvelopes(func(_ sim.Packet, envelope *proxypb.Envelope) bool {

@@ -21,6 +21,7 @@ import (
 
 // After the assignment, one round commits the input upstream, and another the first output.
 func TestFirstOutputCommitsWithinTwoRoundsOfTheAssignment(t *testing.T) {
+	t.Parallel()
 	var durations []time.Duration
 	for seed := range uint64(9) {
 		f := startChain(t, seed, "handler: number, config: {state_bytes: 250000}")
@@ -46,6 +47,7 @@ func TestFirstOutputCommitsWithinTwoRoundsOfTheAssignment(t *testing.T) {
 }
 
 func TestReplayNeedsNoDeliveryAfterTheVerdict(t *testing.T) {
+	t.Parallel()
 	// The smaller state is prefetched at the suspicion, and the larger one is replayed continuously.
 	for _, stateBytes := range []int{100_000, 2_000_000} {
 		f := startChain(t, 1, fmt.Sprintf("handler: number, standby: true, config: {state_bytes: %d}", stateBytes))
@@ -103,6 +105,7 @@ func (f *fixture) findGatewayOutside(id ident.TaskID) *gateway.Gateway {
 }
 
 func TestProducerExposesLostEntries(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 2, "handler: number")
 	// The task has no downstream task, which would expose the loss first if it restarted with the replicas.
 	pipeline, err := f.Submit("{name: single, stages: [{name: source, handler: identity}]}")
@@ -124,6 +127,7 @@ func TestProducerExposesLostEntries(t *testing.T) {
 }
 
 func TestSubscriberExposesReplacedEntries(t *testing.T) {
+	t.Parallel()
 	f := startChainWithoutConsumer(t, 3, "handler: number")
 	f.World.RunFor(10 * time.Second)
 	var received []gateway.Result
@@ -144,6 +148,7 @@ func TestSubscriberExposesReplacedEntries(t *testing.T) {
 }
 
 func TestFleetRestartKeepsRolesAndReplaysLocalInputs(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) { // The seed decides whether the subscription precedes the adoption of the upstream log.
 		require.Zero(t, countPayloadBytesOfReplayAfterRestart(t, seed), "seed %d", seed)
 	}
@@ -177,6 +182,7 @@ func countPayloadBytesOfReplayAfterRestart(t *testing.T, seed uint64) (payloadBy
 }
 
 func TestMoveWaitsUntilTheTargetHasTheState(t *testing.T) {
+	t.Parallel()
 	for _, stateBytes := range []int{0, 8 << 20} {
 		f := startChain(t, 1, fmt.Sprintf("handler: number, config: {state_bytes: %d}", stateBytes))
 		f.publish(stateBytes>>17, 100_000)
@@ -199,6 +205,7 @@ func TestMoveWaitsUntilTheTargetHasTheState(t *testing.T) {
 
 // In most seeds the overload also costs the owner its task. Every run must repair in time, and three under that owner.
 func TestOverloadThatHasEndedDoesNotPostponeARepair(t *testing.T) {
+	t.Parallel()
 	for seed, keptOwnerCount := uint64(1), 0; keptOwnerCount < 3; seed++ {
 		require.Less(t, seed, uint64(60), "the overloaded owner kept its task in only %d runs", keptOwnerCount)
 		if requireRepairAfterOverload(t, seed, false) {
@@ -208,6 +215,7 @@ func TestOverloadThatHasEndedDoesNotPostponeARepair(t *testing.T) {
 }
 
 func TestHandoverOfAnOverloadedOwnerDoesNotPostponeARepair(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		requireRepairAfterOverload(t, seed, true)
 	}
@@ -238,6 +246,7 @@ func requireRepairAfterOverload(t *testing.T, seed uint64, isDegradationReported
 }
 
 func TestStandbyIsReadyOnlyWithAStartedInstance(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	isStandbyReady := func() bool { return f.Node(f.GetTask(f.middle).Standby).Runner.IsStandbyReady(f.middle) }
 	f.waitUntil("the standby is ready", isStandbyReady)

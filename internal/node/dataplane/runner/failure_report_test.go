@@ -14,6 +14,7 @@ import (
 )
 
 func TestDeadLetterOfATimerHasItsName(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number, on_failure: dead_letter, max_attempts: 1")
 	f.onProcess = func(ctx task.Context, _ task.Config, message task.Message) error {
 		if ctx.SetTimer("spray", 0); message.Timer != "" {
@@ -28,6 +29,7 @@ func TestDeadLetterOfATimerHasItsName(t *testing.T) {
 }
 
 func TestLongErrorOfAStartIsTruncated(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 2, "handler: identity")
 	f.launchError = errors.New(strings.Repeat("x", 1<<20))
 	f.updateChain(1, "handler: number")

@@ -18,6 +18,7 @@ import (
 )
 
 func TestStoppedReaderOfManyPartitionsBuffersFewLargeMessages(t *testing.T) {
+	t.Parallel()
 	const partitionCount, payloadBytes = 32, 1 << 20
 	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 5, Handlers: task.Registry{
 		"failing": func(task.Config) (task.Task, error) {

@@ -25,6 +25,7 @@ func forEachStandbyKind(t *testing.T, test func(t *testing.T, stateBytes int)) {
 }
 
 func TestFaultCase10ConsumerDiesAfterCatchingUp(t *testing.T) {
+	t.Parallel()
 	forEachStandbyKind(t, requireReplayAfterCatchUp)
 }
 
@@ -58,6 +59,7 @@ func (m rawMessage) SizeVT() int                                       { return 
 func (m rawMessage) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, m), nil }
 
 func TestFaultCase13OldMessagesHaveNoEffect(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 13, "handler: number")
 	var recorded []sim.Packet
 	f.World.Intercept = func(packet sim.Packet) bool {
@@ -97,6 +99,7 @@ func TestFaultCase13OldMessagesHaveNoEffect(t *testing.T) {
 }
 
 func TestFaultCase14PublishIsRetriedAfterBothSidesMove(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 14, "handler: number")
 	f.publish(5, 0)
 	f.requireResults()
@@ -121,6 +124,7 @@ func TestFaultCase14PublishIsRetriedAfterBothSidesMove(t *testing.T) {
 }
 
 func TestFaultCase15TaskIsInterruptedDuringReplay(t *testing.T) {
+	t.Parallel()
 	forEachStandbyKind(t, requireRecoveryFromInterruptedReplays)
 }
 
@@ -155,6 +159,7 @@ func requireRecoveryFromInterruptedReplays(t *testing.T, stateBytes int) {
 }
 
 func TestFaultCase18AttemptCountSurvivesMigration(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 18, "handler: number, max_attempts: 6")
 	var attemptedIDs []string
 	f.onProcess = func(_ task.Context, config task.Config, message task.Message) error {

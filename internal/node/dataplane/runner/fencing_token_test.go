@@ -11,6 +11,7 @@ import (
 )
 
 func TestEpochIsGreaterInEachLaterInstance(t *testing.T) {
+	t.Parallel()
 	var epochs []uint64
 	f := startChainWithHandler(t, 1, task.Stateless(func(ctx task.Context, _ task.Message) error {
 		if epochs = append(epochs, ctx.Epoch()); len(epochs) < 3 {

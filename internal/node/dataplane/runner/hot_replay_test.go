@@ -39,6 +39,7 @@ func (f *fixture) countEvents() map[string]int {
 }
 
 func TestHotStandbyReplaysEachStepOnceAcrossCheckpointsAndTheTakeover(t *testing.T) {
+	t.Parallel()
 	f := startHotChain(t)
 	f.replayCount, f.snapshotCount = 0, 0
 	f.publish(500, 4000)
@@ -60,6 +61,7 @@ func TestHotStandbyReplaysEachStepOnceAcrossCheckpointsAndTheTakeover(t *testing
 }
 
 func TestHotStandbyWhoseInputsWereTrimmedTakesOverFromTheCheckpoint(t *testing.T) {
+	t.Parallel()
 	f := startHotChain(t)
 	record := f.GetTask(f.middle)
 	f.interceptEnvelopes(func(packet sim.Packet, envelope *proxypb.Envelope) bool {
@@ -75,6 +77,7 @@ func TestHotStandbyWhoseInputsWereTrimmedTakesOverFromTheCheckpoint(t *testing.T
 }
 
 func TestFailedHotReplayResumesFromTheNextCheckpoint(t *testing.T) {
+	t.Parallel()
 	f := startHotChain(t)
 	events := f.countEvents()
 	f.onProcess = func(ctx task.Context, _ task.Config, _ task.Message) error {
@@ -90,6 +93,7 @@ func TestFailedHotReplayResumesFromTheNextCheckpoint(t *testing.T) {
 }
 
 func TestOnlyANewStandbyWithoutTheLogStartsFromAFreshSnapshot(t *testing.T) {
+	t.Parallel()
 	for _, hasLog := range []bool{false, true} {
 		f := startHotChain(t)
 		f.publish(60, 4000)
@@ -136,6 +140,7 @@ func (f *fixture) publishUntil(description string, paddingBytes int, condition f
 }
 
 func TestStandbyWhoseLaunchOutlastsACheckpointIntervalBecomesHot(t *testing.T) {
+	t.Parallel()
 	f := startSlowChain(t, 200_000, simulator.TaskDelays{StartupTime: 6 * time.Second})
 	events := f.countEvents()
 	f.publishUntil("the standby is hot", 4000, func() bool { return events["standby is hot"] > 0 })
@@ -143,6 +148,7 @@ func TestStandbyWhoseLaunchOutlastsACheckpointIntervalBecomesHot(t *testing.T) {
 }
 
 func TestStandbyIsNotHotBeforeItHasReplayedTheStepsOfItsCatchUp(t *testing.T) {
+	t.Parallel()
 	f := startSlowChain(t, 8<<20, simulator.TaskDelays{StepTime: 5 * time.Millisecond})
 	f.publish(40, 4000)
 	f.publish(500, 0)
@@ -159,6 +165,7 @@ func TestStandbyIsNotHotBeforeItHasReplayedTheStepsOfItsCatchUp(t *testing.T) {
 // The failover ends a checkpoint that is in progress. That must not postpone the next one, or each standby would have more
 // to replay than the last.
 func TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair(t *testing.T) {
+	t.Parallel()
 	const stateBytes = 4 << 20
 	f := startSlowChain(t, stateBytes, simulator.TaskDelays{StepTime: 5 * time.Millisecond})
 	f.publish(40, 4000)
@@ -188,6 +195,7 @@ func TestNewStandbyOfALongReplayGetsAFreshSnapshotInsteadOfARepair(t *testing.T)
 }
 
 func TestStandbyIsColdWhileItsTaskHasABacklog(t *testing.T) {
+	t.Parallel()
 	f := startHotChain(t)
 	events := f.countEvents()
 	setSyncDelay := func(delay time.Duration) {

@@ -37,6 +37,7 @@ func (f *fixture) registerConsumer(id ident.TaskID, output gateway.Output, name 
 }
 
 func TestOfflineConsumerIsInheritedAcrossUpdates(t *testing.T) {
+	t.Parallel()
 	const sink, other = "\n- {name: sink, inputs: [middle], handler: identity", "\n- {name: other, inputs: [middle], handler: identity}"
 	const second, third = sink + "}\n- {name: second, inputs: [sink], handler: identity", "}\n- {name: other, inputs: [second], handler: identity}"
 	for name, updates := range map[string][]string{
@@ -67,6 +68,7 @@ func TestOfflineConsumerIsInheritedAcrossUpdates(t *testing.T) {
 }
 
 func TestStageThatGainsDeadLettersInheritsTheirConsumers(t *testing.T) {
+	t.Parallel()
 	f := startCustomChain(t, task.Stateless(func(task.Context, task.Message) error { return errors.New("refused") }), "handler: custom, on_failure: dead_letter")
 	f.registerConsumer(f.middle, gateway.OutputDeadLetters, "offline")
 	for _, settings := range []string{"", ", parallelism: 2", ", parallelism: 2, max_attempts: 1, on_failure: dead_letter"} {
@@ -80,6 +82,7 @@ func TestStageThatGainsDeadLettersInheritsTheirConsumers(t *testing.T) {
 }
 
 func TestInheritanceDoesNotRestoreADeletedConsumer(t *testing.T) {
+	t.Parallel()
 	f := startChainWithoutConsumer(t, 1, "handler: number")
 	f.registerConsumer(f.sink, gateway.OutputResults, "deleted")
 	f.updatePipeline(formatChain("handler: number") + "\n- {name: last, inputs: [sink], handler: identity}")
@@ -92,6 +95,7 @@ func TestInheritanceDoesNotRestoreADeletedConsumer(t *testing.T) {
 }
 
 func TestLateConsumerIsToldOfTheResultsOfDeletedTasks(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	f.publish(10, 0)
 	f.requireResults()
@@ -108,6 +112,7 @@ func TestLateConsumerIsToldOfTheResultsOfDeletedTasks(t *testing.T) {
 }
 
 func TestUnplacedStageDelaysNoOtherInheritance(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number, on_failure: dead_letter")
 	chain := formatChain("handler: number, on_failure: dead_letter")
 	const vehicle = "\n- {name: vehicle, handler: identity, constraints: {class: absent}, on_failure: dead_letter}"
@@ -147,6 +152,7 @@ func (f *fixture) subscribeOnNode(target *node.Node, consumer string) error {
 }
 
 func TestNodeThatMissedAnUpdateRegistersNoNewConsumer(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	stale := f.updateWithoutStandby(1, formatChain("handler: number")+"\n- {name: last, inputs: [sink], handler: identity}")
 	require.NoError(t, f.subscribeOnNode(stale, "consumer"))
@@ -154,6 +160,7 @@ func TestNodeThatMissedAnUpdateRegistersNoNewConsumer(t *testing.T) {
 }
 
 func TestOwnerThatMissedAnUpdateRegistersNoNewConsumer(t *testing.T) {
+	t.Parallel()
 	f := startChainWithoutConsumer(t, 1, "handler: number")
 	f.registerConsumer(f.sink, gateway.OutputResults, "consumer")
 	f.publish(1, 0)
@@ -171,6 +178,7 @@ func TestOwnerThatMissedAnUpdateRegistersNoNewConsumer(t *testing.T) {
 }
 
 func TestConsumerThatSubscribesBeforeItsInheritanceHasMissedNothing(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	f.publish(10, 0)
 	f.requireResults()

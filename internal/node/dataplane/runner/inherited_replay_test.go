@@ -10,6 +10,7 @@ import (
 )
 
 func TestHotStandbyTakesOverAfterLargeDeadLettersWereTrimmed(t *testing.T) {
+	t.Parallel()
 	const deadLetterCount, deadLetterBytes = 10, 600_000
 	f := startChain(t, 1, hotStage+", on_failure: dead_letter, max_attempts: 1, standby: true")
 	f.onProcess = func(_ task.Context, _ task.Config, message task.Message) error {

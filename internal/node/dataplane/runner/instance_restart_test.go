@@ -18,6 +18,7 @@ import (
 )
 
 func TestIdleTaskPassesItsStateThroughEachRevision(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	f.publish(1, 0)
 	f.requireResults()
@@ -33,6 +34,7 @@ func TestIdleTaskPassesItsStateThroughEachRevision(t *testing.T) {
 }
 
 func TestReplayIsRetriedUntilAnOutageEnds(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 2, "handler: number")
 	f.publish(1, 0)
 	f.requireResults()
@@ -63,6 +65,7 @@ func (u *unsavableTask) Snapshot(w io.Writer) error {
 }
 
 func TestFailedSnapshotOfAStepUsesAnAttempt(t *testing.T) {
+	t.Parallel()
 	f := startChainWithHandler(t, 3, func(task.Config) (task.Task, error) {
 		return &unsavableTask{numberingTask: numberingTask{fixture: &fixture{}}}, nil
 	})
@@ -94,6 +97,7 @@ func (i observedInstance) Process(steps []executor.Step, done func([]executor.Re
 }
 
 func TestRecordedValuesCountTowardTheSizeOfAReplayBatch(t *testing.T) {
+	t.Parallel()
 	maxStepCount := 0
 	options := simulator.Options{Seed: 4, NodeCount: 9, WrapLauncher: func(_ platform.Clock, launcher executor.Launcher) executor.Launcher {
 		return observedLauncher{launcher, func(steps []executor.Step) {
@@ -128,6 +132,7 @@ func (l randomStateLauncher) Launch(id ident.TaskID, pipeline *furrowv1.Pipeline
 }
 
 func TestRandomInitialStateSurvivesAnEarlyFailover(t *testing.T) {
+	t.Parallel()
 	f, launchCount := &fixture{t: t}, uint64(0)
 	options := simulator.Options{Seed: 5, NodeCount: 9, Handlers: task.Registry{"tested": func(config task.Config) (task.Task, error) {
 		launchCount++

@@ -61,6 +61,7 @@ func startFatalHandler(t *testing.T, seed uint64) *fatalHandlerFixture {
 }
 
 func TestMessageThatEndsItsNodeBecomesADeadLetter(t *testing.T) {
+	t.Parallel()
 	f := startFatalHandler(t, 1)
 	for _, payload := range []string{"m1", "m2", "m3"} {
 		f.producer.Publish("key", []byte(payload))
@@ -71,6 +72,7 @@ func TestMessageThatEndsItsNodeBecomesADeadLetter(t *testing.T) {
 }
 
 func TestHandlerIsIsolatedOnlyForAWhileAfterAShortLivedOwner(t *testing.T) {
+	t.Parallel()
 	f := startFatalHandler(t, 2)
 	isIsolated := func() bool {
 		f.producer.Publish("key", nil)
@@ -101,6 +103,7 @@ func (l launchObserver) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec,
 }
 
 func TestFatalFactoryEndsNoNodeFromTheThirdOwnerOn(t *testing.T) {
+	t.Parallel()
 	for _, settings := range []string{"handler: number", "handler: number, standby: true"} {
 		const nodeCount = 15
 		var f *fixture
@@ -143,6 +146,7 @@ func (l blockedLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec
 }
 
 func TestStartCheckRunsAHandlerInTheNodeOnlyIfItsProcessBlocks(t *testing.T) {
+	t.Parallel()
 	for _, isBlocked := range []bool{false, true} {
 		hasRunInNode := false
 		factory := task.Stateless(func(task.Context, task.Message) error { return nil })

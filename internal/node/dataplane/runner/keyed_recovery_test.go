@@ -26,6 +26,7 @@ func startLargeKeyedChain(t *testing.T) *fixture {
 }
 
 func TestTakeoverByEitherStandbyReadsLittleOfTheKeyedState(t *testing.T) {
+	t.Parallel()
 	for _, losesFirstStandby := range []bool{false, true} {
 		f := startLargeKeyedChain(t)
 		record := f.GetTask(f.middle)
@@ -44,6 +45,7 @@ func TestTakeoverByEitherStandbyReadsLittleOfTheKeyedState(t *testing.T) {
 }
 
 func TestReturningReplicaReceivesOnlyWhatItsDiskLacks(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name       string
 		alterDisk  func(host *sim.Host, stale sim.DiskImage)

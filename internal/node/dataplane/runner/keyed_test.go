@@ -36,6 +36,7 @@ func (f *fixture) newKeyedTask(config task.Config) (task.Task, error) {
 }
 
 func TestKeyedStateSurvivesFailoversWithoutReplay(t *testing.T) {
+	t.Parallel()
 	for _, entryBytes := range []int{0, 20_000, 300_000} {
 		f := startChain(t, 1, fmt.Sprintf("handler: keyed, config: {entry_bytes: %d}", entryBytes))
 		for range 3 {
@@ -49,6 +50,7 @@ func TestKeyedStateSurvivesFailoversWithoutReplay(t *testing.T) {
 }
 
 func TestDamagedDirectoryIsRebuiltFromTheLog(t *testing.T) {
+	t.Parallel()
 	for _, scrubDelay := range []time.Duration{0, time.Hour} {
 		f := startChain(t, 1, "handler: keyed, config: {name_bytes: 4000}")
 		f.publish(300, 0)
@@ -74,6 +76,7 @@ func TestDamagedDirectoryIsRebuiltFromTheLog(t *testing.T) {
 }
 
 func TestCompactionBoundsTheLogOfAKeyedTask(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: keyed, config: {entry_bytes: 5000}")
 	f.publish(2500, 8000) // 40 times the state.
 	f.requireResults()
@@ -84,6 +87,7 @@ func TestCompactionBoundsTheLogOfAKeyedTask(t *testing.T) {
 }
 
 func TestWritesOfAFailedKeyedStepAreDiscarded(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: keyed")
 	hasFailed := false
 	f.onProcess = func(_ task.Context, _ task.Config, message task.Message) error {
@@ -99,6 +103,7 @@ func TestWritesOfAFailedKeyedStepAreDiscarded(t *testing.T) {
 }
 
 func TestUpdateBetweenKeyedAndOtherCodeKeepsTheState(t *testing.T) {
+	t.Parallel()
 	for _, handlers := range [][2]string{{"keyed", "identity"}, {"keyed", "number"}, {"number", "keyed"}} {
 		f := startChain(t, 1, "handler: "+handlers[0])
 		f.publish(10, 0)

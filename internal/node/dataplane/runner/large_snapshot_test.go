@@ -49,6 +49,7 @@ func (l *largeStateTask) Restore(r io.Reader) error {
 }
 
 func TestCheckpointWhoseFileIsUnreadableIsRepeated(t *testing.T) {
+	t.Parallel()
 	hooks, snapshotCount := &snapshotHooks{}, 0
 	hooks.afterSnapshot = func(buffer *executor.SnapshotBuffer) {
 		if snapshotCount++; snapshotCount == 1 {

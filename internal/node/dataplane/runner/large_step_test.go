@@ -28,6 +28,7 @@ func startTilingChain(t *testing.T, tileCount, tileBytes int) (f *fixture, callC
 }
 
 func TestLargeStepIsWrittenGraduallyAndCommitsAtomically(t *testing.T) {
+	t.Parallel()
 	const tileCount, tileBytes = 200, 100_000
 	f, callCount := startTilingChain(t, tileCount, tileBytes)
 	f.publish(1, 0)
@@ -50,6 +51,7 @@ func TestLargeStepIsWrittenGraduallyAndCommitsAtomically(t *testing.T) {
 }
 
 func TestStepAboveTheLimitFailsItsMessage(t *testing.T) {
+	t.Parallel()
 	f, _ := startTilingChain(t, 450, 300_000)
 	f.publish(1, 0)
 	require.Contains(t, f.waitForState(f.middle, runner.StateFailed).Reason, "step of 135000000 bytes exceeds the limit of 134217728")

@@ -14,6 +14,7 @@ import (
 )
 
 func TestHandoverOfLargeStateContinuesAfterAFailover(t *testing.T) {
+	t.Parallel()
 	const settings = "handler: keyed, config: {entry_bytes: 100000}"
 	f := startChain(t, 1, settings)
 	f.publish(150, 0)
@@ -26,6 +27,7 @@ func TestHandoverOfLargeStateContinuesAfterAFailover(t *testing.T) {
 }
 
 func TestAddingAFailedStageAgainCorrectsItsBacklog(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number, max_attempts: 1, config: {broken: yes}")
 	f.onProcess = func(_ task.Context, config task.Config, _ task.Message) error {
 		if config.Settings["broken"] != "" {

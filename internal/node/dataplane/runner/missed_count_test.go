@@ -45,6 +45,7 @@ func (f *fixture) sumMissedCounts(consumer string, stageIndexes ...int) (count u
 }
 
 func TestConsumerThatFirstSubscribesDuringARescaleIsToldOnce(t *testing.T) {
+	t.Parallel()
 	for _, unreadCount := range []int{0, 3} {
 		for delay := time.Duration(0); delay < time.Second; delay += 300 * time.Millisecond {
 			f := startSecondRescale(t, unreadCount)
@@ -70,14 +71,17 @@ func (f *fixture) interruptInheritance() *fixture {
 }
 
 func TestConsumerSubscribesWhileItsInheritanceLacksAQuorum(t *testing.T) {
+	t.Parallel()
 	require.Zero(t, startUnfinishedRescale(t).sumMissedCounts("consumer", secondSinkIndex, thirdSinkIndex))
 }
 
 func TestNewConsumerIsToldWhileTheInheritanceLacksAQuorum(t *testing.T) {
+	t.Parallel()
 	require.EqualValues(t, 10, startUnfinishedRescale(t).sumMissedCounts("new", secondSinkIndex, thirdSinkIndex))
 }
 
 func TestNewConsumerIsToldWhileTheLastReportLacksAQuorum(t *testing.T) {
+	t.Parallel()
 	f, _ := startChainWithDeletedSink(t, "\n- {name: first, inputs: [middle], handler: identity}")
 	f.publish(3, 0)
 	f.World.RunFor(5 * time.Second)
@@ -86,6 +90,7 @@ func TestNewConsumerIsToldWhileTheLastReportLacksAQuorum(t *testing.T) {
 }
 
 func TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce(t *testing.T) {
+	t.Parallel()
 	formatStage := func(name, input string) string {
 		return "\n- {name: " + name + ", inputs: [" + input + "], handler: identity}"
 	}
@@ -110,6 +115,7 @@ func TestConsumerThatFirstSubscribesDuringAReplacementIsToldOnce(t *testing.T) {
 }
 
 func TestTaskCountsForASuccessorToWhichItHasYetToReport(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	f.publish(10, 0)
 	f.requireResults()
@@ -137,6 +143,7 @@ func startChainWithDeletedSink(t *testing.T, stages string) (f *fixture, prefix 
 }
 
 func TestFirstPartitionCountsUntilTheOthersHaveReported(t *testing.T) {
+	t.Parallel()
 	const parallelism = 3
 	require.NotZero(t, task.SelectPartition("key", parallelism), "only another partition must retain results")
 	f, prefix := startChainWithDeletedSink(t, fmt.Sprintf("\n- {name: sink, inputs: [middle], handler: identity, parallelism: %d}", parallelism))
@@ -148,6 +155,7 @@ func TestFirstPartitionCountsUntilTheOthersHaveReported(t *testing.T) {
 }
 
 func TestRunningOriginCountsInsteadOfARemovedOneOfTheSameName(t *testing.T) {
+	t.Parallel()
 	const sink, other = "\n- {name: sink, inputs: [middle], handler: identity}", "\n- {name: other, inputs: [middle], handler: identity}"
 	f, prefix := startChainWithDeletedSink(t, strings.Replace(sink, "}", ", parallelism: 2}", 1))
 	f.publish(3, 0)

@@ -41,6 +41,7 @@ func (f *fixture) takePayloads(skippedCount, count int) []string {
 }
 
 func TestRescaleKeepsTheKeylessStateOfEachPartition(t *testing.T) {
+	t.Parallel()
 	f := startCustomChain(t, task.KeyedEntries(func(ctx task.Context, entries task.Entries, message task.Message) error {
 		value, _ := entries.Get("value")
 		value = slices.Concat(value, message.Payload)
@@ -72,6 +73,7 @@ func TestRescaleKeepsTheKeylessStateOfEachPartition(t *testing.T) {
 }
 
 func TestRescaleKeepsEquallyNamedTimersUntilTheyAreCanceled(t *testing.T) {
+	t.Parallel()
 	f := startCustomChain(t, task.Stateless(func(ctx task.Context, message task.Message) error {
 		switch string(message.Payload) {
 		case "set":
@@ -98,6 +100,7 @@ func TestRescaleKeepsEquallyNamedTimersUntilTheyAreCanceled(t *testing.T) {
 }
 
 func TestNewTaskRunsNoTimerBeforeAllMovedState(t *testing.T) {
+	t.Parallel()
 	const timerCount = 300 // More than one record holds.
 	f := startCustomChain(t, task.KeyedEntries(func(ctx task.Context, _ task.Entries, message task.Message) error {
 		ctx.Emit("", append([]byte(message.Timer), message.Payload...))
@@ -121,6 +124,7 @@ func TestNewTaskRunsNoTimerBeforeAllMovedState(t *testing.T) {
 }
 
 func TestOverdueTimersKeepTheirOrderInAnImportAndARescale(t *testing.T) {
+	t.Parallel()
 	for _, isImport := range []bool{false, true} {
 		f := startCustomChain(t, task.KeyedEntries(func(ctx task.Context, _ task.Entries, message task.Message) error {
 			if message.Timer == "" {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestChecksumOfProtocolVersion2IsCompared(t *testing.T) {
+	t.Parallel()
 	step := &steplogpb.Step{RecordedValues: make([]*steplogpb.RecordedValue, 1), PartialStateChecksum: 1}
 	require.True(t, decodeEvidence(step).IsChecksumPartial)
 	for checksum, isConfirmed := range map[uint32]bool{1: true, 2: false} {

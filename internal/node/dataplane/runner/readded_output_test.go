@@ -33,12 +33,14 @@ func countMissedDeadLetters(t *testing.T, unreadCount int, stageName string) uin
 }
 
 func TestDeadLetterConsumersAreInheritedFromARemovedStage(t *testing.T) {
+	t.Parallel()
 	for _, stageName := range []string{"middle", "renamed"} {
 		require.Zero(t, countMissedDeadLetters(t, 1, stageName), stageName)
 	}
 }
 
 func TestDeadLetterConsumersAreInheritedFromADeletedStage(t *testing.T) {
+	t.Parallel()
 	for _, stageName := range []string{"middle", "renamed"} {
 		require.Zero(t, countMissedDeadLetters(t, 0, stageName), stageName)
 	}

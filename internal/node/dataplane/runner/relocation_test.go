@@ -43,6 +43,7 @@ func startChainWithBrokenNodes(t *testing.T, nodeCount int) (*fixture, map[platf
 }
 
 func TestTaskMovesToTheOnlyNodeOnWhichItStarts(t *testing.T) {
+	t.Parallel()
 	f, isBroken := startChainWithBrokenNodes(t, 5)
 	record, working := f.GetTask(f.middle), ""
 	for _, host := range f.World.Hosts() {
@@ -60,6 +61,7 @@ func TestTaskMovesToTheOnlyNodeOnWhichItStarts(t *testing.T) {
 }
 
 func TestTaskThatStartsNowhereKeepsItsOwner(t *testing.T) {
+	t.Parallel()
 	f, isBroken := startChainWithBrokenNodes(t, 12)
 	for _, host := range f.World.Hosts() {
 		isBroken[host.Env().Clock] = true
@@ -79,6 +81,7 @@ func TestTaskThatStartsNowhereKeepsItsOwner(t *testing.T) {
 }
 
 func TestRebalancingAvoidsANodeOnWhichTheTaskDoesNotStart(t *testing.T) {
+	t.Parallel()
 	f, isBroken := startChainWithBrokenNodes(t, 3)
 	pipeline, err := f.Submit("{name: wide, stages: [{name: count, handler: number, parallelism: 12}]}")
 	require.NoError(t, err)

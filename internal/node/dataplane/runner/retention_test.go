@@ -17,6 +17,7 @@ import (
 )
 
 func TestIdlePartitionsDoNotPreventTrim(t *testing.T) {
+	t.Parallel()
 	const parallelism = 4
 	f := startChain(t, 1, fmt.Sprint("handler: number, parallelism: ", parallelism))
 	rareKey := "rare"
@@ -32,6 +33,7 @@ func TestIdlePartitionsDoNotPreventTrim(t *testing.T) {
 }
 
 func TestFullDisksBlockThePublisherAndDrain(t *testing.T) {
+	t.Parallel()
 	const diskBytes = 4 << 20
 	for seed := range uint64(4) {
 		f := startChainWithoutConsumer(t, seed, "handler: number, config: {state_bytes: 200000}")
@@ -56,6 +58,7 @@ func TestFullDisksBlockThePublisherAndDrain(t *testing.T) {
 
 // The checkpoints of many tasks and the repairs after two failures compete for the space that stalled logs leave.
 func TestFullDisksDrainWithManyCheckpointsAndRepairs(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRetriesOutlastABriefOutage(t *testing.T) {
+	t.Parallel()
 	for settings, outage := range map[string]time.Duration{
 		"handler: number":                                    20 * time.Second,
 		"handler: number, on_failure: dead_letter":           4 * time.Second,

@@ -63,6 +63,7 @@ func (f *fixture) failSum() {
 }
 
 func TestUpdateOfAFailedTaskKeepsItsCommittedState(t *testing.T) {
+	t.Parallel()
 	f := startSum(t, 1, "")
 	f.failSum()
 	f.updateChain(1, formatSum(2, "on_failure: dead_letter"))
@@ -73,6 +74,7 @@ func TestUpdateOfAFailedTaskKeepsItsCommittedState(t *testing.T) {
 }
 
 func TestUpdatesWhileTheOwnerIsDownKeepTheCommittedState(t *testing.T) {
+	t.Parallel()
 	const pinned = "constraints: {name: n5}"
 	f := startSum(t, 2, pinned)
 	f.World.Host("n5").Crash()
@@ -85,6 +87,7 @@ func TestUpdatesWhileTheOwnerIsDownKeepTheCommittedState(t *testing.T) {
 }
 
 func TestUpdateDuringAFailoverToAStandbyKeepsTheCommittedState(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		f := startSum(t, seed, "standby: true")
 		f.getOwner(f.middle).Crash()
@@ -98,6 +101,7 @@ func TestUpdateDuringAFailoverToAStandbyKeepsTheCommittedState(t *testing.T) {
 }
 
 func TestTaskStopsWhileItsRetiredCodeCannotRun(t *testing.T) {
+	t.Parallel()
 	startStopped := func() *fixture {
 		f := startSum(t, 3, "")
 		f.failSum()
@@ -120,6 +124,7 @@ func TestTaskStopsWhileItsRetiredCodeCannotRun(t *testing.T) {
 }
 
 func TestUpdateDoesNotRestartAnUnchangedStage(t *testing.T) {
+	t.Parallel()
 	f := startSum(t, 4, "standby: true")
 	f.launchedFactors = nil
 	checkpointCount := 0
@@ -140,6 +145,7 @@ func TestUpdateDoesNotRestartAnUnchangedStage(t *testing.T) {
 }
 
 func TestUnchangedUpdateRetriesAFailedTask(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 5, "handler: number")
 	f.onProcess = func(task.Context, task.Config, task.Message) error { return errors.New("the database is down") }
 	f.publish(1, 0)
@@ -150,6 +156,7 @@ func TestUnchangedUpdateRetriesAFailedTask(t *testing.T) {
 }
 
 func TestOwnerWaitsForARevisionThatItsTaskHasRun(t *testing.T) {
+	t.Parallel()
 	f := startSum(t, 6, "")
 	standby := f.GetTask(f.middle).Standby
 	f.World.Intercept = func(packet sim.Packet) bool { // Of the control plane, only assignments reach the standby.
@@ -169,6 +176,7 @@ func TestOwnerWaitsForARevisionThatItsTaskHasRun(t *testing.T) {
 }
 
 func TestUpdateAtProtocolVersion1IsCorrectOrStopsTheTask(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, simulator.Options{Seed: 7, NodeCount: 9, ProtocolVersion: 1}, formatSum(1, ""))
 	f.startConsumer()
 	f.requireSum(10, 10)
@@ -195,6 +203,7 @@ func (f *fixture) isolateFromControl(name string) {
 }
 
 func TestClaimantWithAStaleViewRunsNoReleasedCode(t *testing.T) {
+	t.Parallel()
 	f := startSum(t, 6, "")
 	claimant, owner := f.Node(f.GetTask(f.middle).Standby), f.Node(f.getOwner(f.middle).Name)
 	f.isolateFromControl(claimant.Env.Self.Name)

@@ -70,9 +70,11 @@ func measureLongestBatch(t *testing.T, isIdleBetween bool) (maxBatchDuration tim
 }
 
 func TestFastStepsDoNotDelayTheOutputsOfSlowMessages(t *testing.T) {
+	t.Parallel()
 	require.LessOrEqual(t, measureLongestBatch(t, true), 8*time.Second)
 }
 
 func TestFastMessagesDoNotDelayTheOutputsOfSlowOnesInTheSameBacklog(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "OTHER-30", measureLongestBatch(t, false) <= 8*time.Second)
 }

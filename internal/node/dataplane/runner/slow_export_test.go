@@ -8,6 +8,7 @@ import (
 )
 
 func TestExportOutlastsTheSlowTransferOfAPage(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: keyed, config: {entry_bytes: 20000}")
 	f.publish(60, 4000)
 	f.requireResults()

@@ -14,6 +14,7 @@ import (
 )
 
 func TestNoPartitionStartsWhileTheImportOfAnotherIsIncomplete(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: keyed, parallelism: 2")
 	f.middle = f.findTask("middle")
 	otherImport := controlstate.SetImport{Task: ident.NewTaskID(f.pipeline.ID, 1, 1-f.middle.Partition()), TransferID: 1, Revision: 1}
@@ -33,6 +34,7 @@ func TestNoPartitionStartsWhileTheImportOfAnotherIsIncomplete(t *testing.T) {
 }
 
 func TestImportOfASnapshotResetsTheKeyedRevision(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: keyed")
 	f.setPaused(true)
 	require.NotZero(t, f.GetTaskStatus(f.middle).KeyedRevision)

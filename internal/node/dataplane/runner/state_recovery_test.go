@@ -17,6 +17,7 @@ import (
 )
 
 func TestExportDividesTheSnapshotOfEveryStepIntoPages(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number, checkpoint: every_step, config: {state_bytes: 2000000}")
 	f.publish(1, 0)
 	f.requireResults()
@@ -29,6 +30,7 @@ func TestExportDividesTheSnapshotOfEveryStepIntoPages(t *testing.T) {
 }
 
 func TestFailoverAfterAnEmptyImportFindsNoEntryOfTheEarlierOne(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: keyed")
 	f.setPaused(true)
 	entries := []*furrowv1.StateEntry{{Key: []byte("key"), Name: []byte("count"), Value: []byte("1")}, {Key: []byte("other"), Value: make([]byte, 1<<20)}}
@@ -41,6 +43,7 @@ func TestFailoverAfterAnEmptyImportFindsNoEntryOfTheEarlierOne(t *testing.T) {
 }
 
 func TestFailedTaskReportsItsKindOfCodeAfterAFailover(t *testing.T) {
+	t.Parallel()
 	f := startCustomChain(t, task.KeyedEntries(func(task.Context, task.Entries, task.Message) error { return errors.New("refused") }),
 		"handler: custom, max_attempts: 1")
 	f.publish(1, 0)
@@ -51,6 +54,7 @@ func TestFailedTaskReportsItsKindOfCodeAfterAFailover(t *testing.T) {
 }
 
 func TestProducerOfARescaledSourceHasATime(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	f.updatePipeline(strings.Replace(formatChain("handler: number"), "identity", "identity, parallelism: 2", 1))
 	f.World.RunFor(time.Second)

@@ -69,6 +69,7 @@ func (f *fixture) requireNextNumber(expected uint64) {
 }
 
 func TestKeyedStateIsExportedAsOfOneStepWhileTheTaskContinues(t *testing.T) {
+	t.Parallel()
 	const settings = "handler: keyed, config: {entry_bytes: 20000}"
 	f := startChain(t, 1, settings)
 	f.publish(60, 4000)
@@ -102,6 +103,7 @@ func TestKeyedStateIsExportedAsOfOneStepWhileTheTaskContinues(t *testing.T) {
 }
 
 func TestInterruptedImportOfASnapshotKeepsTheTaskFromRunning(t *testing.T) {
+	t.Parallel()
 	const settings = "handler: number, config: {state_bytes: 700000}"
 	f := startChain(t, 2, settings)
 	f.publish(30, 0)
@@ -134,6 +136,7 @@ func TestInterruptedImportOfASnapshotKeepsTheTaskFromRunning(t *testing.T) {
 }
 
 func TestImportedTaskResumesItsTimersWithoutAnotherStart(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 3, "handler: ticker")
 	f.World.RunFor(3 * time.Second)
 	pages := f.exportState(func() {})

@@ -30,6 +30,7 @@ func startChainWithStepTime(t *testing.T, handler task.Factory) *fixture {
 }
 
 func TestPeriodicTimersAndMessagesShareHandlerTime(t *testing.T) {
+	t.Parallel()
 	const timerCount, backlogCount = 1000, 3000
 	messageStepCount, timerStepCount := 0, 0
 	handler := task.Stateless(func(ctx task.Context, message task.Message) error {
@@ -57,6 +58,7 @@ func TestPeriodicTimersAndMessagesShareHandlerTime(t *testing.T) {
 }
 
 func TestMessagesThatInterruptARoundDoNotAccumulateTimers(t *testing.T) {
+	t.Parallel()
 	const messageCount, timersPerMessage = 1000, 3
 	setCount, expiredCount, maxPendingCount := 0, 0, 0
 	f := startChainWithStepTime(t, task.Stateless(func(ctx task.Context, message task.Message) error {

@@ -32,9 +32,11 @@ func measureTimerLateness(t *testing.T, freeBytes int64) time.Duration {
 }
 
 func TestFailoverKeepsTimerProgressOnDisksWithLittleFreeSpace(t *testing.T) {
+	t.Parallel()
 	require.Less(t, measureTimerLateness(t, 32<<10), maxTimerLateness)
 }
 
 func TestFailoverKeepsTimerProgressOnDisksWithoutFreeSpace(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "OTHER-25", measureTimerLateness(t, 0) < maxTimerLateness)
 }

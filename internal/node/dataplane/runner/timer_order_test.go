@@ -12,6 +12,7 @@ import (
 )
 
 func TestExpiredTimerDoesNotStarveMessages(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number, checkpoint: every_step") // Each batch has one step.
 	isCanceled := false
 	f.onProcess = func(ctx task.Context, _ task.Config, message task.Message) error {
@@ -26,6 +27,7 @@ func TestExpiredTimerDoesNotStarveMessages(t *testing.T) {
 }
 
 func TestBacklogDoesNotStarveTimers(t *testing.T) {
+	t.Parallel()
 	messageCount, timerCount, maxPendingCount := 0, 0, 0
 	f := startChainWithHandler(t, 2, task.Stateless(func(ctx task.Context, message task.Message) error {
 		if message.Timer != "" {
@@ -45,6 +47,7 @@ func TestBacklogDoesNotStarveTimers(t *testing.T) {
 }
 
 func TestTimerKeepsItsIDWhenAFailoverRepeatsIt(t *testing.T) {
+	t.Parallel()
 	timerIDs := map[string][]string{}
 	f := startChainWithHandler(t, 3, task.Stateless(func(ctx task.Context, message task.Message) error {
 		timerIDs[message.Timer] = append(timerIDs[message.Timer], message.ID)

@@ -22,6 +22,7 @@ func (c *advancingClock) Now() time.Duration {
 }
 
 func TestTimerQueueKeepsTheOrderOfCloseDeadlines(t *testing.T) {
+	t.Parallel()
 	logged := []*steplogpb.Timer{{Name: "close", DelayNanoseconds: 2}, {Name: "open", DelayNanoseconds: 1}}
 	require.Equal(t, "open", newTimerQueue(&advancingClock{}, logged, 0, func() {}).takeExpired().Name)
 }

@@ -12,6 +12,7 @@ import (
 
 // The owner logs no elapsed time before its crash, as in protocol version 1. Only the calendar shows that an hour has passed.
 func TestTimerOfProtocolVersion1KeepsItsCalendarDeadline(t *testing.T) {
+	t.Parallel()
 	for protocolVersion, isExpiryExpected := range map[uint32]bool{1: true, 0: false} {
 		f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 9, ProtocolVersion: protocolVersion}, "handler: number")
 		hasExpired := false
@@ -35,6 +36,7 @@ func TestTimerOfProtocolVersion1KeepsItsCalendarDeadline(t *testing.T) {
 }
 
 func TestTimerWithoutAKeyIsCanceledAcrossAnUpdateOfTheTaskKind(t *testing.T) {
+	t.Parallel()
 	for _, keyedVersion := range []string{"", "new"} {
 		process := func(ctx task.Context, message task.Message) error {
 			require.Empty(t, message.Timer)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestLargeStateThatDependsOnItsNodeStopsTheTask(t *testing.T) {
+	t.Parallel()
 	for _, isZoneStored := range []bool{true, false} {
 		zone := 1
 		f := startChainWithHandler(t, 5, task.Stateful(func(ctx task.Context, state *surveyState, _ task.Message) error {
@@ -55,6 +56,7 @@ func (p *partlyVerifiedTask) ComputeChecksum(int) uint32 {
 }
 
 func TestOtherEffectsAfterTheLastChecksumNeedEvidenceOfNondeterminism(t *testing.T) {
+	t.Parallel()
 	for firstDifferingIndex, expectedState := range map[uint64]string{0: runner.StateRunning, 15: runner.StateReplayDiverged} {
 		zone := "UTC"
 		f := startChainWithHandler(t, 6, func(task.Config) (task.Task, error) {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestBriefLackOfDiskSpaceDoesNotRepeatAStep(t *testing.T) {
+	t.Parallel()
 	var cluster *simulator.Cluster
 	setCapacity := func(byteCount int64) {
 		for _, host := range cluster.World.Hosts() {

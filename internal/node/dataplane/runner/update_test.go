@@ -31,6 +31,7 @@ func (f *fixture) requireStateSurvivesStatelessRevision() {
 }
 
 func TestStatelessRevisionKeepsTheCheckpoint(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 1, "handler: number")
 	f.publish(5, 0)
 	f.requireResults()
@@ -39,6 +40,7 @@ func TestStatelessRevisionKeepsTheCheckpoint(t *testing.T) {
 
 // A failed task takes no checkpoint before an update, so its state exists only as logged steps.
 func TestStatelessRevisionKeepsStepsWithoutCheckpoint(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 2, "handler: number, max_attempts: 1")
 	f.publish(5, 0)
 	f.requireResults()
@@ -51,6 +53,7 @@ func TestStatelessRevisionKeepsStepsWithoutCheckpoint(t *testing.T) {
 }
 
 func TestStatefulRevisionStartsFromTheInitialState(t *testing.T) {
+	t.Parallel()
 	f := startChain(t, 3, "handler: identity")
 	publishAndWait := func() {
 		f.publish(2, 0)
