@@ -47,7 +47,7 @@ func NewBudget(clock Clock, network Network) *Budget {
 // failure timeout. The detector calls it with every heartbeat.
 func (b *Budget) IsBehind() bool {
 	now := b.clock.Now()
-	if GetExcessQueueDelay(b.network) > 0 {
+	if GetExcessQueueDelay(b.network) > 0 || b.network.MeasureUplink().IsBehind() {
 		b.recoveryTime = now + b.network.TimeScale().FailureTimeout()
 	}
 	return now < b.recoveryTime

@@ -20,6 +20,7 @@ type budgetEnv struct {
 func (e *budgetEnv) Now() time.Duration         { return e.now }
 func (e *budgetEnv) QueueDelay() time.Duration  { return 0 }
 func (e *budgetEnv) InboxDelay() time.Duration  { return e.inboxDelay }
+func (e *budgetEnv) MeasureUplink() Uplink      { return Uplink{} }
 func (e *budgetEnv) TimeScale() timescale.Scale { return e.scale }
 
 func countAdmissions(admit func(Work) bool) (count int) {

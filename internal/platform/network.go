@@ -121,6 +121,10 @@ type Network interface {
 	// CountTransferredBytes returns the running totals of the bytes that peers have acknowledged, and of the bytes that
 	// the event loop has received.
 	CountTransferredBytes() (sent, received int64)
+	// MeasureUplink returns the capacity and the backlog of this node's own link.
+	MeasureUplink() Uplink
+	// MeasureDelivery returns what the network still holds for the named node, and how long that node has been silent.
+	MeasureDelivery(name string) Delivery
 	// QueuedBytes returns the size of the messages to the named node that have not been transmitted yet.
 	QueuedBytes(name string) int
 	// MeasureProgress describes the ordered messages of ClassData or ClassBulk to and from the named node.

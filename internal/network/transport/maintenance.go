@@ -84,6 +84,7 @@ func (p *peer) expireMessages(now time.Time) {
 		p.removeSpans(p.nextPacketNumber, func(sent *sentSpan) bool { return now.Sub(sent.sendTime) > maxRTTSample })
 		return
 	}
+	p.expiredSilenceStart = now.Add(-p.measureSilence(now))
 	p.discardLanes()
 	p.recordDrop()
 	if s := p.sendingSession(); s != nil && s.address.String() != p.advertisedAddress {

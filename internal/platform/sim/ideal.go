@@ -50,6 +50,13 @@ func (n *network) reserveBandwidth(packet Packet) time.Duration {
 func (n *network) attemptTransmission(sent *transmission, extraDelay time.Duration) {
 	world, link := n.world, n.getPeer(sent.packet.To).path
 	isReachable := link.isOpen() && !n.process.hasEnded
+	switch {
+	case sent.packet.Class == platform.ClassHeartbeat:
+	case isReachable && link.reverse().isOpen() && link.to.IsRunning() && !link.to.IsPaused():
+		n.getPeer(sent.packet.To).endSilence()
+	default:
+		n.getPeer(sent.packet.To).startSilence()
+	}
 	sent.isLost = !isReachable || link.drawLoss()
 	if sent.isLost && world.now < sent.deadline && !n.process.hasEnded {
 		world.After(link.getIdleRoundTripTime(), func() { n.attemptTransmission(sent, 0) })

@@ -65,6 +65,9 @@ type peer struct {
 	dialer
 	hasDropped bool
 	isRevoked  bool
+	// isSilent means that something has awaited an acknowledgement since silenceStart.
+	isSilent     bool
+	silenceStart time.Duration
 	// inFlight holds the ordered messages of each class. A message waits for those before it.
 	inFlight [classCount][]*transmission
 	// partArrivalTimes holds the time of the last recordProgress of each class, or 0.
@@ -173,6 +176,7 @@ func (n *network) receivePacket(packet Packet) {
 	n.receivedBytes += int64(len(packet.Payload))
 	if sender.hasDropped && !sender.hasAlmostFullLane() && n.world.CanReach(packet.To, packet.From.Name) {
 		sender.hasDropped = false
+		sender.endSilence()
 		for _, listener := range n.reconnectListeners {
 			listener(packet.From.Name)
 		}

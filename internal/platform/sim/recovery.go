@@ -97,6 +97,7 @@ func (p *peer) releaseOverdueTrains(roundTripTime time.Duration) {
 	}
 	p.overdueTrains, p.progressTime = slices.Delete(p.overdueTrains, 0, len(p.overdueTrains)), p.world.now
 	p.window.SetStalled(false)
+	p.endSilence()
 	receiver := p.path.to.process.network
 	p.isBulkThrottled = p.world.now < receiver.bulkThrottleEndTime
 	if p.isPaused = receiver.processor.regularBytes >= pauseInboxBytes; p.isPaused {

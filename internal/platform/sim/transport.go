@@ -67,6 +67,7 @@ func (p *peer) enqueueMessage(packet Packet) {
 	p.inFlight[packet.Class] = append(p.inFlight[packet.Class], message)
 	queue.queuedBytes += message.missingBytes
 	message.isExpress = packet.Class == platform.ClassUrgent && message.missingBytes <= maxExpressBytes && queue.queuedBytes < shortLaneBytes
+	p.startSilence()
 	p.insertSpan(len(queue.spans), span{message, message.missingBytes})
 	p.dialIfNeeded()
 	p.network.flush()

@@ -186,3 +186,24 @@ func TestRaisedCPULimitAppliesToPendingWork(t *testing.T) {
 	w.Host("b").CPULimit = 0
 	require.Less(t, w.measureLatency("a", "b", platform.ClassUrgent), 2*testRoundTripTime)
 }
+
+func TestDeliveryAndUplinkDescribeTheQueues(t *testing.T) {
+	w := newTestWorld()
+	sender := w.getNetwork("a")
+	w.measureLatency("a", "b", platform.ClassData)
+	w.RunFor(time.Second)
+	require.Zero(t, sender.MeasureDelivery("b"))
+
+	w.Host("b").Fade(2 * time.Second)
+	w.sendBytes("a", "b", platform.ClassData, 3<<20)
+	w.RunFor(time.Second)
+	require.Equal(t, time.Second, sender.MeasureDelivery("b").Silence)
+	require.True(t, sender.MeasureDelivery("b").IsHolding(platform.ClassData))
+	require.False(t, sender.MeasureUplink().IsBehind(), "a silent peer says nothing about the uplink")
+
+	w.RunFor(2 * time.Second)
+	require.True(t, sender.MeasureUplink().IsBehind())
+	require.InEpsilon(t, testBytesPerSecond, sender.MeasureUplink().BytesPerSecond, 0.5)
+	w.RunFor(5 * time.Second)
+	require.Zero(t, sender.MeasureDelivery("b"))
+}

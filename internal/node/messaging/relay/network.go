@@ -82,6 +82,11 @@ func (n *Network) MeasureProgress(name string, class platform.Class) platform.Pr
 	return n.Network.MeasureProgress(n.findFirstHop(name), class)
 }
 
+// MeasureDelivery reports on the hop between this node and the relay.
+func (n *Network) MeasureDelivery(name string) platform.Delivery {
+	return n.Network.MeasureDelivery(n.findFirstHop(name))
+}
+
 // IsCongested reports on the route's first hop.
 func (n *Network) IsCongested(name string) bool { return n.Network.IsCongested(n.findFirstHop(name)) }
 

@@ -1,0 +1,52 @@
+package transport
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/platform"
+)
+
+// MeasureUplink implements platform.Network.
+func (t *Transport) MeasureUplink() platform.Uplink {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	uplink, unsentBytes := platform.Uplink{BytesPerSecond: t.scheduler.uplink.EstimateRate(t.estimateTypicalRTT())}, 0
+	for _, p := range t.scheduler.activePeers {
+		if p.path.IsStalled() || p.flight.isPaused || len(p.sessions) == 0 {
+			continue
+		}
+		for id := range laneBulk {
+			unsentBytes += p.lanes[id].countUnsentBytes()
+		}
+	}
+	uplink.Backlog = uplink.ComputeSendTime(int64(unsentBytes))
+	return uplink
+}
+
+// MeasureDelivery implements platform.Network.
+func (t *Transport) MeasureDelivery(name string) (delivery platform.Delivery) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	p := t.peers[name]
+	if p == nil {
+		return delivery
+	}
+	for id := range laneCount {
+		delivery.HeldBytes[laneSettings[id].class] += p.lanes[id].queuedBytes
+	}
+	delivery.HeldBytes[platform.ClassData] -= min(p.flight.deferral.queuedBytes, delivery.HeldBytes[platform.ClassData])
+	delivery.Silence = p.measureSilence(time.Now())
+	return delivery
+}
+
+// measureSilence returns platform.Delivery.Silence.
+func (p *peer) measureSilence(now time.Time) time.Duration {
+	switch {
+	case !p.expiredSilenceStart.IsZero():
+		return now.Sub(p.expiredSilenceStart)
+	case p.isIdle():
+		return 0
+	default:
+		return now.Sub(p.flight.progressTime)
+	}
+}

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"cmp"
+
+	"furrow.example/furrow/internal/platform"
+)
+
+// unlimitedBytesPerSecond is the capacity that an ideal link without Link.BytesPerSecond reports.
+const unlimitedBytesPerSecond = 20e6 / 8
+
+func (n *network) MeasureUplink() platform.Uplink {
+	if !n.world.Link.HasTransport {
+		rate := cmp.Or(n.process.host.getBytesPerSecond(), unlimitedBytesPerSecond)
+		return platform.Uplink{BytesPerSecond: rate, Backlog: max(0, n.dataEndTime-n.world.now)}
+	}
+	uplink, unsentBytes := platform.Uplink{BytesPerSecond: n.uplink.EstimateRate(n.estimateTypicalRTT())}, 0
+	for _, class := range []platform.Class{platform.ClassUrgent, platform.ClassData} {
+		for _, p := range n.waitingPeers[class] {
+			if !p.window.IsStalled() && !p.isPaused && p.hasSession() {
+				unsentBytes += p.lanes[class].unsentBytes
+			}
+		}
+	}
+	uplink.Backlog = uplink.ComputeSendTime(int64(unsentBytes))
+	return uplink
+}
+
+func (n *network) MeasureDelivery(name string) (delivery platform.Delivery) {
+	p := n.peers[name]
+	if p == nil {
+		return delivery
+	}
+	for class, queue := range p.inFlight {
+		delivery.HeldBytes[class] = p.lanes[class].queuedBytes
+		if n.world.Link.HasTransport {
+			continue
+		}
+		for _, sent := range queue {
+			delivery.HeldBytes[class] += max(1, len(sent.packet.Payload))
+		}
+	}
+	if p.isSilent {
+		delivery.Silence = n.world.now - p.silenceStart
+	}
+	return delivery
+}
+
+// startSilence records that something awaits the peer's acknowledgement.
+func (p *peer) startSilence() {
+	if !p.isSilent {
+		p.isSilent, p.silenceStart = true, p.world.now
+	}
+}
+
+// endSilence records an acknowledgement.
+func (p *peer) endSilence() {
+	p.isSilent, p.silenceStart = !p.isIdle(), p.world.now
+}

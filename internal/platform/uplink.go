@@ -1,0 +1,35 @@
+package platform
+
+import "time"
+
+// usualUplinkBacklog is the longest Uplink.Backlog of a burst that a link with spare capacity absorbs.
+const usualUplinkBacklog = 200 * time.Millisecond
+
+// Uplink describes what this node can send to all peers together.
+type Uplink struct {
+	// BytesPerSecond is the estimated capacity. It is positive: a link that has never limited the node is assumed to be fast.
+	BytesPerSecond int64
+	// Backlog is how long the link needs for the unsent ClassUrgent and ClassData messages to peers that acknowledge.
+	Backlog time.Duration
+}
+
+// IsBehind reports whether the node offers more than its link carries. Delays are then no evidence against a peer.
+func (u Uplink) IsBehind() bool { return u.Backlog > usualUplinkBacklog }
+
+// ComputeSendTime returns how long the link needs for byteCount bytes.
+func (u Uplink) ComputeSendTime(byteCount int64) time.Duration {
+	return time.Duration(float64(byteCount) / float64(u.BytesPerSecond) * float64(time.Second))
+}
+
+// Delivery describes the messages to one peer that the network still holds. It retransmits them until they are
+// acknowledged, or until it drops them and calls the OnReconnect listeners later. So a protocol need not repeat them.
+type Delivery struct {
+	// Silence is how long the peer has acknowledged nothing although something awaited its acknowledgement, or 0 if
+	// nothing does. It includes the round trip, and keeps growing after the messages have been dropped.
+	Silence time.Duration
+	// HeldBytes is the size of the messages that the peer has yet to acknowledge, sent or not, indexed by Class.
+	HeldBytes [ClassBulk + 1]int
+}
+
+// IsHolding reports whether a message of class has yet to be acknowledged.
+func (d Delivery) IsHolding(class Class) bool { return d.HeldBytes[class] > 0 }
