@@ -44,8 +44,12 @@ type fetch struct {
 	done func([]Entry)
 
 	request retry
+	// askedSources names the nodes that have had their turn. The order of sources changes with their health.
+	askedSources []string
 	// source is the node of the last attempt. It is empty once every source has failed.
-	source        string
+	source string
+	// sourceHealth is that of source when it was asked.
+	sourceHealth  detector.Health
 	requestTime   time.Duration
 	isUnavailable bool
 	// transferDeadline is how long source is awaited if it answers probes. It last got the request at sendTime.
@@ -117,11 +121,15 @@ func (f *fetcher) sendRequests() {
 		isDuplicate := slices.ContainsFunc(f.fetches[:position], func(earlier *fetch) bool {
 			return earlier.index == pending.index && !earlier.isRepair
 		})
-		if isDuplicate || !f.hasPassed(pending.request.deadline) || f.extendDeadline(pending) {
-			continue
+		if !isDuplicate && (f.hasSourceFailed(pending) || f.hasPassed(pending.request.deadline) && !f.extendDeadline(pending)) {
+			f.askNextSource(pending)
 		}
-		f.askNextSource(pending)
 	}
+}
+
+// hasSourceFailed reports whether the source of pending has failed since it was asked.
+func (f *fetcher) hasSourceFailed(pending *fetch) bool {
+	return pending.source != "" && pending.sourceHealth != detector.Failed && f.detector.Health(pending.source) == detector.Failed
 }
 
 func (f *fetcher) askNextSource(pending *fetch) {
@@ -129,10 +137,10 @@ func (f *fetcher) askNextSource(pending *fetch) {
 	if pending.prefersSecondSource && len(sources) > 1 && f.getSourceHealth(sources[1]) == detector.Alive {
 		sources[0], sources[1] = sources[1], sources[0]
 	}
-	attempt := pending.request.attemptCount
-	pending.source, pending.isUnavailable = "", attempt > len(sources)
-	if attempt < len(sources) {
-		pending.source, sources = sources[attempt], sources[attempt:attempt+1]
+	pending.source, pending.isUnavailable = "", pending.request.attemptCount > len(pending.askedSources)
+	if next := slices.IndexFunc(sources, func(name string) bool { return !slices.Contains(pending.askedSources, name) }); next >= 0 {
+		pending.source, sources = sources[next], sources[next:next+1]
+		pending.askedSources, pending.sourceHealth = append(pending.askedSources, pending.source), f.detector.Health(pending.source)
 		if !pending.isRepair {
 			timeout = 2 * computeReplyTimeout(f.env, pending.source)
 			if !f.env.Network.HasSession(pending.source) && f.detector.Health(pending.source) == detector.Alive {
@@ -231,6 +239,7 @@ func (f *fetcher) finishNext() (found bool) {
 	for position, pending := range f.fetches {
 		if pending.index < f.firstIndex {
 			pending.index, pending.source, pending.request, pending.transferDeadline = f.firstIndex, "", retry{}, 0
+			pending.askedSources = nil
 			if pending.done != nil {
 				pending.lastIndex = f.lastIndex
 			}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/node/controlplane/detector"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/platform/sim"
 )
@@ -70,6 +71,28 @@ func TestReadLeavesASilentSourceAfterOneTimeout(t *testing.T) {
 	c.Host("n1").Crash()
 	c.RunFor(testRound) // Its last replies arrive.
 	require.LessOrEqual(t, owner.readAll(), 2*computeReplyTimeout(owner.log.env, "")+testRoundTrip)
+}
+
+// The verdict moves the first source behind the live one, and the failed owner is behind that too.
+func TestReadAsksTheLiveReplicaAsSoonAsItsSourceFails(t *testing.T) {
+	t.Parallel()
+	c, owner := openWithoutReplica(t)
+	sources := owner.log.listSources(1)
+	var askedSources []string
+	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
+		if read := message.GetRead(); read != nil && !read.IsBulk {
+			askedSources = append(askedSources, packet.To)
+		}
+		return true
+	})
+	c.Host(sources[0]).Crash()
+	isComplete := false
+	owner.startRead(1, fetchedEntryBytes, func(uint64) { isComplete = true })
+	c.RunFor(time.Millisecond)
+	c.markDown(sources[0])
+	c.waitUntil(5*time.Second, "the owner learns of the failure", func() bool { return owner.log.detector.Health(sources[0]) == detector.Failed })
+	c.waitUntil(testRoundTrip+time.Millisecond, "the read completes", func() bool { return isComplete })
+	require.Equal(t, sources[:2], askedSources)
 }
 
 func TestReadIsRepeatedToASourceThatAnswersProbes(t *testing.T) {
