@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,11 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The commits of the releases. A shallow clone needs `git fetch --unshallow`.
-const (
-	protocol1Release = "53e6b59"
-	protocol2Release = "005bf5f"
-)
+// previousRelease is the commit of the last release. A shallow clone needs `git fetch --unshallow`.
+const previousRelease = "bbb3013"
 
 // buildRelease returns a directory with the sources of releaseCommit and its binary, furrow.
 func buildRelease(t *testing.T, releaseCommit string) string {
@@ -60,85 +56,6 @@ func (c *cluster) waitForTicks(pipeline string, factor int64) {
 	})
 }
 
-// The pipeline live has the release's publisher and consumer throughout. The pipeline backlog keeps unread results,
-// a cursor and a producer's position, all written by the release.
-func TestRollingUpgradeUnderLoadLosesNothing(t *testing.T) {
-	t.Parallel()
-	releaseDirectory := buildRelease(t, protocol1Release)
-	old := newCluster(t)
-	old.binaryPath = filepath.Join(releaseDirectory, "furrow")
-	old.startDev("--nodes", "5")
-	upgraded := &cluster{t: t, directory: old.directory, nodes: old.nodes}
-
-	var backlogOutput string
-	exchangeBacklog := func(c *cluster, inputCount, resultCount int) {
-		c.runCommand(formatLedgerInput(inputCount), "publish", "backlog", "--producer", "camera", "--key-separator", ",")
-		backlogOutput += c.runCommand("", "consume", "backlog", "--consumer", "test", "--count", fmt.Sprint(resultCount))
-	}
-	old.applyLedger("submit", "backlog", 1, false)
-	exchangeBacklog(old, 2000, 100)
-	old.applyLedger("submit", "live", 1, true)
-	old.startFollowing("live")
-	stopPublishing := old.startPublishingLines(formatLedgerLine, "publish", "live", "--producer", "camera", "--key-separator", ",")
-	waitForRecovery := func(factor int64) {
-		old.waitForMembers(len(old.nodes))
-		old.waitUntilHealthy("backlog")
-		old.waitForProgress("live")
-		old.waitForTicks("live", factor)
-	}
-	upgradeNodes := func(nodes []devNode, factor int64) {
-		for _, node := range nodes {
-			upgraded.signalNodes(syscall.SIGTERM, node.Name)
-			upgraded.restartNode(node.Name)
-			waitForRecovery(factor)
-		}
-	}
-	waitForRecovery(1)
-
-	upgradeNodes(old.nodes[:3], 1)
-	askUpgradedNode := func(arguments ...string) string {
-		return upgraded.runCommand("", append(arguments, "--address", old.nodes[0].APIAddress)...)
-	}
-	version := regexp.QuoteMeta(strings.Fields(askUpgradedNode("version"))[1])
-	require.Regexp(t, `VERSION\n(node[123] .* `+version+`\n){3}(node[45] .* -\n){2}$`, askUpgradedNode("node", "list"))
-	exchangeBacklog(upgraded, 2100, 100)
-	const scaledPipeline = "{name: scaled, stages: [{name: first, handler: identity}, {name: last, inputs: [first], handler: identity, parallelism: %d}]}"
-	old.runCommand(fmt.Sprintf(scaledPipeline, 1), "pipeline", "submit", "-")
-	upgraded.requireFailure("needs protocol version 2.*upgrade the remaining nodes", fmt.Sprintf(scaledPipeline, 2),
-		"pipeline", "update", "-", "--address", old.nodes[0].APIAddress)
-	upgraded.applyLedger("update", "live", 2, true)
-	waitForRecovery(2)
-	upgradeNodes(old.nodes[3:], 2)
-
-	upgraded.waitForProtocolVersion(4)
-
-	// The new protocol must handle an update during a failover of a pipeline that predates it.
-	owner := upgraded.listTasks("live")[ledgerTaskIndex].Node
-	upgraded.signalNodes(syscall.SIGKILL, owner)
-	upgraded.applyLedger("update", "live", 3, true)
-	upgraded.restartNode(owner)
-	waitForRecovery(3)
-
-	liveCount := stopPublishing()
-	old.waitUntil("the follower has all results", func() bool { return strings.Count(old.readFile("live.results"), "\n") >= liveCount })
-	requireLedgerOf(t, liveCount, old.readFile("live.results"))
-
-	exchangeBacklog(old, 2200, 700)
-	script := old.newPythonCommand(releaseDirectory, "testdata/read_backlog.py", old.writeFile("input", formatLedgerInput(2300)), "700")
-	require.NoError(t, old.startCommand("python", script).Wait())
-	backlogOutput += old.readFile("python.log")
-	exchangeBacklog(upgraded, 2400, 800)
-	requireLedgerOf(t, 2400, backlogOutput+upgraded.runCommand("", "consume", "backlog", "--consumer", "test"))
-
-	upgraded.waitUntilHealthy("scaled")
-	upgraded.runCommand(fmt.Sprintf(scaledPipeline, 2), "pipeline", "update", "-")
-	old.runCommand("after\n", "publish", "scaled")
-	old.requireFailure("CONFLICT.*upgrade the client", "", "consume", "scaled", "--consumer", "test")
-	require.Equal(t, "after\n", upgraded.runCommand("", "consume", "scaled", "--consumer", "test", "--count", "1"))
-
-	old.requireNoLoggedError()
-}
-
 func (c *cluster) waitForProtocolVersion(version int) {
 	c.waitUntil(fmt.Sprint("the protocol version is ", version), func() bool {
 		return strings.Contains(c.runCommand("", "cluster", "status"), fmt.Sprintf("Protocol:     %d\n", version))
@@ -162,7 +79,7 @@ func (c *cluster) spoolLedger(pipeline string, count int) {
 // spooled gets messages from a spool after each node's upgrade, and keeps its results. The spool of paused outlasts the upgrade.
 func TestRollingUpgradeKeepsKeyedStateTimersAndSpools(t *testing.T) {
 	t.Parallel()
-	releaseDirectory := buildRelease(t, protocol2Release)
+	releaseDirectory := buildRelease(t, previousRelease)
 	old := newCluster(t)
 	old.binaryPath, old.ledgerPath = filepath.Join(releaseDirectory, "furrow"), keyedLedgerPath
 	old.startDev("--nodes", "5")
@@ -179,7 +96,7 @@ func TestRollingUpgradeKeepsKeyedStateTimersAndSpools(t *testing.T) {
 	stopPublishing := old.startPublishingLines(formatLedgerLine, "publish", "live", "--producer", "camera", "--key-separator", ",")
 
 	for index, node := range old.nodes {
-		old.waitForProtocolVersion(2)
+		old.waitForProtocolVersion(3)
 		old.spoolLedger("spooled", 100*(index+1))
 		upgraded.signalNodes(syscall.SIGTERM, node.Name)
 		upgraded.restartNode(node.Name)

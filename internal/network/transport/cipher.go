@@ -21,7 +21,7 @@ var (
 
 // selectCipherSuite follows crypto/tls, which chooses ChaCha20-Poly1305 if either end lacks AES instructions.
 func selectCipherSuite(state tls.ConnectionState) cipherSuite {
-	if state.CipherSuite == tls.TLS_CHACHA20_POLY1305_SHA256 && state.NegotiatedProtocol != protocolVersion1 {
+	if state.CipherSuite == tls.TLS_CHACHA20_POLY1305_SHA256 {
 		return chaChaSuite
 	}
 	return aesSuite

@@ -10,7 +10,7 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-func TestProcessorWithoutAESUsesChaCha20ExceptInVersion1(t *testing.T) {
+func TestProcessorWithoutAESUsesChaCha20(t *testing.T) {
 	const setting = "cpu.aes=off"
 	if os.Getenv("GODEBUG") != setting { // The runtime reads it only at its start.
 		command := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
@@ -19,20 +19,12 @@ func TestProcessorWithoutAESUsesChaCha20ExceptInVersion1(t *testing.T) {
 		require.NoError(t, err, "%s", output)
 		return
 	}
-	for protocol, expected := range map[string]cipherSuite{protocolVersion1: aesSuite, protocolVersion2: chaChaSuite} {
-		runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
-			a, b := cluster.startPair()
-			config := a.buildTLSConfig("b")
-			config.NextProtos = []string{protocol}
-			conn, err := a.endpoint.Dial(t.Context(), []string{b.address()}, helloTimeout, config)
-			require.NoError(t, err)
-			_, err = a.establishSession(conn, true)
-			require.NoError(t, err)
-			a.deliverMessage(t, b, platform.ClassData, 4096)
-			b.deliverMessage(t, a, platform.ClassData, 4096)
-			b.updatePeer("a", func(p *peer) {
-				require.IsType(t, expected.newCipher(make([]byte, expected.keyBytes)), p.sendingSession().sealer, protocol)
-			})
+	runInVirtualTime(t, cleanLink, func(t *testing.T, cluster *testCluster) {
+		a, b := cluster.startPair()
+		a.deliverMessage(t, b, platform.ClassData, 4096)
+		b.deliverMessage(t, a, platform.ClassData, 4096)
+		b.updatePeer("a", func(p *peer) {
+			require.IsType(t, chaChaSuite.newCipher(make([]byte, chaChaSuite.keyBytes)), p.sendingSession().sealer)
 		})
-	}
+	})
 }

@@ -22,14 +22,11 @@ import (
 // The functions in this file take the mutex.
 
 // The TLS handshake negotiates one of these versions of the hellos and the sealed packets, and fails if the two nodes
-// have none in common. Version 1 lacks chaChaSuite.
-const (
-	protocolVersion1 = "furrow/1"
-	protocolVersion2 = "furrow/2"
-)
+// have none in common.
+const protocolVersion2 = "furrow/2"
 
 // protocolVersions is in order of preference.
-var protocolVersions = []string{protocolVersion2, protocolVersion1}
+var protocolVersions = []string{protocolVersion2}
 
 const helloTimeout = 5 * time.Second
 

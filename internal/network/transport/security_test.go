@@ -58,7 +58,7 @@ func TestUnknownProtocolVersionIsReported(t *testing.T) {
 		require.NoError(t, endpoint.Listen(tlsConfig))
 
 		sendAllClasses(a, "b")
-		require.Contains(t, a.readLog(), `supports none of the protocols [\"furrow/2\" \"furrow/1\"]`)
+		require.Contains(t, a.readLog(), `supports none of the protocols [\"furrow/2\"]`)
 	})
 }
 

@@ -108,14 +108,6 @@ func TestUnplacedTaskRunsOnTheOwnerOfItsLogWhenThatHasCapacity(t *testing.T) {
 	require.Equal(t, owner, c.getOwner(c.source))
 }
 
-func TestUnplacedTaskKeepsItsOwnerBelowProtocolVersion3(t *testing.T) {
-	t.Parallel()
-	c := startSingleTask(t, simulator.Options{Seed: 1, NodeCount: 5, ProtocolVersion: 2}, "constraints: {name: n5}")
-	c.crashNodes("n5")
-	c.World.RunFor(20 * time.Second)
-	require.Equal(t, "n5", c.getOwner(c.source), "a node of protocol version 2 would run the task without its label")
-}
-
 // findStatus returns the status of the source on any node that runs it or keeps its log, whatever the control state says.
 func (c *chain) findStatus() runner.TaskStatus {
 	for _, active := range c.ListActiveNodes() {

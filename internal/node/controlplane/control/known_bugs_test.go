@@ -4,10 +4,7 @@ import (
 	"testing"
 
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/controlplane/control/controlpb"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/platform"
-	"furrow.example/furrow/internal/platform/sim"
 	"furrow.example/furrow/internal/testing/knownbug"
 )
 
@@ -35,20 +32,4 @@ func TestRetryWithoutAnEpochIsRecognizedAfterManyOtherRequests(t *testing.T) {
 	}
 	setPaused(1, true)
 	knownbug.ExpectFailure(t, "WRONG-20", !state.Pipelines()[0].IsPaused)
-}
-
-func TestFencedNodeIsIgnoredAfterAVoterOfAnEarlierReleaseAdmitsIt(t *testing.T) {
-	t.Parallel()
-	c := startClusterRecoveredByAnEarlierRelease(t)
-	downgrade := c.Intercept
-	c.Intercept = func(packet sim.Packet) bool {
-		envelope := &controlpb.Envelope{}
-		if packet.Service == platform.ServiceControl && envelope.UnmarshalVT(packet.Payload) == nil && envelope.GetForward() != nil {
-			return true // Such a voter proposes every request.
-		}
-		return downgrade(packet)
-	}
-	c.startNodes("n3")
-	c.waitUntil(convergenceTimeout, "join", c.services["n3"].IsMember)
-	knownbug.ExpectFailure(t, "LOSS-17", !c.isLogMessageDelivered(c.Host("n3").Env().Network, "n0"))
 }

@@ -13,12 +13,8 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-const (
-	// originProtocolVersion introduced controlpb.Origin, and the need for the authority's key in a forced recovery.
-	originProtocolVersion = 3
-	// originFieldNumber is reserved in the messages of all services. A node of an earlier version skips that field.
-	originFieldNumber = 2047
-)
+// originFieldNumber is reserved in the messages of all services.
+const originFieldNumber = 2047
 
 var originTag = protowire.AppendTag(nil, originFieldNumber, protowire.BytesType)
 
@@ -28,25 +24,23 @@ var originTag = protowire.AppendTag(nil, originFieldNumber, protowire.BytesType)
 // It precedes each message with the controlpb.Origin of this node's view, and checks and removes that of the sender.
 type peerFilter struct {
 	platform.Network
-	env   platform.Env
-	state *controlstate.State
+	*versionFilter
 
 	// header is the encoded origin field for the configuration epoch headerEpoch.
 	header      []byte
 	headerEpoch uint64
-	// confirmedPeers holds the incarnations whose control messages have had this cluster's id.
-	confirmedPeers map[string]ident.Member
 	// reportedPeers holds the incarnations that were reported in the log as ignored.
 	reportedPeers map[string]ident.Member
 }
 
 func newPeerFilter(env platform.Env, state *controlstate.State) *peerFilter {
-	return &peerFilter{
-		Network: env.Network, env: env, state: state, confirmedPeers: map[string]ident.Member{}, reportedPeers: map[string]ident.Member{},
-	}
+	return &peerFilter{Network: env.Network, versionFilter: newVersionFilter(env, state), reportedPeers: map[string]ident.Member{}}
 }
 
 func (f *peerFilter) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
+	if !f.maySend(to, message) {
+		service, class, message = platform.ServiceControl, platform.ClassUrgent, f.newVersionProbe()
+	}
 	message = f.addHeader(message)
 	if class == platform.ClassHeartbeat && message.SizeVT() > platform.MaxHeartbeatBytes {
 		class = platform.ClassUrgent
@@ -68,16 +62,10 @@ func (f *peerFilter) Handle(service platform.Service, handler func(from ident.Me
 	})
 }
 
-// acceptsMessage takes a nil origin for a sender below originProtocolVersion.
 func (f *peerFilter) acceptsMessage(from ident.Member, origin *controlpb.Origin, service platform.Service) bool {
-	switch isControl := service == platform.ServiceControl; {
-	case f.state.ClusterID() == 0: // The control service selects the cluster.
-		return isControl
-	case origin == nil: // Control envelopes have their own cluster id and protocol version.
-		return isControl || f.state.ProtocolVersion() < originProtocolVersion && f.state.GenerationFounder() == "" &&
-			f.isKnownPeer(from) && !f.mayBeFenced(from)
-	case origin.GetClusterHash() == 0:
-		return isControl
+	// The control service selects the cluster, and reports the releases that send no origin.
+	if f.state.ClusterID() == 0 || origin.GetClusterHash() == 0 {
+		return service == platform.ServiceControl
 	}
 	reason := f.explainRejection(origin)
 	if reason != "" && f.reportedPeers[from.Name] != from {
@@ -94,7 +82,7 @@ func (f *peerFilter) explainRejection(origin *controlpb.Origin) string {
 	case origin.GetClusterHash() != hashClusterID(f.state.ClusterID()):
 		return "it belongs to another cluster"
 	case origin.GetGeneration() <= f.state.Generation():
-	case origin.GetFounderHash() == 0 && f.state.ProtocolVersion() >= originProtocolVersion:
+	case origin.GetFounderHash() == 0 && f.state.ProtocolVersion() >= controlstate.PreviousProtocolVersion: // An earlier state may have missed one.
 		return "its state is from a forced recovery without the authority's key"
 	case slices.ContainsFunc(f.state.RevokedNames(), isFounder):
 		return "its state is from a forced recovery on a revoked node"
@@ -109,55 +97,6 @@ func (f *peerFilter) explainRejection(origin *controlpb.Origin) string {
 func (f *peerFilter) isOtherBranch(origin *controlpb.Origin) bool {
 	ancestors := origin.GetAncestorGenerations()
 	return len(ancestors) > 0 && ancestors[0] < f.state.Generation() && !slices.Contains(ancestors, f.state.Generation())
-}
-
-// confirmPeer records that a control message of member had this cluster's id.
-func (f *peerFilter) confirmPeer(member ident.Member) {
-	if f.state.ProtocolVersion() < originProtocolVersion {
-		f.confirmedPeers[member.Name] = member
-	}
-}
-
-// isKnownPeer reports whether the view or a control message shows that member belongs to this cluster.
-func (f *peerFilter) isKnownPeer(member ident.Member) bool {
-	node, found := f.state.Node(member.Name)
-	return found && node.Member.HasSameDisk(member) || f.confirmedPeers[member.Name] == member ||
-		slices.ContainsFunc(f.state.Voters(), member.HasSameDisk)
-}
-
-// isFenced reports whether member, which advertises address, has missed a forced recovery and is not live. A node of an
-// earlier release would then apply the trims of the discarded generation.
-func (f *peerFilter) isFenced(member ident.Member, address string) bool {
-	node, found := f.state.Node(member.Name)
-	if !found {
-		return slices.Contains(f.state.FencedAddresses(), address)
-	}
-	return node.Status == controlstate.NodeDown && node.Member.HasSameDisk(member) && slices.Contains(f.state.FencedAddresses(), node.Address)
-}
-
-// mayBeFenced is isFenced for a sender whose address is known only from its record.
-func (f *peerFilter) mayBeFenced(member ident.Member) bool {
-	if len(f.state.FencedAddresses()) == 0 {
-		return false
-	}
-	node, found := f.state.Node(member.Name)
-	return !found || f.isFenced(member, node.Address)
-}
-
-// excludesRequest reports whether the request of a node below originProtocolVersion must not be proposed. Such a node still
-// gets the view, which stops its tasks.
-func (f *peerFilter) excludesRequest(forward *controlpb.Forward) bool {
-	if f.state.GenerationFounder() != "" {
-		return true
-	}
-	if len(f.state.FencedAddresses()) == 0 {
-		return false
-	}
-	request, _ := controlstate.DecodeRequest(forward.GetRequest()) // The batcher reports a malformed one.
-	return slices.ContainsFunc(request.Operations, func(operation controlstate.Operation) bool {
-		join, isJoin := operation.(controlstate.Join)
-		return isJoin && f.isFenced(join.Node.Member, join.Node.Address)
-	})
 }
 
 func (f *peerFilter) getHeader() []byte {

@@ -54,22 +54,6 @@ func TestNodeOfEarlierClusterLeavesQuorumIntact(t *testing.T) {
 	require.True(t, c.isLogMessageDelivered(c.services["n1"].Network(), "n0"))
 }
 
-func TestMessageWithoutOriginNeedsKnownPeerAndEarlierProtocolVersion(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 1)
-	c.addNode("n0")
-	c.addNode("n1", "n0")
-	c.addNode("stranger")
-	c.services["n0"].joiner.node.OtherProtocolVersion = originProtocolVersion - 1
-	require.NoError(t, c.bootstrap("n0"))
-	c.waitUntil(convergenceTimeout, "join", c.services["n1"].IsMember)
-	require.True(t, c.isLogMessageDelivered(c.Host("n1").Env().Network, "n0"))
-	require.False(t, c.isLogMessageDelivered(c.Host("stranger").Env().Network, "n0"))
-
-	c = startCluster(t, 1, 3, 3)
-	require.False(t, c.isLogMessageDelivered(c.Host("n1").Env().Network, "n0"))
-}
-
 // n5 has missed the revocation of n6, enters a new generation, and then meets the restarted cluster.
 func TestGenerationWithoutAuthorizationIsIgnored(t *testing.T) {
 	t.Parallel()

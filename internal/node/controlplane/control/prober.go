@@ -38,8 +38,7 @@ type surveyReply struct {
 	// position is durable on member.
 	position view.Position
 	// founder answers a bootstrap probe.
-	founder         string
-	protocolVersion uint32
+	founder string
 }
 
 // prober runs surveys and answers those of other nodes.
@@ -95,12 +94,12 @@ func (p *prober) handleProbe(from string, probe *controlpb.Probe) {
 	})
 }
 
-func (p *prober) handleProbeReply(from ident.Member, protocolVersion uint32, reply *controlpb.ProbeReply) {
+func (p *prober) handleProbeReply(from ident.Member, reply *controlpb.ProbeReply) {
 	s := p.surveys[reply.GetId()]
 	if s == nil || !slices.Contains(s.targets, reply.GetTarget()) {
 		return
 	}
-	s.replies[reply.GetTarget()] = surveyReply{from, view.DecodePosition(reply.GetPosition()), reply.GetFounder(), protocolVersion}
+	s.replies[reply.GetTarget()] = surveyReply{from, view.DecodePosition(reply.GetPosition()), reply.GetFounder()}
 	if len(s.replies) >= s.requiredCount {
 		s.alarm.Reset(0)
 	}

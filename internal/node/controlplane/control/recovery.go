@@ -115,12 +115,6 @@ func (r *recovery) finish() {
 		r.done(report, nil)
 		return
 	}
-	// The new generation admits no such node, because it cannot discard the logs of the previous one.
-	isUpgraded := func(name string) bool { return r.replies[name].protocolVersion >= originProtocolVersion }
-	if outdated := slices.DeleteFunc(slices.Clone(report.ReachableNodes), isUpgraded); len(outdated) > 0 {
-		r.fail(errcode.Conflict, "the nodes %v run an earlier release; upgrade them first", outdated)
-		return
-	}
 	report.Generation = max(report.Generation+1, controlstate.MinTaggedGeneration) + r.env.Random.Uint64N(maxGenerationStep)
 	r.env.Logger.Warn("forcing recovery", "generation", report.Generation, "missing_voters", report.MissingVoters)
 	r.view.Fork(func(state *controlstate.State) {

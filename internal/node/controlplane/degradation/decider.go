@@ -78,8 +78,7 @@ func (d *decider) proposeStatus(node *controlstate.Node, isDegraded, isStopping 
 		return
 	}
 	d.isProposing[name] = true
-	change := controlstate.SetDegraded{Member: node.Member, Version: node.Version, IsDegraded: isDegraded}
-	change.IsStopping = isStopping && d.state.ProtocolVersion() >= controlstate.StoppingProtocolVersion
+	change := controlstate.SetDegraded{Member: node.Member, Version: node.Version, IsDegraded: isDegraded, IsStopping: isStopping}
 	d.control.Propose(0, []controlstate.Operation{change}, proposalTimeout, func([]error, error) { delete(d.isProposing, name) })
 }
 

@@ -6,9 +6,6 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 )
 
-// secondStandbyProtocolVersion is the first version whose task records have a second standby.
-const secondStandbyProtocolVersion = 2
-
 // ChooseStandbys returns the standbys that a task should have with its planned owner, which must have a record. If
 // isMoving, the first standby is the target of a move.
 //
@@ -38,8 +35,7 @@ func (p *Planner) ChooseStandbys(recorded *controlstate.Task, isLost func(name s
 // NeedsSecondStandby is false if the second follower of task should be its consumer's owner, which saves a copy of each
 // output. That is not worth a copy of large state whenever the consumer moves.
 func (p *Planner) NeedsSecondStandby(task *controlstate.Task) bool {
-	return p.state.ProtocolVersion() >= secondStandbyProtocolVersion &&
-		(task.GetRecovery().HasLargeState || len(p.state.DownstreamTasks(task.ID)) == 0)
+	return task.GetRecovery().HasLargeState || len(p.state.DownstreamTasks(task.ID)) == 0
 }
 
 // chooseFirstStandby returns the first of holders with the highest grade, unless another node has a higher one.

@@ -113,7 +113,7 @@ func (p *plan) assignTask(task *controlstate.Task, owner ident.Member) step {
 	standbys := p.planner.ChooseStandbys(task, p.planner.HasFailed, false)
 	p.planner.SetRoles(task.ID, owner, standbys)
 	operation := controlstate.Assign{Task: task.ID, Epoch: task.Epoch, Owner: owner, Standby: standbys.First, SecondStandby: standbys.Second}
-	operation.EnablesClaims = p.state.ProtocolVersion() >= controlstate.ClaimProtocolVersion
+	operation.EnablesClaims = true
 	return step{operation: operation, task: task, isFailover: isFailover}
 }
 
@@ -121,7 +121,7 @@ func (p *plan) assignTask(task *controlstate.Task, owner ident.Member) step {
 // replaces its witnesses.
 func (p *plan) reviewLogOnlyOwner(task *controlstate.Task) (assign controlstate.Assign, isNeeded bool) {
 	hasLog := task.Witnesses.Generation > 0
-	if !hasLog || !task.IsLogOnly && !p.isOwnerLost(task) || p.state.ProtocolVersion() < controlstate.LogOnlyProtocolVersion {
+	if !hasLog || !task.IsLogOnly && !p.isOwnerLost(task) {
 		return assign, false
 	}
 	owner := p.planner.ChooseLogOnlyOwner(task)

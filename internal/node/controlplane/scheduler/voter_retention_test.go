@@ -60,15 +60,3 @@ func TestNoZoneGetsTheMajorityOfVoters(t *testing.T) {
 		require.Equal(t, voters, applyChosenVoters(state, conditions), zones)
 	}
 }
-
-// A voter of an earlier release would restore the higher count, without end.
-func TestZonesReduceTheVoterCountOnlyAfterAnUpgrade(t *testing.T) {
-	t.Parallel()
-	state, members := newZonedState("aaaabbc")
-	state.Apply(controlstate.Join{Node: controlstate.Node{Member: members[0], Zone: "a", OtherProtocolVersion: 2}})
-	state.Reconfigure(members)
-	require.Len(t, applyChosenVoters(state, nil), 7)
-	state.Apply(controlstate.Join{Node: controlstate.Node{Member: members[0], Zone: "a"}})
-	state.Reconfigure(members)
-	require.Len(t, applyChosenVoters(state, nil), 5)
-}

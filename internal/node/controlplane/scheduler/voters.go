@@ -30,9 +30,6 @@ const (
 	// far exceeds the differences between the voters' observations, so that they do not undo each other's choices.
 	seniorityMargin = 10 * time.Minute
 
-	// zoneFitProtocolVersion introduced the lower count of fitVotersToZones, which a voter of an earlier one would undo.
-	zoneFitProtocolVersion = 3
-
 	// An operator gives this label to the nodes that stay on.
 	voterLabelKey, preferredVoterLabelValue = "voter", "preferred"
 )
@@ -49,7 +46,7 @@ func CountVoters(nodeCount int) int {
 // CountTargetVoters returns the least number of live voters that the cluster should have.
 func CountTargetVoters(state *controlstate.State) int {
 	nodes := listUsableNodes(state)
-	count, _ := fitVotersToZones(state, nodes, CountVoters(len(nodes)))
+	count, _ := fitVotersToZones(nodes, CountVoters(len(nodes)))
 	return count
 }
 
@@ -74,13 +71,9 @@ func IsRetainedVoter(state *controlstate.State, voter ident.Member) bool {
 
 // fitVotersToZones returns maxCount, or a lower count if only that keeps every zone below a majority, and the most voters that
 // a zone may have. If some zone needs a majority either way, both results are maxCount.
-func fitVotersToZones(state *controlstate.State, nodes []*controlstate.Node, maxCount int) (count, zoneLimit int) {
-	minCount := maxCount
-	if state.ProtocolVersion() >= zoneFitProtocolVersion {
-		minCount = epaxos.TolerantVoterCount
-	}
+func fitVotersToZones(nodes []*controlstate.Node, maxCount int) (count, zoneLimit int) {
 	upNodes := slices.DeleteFunc(slices.Clone(nodes), func(node *controlstate.Node) bool { return node.Status != controlstate.NodeUp })
-	for count = maxCount; count >= max(minCount, epaxos.TolerantVoterCount); count -= 2 {
+	for count = maxCount; count >= epaxos.TolerantVoterCount; count -= 2 {
 		// Degraded nodes vote only if all of upNodes do, so those must fit by themselves.
 		if placement.CountWithinZoneLimit(nodes, count/2) >= count && placement.CountWithinZoneLimit(upNodes, count/2) >= min(count, len(upNodes)) {
 			return count, count / 2
@@ -134,7 +127,7 @@ func chooseVoterCount(state *controlstate.State, candidates []voterCandidate) (c
 	if currentCount >= minVoterCount {
 		count = max(count, min(epaxos.TolerantVoterCount, currentCount, max(upCount, minVoterCount)+tierCounts[tierAbsent]))
 	}
-	return fitVotersToZones(state, nodes, count)
+	return fitVotersToZones(nodes, count)
 }
 
 // chooseVoters returns the voters that the cluster should have, sorted. It prefers labeled nodes, then a spread over
@@ -146,7 +139,7 @@ func chooseVoters(state *controlstate.State, getCondition func(string) placement
 	var voters []ident.Member
 	zoneCounts := map[string]int{}
 	// Preferred nodes of two zones are a majority within zoneLimit, if they can be one at all.
-	limitsPreferred := state.ProtocolVersion() >= zoneFitProtocolVersion && countPreferredZones(candidates) > 1
+	limitsPreferred := countPreferredZones(candidates) > 1
 	computeTier := func(candidate voterCandidate) voterTier {
 		switch {
 		case candidate.tier == tierDraining && len(voters) >= minVoterCount:

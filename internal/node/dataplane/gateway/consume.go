@@ -148,7 +148,7 @@ func (s *Subscription) Resume() {
 // one since. It is valid from the first delivery.
 func (s *Subscription) MissedCount() uint64 { return s.missedCount }
 
-// CursorIndex returns a log index at which the consumer's cursor existed, or 0 before protocol version 3. It is valid from OnOpen.
+// CursorIndex returns a log index at which the consumer's cursor existed. It is valid from OnOpen.
 func (s *Subscription) CursorIndex() uint64 { return s.cursorIndex }
 
 // HasEnded reports whether the last result of a retired task has been delivered.

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
@@ -21,9 +19,5 @@ func (g *Gateway) DeleteProducers(id ident.TaskID, names []string, maxStartIndex
 }
 
 func (g *Gateway) requestProducers(id ident.TaskID, content *proxypb.Request, done func([]*steplogpb.Producer, error)) (cancel func()) {
-	if g.control.State().ProtocolVersion() == controlstate.FirstProtocolVersion {
-		err := errcode.New(errcode.Conflict, "listing and deleting producers needs protocol version 2: upgrade all nodes")
-		return g.failLater(err, func(err error) { done(nil, err) })
-	}
 	return g.sendRequest(id, content, func(reply *proxypb.Reply, err error) { done(reply.GetProducers(), err) })
 }

@@ -40,7 +40,7 @@ type producerKey struct {
 //
 // Success means that the sequence numbers have committed, in this call or an earlier one, and reports the producer's
 // committed position. The caller compares that with its own messages, because another run of the producer may have used
-// the same numbers. The position is zero if the owner runs protocol version 1.
+// the same numbers.
 //
 // Calls for one task and producer take effect and complete in order, and an error also ends those that follow. After an
 // error or a cancellation the messages may still commit; repeating the call is always safe.
@@ -201,7 +201,7 @@ func (g *Gateway) GetProducerPosition(id ident.TaskID, producer string, done fun
 	return g.GetProducerRun(id, producer, 0, func(run ProducerRun, err error) { done(run.Position, err) })
 }
 
-// ProducerRun is the start of a run of a producer in one task. Its ids are 0 before protocol version 3.
+// ProducerRun is the start of a run of a producer in one task.
 type ProducerRun struct {
 	Position ProducerPosition
 	// ID is the task's next log index. Deletions of the producer have ended the runs up to MaxDeletedID.
@@ -223,7 +223,7 @@ func (g *Gateway) GetProducerRun(id ident.TaskID, producer string, minRunID uint
 	})
 }
 
-// ReadNextIndex returns a log index that no producer or cursor of the task has started after, or 0 before protocol version 3.
+// ReadNextIndex returns a log index that no producer or cursor of the task has started after.
 func (g *Gateway) ReadNextIndex(id ident.TaskID, done func(uint64, error)) (cancel func()) {
 	return g.GetProducerRun(id, "", 0, func(run ProducerRun, err error) { done(run.ID, err) })
 }

@@ -57,7 +57,7 @@ func (s *Service) claimLog(record, expected *controlstate.Task, suspect string, 
 }
 
 // startClaim returns nil if the task must wait for its assignment. Unless mayRepeat, that includes a second takeover by this
-// node: subscribers notice one with the same expected epoch only through lookups, and only from protocol version 3.
+// node: subscribers notice one with the same expected epoch only through lookups.
 func (s *Service) startClaim(record, expected *controlstate.Task, suspect string, mayRepeat bool) *Log {
 	local := s.replicas.GetOrCreate(record.ID)
 	ballot := max(record.GetBaseBallot(), local.Accepted().Epoch) + 1

@@ -14,9 +14,6 @@ import (
 // ticksPerRank is the time that one replica gets for its takeover before the next one tries.
 const ticksPerRank = 3
 
-// repeatedClaimProtocolVersion is the first whose subscribers follow a second claim of one node.
-const repeatedClaimProtocolVersion = 3
-
 // ownerWatcher replaces the voters' verdicts while this node has no path to their majority. Once per follower timeout, it
 // polls the owner of each idle or stalled log that this node is a replica of. If that owner stays silent while most of
 // the log's witnesses answer, it claims the log, and takes over one tick later. It also has the logs of this node poll
@@ -100,7 +97,7 @@ func (w *ownerWatcher) checkOwner(watch *ownerWatch, record *controlstate.Task, 
 		requiredTickCount += max(int(absenceTimeout/s.detector.FollowerTimeout()), manifest.ReplicaCount*ticksPerRank)
 	}
 	watch.silentTickCount++
-	if watch.silentTickCount <= requiredTickCount || assign.IsLogOnly && s.control.State().ProtocolVersion() < controlstate.LogOnlyProtocolVersion {
+	if watch.silentTickCount <= requiredTickCount {
 		return
 	}
 	for _, name := range [...]string{record.SecondStandby, record.Standby} {
@@ -110,8 +107,8 @@ func (w *ownerWatcher) checkOwner(watch *ownerWatch, record *controlstate.Task, 
 	}
 	// A complete claim has shown that the witnesses know no later owner.
 	claimed := s.logs[record.ID]
-	hasVerdict, mayRepeat := claimed != nil && claimed.witnesses.isFenceComplete(), s.control.State().ProtocolVersion() >= repeatedClaimProtocolVersion
-	s.claimLog(record, s.control.State().PredictAssignment(record, assign), owner, hasVerdict, mayRepeat)
+	hasVerdict := claimed != nil && claimed.witnesses.isFenceComplete()
+	s.claimLog(record, s.control.State().PredictAssignment(record, assign), owner, hasVerdict, true)
 	if claimed = s.logs[record.ID]; claimed != nil {
 		claimed.claim.expiry.Reset(s.detector.FollowerTimeout() + renewalDelay) // The next tick gives the verdict.
 	}

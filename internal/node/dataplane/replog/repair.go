@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// initialRepairWindowBytes applies until a follower has granted a window. One of protocol version 1 never does.
+	// initialRepairWindowBytes applies until a follower has granted a window.
 	initialRepairWindowBytes = 3 * maxRepairWriteBytes
 	// repairPromotionDelay is how long a repair yields to appends. Repair time decides durability, so a full link must
 	// not prolong it without limit.

@@ -103,10 +103,9 @@ func (d *diskAdmission) askNode(name string, request *replogpb.Reservation) (isG
 	return false
 }
 
-// handleReply counts a reply without an id as a grant, because a node of protocol version 1 keeps no reservations.
 func (d *diskAdmission) handleReply(from string, reply *replogpb.ProbeReply) {
 	r := &d.reservation
-	if r.request == nil || r.isGranted() || r.nodes[r.grantCount] != from || reply.ReservationId != 0 && reply.ReservationId != r.lastID {
+	if r.request == nil || r.isGranted() || r.nodes[r.grantCount] != from || reply.ReservationId != r.lastID {
 		return
 	}
 	d.recordAnswer(!reply.IsRefused)

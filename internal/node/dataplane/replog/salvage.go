@@ -20,12 +20,6 @@ func isSalvage(task *controlstate.Task) bool {
 	return generation > 0 && controlstate.GenerationOf(generation) < controlstate.GenerationOf(task.Epoch)
 }
 
-// isSalvaged reports whether state shows that the log of origin has been adopted in the cluster generation of origin.
-func isSalvaged(state *controlstate.State, origin request) bool {
-	task, found := state.Task(origin.task)
-	return found && controlstate.GenerationOf(task.Witnesses.Generation) >= controlstate.GenerationOf(origin.epoch)
-}
-
 // limitSalvagedCommitIndex returns the part of holdings.CommitIndex that applies to layout. A replica with entries of a
 // later epoch may have its commit index from an owner whose manifest no survivor knows.
 func (s *session) limitSalvagedCommitIndex(layout *manifest.Manifest, holdings manifest.Holdings) uint64 {

@@ -41,7 +41,7 @@ func (c *cluster) editWrites(edit func(*replogpb.Write)) {
 	}
 }
 
-func TestOwnerOfProtocolVersion2ReplacesTheBoundsOfADiscardedGeneration(t *testing.T) {
+func TestOwnerReplacesTheBoundsOfADiscardedGeneration(t *testing.T) {
 	t.Parallel()
 	c, first := startLog(t, 6, 10)
 	replicas := first.listReplicas()
@@ -56,7 +56,6 @@ func TestOwnerOfProtocolVersion2ReplacesTheBoundsOfADiscardedGeneration(t *testi
 		c.Host(name).Start()
 	}
 	c.failNodes(replicas[0], replicas[2])
-	c.editWrites(func(write *replogpb.Write) { write.ReplacesEarlierBounds = false })
 	second := c.salvageOn(replicas[1])
 
 	c.Host(replicas[2]).Start()
@@ -104,29 +103,6 @@ func TestSalvageResumesFromARestartedReplicaThatFollowedALaterOwner(t *testing.T
 		require.Equal(t, expectedCount, third.commitIndex)
 		third.requireComplete()
 	}
-}
-
-func TestWriteOfProtocolVersion2BeforeTheViewKeepsDiscardedBoundsReplaceable(t *testing.T) {
-	t.Parallel()
-	const recoveredEpoch = 1<<32 + 1
-	c, owner := startLog(t, 3, 10)
-	owner.trim(11)
-	c.RunFor(time.Second)
-
-	follower := c.nodes["n1"]
-	c.interceptMessages(func(packet sim.Packet, message *replogpb.Message) bool {
-		require.False(t, packet.From.Name == "n1" && packet.To == "n2", "n1 has replied with discarded bounds: %v", message)
-		return true
-	})
-	entries := &replogpb.Entries{Epoch: recoveredEpoch, FirstIndex: 1, Data: [][]byte{{1}}}
-	write := &replogpb.Write{Incarnation: follower.env.Self.Incarnation, FirstIndex: 1, Entries: entries}
-	origin := request{from: "n2", task: owner.history.task, epoch: recoveredEpoch}
-	follower.service.server.serveWrite(origin, write)
-	c.RunFor(5*testSyncDelay + testRoundTrip)
-
-	write.ReplacesEarlierBounds = true
-	follower.service.server.serveWrite(origin, write)
-	require.Equal(t, 1, c.countEntries("n1"))
 }
 
 // deleteReplica has the effect of a deletion that a later forced recovery undoes.

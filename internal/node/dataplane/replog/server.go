@@ -91,13 +91,8 @@ func (s *server) serveWrite(origin request, write *replogpb.Write) {
 	if !write.IsPreparation {
 		target.Fence(origin.epoch)
 	}
-	// An owner of protocol version 2 may write before it has read the bounds of the log that it salvages.
-	switch {
-	case !target.HasEarlierBounds(origin.epoch):
-	case write.ReplacesEarlierBounds || write.Manifest != nil || isSalvaged(s.state, origin):
+	if write.ReplacesEarlierBounds && target.HasEarlierBounds(origin.epoch) {
 		target.ReplaceEarlierBounds(origin.epoch, write.FirstIndex, write.CommitIndex)
-	case s.state.Generation() < controlstate.GenerationOf(origin.epoch):
-		return // The reply could report the first index of a discarded log.
 	}
 	target.Accept(manifest.Version{Epoch: origin.resolveBallot(write.Ballot), Counter: write.Counter})
 

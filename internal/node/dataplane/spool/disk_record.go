@@ -62,8 +62,7 @@ func (s *Service) needsDiskRecord() bool {
 
 func (s *Service) isDiskRecordOutdated() bool {
 	recorded, isRecorded := s.control.State().GetSpoolDisk(s.env.Self.Name)
-	return (isRecorded != s.needsDiskRecord() || isRecorded && !recorded.HasSameDisk(s.env.Self)) &&
-		s.control.State().ProtocolVersion() >= controlstate.SpoolDiskProtocolVersion
+	return isRecorded != s.needsDiskRecord() || isRecorded && !recorded.HasSameDisk(s.env.Self)
 }
 
 // updateDiskRecord reports the loss of a recorded disk, and proposes the record that this one needs. The next call repeats a failed proposal.

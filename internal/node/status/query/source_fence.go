@@ -12,9 +12,6 @@ import (
 	"furrow.example/furrow/internal/node/status/query/querypb"
 )
 
-// sourceFenceProtocolVersion introduced querypb.ReplicaSet.
-const sourceFenceProtocolVersion = 3
-
 // releaseAttemptCount attempts at the end of a suspension take about a minute.
 const releaseAttemptCount = 64
 
@@ -29,9 +26,6 @@ const releaseAttemptCount = 64
 func (s *Service) FenceSources(state *controlstate.State, pipeline *controlstate.Pipeline, done func(error)) (release func()) {
 	fence := &sourceFence{service: s, state: state, pipeline: pipeline, replicas: map[ident.TaskID][]string{}}
 	request := &querypb.Request{}
-	if state.ProtocolVersion() < sourceFenceProtocolVersion {
-		request.Pipeline = uint64(pipeline.ID) // The witnesses may report no replica set, but an owner with an open log does.
-	}
 	var names []string
 	for _, task := range state.TasksOfPipeline(pipeline.ID) {
 		if len(pipeline.Spec.GetStages()[task.ID.StageIndex()].GetInputs()) == 0 {
@@ -94,11 +88,6 @@ func (f *sourceFence) findReplicas(reports map[string]*querypb.Report) error {
 	for _, task := range f.tasks {
 		if witnesses := listNames(task.Witnesses.Members); len(witnesses) > 0 && 2*len(f.selectReachable(witnesses)) <= len(witnesses) {
 			return f.newError(task, "most of its witnesses", witnesses)
-		}
-		for _, status := range reports[task.Owner.Name].GetTasks() {
-			if status.GetTask() == uint64(task.ID) && f.replicas[task.ID] == nil && len(status.GetReplicas()) > 1 {
-				f.replicas[task.ID] = status.GetReplicas()
-			}
 		}
 	}
 	return f.checkReplicas()
