@@ -38,7 +38,7 @@ func TestNodeOfProtocol2IsSeparatedInBothDirectionsUntilItsUpgrade(t *testing.T)
 			envelope.ProtocolVersion = 2
 			receiver := c.services[packet.To]
 			receiver.env.Clock.AfterFunc(10*time.Millisecond, func() { receiver.handleEnvelope(packet.From, envelope) })
-		} else if packet.To == "n4" {
+		} else if packet.To == "n4" && packet.From.Name != "n4" {
 			require.True(t, envelope.GetPoll() != nil || envelope.GetProbe() != nil, "n4 got %v of service %d", envelope, packet.Service)
 		}
 		return packet.From.Name != "n4"
