@@ -3,6 +3,7 @@ package controlstate
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -14,7 +15,7 @@ import (
 
 // listOperations returns every kind of operation over a domain small enough that most pairs share an argument.
 func listOperations() []Operation {
-	operations := []Operation{RevokeToken{"A"}, RevokeToken{"B"}}
+	operations := []Operation{RevokeToken{"A"}, RevokeToken{"B"}, SetFadeTimeout{time.Second}, SetFadeTimeout{2 * time.Second}}
 	for _, member := range []ident.Member{upMember, restarted, downMember} {
 		operations = append(operations,
 			Join{Node{Member: member, Zone: "z"}}, MarkDown{member, 1}, Drain{member}, CancelDrain{member}, Remove{member, 1}, Revoke{member.Name},

@@ -2,6 +2,7 @@ package controlstate
 
 import (
 	"fmt"
+	"time"
 
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
@@ -41,6 +42,8 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return CancelDrain{Member: ident.DecodeMember(kind.CancelDrain)}
 	case *controlstatepb.Operation_SetSpoolDisk:
 		return SetSpoolDisk{Member: ident.DecodeMember(kind.SetSpoolDisk.GetMember()), IsRecorded: kind.SetSpoolDisk.GetIsRecorded()}
+	case *controlstatepb.Operation_SetFadeTimeoutMs:
+		return SetFadeTimeout{Timeout: time.Duration(kind.SetFadeTimeoutMs) * time.Millisecond}
 	case *controlstatepb.Operation_SetDegraded:
 		change := kind.SetDegraded
 		return SetDegraded{

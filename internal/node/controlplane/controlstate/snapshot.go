@@ -18,6 +18,7 @@ func (s *State) Encode() *controlstatepb.Snapshot {
 		Voters:          ident.EncodeMembers(s.voters),
 		FencedAddresses: s.fencedAddresses,
 		TaskEpochFloor:  s.taskEpochFloor,
+		FadeTimeoutMs:   s.fadeTimeoutMs,
 		RevokedNames:    slices.Clone(s.revokedNames.keys),
 		DrainedMembers:  ident.EncodeMembers(s.drainedMembers.values),
 		SpoolDisks:      ident.EncodeMembers(s.spoolDisks.values),
@@ -58,7 +59,7 @@ func DecodeState(snapshot *controlstatepb.Snapshot) (*State, error) {
 	state.clusterID, state.configEpoch = snapshot.GetClusterId(), snapshot.GetConfigEpoch()
 	state.voters, state.fencedAddresses = ident.DecodeMembers(snapshot.GetVoters()), snapshot.GetFencedAddresses()
 	state.taskEpochFloor, state.generationFounder = snapshot.GetTaskEpochFloor(), snapshot.GetGenerationFounder()
-	state.ancestorGenerations = snapshot.GetAncestorGenerations()
+	state.ancestorGenerations, state.fadeTimeoutMs = snapshot.GetAncestorGenerations(), snapshot.GetFadeTimeoutMs()
 	for _, encoded := range snapshot.GetNodes() {
 		node := decodeNode(encoded)
 		node.Labels = state.interner.internMap(node.Labels)

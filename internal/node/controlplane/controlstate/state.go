@@ -20,6 +20,7 @@ type State struct {
 	taskEpochFloor uint64
 	// protocolVersion rises only at a barrier. See protocol_version.go.
 	protocolVersion uint32
+	fadeTimeoutMs   uint32 // See SetFadeTimeout.
 
 	nodes           table[string, *Node]
 	revokedNames    table[string, struct{}]

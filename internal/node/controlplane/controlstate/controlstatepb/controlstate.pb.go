@@ -168,6 +168,7 @@ type Operation struct {
 	//	*Operation_SetRecovery
 	//	*Operation_CancelDrain
 	//	*Operation_SetSpoolDisk
+	//	*Operation_SetFadeTimeoutMs
 	Kind isOperation_Kind `protobuf_oneof:"kind"`
 	// Further arguments of release_task.
 	ResultCount     uint64 `protobuf:"varint,63,opt,name=result_count,json=resultCount,proto3" json:"result_count,omitempty"`
@@ -438,6 +439,15 @@ func (x *Operation) GetSetSpoolDisk() *SetSpoolDisk {
 	return nil
 }
 
+func (x *Operation) GetSetFadeTimeoutMs() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_SetFadeTimeoutMs); ok {
+			return x.SetFadeTimeoutMs
+		}
+	}
+	return 0
+}
+
 func (x *Operation) GetResultCount() uint64 {
 	if x != nil {
 		return x.ResultCount
@@ -556,6 +566,10 @@ type Operation_SetSpoolDisk struct {
 	SetSpoolDisk *SetSpoolDisk `protobuf:"bytes,32,opt,name=set_spool_disk,json=setSpoolDisk,proto3,oneof"`
 }
 
+type Operation_SetFadeTimeoutMs struct {
+	SetFadeTimeoutMs uint32 `protobuf:"varint,100,opt,name=set_fade_timeout_ms,json=setFadeTimeoutMs,proto3,oneof"`
+}
+
 func (*Operation_Join) isOperation_Kind() {}
 
 func (*Operation_MarkDown) isOperation_Kind() {}
@@ -605,6 +619,8 @@ func (*Operation_SetRecovery) isOperation_Kind() {}
 func (*Operation_CancelDrain) isOperation_Kind() {}
 
 func (*Operation_SetSpoolDisk) isOperation_Kind() {}
+
+func (*Operation_SetFadeTimeoutMs) isOperation_Kind() {}
 
 // SetSpoolDisk holds the arguments of controlstate.SetSpoolDisk.
 type SetSpoolDisk struct {
@@ -1893,7 +1909,9 @@ type Snapshot struct {
 	// The highest config_epoch that was evicted from submissions. 0 below protocol version 3.
 	EvictedSubmissionEpoch uint64 `protobuf:"varint,20,opt,name=evicted_submission_epoch,json=evictedSubmissionEpoch,proto3" json:"evicted_submission_epoch,omitempty"`
 	// The members that SetSpoolDisk has recorded, by name. Empty below protocol version 3.
-	SpoolDisks    []*identpb.Member `protobuf:"bytes,30,rep,name=spool_disks,json=spoolDisks,proto3" json:"spool_disks,omitempty"`
+	SpoolDisks []*identpb.Member `protobuf:"bytes,30,rep,name=spool_disks,json=spoolDisks,proto3" json:"spool_disks,omitempty"`
+	// The value of the last SetFadeTimeout. 0 below protocol version 4.
+	FadeTimeoutMs uint32 `protobuf:"varint,100,opt,name=fade_timeout_ms,json=fadeTimeoutMs,proto3" json:"fade_timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2052,6 +2070,13 @@ func (x *Snapshot) GetSpoolDisks() []*identpb.Member {
 		return x.SpoolDisks
 	}
 	return nil
+}
+
+func (x *Snapshot) GetFadeTimeoutMs() uint32 {
+	if x != nil {
+		return x.FadeTimeoutMs
+	}
+	return 0
 }
 
 type SetWitnesses_Change struct {
@@ -2327,7 +2352,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xf9\f\n" +
+	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xaa\r\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2357,7 +2382,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegraded\x12H\n" +
 	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecovery\x12<\n" +
 	"\fcancel_drain\x18\x1f \x01(\v2\x17.furrow.ident.v1.MemberH\x00R\vcancelDrain\x12L\n" +
-	"\x0eset_spool_disk\x18  \x01(\v2$.furrow.controlstate.v1.SetSpoolDiskH\x00R\fsetSpoolDisk\x12!\n" +
+	"\x0eset_spool_disk\x18  \x01(\v2$.furrow.controlstate.v1.SetSpoolDiskH\x00R\fsetSpoolDisk\x12/\n" +
+	"\x13set_fade_timeout_ms\x18d \x01(\rH\x00R\x10setFadeTimeoutMs\x12!\n" +
 	"\fresult_count\x18? \x01(\x04R\vresultCount\x12*\n" +
 	"\x11dead_letter_count\x18@ \x01(\x04R\x0fdeadLetterCountB\x06\n" +
 	"\x04kind\"`\n" +
@@ -2503,7 +2529,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x10ExecutedRequests\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\fR\bverdicts\x12!\n" +
-	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\xa1\a\n" +
+	"\fconfig_epoch\x18\x03 \x01(\x04R\vconfigEpoch\"\xc9\a\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -2525,7 +2551,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\x0fdrained_members\x18\x10 \x03(\v2\x17.furrow.ident.v1.MemberR\x0edrainedMembers\x128\n" +
 	"\x18evicted_submission_epoch\x18\x14 \x01(\x04R\x16evictedSubmissionEpoch\x128\n" +
 	"\vspool_disks\x18\x1e \x03(\v2\x17.furrow.ident.v1.MemberR\n" +
-	"spoolDisksBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
+	"spoolDisks\x12&\n" +
+	"\x0ffade_timeout_ms\x18d \x01(\rR\rfadeTimeoutMsBNZLfurrow.example/furrow/internal/node/controlplane/controlstate/controlstatepbb\x06proto3"
 
 var (
 	file_furrow_controlstate_v1_controlstate_proto_rawDescOnce sync.Once
@@ -2665,6 +2692,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetRecovery)(nil),
 		(*Operation_CancelDrain)(nil),
 		(*Operation_SetSpoolDisk)(nil),
+		(*Operation_SetFadeTimeoutMs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -673,6 +673,20 @@ func (m *Operation_SetOrphanedConsumer) MarshalToSizedBufferVT(dAtA []byte) (int
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Operation_SetFadeTimeoutMs) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_SetFadeTimeoutMs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetFadeTimeoutMs))
+	i--
+	dAtA[i] = 0x6
+	i--
+	dAtA[i] = 0xa0
+	return len(dAtA) - i, nil
+}
 func (m *SetSpoolDisk) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2295,6 +2309,13 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FadeTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FadeTimeoutMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.SpoolDisks) > 0 {
 		for iNdEx := len(m.SpoolDisks) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.SpoolDisks[iNdEx]).(interface {
@@ -2868,6 +2889,15 @@ func (m *Operation_SetOrphanedConsumer) SizeVT() (n int) {
 		l = m.SetOrphanedConsumer.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Operation_SetFadeTimeoutMs) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.SetFadeTimeoutMs))
 	return n
 }
 func (m *SetSpoolDisk) SizeVT() (n int) {
@@ -3615,6 +3645,9 @@ func (m *Snapshot) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FadeTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FadeTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4843,6 +4876,26 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Operation_SetOrphanedConsumer{SetOrphanedConsumer: v}
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetFadeTimeoutMs", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Operation_SetFadeTimeoutMs{SetFadeTimeoutMs: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9144,6 +9197,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FadeTimeoutMs", wireType)
+			}
+			m.FadeTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FadeTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,8 @@ type Envelope struct {
 	//	*Envelope_Probe
 	//	*Envelope_ProbeReply
 	//	*Envelope_Notice
+	//	*Envelope_Fade
+	//	*Envelope_ProbeRequest
 	Message       isEnvelope_Message `protobuf_oneof:"message"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -129,6 +131,24 @@ func (x *Envelope) GetNotice() *Notice {
 	return nil
 }
 
+func (x *Envelope) GetFade() *Fade {
+	if x != nil {
+		if x, ok := x.Message.(*Envelope_Fade); ok {
+			return x.Fade
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetProbeRequest() *ProbeRequest {
+	if x != nil {
+		if x, ok := x.Message.(*Envelope_ProbeRequest); ok {
+			return x.ProbeRequest
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Message interface {
 	isEnvelope_Message()
 }
@@ -157,6 +177,15 @@ type Envelope_Notice struct {
 	Notice *Notice `protobuf:"bytes,6,opt,name=notice,proto3,oneof"`
 }
 
+type Envelope_Fade struct {
+	// These need protocol version 4.
+	Fade *Fade `protobuf:"bytes,100,opt,name=fade,proto3,oneof"`
+}
+
+type Envelope_ProbeRequest struct {
+	ProbeRequest *ProbeRequest `protobuf:"bytes,101,opt,name=probe_request,json=probeRequest,proto3,oneof"`
+}
+
 func (*Envelope_Heartbeat) isEnvelope_Message() {}
 
 func (*Envelope_Report) isEnvelope_Message() {}
@@ -169,11 +198,17 @@ func (*Envelope_ProbeReply) isEnvelope_Message() {}
 
 func (*Envelope_Notice) isEnvelope_Message() {}
 
+func (*Envelope_Fade) isEnvelope_Message() {}
+
+func (*Envelope_ProbeRequest) isEnvelope_Message() {}
+
 // Heartbeat goes from a node to one of its observers.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of heartbeat intervals until the next heartbeat to this observer. Zero ends the observation.
 	ObserverCount uint32 `protobuf:"varint,1,opt,name=observer_count,json=observerCount,proto3" json:"observer_count,omitempty"`
+	// The present heartbeat interval of the sender, or zero for 25 ms. Zero below protocol version 4.
+	IntervalMs    uint32 `protobuf:"varint,100,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +250,13 @@ func (x *Heartbeat) GetObserverCount() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetIntervalMs() uint32 {
+	if x != nil {
+		return x.IntervalMs
+	}
+	return 0
+}
+
 // Report tells a decider that the suspect is silent. It is repeated while the silence lasts.
 type Report struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -223,8 +265,12 @@ type Report struct {
 	SilenceMs uint32 `protobuf:"varint,2,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
 	// The observer_count of the last heartbeat, or zero if the sender is a voter whose audit went unanswered.
 	ObserverCount uint32 `protobuf:"varint,3,opt,name=observer_count,json=observerCount,proto3" json:"observer_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The interval_ms of the last heartbeat.
+	HeartbeatIntervalMs uint32 `protobuf:"varint,100,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
+	// The time until the next report, or zero for 50 ms. Zero below protocol version 4.
+	ReportIntervalMs uint32 `protobuf:"varint,101,opt,name=report_interval_ms,json=reportIntervalMs,proto3" json:"report_interval_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -278,6 +324,20 @@ func (x *Report) GetObserverCount() uint32 {
 	return 0
 }
 
+func (x *Report) GetHeartbeatIntervalMs() uint32 {
+	if x != nil {
+		return x.HeartbeatIntervalMs
+	}
+	return 0
+}
+
+func (x *Report) GetReportIntervalMs() uint32 {
+	if x != nil {
+		return x.ReportIntervalMs
+	}
+	return 0
+}
+
 // Refutation tells a decider that the sender has just heard the suspect.
 type Refutation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -323,20 +383,120 @@ func (x *Refutation) GetSuspect() *identpb.Member {
 	return nil
 }
 
-// Probe asks for a ProbeReply. Only voters send it.
+// Fade tells the voters that learn the fade timeout of a silence that has just ended.
+type Fade struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	DurationMs    uint32                 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fade) Reset() {
+	*x = Fade{}
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fade) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fade) ProtoMessage() {}
+
+func (x *Fade) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fade.ProtoReflect.Descriptor instead.
+func (*Fade) Descriptor() ([]byte, []int) {
+	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Fade) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Fade) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+// ProbeRequest asks a node to probe the suspect, and to send a Refutation if it answers.
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Suspect       *identpb.Member        `protobuf:"bytes,1,opt,name=suspect,proto3" json:"suspect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProbeRequest) GetSuspect() *identpb.Member {
+	if x != nil {
+		return x.Suspect
+	}
+	return nil
+}
+
+// Probe asks for a ProbeReply.
 type Probe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The incarnation that the sender expects to answer.
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The timeout that the sender has derived from silences that it measured itself, or zero.
 	LearnedTimeoutMs uint32 `protobuf:"varint,2,opt,name=learned_timeout_ms,json=learnedTimeoutMs,proto3" json:"learned_timeout_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender of the ProbeRequest that caused this probe, or empty if a voter sends it of its own accord.
+	Requester     string `protobuf:"bytes,100,opt,name=requester,proto3" json:"requester,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[4]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +508,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[4]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +521,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{4}
+	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Probe) GetIncarnation() uint64 {
@@ -378,19 +538,28 @@ func (x *Probe) GetLearnedTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *Probe) GetRequester() string {
+	if x != nil {
+		return x.Requester
+	}
+	return ""
+}
+
 // ProbeReply answers a Probe.
 type ProbeReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Probe.incarnation. Incarnations are unordered, so only this echo distinguishes the reply of a later incarnation
 	// from a delayed reply of an earlier one.
-	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Probe.requester.
+	Requester     string `protobuf:"bytes,100,opt,name=requester,proto3" json:"requester,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeReply) Reset() {
 	*x = ProbeReply{}
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[5]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +571,7 @@ func (x *ProbeReply) String() string {
 func (*ProbeReply) ProtoMessage() {}
 
 func (x *ProbeReply) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[5]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +584,7 @@ func (x *ProbeReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeReply.ProtoReflect.Descriptor instead.
 func (*ProbeReply) Descriptor() ([]byte, []int) {
-	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{5}
+	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ProbeReply) GetIncarnation() uint64 {
@@ -423,6 +592,13 @@ func (x *ProbeReply) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *ProbeReply) GetRequester() string {
+	if x != nil {
+		return x.Requester
+	}
+	return ""
 }
 
 // Notice carries a decider's opinion of one join of a member to the nodes that it affects.
@@ -440,7 +616,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[6]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +628,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_furrow_detector_v1_detector_proto_msgTypes[6]
+	mi := &file_furrow_detector_v1_detector_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +641,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{6}
+	return file_furrow_detector_v1_detector_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Notice) GetMember() *identpb.Member {
@@ -500,7 +676,7 @@ var File_furrow_detector_v1_detector_proto protoreflect.FileDescriptor
 
 const file_furrow_detector_v1_detector_proto_rawDesc = "" +
 	"\n" +
-	"!furrow/detector/v1/detector.proto\x12\x12furrow.detector.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xf8\x02\n" +
+	"!furrow/detector/v1/detector.proto\x12\x12furrow.detector.v1\x1a\x1bfurrow/ident/v1/ident.proto\"\xf1\x03\n" +
 	"\bEnvelope\x12=\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1d.furrow.detector.v1.HeartbeatH\x00R\theartbeat\x124\n" +
 	"\x06report\x18\x02 \x01(\v2\x1a.furrow.detector.v1.ReportH\x00R\x06report\x12@\n" +
@@ -510,24 +686,38 @@ const file_furrow_detector_v1_detector_proto_rawDesc = "" +
 	"\x05probe\x18\x04 \x01(\v2\x19.furrow.detector.v1.ProbeH\x00R\x05probe\x12A\n" +
 	"\vprobe_reply\x18\x05 \x01(\v2\x1e.furrow.detector.v1.ProbeReplyH\x00R\n" +
 	"probeReply\x124\n" +
-	"\x06notice\x18\x06 \x01(\v2\x1a.furrow.detector.v1.NoticeH\x00R\x06noticeB\t\n" +
-	"\amessage\"2\n" +
+	"\x06notice\x18\x06 \x01(\v2\x1a.furrow.detector.v1.NoticeH\x00R\x06notice\x12.\n" +
+	"\x04fade\x18d \x01(\v2\x18.furrow.detector.v1.FadeH\x00R\x04fade\x12G\n" +
+	"\rprobe_request\x18e \x01(\v2 .furrow.detector.v1.ProbeRequestH\x00R\fprobeRequestB\t\n" +
+	"\amessage\"S\n" +
 	"\tHeartbeat\x12%\n" +
-	"\x0eobserver_count\x18\x01 \x01(\rR\robserverCount\"\x81\x01\n" +
+	"\x0eobserver_count\x18\x01 \x01(\rR\robserverCount\x12\x1f\n" +
+	"\vinterval_ms\x18d \x01(\rR\n" +
+	"intervalMs\"\xe3\x01\n" +
 	"\x06Report\x121\n" +
 	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\x12\x1d\n" +
 	"\n" +
 	"silence_ms\x18\x02 \x01(\rR\tsilenceMs\x12%\n" +
-	"\x0eobserver_count\x18\x03 \x01(\rR\robserverCount\"?\n" +
+	"\x0eobserver_count\x18\x03 \x01(\rR\robserverCount\x122\n" +
+	"\x15heartbeat_interval_ms\x18d \x01(\rR\x13heartbeatIntervalMs\x12,\n" +
+	"\x12report_interval_ms\x18e \x01(\rR\x10reportIntervalMs\"?\n" +
 	"\n" +
 	"Refutation\x121\n" +
-	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\"W\n" +
+	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\";\n" +
+	"\x04Fade\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\rR\n" +
+	"durationMs\"A\n" +
+	"\fProbeRequest\x121\n" +
+	"\asuspect\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\asuspect\"u\n" +
 	"\x05Probe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12,\n" +
-	"\x12learned_timeout_ms\x18\x02 \x01(\rR\x10learnedTimeoutMs\".\n" +
+	"\x12learned_timeout_ms\x18\x02 \x01(\rR\x10learnedTimeoutMs\x12\x1c\n" +
+	"\trequester\x18d \x01(\tR\trequester\"L\n" +
 	"\n" +
 	"ProbeReply\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x8f\x01\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1c\n" +
+	"\trequester\x18d \x01(\tR\trequester\"\x8f\x01\n" +
 	"\x06Notice\x12/\n" +
 	"\x06member\x18\x01 \x01(\v2\x17.furrow.ident.v1.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -548,32 +738,37 @@ func file_furrow_detector_v1_detector_proto_rawDescGZIP() []byte {
 	return file_furrow_detector_v1_detector_proto_rawDescData
 }
 
-var file_furrow_detector_v1_detector_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_furrow_detector_v1_detector_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_furrow_detector_v1_detector_proto_goTypes = []any{
 	(*Envelope)(nil),       // 0: furrow.detector.v1.Envelope
 	(*Heartbeat)(nil),      // 1: furrow.detector.v1.Heartbeat
 	(*Report)(nil),         // 2: furrow.detector.v1.Report
 	(*Refutation)(nil),     // 3: furrow.detector.v1.Refutation
-	(*Probe)(nil),          // 4: furrow.detector.v1.Probe
-	(*ProbeReply)(nil),     // 5: furrow.detector.v1.ProbeReply
-	(*Notice)(nil),         // 6: furrow.detector.v1.Notice
-	(*identpb.Member)(nil), // 7: furrow.ident.v1.Member
+	(*Fade)(nil),           // 4: furrow.detector.v1.Fade
+	(*ProbeRequest)(nil),   // 5: furrow.detector.v1.ProbeRequest
+	(*Probe)(nil),          // 6: furrow.detector.v1.Probe
+	(*ProbeReply)(nil),     // 7: furrow.detector.v1.ProbeReply
+	(*Notice)(nil),         // 8: furrow.detector.v1.Notice
+	(*identpb.Member)(nil), // 9: furrow.ident.v1.Member
 }
 var file_furrow_detector_v1_detector_proto_depIdxs = []int32{
-	1, // 0: furrow.detector.v1.Envelope.heartbeat:type_name -> furrow.detector.v1.Heartbeat
-	2, // 1: furrow.detector.v1.Envelope.report:type_name -> furrow.detector.v1.Report
-	3, // 2: furrow.detector.v1.Envelope.refutation:type_name -> furrow.detector.v1.Refutation
-	4, // 3: furrow.detector.v1.Envelope.probe:type_name -> furrow.detector.v1.Probe
-	5, // 4: furrow.detector.v1.Envelope.probe_reply:type_name -> furrow.detector.v1.ProbeReply
-	6, // 5: furrow.detector.v1.Envelope.notice:type_name -> furrow.detector.v1.Notice
-	7, // 6: furrow.detector.v1.Report.suspect:type_name -> furrow.ident.v1.Member
-	7, // 7: furrow.detector.v1.Refutation.suspect:type_name -> furrow.ident.v1.Member
-	7, // 8: furrow.detector.v1.Notice.member:type_name -> furrow.ident.v1.Member
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: furrow.detector.v1.Envelope.heartbeat:type_name -> furrow.detector.v1.Heartbeat
+	2,  // 1: furrow.detector.v1.Envelope.report:type_name -> furrow.detector.v1.Report
+	3,  // 2: furrow.detector.v1.Envelope.refutation:type_name -> furrow.detector.v1.Refutation
+	6,  // 3: furrow.detector.v1.Envelope.probe:type_name -> furrow.detector.v1.Probe
+	7,  // 4: furrow.detector.v1.Envelope.probe_reply:type_name -> furrow.detector.v1.ProbeReply
+	8,  // 5: furrow.detector.v1.Envelope.notice:type_name -> furrow.detector.v1.Notice
+	4,  // 6: furrow.detector.v1.Envelope.fade:type_name -> furrow.detector.v1.Fade
+	5,  // 7: furrow.detector.v1.Envelope.probe_request:type_name -> furrow.detector.v1.ProbeRequest
+	9,  // 8: furrow.detector.v1.Report.suspect:type_name -> furrow.ident.v1.Member
+	9,  // 9: furrow.detector.v1.Refutation.suspect:type_name -> furrow.ident.v1.Member
+	9,  // 10: furrow.detector.v1.ProbeRequest.suspect:type_name -> furrow.ident.v1.Member
+	9,  // 11: furrow.detector.v1.Notice.member:type_name -> furrow.ident.v1.Member
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_furrow_detector_v1_detector_proto_init() }
@@ -588,6 +783,8 @@ func file_furrow_detector_v1_detector_proto_init() {
 		(*Envelope_Probe)(nil),
 		(*Envelope_ProbeReply)(nil),
 		(*Envelope_Notice)(nil),
+		(*Envelope_Fade)(nil),
+		(*Envelope_ProbeRequest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -595,7 +792,7 @@ func file_furrow_detector_v1_detector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_detector_v1_detector_proto_rawDesc), len(file_furrow_detector_v1_detector_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
