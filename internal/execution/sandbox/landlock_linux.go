@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -98,8 +99,7 @@ func (r ruleset) allowVisiblePaths(path string) error {
 		r.rights &= unix.LANDLOCK_ACCESS_FS_READ_FILE
 	}
 	if !slices.ContainsFunc(slices.Concat(r.hiddenPaths, r.readOnlyPaths), func(restricted string) bool { return isBelow(restricted, path) }) {
-		r.allowSubtree(path)
-		return nil
+		return r.allowSubtree(path)
 	}
 	entries, err := os.ReadDir(path)
 	if err != nil && !os.IsPermission(err) {
@@ -114,10 +114,12 @@ func (r ruleset) allowVisiblePaths(path string) error {
 }
 
 // allowSubtree leaves path forbidden if it has been removed, is inaccessible, or is of a type that Landlock refuses.
-func (r ruleset) allowSubtree(path string) {
+func (r ruleset) allowSubtree(path string) error {
 	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) {
+		return &os.PathError{Op: "open", Path: path, Err: err}
+	} else if err != nil {
+		return nil
 	}
 	defer unix.Close(descriptor)
 	rule := unix.LandlockPathBeneathAttr{Allowed_access: r.rights, Parent_fd: int32(descriptor)}
@@ -125,4 +127,5 @@ func (r ruleset) allowSubtree(path string) {
 		rule.Allowed_access &= fileRights
 	}
 	_, _, _ = unix.Syscall6(unix.SYS_LANDLOCK_ADD_RULE, r.descriptor, unix.LANDLOCK_RULE_PATH_BENEATH, uintptr(unsafe.Pointer(&rule)), 0, 0, 0)
+	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +22,8 @@ const (
 	launcherName      = "furrow-task-launcher"
 	argumentSeparator = "--"
 	launchFailureCode = 127
+	// refusalCode is the exit status of a probe whose mount the kernel has refused.
+	refusalCode = 126
 )
 
 // init takes over before main, which belongs to the user in a custom node binary. It runs on a locked thread.
@@ -33,20 +34,12 @@ func init() {
 	index := slices.Index(os.Args, argumentSeparator)
 	if err := runLauncher(os.Args[1:index], os.Args[index+1:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
+		if isProbe := os.Args[index+1] == ""; isProbe && isRefusal(err) {
+			os.Exit(refusalCode)
+		}
 		os.Exit(launchFailureCode)
 	}
 	syscall.Exit(0) // os.Exit(0) sleeps for a second under the race detector.
-}
-
-// hasLaunchedProbe caches only success, because a failure may be transient.
-var hasLaunchedProbe atomic.Bool
-
-// supportsNamespaces runs the launcher, because AppArmor and seccomp can allow a namespace but forbid mounts in it.
-func supportsNamespaces() bool {
-	if probe := (&exec.Cmd{}); !hasLaunchedProbe.Load() && startInNamespace(probe, []string{"/proc"}) == nil && probe.Wait() == nil {
-		hasLaunchedProbe.Store(true)
-	}
-	return hasLaunchedProbe.Load()
 }
 
 func startInNamespace(command *exec.Cmd, hiddenPaths []string, readOnlyPaths ...string) error {

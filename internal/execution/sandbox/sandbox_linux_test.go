@@ -20,6 +20,11 @@ var mechanisms = map[Mechanism]struct {
 	MechanismLandlock:  {func() bool { return getLandlockVersion() > 0 }, startWithLandlock},
 }
 
+func supportsNamespaces() bool {
+	isSupported, _ := namespaceProbe.checkSupport()
+	return isSupported
+}
+
 // restoreDumpable undoes startWithLandlock, after which an unprivileged process cannot create a user namespace.
 func restoreDumpable() { _ = unix.Prctl(unix.PR_SET_DUMPABLE, 1, 0, 0, 0) }
 

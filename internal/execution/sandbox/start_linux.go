@@ -12,17 +12,20 @@ import (
 
 // StartCommand starts command so that it and its descendants can neither read nor change the files and directories in
 // hiddenPaths, nor change the directories in readOnlyPaths, nor inspect this process. It returns MechanismNone if it could not
-// hide all of hiddenPaths.
+// hide all of hiddenPaths because the kernel has no mechanism for that. After any other failure, command does not start.
 func StartCommand(command *exec.Cmd, hiddenPaths []string, readOnlyPaths ...string) (Mechanism, error) {
 	readOnlyPaths, err := resolvePaths(readOnlyPaths...)
 	if err != nil {
 		return MechanismNone, err
 	}
 	paths, err := resolvePaths(hiddenPaths...)
-	switch {
+	if err != nil {
+		return MechanismNone, err
+	}
+	switch isSupported, err := namespaceProbe.checkSupport(); {
 	case err != nil:
 		return MechanismNone, err
-	case supportsNamespaces():
+	case isSupported:
 		return MechanismNamespace, startInNamespace(command, paths, readOnlyPaths...)
 	case getLandlockVersion() == 0:
 		return MechanismNone, command.Start()
