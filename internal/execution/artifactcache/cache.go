@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -19,6 +17,8 @@ import (
 
 // removalDelay lets a restarting instance reuse its directory.
 const removalDelay = 30 * time.Second
+
+var errIncomplete = errors.New("a file of the unpacked artifact is missing")
 
 // Config connects a Cache to its node.
 type Config struct {
@@ -46,6 +46,7 @@ type entry struct {
 	// directory is "" until the artifact is unpacked.
 	directory    string
 	releaseBytes func()
+	files        FileList
 }
 
 // New returns an empty Cache.
@@ -56,19 +57,44 @@ func New(config Config) (*Cache, error) {
 	return &Cache{config: config, entries: map[string]*entry{}}, nil
 }
 
-// PrepareDirectory returns a directory with the content of the artifact, which exists at least until ctx ends.
+// PrepareDirectory returns a directory with the content of the artifact, which the cache keeps at least until ctx ends.
+// If any of its files has been deleted, it returns a new one.
 func (c *Cache) PrepareDirectory(ctx context.Context, hash string) (string, error) {
-	current := c.acquireEntry(hash)
-	scheduleRelease := func() { time.AfterFunc(removalDelay, func() { c.releaseEntry(hash) }) }
-	defer func() { context.AfterFunc(ctx, scheduleRelease) }() // Deferred, so that no release overlaps the unpacking.
-	current.mutex.Lock()
-	defer current.mutex.Unlock()
-	if current.directory == "" {
-		if err := c.unpackEntry(ctx, hash, current); err != nil {
-			return "", fmt.Errorf("unpack artifact %.12s: %w", hash, errors.Join(err, current.removeDirectory()))
+	for {
+		current := c.acquireEntry(hash)
+		directory, err := c.prepareEntry(ctx, hash, current)
+		if errors.Is(err, errIncomplete) {
+			c.releaseEntry(hash, current)
+			continue
 		}
+		context.AfterFunc(ctx, func() { time.AfterFunc(removalDelay, func() { c.releaseEntry(hash, current) }) })
+		return directory, err
 	}
-	return current.directory, nil
+}
+
+// prepareEntry leaves an incomplete directory to the instances that run in it.
+func (c *Cache) prepareEntry(ctx context.Context, hash string, target *entry) (string, error) {
+	target.mutex.Lock()
+	defer target.mutex.Unlock()
+	if target.directory == "" {
+		if err := c.unpackEntry(ctx, hash, target); err != nil {
+			return "", fmt.Errorf("unpack artifact %.12s: %w", hash, errors.Join(err, target.removeDirectory()))
+		}
+	} else if err := target.files.CheckExistence(); err != nil {
+		c.config.Logger.Warn("artifact is unpacked again", "hash", hash, "error", err)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.forgetEntry(hash, target)
+		return "", errIncomplete
+	}
+	return target.directory, nil
+}
+
+// forgetEntry requires c.mutex.
+func (c *Cache) forgetEntry(hash string, forgotten *entry) {
+	if c.entries[hash] == forgotten {
+		delete(c.entries, hash)
+	}
 }
 
 func (c *Cache) acquireEntry(hash string) *entry {
@@ -81,13 +107,12 @@ func (c *Cache) acquireEntry(hash string) *entry {
 	return c.entries[hash]
 }
 
-func (c *Cache) releaseEntry(hash string) {
+func (c *Cache) releaseEntry(hash string, current *entry) {
 	c.mutex.Lock()
-	current := c.entries[hash]
 	current.userCount--
 	isUnused := current.userCount == 0
 	if isUnused {
-		delete(c.entries, hash)
+		c.forgetEntry(hash, current)
 	}
 	c.mutex.Unlock()
 	if isUnused {
@@ -123,7 +148,11 @@ func (c *Cache) unpackEntry(ctx context.Context, hash string, target *entry) err
 	if source, err = c.config.OpenArchive(ctx, hash); err != nil {
 		return err
 	}
-	return archive.Unpack(source, target.directory)
+	if err := archive.Unpack(source, target.directory); err != nil {
+		return err
+	}
+	target.files, err = ListFiles(target.directory)
+	return err
 }
 
 func (e *entry) removeDirectory() error {
@@ -133,18 +162,4 @@ func (e *entry) removeDirectory() error {
 	}
 	e.directory, e.releaseBytes = "", nil
 	return err
-}
-
-// RemoveTaskFiles is os.RemoveAll for a directory in which a task may have left directories without permissions.
-func RemoveTaskFiles(directory string) error {
-	if os.RemoveAll(directory) == nil {
-		return nil
-	}
-	_ = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			_ = os.Chmod(path, 0o700) // The second removal reports what remains.
-		}
-		return nil
-	})
-	return os.RemoveAll(directory)
 }

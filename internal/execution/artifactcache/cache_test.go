@@ -56,3 +56,32 @@ func TestDirectoryIsVerifiedSharedAndRemovedAfterItsLastUser(t *testing.T) {
 		require.Zero(t, reservedBytes.Load())
 	})
 }
+
+func TestArtifactIsUnpackedAgainAfterADeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		content, err := archive.Pack("cache.go")
+		require.NoError(t, err)
+		var reservationCount atomic.Int64
+		cache, err := New(Config{
+			Directory:   t.TempDir(),
+			OpenArchive: func(context.Context, string) (io.Reader, error) { return bytes.NewReader(content), nil },
+			ReserveBytes: func(int64) (func(), error) {
+				reservationCount.Add(1)
+				return func() { reservationCount.Add(-1) }, nil
+			},
+			Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		for _, deletedPath := range []string{"cache.go", ".", "..", "cache.go"} {
+			directory, err := cache.PrepareDirectory(ctx, fmt.Sprintf("%x", sha256.Sum256(content)))
+			require.NoError(t, err)
+			require.FileExists(t, filepath.Join(directory, "cache.go"))
+			require.NoError(t, RemoveTaskFiles(filepath.Join(directory, deletedPath)))
+		}
+		cancel()
+		time.Sleep(2 * removalDelay)
+		require.Zero(t, reservationCount.Load())
+		require.Empty(t, cache.entries)
+	})
+}

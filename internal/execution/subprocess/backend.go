@@ -64,7 +64,9 @@ type backend struct {
 	cancel     context.CancelFunc
 	process    *process
 	hiddenFile hiddenFile
-	traits     executor.Traits
+	// directory is the working directory of the process, or "" for that of the node.
+	directory string
+	traits    executor.Traits
 	// version is the protocol version that the task has selected. stepCount counts its results.
 	version, stepCount uint64
 }
@@ -113,7 +115,7 @@ func (b *backend) launchProcess() error {
 	if b.config.OpenOutput != nil {
 		options.stdout, options.stderr = b.config.OpenOutput(b.id, "stdout"), b.config.OpenOutput(b.id, "stderr")
 	}
-	b.hiddenFile = openHiddenFile(b.ctx, b.config.HiddenFile)
+	b.hiddenFile, b.directory = openHiddenFile(b.ctx, b.config.HiddenFile), options.directory
 	if b.process, err = startProcess(b.ctx, options); err != nil {
 		return fmt.Errorf("start command %q: %w", b.stage.Command, err)
 	}
@@ -169,6 +171,10 @@ func (b *backend) Process(steps []executor.Step, report func(executor.Result) er
 	defer b.process.memory.startSampling()()
 	if err := b.hiddenFile.checkUnchanged(); err != nil {
 		return err
+	}
+	// A step that lacks its files would use an attempt of its message. A new process gets them again.
+	if _, err := os.Stat(b.directory); b.directory != "" && errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: its working directory %s was deleted or moved", executor.ErrEndedWhileIdle, b.directory)
 	}
 	if _, isDisconnected := b.process.pollSocket(); isDisconnected {
 		return fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, b.process.explainDisconnection())

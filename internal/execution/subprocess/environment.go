@@ -45,24 +45,31 @@ var markInheritedDescriptors = sync.OnceFunc(func() {
 	}
 })
 
-// pythonInstaller writes the embedded Python package once per node process, so that it matches the node's version.
+// pythonInstaller writes the embedded Python package once per node process, so that it matches the node's version, and
+// again if any of its files is missing.
 type pythonInstaller struct {
-	directory   string
-	mutex       sync.Mutex
-	isInstalled bool
+	directory string
+	mutex     sync.Mutex
+	// files is nil until the package is installed.
+	files artifactcache.FileList
 }
 
 func (i *pythonInstaller) installPackage() (pythonPath string, err error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	if !i.isInstalled {
+	if i.files == nil || i.files.CheckExistence() != nil {
+		i.files = nil
 		if err := artifactcache.RemoveTaskFiles(i.directory); err != nil {
 			return "", err
 		}
 		if err := os.CopyFS(i.directory, python.Files); err != nil {
 			return "", err
 		}
-		i.isInstalled = true
+		files, err := artifactcache.ListFiles(i.directory)
+		if err != nil {
+			return "", err
+		}
+		i.files = files
 	}
 	return filepath.Abs(i.directory)
 }

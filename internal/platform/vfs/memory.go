@@ -3,6 +3,7 @@ package vfs
 import (
 	"bytes"
 	"io"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"path/filepath"
@@ -19,6 +20,7 @@ type Memory struct {
 	mutex         sync.Mutex
 	files         map[string]*memoryFile
 	capacityBytes int64
+	lastInode     uint64
 }
 
 // NewMemory returns an empty file system.
@@ -32,6 +34,7 @@ func (m *Memory) CloneAfterPowerLoss(random *rand.Rand) *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clone := NewMemory(m.capacityBytes)
+	clone.lastInode = m.lastInode
 	lossChance := []float64{0, 0.01, 0.5, 1}[random.IntN(4)]
 	eraseChance := []float64{0, 0.1, 1}[random.IntN(3)]
 	for _, path := range slices.Sorted(maps.Keys(m.files)) {
@@ -48,7 +51,7 @@ func (m *Memory) CloneAfterPowerLoss(random *rand.Rand) *Memory {
 				copy(data[offset-offset%PageBytes:], bytes.Repeat([]byte{0xff}, PageBytes))
 			}
 		}
-		clone.files[path] = &memoryFile{fs: clone, data: data, isListed: true}
+		clone.files[path] = &memoryFile{fs: clone, inode: file.inode, data: data, isListed: true}
 	}
 	return clone
 }
@@ -79,9 +82,21 @@ func (m *Memory) Open(path string) (File, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.files[path] == nil {
-		m.files[path] = &memoryFile{fs: m}
+		m.lastInode++
+		m.files[path] = &memoryFile{fs: m, inode: m.lastInode}
 	}
 	return m.files[path], nil
+}
+
+// Stat implements FS.
+func (m *Memory) Stat(path string) (FileStatus, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	file := m.files[path]
+	if file == nil {
+		return FileStatus{}, &fs.PathError{Op: "stat", Path: path, Err: syscall.ENOENT}
+	}
+	return FileStatus{ID: FileID{Inode: file.inode}, Size: int64(len(file.data))}, nil
 }
 
 // Remove implements FS.
@@ -122,8 +137,9 @@ func (m *Memory) FreeBytes(string) (int64, error) {
 }
 
 type memoryFile struct {
-	fs   *Memory
-	data []byte
+	fs    *Memory
+	inode uint64
+	data  []byte
 	// syncedSectors holds, by offset, the durable content of the sectors that were written since the last Sync.
 	syncedSectors map[int][]byte
 	// isListed means that the file's directory entry is durable.

@@ -19,6 +19,16 @@ func (OS) Open(path string) (File, error) {
 	return osFile{file}, nil
 }
 
+// Stat implements FS.
+func (OS) Stat(path string) (FileStatus, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return FileStatus{}, err
+	}
+	status, _ := info.Sys().(*syscall.Stat_t)
+	return FileStatus{ID: FileID{Device: uint64(status.Dev), Inode: status.Ino}, Size: info.Size()}, nil //nolint:unconvert // The type of Dev depends on the system.
+}
+
 // Remove implements FS.
 func (OS) Remove(path string) error { return os.Remove(path) }
 

@@ -10,6 +10,8 @@ const PageBytes = 4 << 10
 type FS interface {
 	// Open opens a file for reading and writing, and creates it if it is missing.
 	Open(path string) (File, error)
+	// Stat describes the file that path names now. If there is none, the error is fs.ErrNotExist.
+	Stat(path string) (FileStatus, error)
 	// Remove deletes a file.
 	Remove(path string) error
 	// List returns the sorted names of the files in directory.
@@ -18,6 +20,15 @@ type FS interface {
 	SyncDirectory(directory string) error
 	// FreeBytes returns the space that is available to new files in directory.
 	FreeBytes(directory string) (int64, error)
+}
+
+// FileID differs between any two files that exist or are open at the same time.
+type FileID struct{ Device, Inode uint64 }
+
+// FileStatus is the result of FS.Stat.
+type FileStatus struct {
+	ID   FileID
+	Size int64
 }
 
 // File is an open file. A write that needs more space than is free fails with syscall.ENOSPC.

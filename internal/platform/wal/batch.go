@@ -72,6 +72,9 @@ func (b *batch) write(ctx context.Context, pool *filePool) (err error) {
 		if err != nil {
 			return fmt.Errorf("commit to %s: %w", file.path, err)
 		}
+		if err = file.checkPath(pool.fs); err != nil {
+			return err
+		}
 	}
 	return nil
 }

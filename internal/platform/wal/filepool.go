@@ -21,7 +21,7 @@ const (
 	// reserveSegments is how many files are kept prewritten. They let the store write votes, deletions and the copies
 	// of compaction when the file system is full.
 	reserveSegments = 3
-	// freeSpaceInterval is how often the pool looks at the free space of the file system.
+	// freeSpaceInterval is how often the pool looks at the free space of the file system, and at the paths of its files.
 	freeSpaceInterval = time.Second
 	// fileWarningInterval is how often a commit that waits for a file is logged.
 	fileWarningInterval = 10 * time.Second
@@ -36,6 +36,7 @@ const (
 type segmentFile struct {
 	vfs.File
 	path string
+	id   vfs.FileID
 	size int64
 }
 
@@ -57,7 +58,9 @@ type filePool struct {
 	// adjustmentMutex serializes adjustFilesTo, which the writer also calls.
 	adjustmentMutex sync.Mutex
 
-	mutex     sync.Mutex
+	mutex sync.Mutex
+	// openFiles holds the spare, obsolete and used files.
+	openFiles map[*segmentFile]bool
 	spares    []*segmentFile
 	obsolete  []*segmentFile
 	usedBytes int64
@@ -86,14 +89,17 @@ func newFilePool(options Options, content *directoryContent, previousSegmentByte
 		segmentBytes: chooseSegmentBytes(options.LimitBytes),
 		logger:       options.Logger,
 		limitBytes:   options.LimitBytes,
+		openFiles:    map[*segmentFile]bool{},
 		wakeup:       make(chan struct{}, 1),
 		hasSpare:     make(chan struct{}, 1),
 	}
 	for _, found := range content.segments {
 		pool.usedBytes += found.file.size
+		pool.openFiles[found.file] = true
 	}
 	for _, file := range content.unusedFiles {
 		pool.usedBytes += file.size
+		pool.openFiles[file] = true
 	}
 	if err := pool.measureFileSystem(pool.usedBytes); err != nil {
 		return nil, err
@@ -204,6 +210,9 @@ func (p *filePool) run(ctx context.Context) error {
 		select {
 		case <-p.wakeup:
 		case <-ticker.C:
+			if err := p.checkPaths(); err != nil {
+				return err
+			}
 		case <-spareTicker.C:
 			p.discardIdleSpares()
 		case <-ctx.Done():
@@ -254,17 +263,19 @@ func (p *filePool) adjustFilesTo(targetSpareCount int) (isCreated bool, err erro
 
 func (p *filePool) createFile() (*segmentFile, error) {
 	path := filepath.Join(p.directory, fmt.Sprintf("%s%016x", filePrefix, rand.Uint64()))
-	file, err := p.fs.Open(path)
+	file, err := openSegmentFile(p.fs, path)
 	if err != nil {
 		return nil, err
 	}
-	if err = p.reserveSpace(file); err == nil {
+	if err = p.reserveSpace(file.File); err == nil {
 		err = errors.Join(file.Sync(), p.fs.SyncDirectory(p.directory))
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close(), p.fs.Remove(path))
 	}
-	return &segmentFile{File: file, path: path, size: p.segmentBytes}, nil
+	file.size = p.segmentBytes
+	p.setFileOpen(file, true)
+	return file, nil
 }
 
 // reserveSpace extends an empty file to segmentBytes of zeros. Writing them saves each later fsync a metadata update, but

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math/bits"
 	"math/rand/v2"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -163,8 +162,8 @@ func chooseSegmentBytes(limitBytes int64) int64 {
 	return min(max(int64(1)<<(bits.Len64(uint64(limitBytes/targetFileCount))-1), minSegmentBytes), maxSegmentBytes)
 }
 
-// Run performs the store's disk writes and its scrub until ctx ends, a write fails or it finds ErrStateDamaged. After a
-// failed fsync the state of the file is unknown, so the caller must stop using the store.
+// Run performs the store's disk writes and its scrub until ctx ends, a write fails, another program changes the
+// path of a file, or it finds ErrStateDamaged. After a failed fsync the state of the file is unknown, so the caller must stop using the store.
 func (s *Store) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.pool.run(groupContext) })
@@ -192,6 +191,9 @@ func (s *Store) writeBatches(ctx context.Context) error {
 }
 
 // Close closes the files, after Run and the event loop have ended. Unsynced writes are lost.
-func (s *Store) Close() error {
-	return (&directoryContent{segments: s.segments, unusedFiles: slices.Concat(s.pool.spares, s.pool.obsolete)}).close()
+func (s *Store) Close() (err error) {
+	for _, file := range s.pool.listOpenFiles() {
+		err = errors.Join(err, s.pool.closeFile(file))
+	}
+	return err
 }

@@ -43,11 +43,10 @@ func openDirectory(fs vfs.FS, directory string) (*directoryContent, error) {
 }
 
 func (c *directoryContent) addFile(fs vfs.FS, path string) error {
-	opened, err := fs.Open(path)
+	file, err := openSegmentFile(fs, path)
 	if err != nil {
 		return err
 	}
-	file := &segmentFile{File: opened, path: path}
 	header, err := file.readHeader()
 	if err != nil {
 		c.unusedFiles = append(c.unusedFiles, file)
@@ -64,9 +63,6 @@ func (f *segmentFile) readHeader() (header segmentHeader, err error) {
 	// After a crash of the process alone, cached pages may be readable without being durable. Sync writes them, unless an
 	// earlier fsync has failed: the kernel then counts them as written.
 	if err := errors.Join(f.Sync(), f.DropCache()); err != nil {
-		return header, err
-	}
-	if f.size, err = f.Size(); err != nil {
 		return header, err
 	}
 	scan := scanner{file: f, limit: min(f.size, segmentHeaderBytes)}

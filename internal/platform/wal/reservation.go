@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"io/fs"
 	"math"
 	"time"
 
@@ -172,7 +173,10 @@ func (p *filePool) takeExcessFiles() (excess []*segmentFile) {
 
 func (p *filePool) removeFiles(files []*segmentFile) (err error) {
 	for _, file := range files {
-		err = errors.Join(err, file.Close(), p.fs.Remove(file.path))
+		err = errors.Join(err, p.closeFile(file))
+		if removalError := p.fs.Remove(file.path); !errors.Is(removalError, fs.ErrNotExist) {
+			err = errors.Join(err, removalError)
+		}
 	}
 	return err
 }

@@ -6,11 +6,9 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -38,16 +36,6 @@ import (
 	"furrow.example/furrow/internal/platform/wal"
 )
 
-// WALDirectoryName is the subdirectory of the data directory that holds the WAL.
-const WALDirectoryName = "wal"
-
-// The other entries of the data directory. None of them holds durable data.
-const (
-	artifactDirectoryName = "artifacts"
-	taskDirectoryName     = "tasks"
-	lockFileName          = "lock"
-)
-
 // Daemon is the parts of a running node.
 type Daemon struct {
 	Loop      *eventloop.Loop
@@ -55,22 +43,28 @@ type Daemon struct {
 	Transport *transport.Transport
 	Node      *node.Node
 
-	config      Config
-	credentials *pki.Credentials
-	sockets     sockets
+	config        Config
+	credentials   *pki.Credentials
+	sockets       sockets
+	directoryLock *flock.Flock
 	// resources are closed in reverse order.
 	resources []io.Closer
 }
 
 // Run runs a node until its disk fails, or until ctx has ended and the node has handed over its tasks.
-// It restarts a node that has lost votes or fences, which then rejoins as a new member, and one whose pending writes no longer fit.
+// It restarts a node that has lost votes or fences, which then rejoins as a new member, one whose pending writes no longer
+// fit, and one whose WAL files it has restored.
 func Run(ctx context.Context, config Config) error {
 	if err := config.applyDefaults(); err != nil {
 		return err
 	}
+	credentials, err := pki.LoadCredentials(config.CredentialsPath) // A restart must not depend on the file.
+	if err != nil {
+		return err
+	}
 	for {
-		err := wal.RunUntilDamaged(func() error { return runIncarnation(ctx, &config) })
-		if !errors.Is(err, wal.ErrStateDamaged) && !errors.Is(err, wal.ErrSpaceLost) || ctx.Err() != nil {
+		err := wal.RunUntilDamaged(func() error { return runIncarnation(ctx, &config, credentials) })
+		if !errors.Is(err, wal.ErrStateDamaged) && !errors.Is(err, wal.ErrSpaceLost) && !errors.Is(err, errFilesRestored) || ctx.Err() != nil {
 			return err
 		}
 		config.Logger.Error("node restarts", "error", err)
@@ -78,10 +72,10 @@ func Run(ctx context.Context, config Config) error {
 }
 
 // runIncarnation updates config.previousAdvertise.
-func runIncarnation(ctx context.Context, config *Config) (err error) {
-	d := &Daemon{config: *config, Loop: eventloop.NewWithSystemTimer(config.System.WallTime)}
+func runIncarnation(ctx context.Context, config *Config, credentials *pki.Credentials) (err error) {
+	d := &Daemon{config: *config, credentials: credentials, Loop: eventloop.NewWithSystemTimer(config.System.WallTime)}
 	defer func() { err = errors.Join(err, d.closeResources()) }()
-	for _, start := range []func() error{d.loadCredentials, d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
+	for _, start := range []func() error{d.lockDataDirectory, d.openSockets, d.openStore, d.startNode, d.startAPI} {
 		if err := start(); err != nil {
 			return err
 		}
@@ -99,6 +93,10 @@ func runIncarnation(ctx context.Context, config *Config) (err error) {
 	group.Go(d.watchForDuplicate(ctx))
 	group.Go(func() error {
 		config.previousAdvertise = d.followAddresses(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		d.watchFiles(ctx)
 		return nil
 	})
 	group.Go(func() error { return d.Store.Run(ctx) })
@@ -121,46 +119,6 @@ func (d *Daemon) closeResources() (err error) {
 	return err
 }
 
-func (d *Daemon) loadCredentials() (err error) {
-	d.credentials, err = pki.LoadCredentials(d.config.CredentialsPath)
-	return err
-}
-
-func (d *Daemon) lockDataDirectory() error {
-	directory := d.config.DataDirectory
-	if err := checkNoForeignFiles(directory); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(filepath.Join(directory, WALDirectoryName), 0o700); err != nil {
-		return err
-	}
-	lock := flock.New(filepath.Join(directory, lockFileName))
-	isLocked, err := lock.TryLock()
-	if err != nil {
-		return err
-	}
-	if !isLocked {
-		return fmt.Errorf("data directory %s is in use by another node process", directory)
-	}
-	d.resources = append(d.resources, lock)
-	fs := d.config.System.FS
-	return errors.Join(fs.SyncDirectory(directory), fs.SyncDirectory(filepath.Join(directory, "..")))
-}
-
-// checkNoForeignFiles refuses a directory that no node has used, if this node would delete files in it.
-func checkNoForeignFiles(directory string) error {
-	hasEntry := func(name string) bool {
-		_, err := os.Lstat(filepath.Join(directory, name))
-		return err == nil
-	}
-	for _, name := range []string{artifactDirectoryName, taskDirectoryName} {
-		if hasEntry(name) && !hasEntry(WALDirectoryName) && !hasEntry(lockFileName) {
-			return fmt.Errorf("data directory %s belongs to no node but contains %q, which a node would overwrite; use an empty directory", directory, name)
-		}
-	}
-	return nil
-}
-
 func (d *Daemon) openStore() (err error) {
 	d.Store, err = wal.Open(wal.Options{
 		FS:         d.config.System.FS,
@@ -175,7 +133,7 @@ func (d *Daemon) openStore() (err error) {
 	if err != nil {
 		return err
 	}
-	d.resources = append(d.resources, d.Store)
+	d.resources = append(d.resources, closeFunction(d.closeStore))
 	d.Store.Sync(func() {}) // Makes a new disk id durable.
 	return nil
 }

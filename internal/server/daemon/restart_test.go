@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
@@ -18,7 +19,7 @@ const diskBytes, reducedDiskBytes = 64 << 20, 16 << 20
 // The node deletes nothing in markerStream at a start.
 var markerStream = platform.Stream{Space: platform.SpaceDiskProbe, ID: [3]uint64{1, 2, 3}}
 
-// runningNode is a call of Run on a disk in memory.
+// runningNode is a call of Run on a disk in memory, unless its Config has another.
 type runningNode struct {
 	t       *testing.T
 	disk    *vfs.Memory
@@ -36,7 +37,7 @@ func startRunningNode(t *testing.T, config Config) *runningNode {
 	n := &runningNode{t: t, disk: vfs.NewMemory(diskBytes), started: make(chan *Daemon, 2), stopped: make(chan struct{})}
 	config.DataDirectory, config.CredentialsPath, config.API = t.TempDir(), filepath.Join(t.TempDir(), "n0.pem"), "127.0.0.1:0"
 	config.DiskLimit, config.Logger = diskBytes, slog.New(slog.DiscardHandler)
-	config.System.FS, config.System.OnStart = n.disk, func(d *Daemon) { n.started <- d }
+	config.System.FS, config.System.OnStart = cmp.Or[vfs.FS](config.System.FS, n.disk), func(d *Daemon) { n.started <- d }
 	require.NoError(t, credentials.Save(config.CredentialsPath))
 	go func() {
 		defer close(n.stopped)
