@@ -148,7 +148,13 @@ func (c *Client) deletePipeline(ctx context.Context, name string, isForced bool)
 	if err != nil {
 		return err
 	}
-	_, err = callMutation(ctx, c, c.rpc.DeletePipeline, &furrowv1.DeletePipelineRequest{Id: current.GetId(), RequestId: rand.Text(), Force: isForced})
+	return c.DeletePipelineByID(ctx, current.GetId(), isForced)
+}
+
+// DeletePipelineByID is DeletePipeline, or ForceDeletePipeline, for a pipeline that the caller has inspected. It spares a
+// later one of the same name, and succeeds also if that pipeline is already deleted.
+func (c *Client) DeletePipelineByID(ctx context.Context, id uint64, isForced bool) error {
+	_, err := callMutation(ctx, c, c.rpc.DeletePipeline, &furrowv1.DeletePipelineRequest{Id: id, RequestId: rand.Text(), Force: isForced})
 	return err
 }
 

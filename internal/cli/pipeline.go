@@ -28,15 +28,6 @@ func newPipelineCommand(connector *connector, handlers task.Registry) *cobra.Com
 			}),
 		}
 	}
-	var isForced bool
-	deleteCommand := newAction("delete", "Delete a pipeline with all of its messages and state", "Deleted",
-		func(connection *client.Client, ctx context.Context, name string) error {
-			if isForced {
-				return connection.ForceDeletePipeline(ctx, name)
-			}
-			return connection.DeletePipeline(ctx, name)
-		})
-	deleteCommand.Flags().BoolVar(&isForced, "force", false, "delete although unreachable replicas may still acknowledge messages, which are then lost")
 	return newGroupCommand("pipeline", "Submit, inspect and change pipelines",
 		newSubmitCommand(connector),
 		addJSONFlag(&cobra.Command{
@@ -57,7 +48,7 @@ func newPipelineCommand(connector *connector, handlers task.Registry) *cobra.Com
 			Use: "resume NAME", Short: "Continue a paused pipeline, and restart its failed tasks", Args: requireArguments(1),
 			RunE: connector.withClient(resumePipeline),
 		},
-		deleteCommand,
+		newDeleteCommand(connector),
 	)
 }
 

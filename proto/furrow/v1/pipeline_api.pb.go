@@ -609,7 +609,9 @@ type TaskStatus struct {
 	BacklogCount  *uint64 `protobuf:"varint,13,opt,name=backlog_count,json=backlogCount,proto3,oneof" json:"backlog_count,omitempty"`
 	RetainedBytes *int64  `protobuf:"varint,14,opt,name=retained_bytes,json=retainedBytes,proto3,oneof" json:"retained_bytes,omitempty"`
 	// The task's id in the logs of the nodes.
-	Id            string  `protobuf:"bytes,15,opt,name=id,proto3" json:"id,omitempty"`
+	Id string `protobuf:"bytes,15,opt,name=id,proto3" json:"id,omitempty"`
+	// "stateless", "keyed" or "stateful"; empty unless the owner has started the present code and answered.
+	Kind          string  `protobuf:"bytes,160,opt,name=kind,proto3" json:"kind,omitempty"`
 	Health        *Health `protobuf:"bytes,50,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -746,6 +748,13 @@ func (x *TaskStatus) GetRetainedBytes() int64 {
 func (x *TaskStatus) GetId() string {
 	if x != nil {
 		return x.Id
+	}
+	return ""
+}
+
+func (x *TaskStatus) GetKind() string {
+	if x != nil {
+		return x.Kind
 	}
 	return ""
 }
@@ -1138,7 +1147,7 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x1b\n" +
 	"\tis_paused\x18\x04 \x01(\bR\bisPaused\x12+\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x15.furrow.v1.TaskStatusR\x05tasks\x12)\n" +
-	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xbf\x04\n" +
+	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xd4\x04\n" +
 	"\n" +
 	"TaskStatus\x12\x1a\n" +
 	"\bpipeline\x18\x01 \x01(\tR\bpipeline\x12\x14\n" +
@@ -1157,7 +1166,8 @@ const file_furrow_v1_pipeline_api_proto_rawDesc = "" +
 	"\foutput_count\x18\f \x01(\x04H\x01R\voutputCount\x88\x01\x01\x12(\n" +
 	"\rbacklog_count\x18\r \x01(\x04H\x02R\fbacklogCount\x88\x01\x01\x12*\n" +
 	"\x0eretained_bytes\x18\x0e \x01(\x03H\x03R\rretainedBytes\x88\x01\x01\x12\x0e\n" +
-	"\x02id\x18\x0f \x01(\tR\x02id\x12)\n" +
+	"\x02id\x18\x0f \x01(\tR\x02id\x12\x13\n" +
+	"\x04kind\x18\xa0\x01 \x01(\tR\x04kind\x12)\n" +
 	"\x06health\x182 \x01(\v2\x11.furrow.v1.HealthR\x06healthB\x0e\n" +
 	"\f_input_countB\x0f\n" +
 	"\r_output_countB\x10\n" +

@@ -18,6 +18,13 @@ const (
 	stateUnknown     = "unknown"
 )
 
+// The values of furrowv1.TaskStatus.Kind.
+const (
+	KindStateless = "stateless"
+	KindKeyed     = "keyed"
+	KindStateful  = "stateful"
+)
+
 // TaskRow joins the record of a task with the report of its owner. It reads only immutable records.
 type TaskRow struct {
 	*furrowv1.TaskStatus
@@ -69,6 +76,14 @@ func explainDrain(scheduler Scheduler, task *controlstate.Task) string {
 func (r *TaskRow) ApplyStatus(status *querypb.TaskStatus) {
 	r.Epoch, r.State, r.Reason = status.GetEpoch(), status.GetState(), status.GetReason()
 	r.Replicas, r.IsUnderReplicated, r.Consumers = status.GetReplicas(), status.GetIsUnderReplicated(), status.GetConsumers()
+	switch r.Record.Revision {
+	case status.GetKeyedRevision():
+		r.Kind = KindKeyed
+	case status.GetStatefulRevision():
+		r.Kind = KindStateful
+	case status.GetStatelessRevision():
+		r.Kind = KindStateless
+	}
 	r.HasConsumers = status.GetHasCounts() && status.GetHealth() != nil
 	if status.GetHasCounts() {
 		r.InputCount, r.OutputCount = new(status.GetInputCount()), new(status.GetOutputCount())
