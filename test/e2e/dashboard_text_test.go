@@ -36,3 +36,16 @@ func TestDashboardSaysThatAFilterMatchesNothing(t *testing.T) {
 	b.waitForText("#pipeline-detail", "^No pipeline")
 	require.Equal(t, "No pipeline matches the filter.", evaluateScript[string](b, `document.querySelector("#pipeline-detail").textContent`))
 }
+
+func TestDashboardShowsTheDurationOfAQuorumLoss(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	b.runActions(chromedp.Navigate(serveFleet(t, overviewtest.NewFleet(9, 1))))
+	evaluateScript[int](b, `import("/static/timeline.js").then(({ renderTimeline }) => {
+		const quorumLoss = { durationMs: "42000" };
+		const failure = { kind: "restarted", node: "n4", movedTaskCount: 1, newOwners: ["n2"], outageMs: "879", isOutagePartial: true, quorumLoss };
+		const container = document.body.appendChild(Object.assign(document.createElement("div"), { id: "sample" }));
+		container.append(...renderTimeline({ events: [failure, { kind: "detached", node: "n1", quorumLoss }] }).flat());
+	}), 0`)
+	b.waitForText("#sample ol", "(?s)n4 restarted, noticed only after 42 s without a quorum.*n1 had no quorum for 42 s")
+}

@@ -552,7 +552,7 @@ type Event struct {
 	// Nodes have no trustworthy calendar time, so events have ages.
 	AgeMs uint64 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// "joined", "rejoined", "failed", "restarted", "degraded", "recovered", "draining", "left", "stopping", "stopped",
-	// or "moved" for a planned migration.
+	// "moved" for a planned migration, or "detached" when the serving node lost contact with a quorum.
 	Kind           string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Node           string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	MovedTaskCount uint32 `protobuf:"varint,4,opt,name=moved_task_count,json=movedTaskCount,proto3" json:"moved_task_count,omitempty"`
@@ -572,8 +572,11 @@ type Event struct {
 	OutageMs *uint64 `protobuf:"varint,11,opt,name=outage_ms,json=outageMs,proto3,oneof" json:"outage_ms,omitempty"`
 	// outage_ms is a lower bound: a task is stranded or has not been sampled, or the start of the silence is unknown.
 	IsOutagePartial bool `protobuf:"varint,12,opt,name=is_outage_partial,json=isOutagePartial,proto3" json:"is_outage_partial,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set for "detached", and for a failure that was recorded just after it. That failure may have happened at any time
+	// during the loss, of which outage_ms includes nothing.
+	QuorumLoss    *QuorumLoss `protobuf:"bytes,160,opt,name=quorum_loss,json=quorumLoss,proto3" json:"quorum_loss,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -690,6 +693,68 @@ func (x *Event) GetIsOutagePartial() bool {
 	return false
 }
 
+func (x *Event) GetQuorumLoss() *QuorumLoss {
+	if x != nil {
+		return x.QuorumLoss
+	}
+	return nil
+}
+
+// QuorumLoss is a time in which the serving node had no contact with a quorum of voters.
+type QuorumLoss struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Accurate to a few seconds.
+	DurationMs uint64 `protobuf:"varint,1,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// duration_ms is a lower bound: the loss continues, or the serving node started during it.
+	IsPartial     bool `protobuf:"varint,2,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuorumLoss) Reset() {
+	*x = QuorumLoss{}
+	mi := &file_furrow_v1_overview_api_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuorumLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuorumLoss) ProtoMessage() {}
+
+func (x *QuorumLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_furrow_v1_overview_api_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuorumLoss.ProtoReflect.Descriptor instead.
+func (*QuorumLoss) Descriptor() ([]byte, []int) {
+	return file_furrow_v1_overview_api_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *QuorumLoss) GetDurationMs() uint64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *QuorumLoss) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
+}
+
 var File_furrow_v1_overview_api_proto protoreflect.FileDescriptor
 
 const file_furrow_v1_overview_api_proto_rawDesc = "" +
@@ -748,7 +813,7 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x06inputs\x18\x02 \x03(\tR\x06inputs\x12 \n" +
 	"\vparallelism\x18\x03 \x01(\rR\vparallelism\x12/\n" +
 	"\bactivity\x18\x04 \x01(\v2\x13.furrow.v1.ActivityR\bactivity\x12)\n" +
-	"\x06health\x18\x05 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xc1\x03\n" +
+	"\x06health\x18\x05 \x01(\v2\x11.furrow.v1.HealthR\x06health\"\xfa\x03\n" +
 	"\x05Event\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +
@@ -765,10 +830,18 @@ const file_furrow_v1_overview_api_proto_rawDesc = "" +
 	"\x0estranded_tasks\x18\n" +
 	" \x03(\tR\rstrandedTasks\x12 \n" +
 	"\toutage_ms\x18\v \x01(\x04H\x01R\boutageMs\x88\x01\x01\x12*\n" +
-	"\x11is_outage_partial\x18\f \x01(\bR\x0fisOutagePartialB\x0e\n" +
+	"\x11is_outage_partial\x18\f \x01(\bR\x0fisOutagePartial\x127\n" +
+	"\vquorum_loss\x18\xa0\x01 \x01(\v2\x15.furrow.v1.QuorumLossR\n" +
+	"quorumLossB\x0e\n" +
 	"\f_recovery_msB\f\n" +
 	"\n" +
-	"_outage_msB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
+	"_outage_ms\"L\n" +
+	"\n" +
+	"QuorumLoss\x12\x1f\n" +
+	"\vduration_ms\x18\x01 \x01(\x04R\n" +
+	"durationMs\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x02 \x01(\bR\tisPartialB0Z.furrow.example/furrow/proto/furrow/v1;furrowv1b\x06proto3"
 
 var (
 	file_furrow_v1_overview_api_proto_rawDescOnce sync.Once
@@ -782,7 +855,7 @@ func file_furrow_v1_overview_api_proto_rawDescGZIP() []byte {
 	return file_furrow_v1_overview_api_proto_rawDescData
 }
 
-var file_furrow_v1_overview_api_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_furrow_v1_overview_api_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_furrow_v1_overview_api_proto_goTypes = []any{
 	(*GetOverviewRequest)(nil), // 0: furrow.v1.GetOverviewRequest
 	(*Overview)(nil),           // 1: furrow.v1.Overview
@@ -791,32 +864,34 @@ var file_furrow_v1_overview_api_proto_goTypes = []any{
 	(*PipelineDetail)(nil),     // 4: furrow.v1.PipelineDetail
 	(*StageSummary)(nil),       // 5: furrow.v1.StageSummary
 	(*Event)(nil),              // 6: furrow.v1.Event
-	nil,                        // 7: furrow.v1.Overview.HealthCountsEntry
-	nil,                        // 8: furrow.v1.Activity.TaskCountsEntry
-	(*Node)(nil),               // 9: furrow.v1.Node
-	(*Health)(nil),             // 10: furrow.v1.Health
-	(*TaskStatus)(nil),         // 11: furrow.v1.TaskStatus
+	(*QuorumLoss)(nil),         // 7: furrow.v1.QuorumLoss
+	nil,                        // 8: furrow.v1.Overview.HealthCountsEntry
+	nil,                        // 9: furrow.v1.Activity.TaskCountsEntry
+	(*Node)(nil),               // 10: furrow.v1.Node
+	(*Health)(nil),             // 11: furrow.v1.Health
+	(*TaskStatus)(nil),         // 12: furrow.v1.TaskStatus
 }
 var file_furrow_v1_overview_api_proto_depIdxs = []int32{
-	9,  // 0: furrow.v1.Overview.nodes:type_name -> furrow.v1.Node
+	10, // 0: furrow.v1.Overview.nodes:type_name -> furrow.v1.Node
 	2,  // 1: furrow.v1.Overview.activity:type_name -> furrow.v1.Activity
 	3,  // 2: furrow.v1.Overview.pipelines:type_name -> furrow.v1.PipelineSummary
 	4,  // 3: furrow.v1.Overview.detail:type_name -> furrow.v1.PipelineDetail
 	6,  // 4: furrow.v1.Overview.events:type_name -> furrow.v1.Event
-	7,  // 5: furrow.v1.Overview.health_counts:type_name -> furrow.v1.Overview.HealthCountsEntry
-	8,  // 6: furrow.v1.Activity.task_counts:type_name -> furrow.v1.Activity.TaskCountsEntry
+	8,  // 5: furrow.v1.Overview.health_counts:type_name -> furrow.v1.Overview.HealthCountsEntry
+	9,  // 6: furrow.v1.Activity.task_counts:type_name -> furrow.v1.Activity.TaskCountsEntry
 	2,  // 7: furrow.v1.PipelineSummary.activity:type_name -> furrow.v1.Activity
-	10, // 8: furrow.v1.PipelineSummary.health:type_name -> furrow.v1.Health
+	11, // 8: furrow.v1.PipelineSummary.health:type_name -> furrow.v1.Health
 	5,  // 9: furrow.v1.PipelineDetail.stages:type_name -> furrow.v1.StageSummary
-	11, // 10: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
-	10, // 11: furrow.v1.PipelineDetail.health:type_name -> furrow.v1.Health
+	12, // 10: furrow.v1.PipelineDetail.tasks:type_name -> furrow.v1.TaskStatus
+	11, // 11: furrow.v1.PipelineDetail.health:type_name -> furrow.v1.Health
 	2,  // 12: furrow.v1.StageSummary.activity:type_name -> furrow.v1.Activity
-	10, // 13: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 13: furrow.v1.StageSummary.health:type_name -> furrow.v1.Health
+	7,  // 14: furrow.v1.Event.quorum_loss:type_name -> furrow.v1.QuorumLoss
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_furrow_v1_overview_api_proto_init() }
@@ -834,7 +909,7 @@ func file_furrow_v1_overview_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_furrow_v1_overview_api_proto_rawDesc), len(file_furrow_v1_overview_api_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

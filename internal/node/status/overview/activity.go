@@ -38,6 +38,8 @@ type inspectedTask struct {
 	state  string
 	health *furrowv1.Health
 	sample taskSample
+	// isWithdrawn means that the owner answers, but has ceased to report the task.
+	isWithdrawn bool
 }
 
 func (s *Service) inspectTasks(pipeline *controlstate.Pipeline) []inspectedTask {
@@ -52,7 +54,9 @@ func (s *Service) inspectTasks(pipeline *controlstate.Pipeline) []inspectedTask 
 			task.state, task.health = stateUnreachable, unownedHealth
 		case s.sampler.isSilent(record.Owner.Name):
 			task.state = stateUnreachable
-		case sample.status.GetEpoch() < record.Epoch, !s.sampler.isCurrent(sample.queryTime):
+		case sample.isWithdrawn && sample.status.GetEpoch() >= record.Epoch:
+			task.state, task.isWithdrawn = stateUnreachable, true
+		case sample.status.GetEpoch() < record.Epoch, !s.sampler.isCurrent(sample.queryTime), s.timeline.precedesOngoingLoss(sample.queryTime):
 			task.state = stateUnknown
 		default:
 			task.state, task.health, task.sample = sample.status.GetState(), cmp.Or(sample.status.GetHealth(), unreportedHealth), sample

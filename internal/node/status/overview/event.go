@@ -23,8 +23,8 @@ type event struct {
 	tasks  []*affectedTask
 	// detectionTime is how long the node had been silent at time, or zero until a new owner has reported that.
 	detectionTime time.Duration
-	// isDelayed means that the event follows a time without a quorum, in which the outage may have begun.
-	isDelayed bool
+	// quorumLoss, if not nil, is the subject of kindDetached, or a time just before the event in which the outage may have begun.
+	quorumLoss *quorumLoss
 }
 
 // affectedTask is a task that an event has taken from its owner.
@@ -108,7 +108,10 @@ func (e *event) describeEvent(state *controlstate.State, now time.Duration) *fur
 	}
 	if outage := e.detectionTime + lastEndTime; outage >= time.Millisecond {
 		description.OutageMs = new(uint64(outage.Milliseconds()))
-		description.IsOutagePartial = !isMeasured || description.GetStrandedTaskCount() > 0 || e.isFailure() && (e.detectionTime == 0 || e.isDelayed)
+		description.IsOutagePartial = !isMeasured || description.GetStrandedTaskCount() > 0 || e.isFailure() && (e.detectionTime == 0 || e.quorumLoss != nil)
+	}
+	if e.quorumLoss != nil && (e.isFailure() || e.kind == kindDetached) {
+		description.QuorumLoss = e.quorumLoss.describeLoss()
 	}
 	return description
 }

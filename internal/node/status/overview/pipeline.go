@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"fmt"
 	"slices"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -64,6 +65,8 @@ func (s *Service) describeSampledTask(task inspectedTask) *furrowv1.TaskStatus {
 	row := DescribeTask(s.state, s.scheduler, task.Task)
 	switch {
 	case row.GetState() != "":
+	case task.isWithdrawn:
+		row.markUnreported(stateUnreachable, fmt.Sprintf("owner %q no longer runs it, and no new owner is recorded", row.GetNode()))
 	case task.state == stateUnreachable:
 		row.MarkUnanswered()
 	case task.state == stateUnknown:

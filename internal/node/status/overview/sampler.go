@@ -49,6 +49,9 @@ type taskSample struct {
 	queryTime             time.Duration
 	inputRate, outputRate float32
 	hasRates              bool
+	// reporter is the node that sent status. isWithdrawn means that a later report of that node lacks the task.
+	reporter    string
+	isWithdrawn bool
 }
 
 func newSampler(clock platform.Clock, state *controlstate.State, reporter Reporter) *sampler {
@@ -129,7 +132,7 @@ func (s *sampler) storeReport(name string, queryTime time.Duration, report *quer
 		if !exists || isSampled && (status.GetEpoch() < previous.status.GetEpoch() || queryTime <= previous.queryTime) {
 			continue
 		}
-		sample := taskSample{status: status, queryTime: queryTime}
+		sample := taskSample{status: status, queryTime: queryTime, reporter: name}
 		// Counts continue across owners, but are zero until an owner has recovered the log.
 		if interval := queryTime - previous.queryTime; previous.status.GetHasCounts() && status.GetHasCounts() && interval <= maxSampleAge {
 			sample.hasRates = true
@@ -137,6 +140,13 @@ func (s *sampler) storeReport(name string, queryTime time.Duration, report *quer
 			sample.outputRate = computeRate(previous.status.GetOutputCount(), status.GetOutputCount(), interval)
 		}
 		s.tasks[id] = sample
+	}
+	// Without a quorum, the record of a task still names an owner that has restarted.
+	for _, task := range s.state.TasksOwnedBy(name) {
+		if sample := s.tasks[task.ID]; report != nil && sample.reporter == name && sample.queryTime < queryTime {
+			sample.isWithdrawn = true
+			s.tasks[task.ID] = sample
+		}
 	}
 }
 

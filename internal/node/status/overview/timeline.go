@@ -14,11 +14,6 @@ const (
 	maxEventCount = 100
 	// moveMergeInterval joins the planned moves of one rebalancing step into one event.
 	moveMergeInterval = 2 * time.Second
-	// connectionCheckInterval is how often a timeline checks that it has a quorum. Only two consecutive failures count,
-	// because a new voter is not connected until its first polls are answered.
-	connectionCheckInterval = time.Second
-	// reconnectionPeriod is how long after the return of a quorum the failures of the time without one are still recorded.
-	reconnectionPeriod = 10 * time.Second
 )
 
 // The values of furrowv1.Event.Kind.
@@ -34,6 +29,7 @@ const (
 	kindStopping  = "stopping"
 	kindStopped   = "stopped"
 	kindMoved     = "moved"
+	kindDetached  = "detached"
 )
 
 // timeline derives events from the differences between successive records of the control state.
@@ -51,25 +47,14 @@ type timeline struct {
 	absentNodes   absentNodes
 	// departedNodes holds the Down nodes that were drained. Their absence is intended.
 	departedNodes map[string]bool
-	// Events before delayedUntil may have happened much earlier.
-	delayedUntil time.Duration
-	// wasDisconnected is the result of the last connection check. The time before the start counts as a failed one.
-	wasDisconnected bool
+	// lastLoss is nil until the first loss of the quorum.
+	lastLoss *quorumLoss
 }
 
 func newTimeline(env platform.Env, state *controlstate.State) *timeline {
-	t := &timeline{env: env, state: state, absentNodes: absentNodes{}, departedNodes: map[string]bool{}, wasDisconnected: true}
+	t := &timeline{env: env, state: state, absentNodes: absentNodes{}, departedNodes: map[string]bool{}}
 	t.recordChange(controlstate.Change{})
 	return t
-}
-
-func (t *timeline) watchConnection(control Control) {
-	t.env.Clock.AfterFunc(connectionCheckInterval, func() { t.watchConnection(control) })
-	isDisconnected := !control.IsConnected() && len(t.state.Pipelines()) > 0
-	if isDisconnected && t.wasDisconnected {
-		t.delayedUntil = t.env.Clock.Now() + reconnectionPeriod
-	}
-	t.wasDisconnected = isDisconnected
 }
 
 func (t *timeline) recordChange(change controlstate.Change) {
@@ -211,7 +196,7 @@ func (t *timeline) findCause(owner ident.Member, isFailover bool) *event {
 }
 
 func (t *timeline) addEvent(kind string, member ident.Member) *event {
-	added := &event{time: t.env.Clock.Now(), kind: kind, member: member, isDelayed: t.env.Clock.Now() < t.delayedUntil}
+	added := &event{time: t.env.Clock.Now(), kind: kind, member: member, quorumLoss: t.findRecentLoss()}
 	if len(t.events) == maxEventCount {
 		t.events = slices.Delete(t.events, 0, 1)
 	}

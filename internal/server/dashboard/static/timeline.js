@@ -8,7 +8,7 @@ const AXIS_Y = 44;
 const MIN_BAR_HEIGHT = 8;
 const MAX_BAR_HEIGHT = 40;
 
-const severities = { failed: "error", restarted: "warning", degraded: "warning", recovered: "good", joined: "good", rejoined: "good" };
+const severities = { failed: "error", detached: "error", restarted: "warning", degraded: "warning", recovered: "good", joined: "good", rejoined: "good" };
 const classifyEvent = (event) => severities[event.kind] ?? "accent";
 
 export function renderTimeline({ events = [], node }) {
@@ -36,7 +36,12 @@ function renderChart(events) {
     createSVGElement("text", { class: "note", y: AXIS_Y + 16, x: "100%", "text-anchor": "end" }, "now"));
 }
 
-const describeCause = ({ kind, node }) => (kind === "moved" ? `Planned move from ${node}` : `${node} ${kind}`);
+const formatLoss = ({ durationMs, isPartial }) => `${isPartial ? "at least " : ""}${formatDuration(durationMs)}`;
+
+function describeCause({ kind, node, quorumLoss }) {
+  if (kind === "moved") return `Planned move from ${node}`;
+  return kind === "detached" ? `${node} had no quorum for ${formatLoss(quorumLoss)}` : `${node} ${kind}`;
+}
 
 function renderNames(names = [], count) {
   const renderName = (name, index) => [" ", createElement("span", { class: "task-name" }, name, index + 1 < names.length && ",")];
@@ -52,7 +57,8 @@ function describeStranded({ strandedTaskCount, strandedTasks }) {
   return [`${formatQuantity(strandedTaskCount, "task")} without an owner:`, renderNames(strandedTasks, strandedTaskCount)];
 }
 
-function describeOutage({ outageMs, isOutagePartial }) {
+function describeOutage({ outageMs, isOutagePartial, quorumLoss }) {
+  if (quorumLoss) return `noticed only after ${formatLoss(quorumLoss)} without a quorum`;
   return outageMs ? `outage ${isOutagePartial ? "at least " : ""}${formatDuration(outageMs)}` : "outage unknown";
 }
 
