@@ -86,3 +86,33 @@ func (o SetOrphanedConsumer) encode() *controlstatepb.Operation {
 func decodeSetOrphanedConsumer(encoded *controlstatepb.SetOrphanedConsumer) SetOrphanedConsumer {
 	return SetOrphanedConsumer{Task: ident.TaskID(encoded.GetTask()), Consumer: encoded.GetConsumer(), IsDeleted: encoded.GetIsDeleted()}
 }
+
+// ReportDeadLetters records that a task has dead letters. An update that disabled them before
+// layout.InheritanceProtocolVersion has left no trace of them in the pipeline's record. It needs protocol version 4.
+type ReportDeadLetters struct{ Task ident.TaskID }
+
+func (o ReportDeadLetters) String() string {
+	return fmt.Sprintf("report the dead letters of task %s", o.Task)
+}
+
+func (o ReportDeadLetters) addKeys(keys *ConflictKeys) {
+	keys.addWrite(hashPipeline(o.Task.Pipeline()))
+}
+
+func (o ReportDeadLetters) apply(state *State) verdict {
+	pipeline, found := state.Pipeline(o.Task.Pipeline())
+	switch {
+	case !found:
+		return pipelineNotFound
+	case o.Task.StageIndex() >= len(pipeline.Spec.GetStages()) || pipeline.Revision == 1:
+		return invalidArgument
+	}
+	updated := *pipeline
+	updated.Layout = pipeline.GetGraph().AddDeadLetters(o.Task.StageIndex(), pipeline.Revision)
+	state.storePipeline(updated)
+	return succeeded
+}
+
+func (o ReportDeadLetters) encode() *controlstatepb.Operation {
+	return &controlstatepb.Operation{Kind: &controlstatepb.Operation_ReportDeadLetters{ReportDeadLetters: uint64(o.Task)}}
+}

@@ -68,6 +68,8 @@ func decodeOperation(encoded *controlstatepb.Operation) Operation {
 		return ReleaseTask{Task: ident.TaskID(kind.ReleaseTask), ResultCount: encoded.GetResultCount(), DeadLetterCount: encoded.GetDeadLetterCount()}
 	case *controlstatepb.Operation_ReportConsumers:
 		return decodeReportConsumers(kind.ReportConsumers)
+	case *controlstatepb.Operation_ReportDeadLetters:
+		return ReportDeadLetters{Task: ident.TaskID(kind.ReportDeadLetters)}
 	case *controlstatepb.Operation_SetOrphanedConsumer:
 		return decodeSetOrphanedConsumer(kind.SetOrphanedConsumer)
 	case *controlstatepb.Operation_EndTask:

@@ -163,6 +163,7 @@ type Operation struct {
 	//	*Operation_SetImport
 	//	*Operation_EndTask
 	//	*Operation_SetOrphanedConsumer
+	//	*Operation_ReportDeadLetters
 	//	*Operation_SetMinRevision
 	//	*Operation_SetDegraded
 	//	*Operation_SetRecovery
@@ -394,6 +395,15 @@ func (x *Operation) GetSetOrphanedConsumer() *SetOrphanedConsumer {
 	return nil
 }
 
+func (x *Operation) GetReportDeadLetters() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ReportDeadLetters); ok {
+			return x.ReportDeadLetters
+		}
+	}
+	return 0
+}
+
 func (x *Operation) GetSetMinRevision() *SetMinRevision {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_SetMinRevision); ok {
@@ -546,6 +556,10 @@ type Operation_SetOrphanedConsumer struct {
 	SetOrphanedConsumer *SetOrphanedConsumer `protobuf:"bytes,66,opt,name=set_orphaned_consumer,json=setOrphanedConsumer,proto3,oneof"`
 }
 
+type Operation_ReportDeadLetters struct {
+	ReportDeadLetters uint64 `protobuf:"fixed64,140,opt,name=report_dead_letters,json=reportDeadLetters,proto3,oneof"`
+}
+
 type Operation_SetMinRevision struct {
 	SetMinRevision *SetMinRevision `protobuf:"bytes,20,opt,name=set_min_revision,json=setMinRevision,proto3,oneof"`
 }
@@ -609,6 +623,8 @@ func (*Operation_SetImport) isOperation_Kind() {}
 func (*Operation_EndTask) isOperation_Kind() {}
 
 func (*Operation_SetOrphanedConsumer) isOperation_Kind() {}
+
+func (*Operation_ReportDeadLetters) isOperation_Kind() {}
 
 func (*Operation_SetMinRevision) isOperation_Kind() {}
 
@@ -2352,7 +2368,7 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2!.furrow.controlstate.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xaa\r\n" +
+	"\rrequest_epoch\x18\x04 \x01(\x04R\frequestEpoch\"\xdd\r\n" +
 	"\tOperation\x122\n" +
 	"\x04join\x18\x01 \x01(\v2\x1c.furrow.controlstate.v1.NodeH\x00R\x04join\x12@\n" +
 	"\tmark_down\x18\x02 \x01(\v2!.furrow.controlstate.v1.AdmissionH\x00R\bmarkDown\x12/\n" +
@@ -2377,7 +2393,8 @@ const file_furrow_controlstate_v1_controlstate_proto_rawDesc = "" +
 	"\n" +
 	"set_import\x18> \x01(\v2#.furrow.controlstate.v1.StateImportH\x00R\tsetImport\x12\x1b\n" +
 	"\bend_task\x18A \x01(\x06H\x00R\aendTask\x12a\n" +
-	"\x15set_orphaned_consumer\x18B \x01(\v2+.furrow.controlstate.v1.SetOrphanedConsumerH\x00R\x13setOrphanedConsumer\x12R\n" +
+	"\x15set_orphaned_consumer\x18B \x01(\v2+.furrow.controlstate.v1.SetOrphanedConsumerH\x00R\x13setOrphanedConsumer\x121\n" +
+	"\x13report_dead_letters\x18\x8c\x01 \x01(\x06H\x00R\x11reportDeadLetters\x12R\n" +
 	"\x10set_min_revision\x18\x14 \x01(\v2&.furrow.controlstate.v1.SetMinRevisionH\x00R\x0esetMinRevision\x12H\n" +
 	"\fset_degraded\x18\x1e \x01(\v2#.furrow.controlstate.v1.SetDegradedH\x00R\vsetDegraded\x12H\n" +
 	"\fset_recovery\x18( \x01(\v2#.furrow.controlstate.v1.SetRecoveryH\x00R\vsetRecovery\x12<\n" +
@@ -2687,6 +2704,7 @@ func file_furrow_controlstate_v1_controlstate_proto_init() {
 		(*Operation_SetImport)(nil),
 		(*Operation_EndTask)(nil),
 		(*Operation_SetOrphanedConsumer)(nil),
+		(*Operation_ReportDeadLetters)(nil),
 		(*Operation_SetMinRevision)(nil),
 		(*Operation_SetDegraded)(nil),
 		(*Operation_SetRecovery)(nil),

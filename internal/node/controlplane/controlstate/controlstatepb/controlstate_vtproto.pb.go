@@ -687,6 +687,21 @@ func (m *Operation_SetFadeTimeoutMs) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
+func (m *Operation_ReportDeadLetters) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_ReportDeadLetters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReportDeadLetters))
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0xe1
+	return len(dAtA) - i, nil
+}
 func (m *SetSpoolDisk) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2900,6 +2915,15 @@ func (m *Operation_SetFadeTimeoutMs) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.SetFadeTimeoutMs))
 	return n
 }
+func (m *Operation_ReportDeadLetters) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *SetSpoolDisk) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4896,6 +4920,17 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &Operation_SetFadeTimeoutMs{SetFadeTimeoutMs: v}
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportDeadLetters", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Kind = &Operation_ReportDeadLetters{ReportDeadLetters: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -26,6 +27,14 @@ func (g Graph) HasDeadLetters(stageIndex int) bool {
 		}
 	}
 	return false
+}
+
+// AddDeadLetters returns the history in which a stage has had dead letters. A first history gets the version that the update
+// to revision would have given it.
+func (g Graph) AddDeadLetters(stageIndex int, revision uint64) *controlstatepb.Layout {
+	history := proto.CloneOf(g.Layout)
+	history.Stages[stageIndex].HadDeadLetters, history.Version = true, cmp.Or(history.Version, 2*revision)
+	return history
 }
 
 func (g Graph) haveSameName(firstIndex, secondIndex int) bool {
