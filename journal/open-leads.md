@@ -6,8 +6,6 @@
 
 - On a starved host, one run of `field_half` on `005bf5f` [reported P1](decisions/fault-scenarios.md#the-last-code) for a step that ran again. It is not traced, so its cause may remain. All messages arrived.
 - A forced recovery that undoes both the deletion of a task and its first witness set may create its log anew (LOSS-46). No surviving record shows that the task has run.
-- The new owner of a removed task accepts a new consumer while its predecessor's release may be under way. If the stage is added again within
-  about a second, it may not inherit that consumer (LOSS-48).
 - Three idle Python consumers had too low a `missed_count` across many updates, two of them without faults. `fetch` keeps the largest count of any
   response, which may be the cause (WRONG-36).
 - A data directory into which only earlier releases have written the WAL files of two is not refused (LOSS-47). With such a mix, a node had lost its votes

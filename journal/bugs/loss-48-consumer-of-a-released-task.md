@@ -10,7 +10,8 @@
   their outputs are deleted before they have subscribed. The client subscribes to the new tasks if there are any.
 - **Rejected:** refusing for as long as the task is released. A new consumer could then never read the results that another partition still holds.
 - **Cost:** the first subscription to a removed stage can be refused for about a second per partition, or until the quorum returns.
-- **Not reproduced:** by reading, a new owner accepts the consumer until its own check for the release has committed, while the previous owner's
-  release may be under way. A loss would also need the stage to be added again before the orphan record commits.
+- **After a move:** a new owner accepted the consumer until its own check for the release had committed, while the previous owner's release was under way. In the
+  simulator, a stage that was added again at once then lost that consumer. An owner that adopts an ended log whose outputs are all acknowledged now counts the task as released
+  (`TestNewOwnerOfAReleasedTaskAcceptsOnlyAConsumerThatIsInherited`). Logging the release was rejected, because an owner of `bbb3013` does not log it.
 - **Test:** `TestFirstFetchOfARemovedStageSucceedsOnlyIfTheConsumerIsInherited`, `TestFirstFetchOfARemovedStageReadsTheResultsOfItsUnreleasedPartition`,
   `TestConsumerThatStopsAtTheEndFailsIfItsStageIsDeletedBeforeItHasCursors`. On real processes, the same steps now end with `NOT_FOUND`.

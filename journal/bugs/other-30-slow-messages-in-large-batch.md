@@ -1,4 +1,4 @@
-# OTHER-30 (open): a batch that fast steps have sized delays the outputs of slow messages
+# OTHER-30: a batch that fast steps have sized delays the outputs of slow messages
 
 - **Found by** an independent model tester of the timer fixes, on real processes.
 - **Symptom.** After a few fast steps, a stateful Python task ran 50 messages of 0.5 s as one batch, so that their outputs left together after 25 s.
@@ -12,4 +12,16 @@
 - **Regression.** At first, any pause counted. An independent model tester found that this halved the rate of a producer that waits for each reply (`TestRequestsOfAWaitingProducerNeedOneChecksumEach`).
 - **What remains.** Slow messages that follow fast ones without such a pause, as on `005bf5f`. A subprocess receives a batch in one request, and the protocol cannot end it early.
   Short requests would cost every fast task a round trip for each few steps.
-- **Tests.** `TestFastStepsDoNotDelayTheOutputsOfSlowMessages`. `TestFastMessagesDoNotDelayTheOutputsOfSlowOnesInTheSameBacklog` is an expected failure.
+- **Tests.** `TestFastStepsDoNotDelayTheOutputsOfSlowMessages`. `TestFastMessagesDoNotDelayTheOutputsOfSlowOnesInTheSameBacklog` was an expected failure.
+
+## Fix
+
+A batch has a limit: 0.1 s, or twice its target duration if a slow checksum makes that longer, and 1 MiB of results. The step that reaches it ends the batch
+and gets its checksum, and the remaining messages return to the selector, behind the timers that have expired. Subprocess protocol 4 carries the limit and a flag in each result.
+A program of version 3 gets 16 steps in a request, and the node applies the limit between requests. The rule for idle tasks is gone.
+
+- **Result.** In the simulator, the longest gap between the outputs of 50 messages of 0.5 s is below 1 s. It was 25 s.
+- **Rejected.** Two requests in flight for version 3 would hide the round trip, but a keyed task reads its entries from the same socket.
+- **Backlog.** The messages of a batch had left the inbox, so a task that ran 300 of them showed "no backlog". Skipped messages now count.
+- **Tests.** Both tests above, now with handlers that take virtual time (`executor.SimulateWork`), `TestSkippedMessagesCountAsBacklogAndDelayNoTimer`, `TestTaskEndsABatchAtItsLimit`
+  and `TestBatchOfATaskOfVersion3EndsBetweenTwoRequests`.

@@ -1,4 +1,4 @@
-# OTHER-32 (open): dead letters that an earlier release has disabled stay unreadable after the upgrade
+# OTHER-32: dead letters that an earlier release has disabled stay unreadable after the upgrade
 
 - **Found by** an independent model tester of the operator's tools, on real processes. It is the remainder of LOSS-20.
 - **Symptom.** On `005bf5f`, a stage with unread dead letters was updated to `on_failure: stop`. After the upgrade, the pipeline stayed
@@ -8,6 +8,6 @@
   update, only the logs of the tasks show that the stage had dead letters.
 - **Rejected, by reading.** Offering dead letters for every stage of a pipeline that was updated before protocol version 3. A consumer must register with each
   task that offers them, so `consume --dead-letters` of such pipelines would fail while any stage is unplaced or out of range.
-- **Left to try.** A task that retains dead letters could set `HadDeadLetters` with a new command. That would create a layout without a new revision, which tasks
-  and streams do not expect. The update that is the workaround has the same effect.
-- **Test.** `TestDeadLettersThatAnEarlierProtocolDisabledStayReadable` is an expected failure.
+- **Fix.** From protocol 4, the owner of a task that has logged a dead letter proposes `ReportDeadLetters` if the pipeline's record shows none. A pipeline without a layout gets the one
+  that its last update would have had under protocol 3, so tasks and streams see nothing new.
+- **Test.** `TestDeadLettersThatAnEarlierProtocolDisabledStayReadable`, which now runs on a simulated cluster.

@@ -83,3 +83,22 @@ Logging the attempt at once instead would stop a task with `max_attempts: 1` bef
 
 **What remains** (`TestDivergenceInABatchWithoutItsLastStepIsDetected`, an expected failure). The task's first node-dependent change since its checkpoint must lie in the failed step's batch, and the task must
 move before its next checksum or checkpoint. The same holds for a batch above 2 MiB that a failover cuts short.
+
+## Closed: every batch with effects has a checksum
+
+Correctness now precedes the rate of large states. The three gaps above are closed as follows.
+
+| Gap | Fix | Cost |
+| --- | --- | --- |
+| Slow checksums and short timers | No exemption. | The column "Every batch" above, except that a batch may now run for as long as its checksum if that exceeds 4 s. |
+| A batch above 2 MiB | A batch ends at 1 MiB of results ([OTHER-30](other-30-slow-messages-in-large-batch.md)), and is always one record. | None measured: `TestUnexpectedlyLargeBatchDeliversItsOutputsStepByStep` passes unchanged. |
+| A failed step | The completed steps are withheld. The next instance replays them; if it repeats their effects, they commit with its checksum. Otherwise they run as new steps. The failed attempt is kept in memory, and logged after them. | One more restart. Only a task with `record` or varying payloads repeats first runs. |
+
+That answers both objections to the failed attempt above: a deterministic task runs each good message once, and the bad one `max_attempts` times (`TestFailedStepRepeatsNoFirstRunOfADeterministicTask`).
+A task that declares checksums but returns none commits each further step with a snapshot.
+
+**Rejected.** Logging the outputs of the replay instead of the first run: a task may skip its payloads when `is_replay` is set. A snapshot for every step of a task that declares no
+checksum: it would cost every Go task with custom snapshots most of its rate, and `task.Checksummer` is the documented way to get the check.
+
+**Tests.** `TestEveryBatchWithEffectsHasAChecksum`, `TestDivergenceInABatchWithoutItsLastStepIsDetected`, `TestStepsWithoutAChecksumDoNotDivergeDespiteVaryingPayloads`,
+`TestFailoverWithinABacklogOfSixMegabytesHidesNoDivergence`. The rules for steps after the last checksum remain for stored logs.

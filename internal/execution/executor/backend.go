@@ -18,7 +18,7 @@ type Backend interface {
 	Start() (Traits, error)
 	Restore(snapshot io.Reader, size int) error
 	// Process runs steps in order and reports the result of each as soon as it is known. It stops at the first error,
-	// its own or that of report.
+	// its own or that of report, and after a result with EndsBatch.
 	Process(steps []Step, report func(Result) error) error
 	// Snapshot writes the task's state. If needsRestore, the next call must be Restore with that snapshot.
 	Snapshot(w io.Writer) (needsRestore bool, err error)

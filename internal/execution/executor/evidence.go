@@ -18,22 +18,8 @@ const (
 // maxStepChecksumBytes bounds Backend.ComputeChecksum. A larger state needs an inspection.
 const maxStepChecksumBytes = 1 << 20
 
-// A state whose inspection takes more than maxInspectionDelay gets only one checksum per snapshot.
+// A state whose inspection takes more than maxInspectionDelay gets no optional checksum.
 const maxInspectionDelay = time.Second
-
-// Each batch with effects waits for an inspection of up to maxRoutineInspectionDelay, and for one of up to
-// maxInspectionDelay if the task's effects are known not to confirm a replay.
-const maxRoutineInspectionDelay = 100 * time.Millisecond
-
-// A timer that another timer has set cannot share its checksum. That checksum is required only if it takes at most
-// minTimerChecksumTime plus 1/timerDelayDivisor of the timer's delay.
-const (
-	minTimerChecksumTime = 200 * time.Microsecond
-	timerDelayDivisor    = 8
-)
-
-// maxTimerBatchTime ends a batch of timers that are slower than those which determined its size.
-const maxTimerBatchTime = 2 * time.Second
 
 // Inspection describes a replayed state of any size.
 type Inspection struct {
@@ -59,6 +45,9 @@ type Evidence struct {
 	HasAddressOrder bool
 	// ChecksumDuration is the time that StateChecksum took. It is not logged.
 	ChecksumDuration time.Duration
+	// HasUncoveredEffects means that the task has checksums, and that none covers the effects up to this step. They
+	// must not commit with the step as the last of its batch. It is not logged.
+	HasUncoveredEffects bool
 }
 
 // evidenceBackend adds Evidence to the results of a stateful task.
@@ -69,22 +58,16 @@ type evidenceBackend struct {
 	traits               Traits
 	nextChecksumTime     time.Time
 	lastChecksumDuration time.Duration
-	// expectedChecksumDuration is the shorter of the last two durations, so that one pause of the process exempts no batch.
-	expectedChecksumDuration time.Duration
-	snapshotCount            uint32
+	snapshotCount        uint32
 	// extendTimeout gives the running batch time for an inspection.
 	extendTimeout func()
 	// isLarge means that the last checksum needed an inspection.
 	isLarge bool
-	// A checksum follows the first outputs of each instance and after each snapshot, whatever it costs. It shows a replay
-	// whether other payloads, such as those with a host name, come from another state.
-	hasUncoveredOutputs, hasCoveredOutputs bool
-	// hasUncoveredEffects means that a step since the last checksum has had effects, and has set no short timer.
+	// hasUncoveredEffects means that a step since the last checksum has had effects. Its batch then ends with a checksum,
+	// whatever that costs: nothing else shows a replay whether other payloads come from another state.
 	hasUncoveredEffects bool
 	// isUnconfirmed means that a replayed step has had other effects or recorded values since the last matching checksum.
 	isUnconfirmed bool
-	// hasUnconfirmableEffects means that any step of this instance has had recorded values, or other effects in replay.
-	hasUnconfirmableEffects bool
 }
 
 func (b *evidenceBackend) Start() (_ Traits, err error) {
@@ -95,7 +78,7 @@ func (b *evidenceBackend) Start() (_ Traits, err error) {
 // takeSnapshot returns a buffer that the caller must close, or an error.
 func (b *evidenceBackend) takeSnapshot() (*SnapshotBuffer, error) {
 	buffer := &SnapshotBuffer{directory: b.snapshotDirectory}
-	b.hasUncoveredOutputs, b.hasCoveredOutputs = false, false
+	b.hasUncoveredEffects = false
 	needsRestore, err := b.Snapshot(buffer)
 	if err = cmp.Or(buffer.sizeError, err); err == nil && needsRestore {
 		err = b.Restore(io.NewSectionReader(buffer, 0, int64(buffer.Size())), buffer.Size())
@@ -130,14 +113,14 @@ func (b *evidenceBackend) Process(steps []Step, report func(Result) error) error
 }
 
 // processTimers runs the new steps of a batch of several timers one at a time, because each may set or cancel
-// the timer of a later one, which is then skipped. So are all after maxTimerBatchTime. It returns the steps of any other batch.
+// the timer of a later one, which is then skipped. So are all after the end of the budget. It returns the steps of any other batch.
 func (b *evidenceBackend) processTimers(steps []Step, report func(Result) error) (remaining []Step, _ error) {
 	if len(steps) < 2 || steps[0].IsReplay || steps[1].Message.Timer == "" {
 		return steps, nil
 	}
-	changedNames, deadline, hasTimedOut := map[string]bool{}, b.now().Add(maxTimerBatchTime), false
+	changedNames, hasEnded := map[string]bool{}, false
 	isPending := func(step Step) bool {
-		return !hasTimedOut && (step.Message.Key != "" || !changedNames[step.Message.Timer])
+		return !hasEnded && (step.Message.Key != "" || !changedNames[step.Message.Timer])
 	}
 	for index, step := range steps {
 		var err error
@@ -146,7 +129,7 @@ func (b *evidenceBackend) processTimers(steps []Step, report func(Result) error)
 				for _, change := range result.Timers {
 					changedNames[change.Name] = true
 				}
-				hasTimedOut = b.now().After(deadline)
+				hasEnded = result.EndsBatch
 				return !slices.ContainsFunc(steps[index+1:], isPending)
 			}, report)
 		} else {
@@ -165,7 +148,7 @@ func (b *evidenceBackend) selectChecksumIndex(steps []Step) int {
 	if index >= 0 && !steps[index].IsReplay && !steps[index].HasSnapshot {
 		return index
 	}
-	for index >= 0 && steps[index].Logged.StateChecksum == 0 {
+	for index >= 0 && steps[index].Logged.StateChecksum == 0 && !steps[index].NeedsChecksum {
 		index--
 	}
 	return index
@@ -186,38 +169,23 @@ func (b *evidenceBackend) processRange(steps []Step, needsChecksum func(Result) 
 		b.snapshotCount = 0
 		step := &steps[len(steps)-remainingCount]
 		if !step.IsReplay {
-			b.hasUncoveredOutputs = b.hasUncoveredOutputs || len(result.Outputs) > 0
-			b.hasUncoveredEffects = b.hasUncoveredEffects ||
-				countEffects(result) > 0 && (step.Message.Timer == "" || !slices.ContainsFunc(result.Timers, b.isShortTimer))
+			b.hasUncoveredEffects = b.hasUncoveredEffects || countEffects(result) > 0
 		} else if len(step.Records) > 0 || result.Evidence.EffectsChecksum != step.Logged.EffectsChecksum {
 			b.isUnconfirmed = true
 		}
-		b.hasUnconfirmableEffects = b.hasUnconfirmableEffects || b.isUnconfirmed || len(result.Records) > 0
-		if remainingCount--; remainingCount == 0 && needsChecksum(result) && (step.IsReplay || b.isChecksumDue()) {
+		if remainingCount--; (remainingCount == 0 || result.EndsBatch) && needsChecksum(result) && (step.IsReplay || b.isChecksumDue()) {
 			if err := b.addStateChecksum(step, &result.Evidence); err != nil {
 				return err
 			}
 		}
+		result.Evidence.HasUncoveredEffects = b.hasUncoveredEffects && b.traits.Runtime != "" && !step.HasSnapshot
 		return report(result)
 	})
 }
 
-// isShortTimer reports whether a checksum before each such timer would noticeably lower the rate of a series of them.
-func (b *evidenceBackend) isShortTimer(change TimerChange) bool {
-	return !change.IsCanceled && b.expectedChecksumDuration > minTimerChecksumTime+max(0, change.Delay)/timerDelayDivisor
-}
-
-func (b *evidenceBackend) isChecksumRequired() bool {
-	maxDelay := maxInspectionDelay
-	if b.isLarge && !b.hasUnconfirmableEffects {
-		maxDelay = maxRoutineInspectionDelay
-	}
-	return b.hasUncoveredEffects && b.expectedChecksumDuration <= maxDelay
-}
-
 func (b *evidenceBackend) isChecksumDue() bool {
 	isSlow := b.isLarge && b.lastChecksumDuration > maxInspectionDelay
-	return b.isChecksumRequired() || b.hasUncoveredOutputs && !b.hasCoveredOutputs || !isSlow && !b.now().Before(b.nextChecksumTime)
+	return b.hasUncoveredEffects || !isSlow && !b.now().Before(b.nextChecksumTime)
 }
 
 // addStateChecksum completes the evidence of step. A replay inspects a large state only if its effects do not confirm it.
@@ -226,11 +194,11 @@ func (b *evidenceBackend) addStateChecksum(step *Step, evidence *Evidence) (err 
 		evidence.StateChecksum, err = b.ComputePartialChecksum()
 		return err
 	}
-	startTime, isRequired := b.now(), b.isChecksumRequired()
+	startTime, isRequired := b.now(), b.hasUncoveredEffects || step.NeedsChecksum
 	evidence.StateChecksum, err = b.ComputeChecksum()
 	b.isLarge = err == nil && evidence.StateChecksum == 0 && b.traits.Runtime != ""
-	if b.isLarge && step.IsReplay && !b.isUnconfirmed {
-		return nil // This duration does not predict that of an inspection.
+	if b.isLarge && step.IsReplay && !b.isUnconfirmed && !step.NeedsChecksum {
+		return nil
 	}
 	if b.isLarge {
 		b.extendTimeout()
@@ -238,12 +206,10 @@ func (b *evidenceBackend) addStateChecksum(step *Step, evidence *Evidence) (err 
 		inspection, err = b.InspectState()
 		evidence.StateChecksum, evidence.HasAddressOrder = inspection.Checksum, inspection.HasAddressOrder
 	}
-	b.hasCoveredOutputs = b.hasCoveredOutputs || b.hasUncoveredOutputs
-	b.hasUncoveredOutputs, b.hasUncoveredEffects = false, false
+	b.hasUncoveredEffects = b.hasUncoveredEffects && evidence.StateChecksum == 0
 	if evidence.ChecksumDuration = b.now().Sub(startTime); !isRequired {
 		b.chargeChecksumTime(startTime, evidence.ChecksumDuration)
 	}
-	b.expectedChecksumDuration = min(evidence.ChecksumDuration, cmp.Or(b.lastChecksumDuration, evidence.ChecksumDuration))
 	b.lastChecksumDuration = evidence.ChecksumDuration
 	b.isUnconfirmed = b.isUnconfirmed && evidence.StateChecksum != step.Logged.StateChecksum
 	return err

@@ -29,23 +29,22 @@ func collectResults(t *testing.T, backend *evidenceBackend, steps ...Step) (resu
 	return results
 }
 
-func TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow(t *testing.T) {
+func TestEveryBatchWithEffectsHasAChecksum(t *testing.T) {
 	const batchCount = 100
 	for name, test := range map[string]struct {
 		checksumDuration, timerDelay                time.Duration
 		isLarge, isTimer, usesRecord, replayDiffers bool
-		isExempt                                    bool
 	}{
 		"small state":                     {checksumDuration: 500 * time.Millisecond},
 		"large state":                     {checksumDuration: 20 * time.Millisecond, isLarge: true},
-		"slow inspection":                 {checksumDuration: 500 * time.Millisecond, isLarge: true, isExempt: true},
+		"slow inspection":                 {checksumDuration: 500 * time.Millisecond, isLarge: true},
 		"slow inspection and record":      {checksumDuration: 500 * time.Millisecond, isLarge: true, usesRecord: true},
 		"slow inspection, other payloads": {checksumDuration: 500 * time.Millisecond, isLarge: true, replayDiffers: true},
-		"inspection above 1 s":            {checksumDuration: 2 * time.Second, isLarge: true, usesRecord: true, isExempt: true},
+		"inspection above 1 s":            {checksumDuration: 2 * time.Second, isLarge: true, usesRecord: true},
 		"timer":                           {checksumDuration: 20 * time.Millisecond, isTimer: true},
 		"periodic timer":                  {checksumDuration: 20 * time.Millisecond, isTimer: true, timerDelay: time.Second},
 		"short timer and fast checksum":   {checksumDuration: 100 * time.Microsecond, isTimer: true, timerDelay: time.Nanosecond},
-		"short timer":                     {checksumDuration: 20 * time.Millisecond, isTimer: true, timerDelay: time.Millisecond, isExempt: true},
+		"short timer":                     {checksumDuration: 20 * time.Millisecond, isTimer: true, timerDelay: time.Millisecond},
 	} {
 		backend := startEvidenceBackend(t, &test.checksumDuration, task.Stateful(func(ctx task.Context, state *[]byte, _ task.Message) (err error) {
 			if test.isLarge && *state == nil {
@@ -74,11 +73,7 @@ func TestEveryBatchWithOutputsHasAChecksumUnlessThatIsTooSlow(t *testing.T) {
 				require.Equal(t, test.checksumDuration, evidence.ChecksumDuration, name)
 			}
 		}
-		if test.isExempt {
-			require.Less(t, checksumCount, batchCount/4, name)
-		} else {
-			require.Equal(t, batchCount, checksumCount, name)
-		}
+		require.Equal(t, batchCount, checksumCount, name)
 	}
 }
 
@@ -119,14 +114,15 @@ func TestBatchOfSlowTimersEndsWithAChecksumAtItsTimeout(t *testing.T) {
 	var checksumDuration time.Duration
 	backend := startEvidenceBackend(t, &checksumDuration, task.Stateful(func(ctx task.Context, _ *int, message task.Message) error {
 		if message.Timer == "slow" {
-			checksumDuration = 2 * maxTimerBatchTime // The clock advances by this at its next reading.
+			checksumDuration = 2 * time.Second // The clock advances by this at its next reading.
 		}
 		ctx.Emit("", nil)
 		return nil
 	}))
 	var steps []Step
+	budget := StartBudget(BatchLimit{Duration: time.Second, ByteCount: 1 << 20}, backend.now)
 	for _, name := range []string{"fast", "slow", "third", "fourth"} {
-		steps = append(steps, Step{Message: task.Message{Timer: name}})
+		steps = append(steps, Step{Message: task.Message{Timer: name}, Budget: budget})
 	}
 	var skipped, checksummed []bool
 	for _, result := range collectResults(t, backend, steps...) {

@@ -54,7 +54,7 @@ type Instance interface {
 	Restore(snapshot StoredSnapshot, done func(error))
 	// Process runs steps in order. If one fails, panics, ends the task's process or exceeds the stage's timeout,
 	// results has the steps before it, and err describes the failure. Unless it is replayed, a batch with several
-	// timers must have no message, and the task must be stateful.
+	// timers must have no message, and the task must be stateful. The Limit of the first step applies to the batch.
 	Process(steps []Step, done func(results []Result, err error))
 	// Snapshot passes done the task's state, which done must close unless there is an error.
 	Snapshot(done func(snapshot *SnapshotBuffer, err error))
@@ -75,6 +75,12 @@ type Step struct {
 	Ballot uint64
 	// HasSnapshot means that the step commits with a snapshot, and is never replayed.
 	HasSnapshot bool
+	// NeedsChecksum makes a replay compute the state checksum after the step, although Logged has none.
+	NeedsChecksum bool
+	// Limit must be zero in replay. An Instance derives Budget from it.
+	Limit BatchLimit
+	// Budget is, for a Backend, what remains of the batch's Limit.
+	Budget *Budget
 	// Readers names the stages to which the step may emit. They can change while the instance runs.
 	Readers []string
 	// Records holds, in replay, the Records of the step's logged Result.
@@ -85,6 +91,9 @@ type Step struct {
 	Store EntryStore
 	// Entries is, for a Backend, the state of a keyed task after all the steps that it has reported.
 	Entries EntryReader
+
+	// addSimulatedTime is nil outside the simulator.
+	addSimulatedTime func(time.Duration)
 }
 
 // Result is the effect of one step. That of a replayed step has only Evidence and the keys of Outputs.
@@ -96,8 +105,10 @@ type Result struct {
 	Writes   []EntryWrite
 	Evidence Evidence
 	// IsSkipped means that the step has not run, because an earlier step of its batch has set or canceled its timer,
-	// or because the batch has taken too long. In the second case, the timer is still pending.
+	// or because the batch has reached its limit. In the second case, its input is still pending.
 	IsSkipped bool
+	// EndsBatch means that the step has exhausted its Budget, and that the Backend runs no later one.
+	EndsBatch bool
 }
 
 // Output is an emitted message. The executor has checked its size and its stage.

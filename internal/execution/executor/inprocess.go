@@ -75,7 +75,8 @@ func (b *inProcessBackend) Process(steps []Step, report func(Result) error) (err
 		if err := ctx.getError(); err != nil {
 			return err
 		}
-		if err := report(ctx.result); err != nil {
+		ctx.result.EndsBatch = ctx.step.Budget.AddResult(ctx.step, ctx.result)
+		if err := report(ctx.result); err != nil || ctx.result.EndsBatch {
 			return err
 		}
 	}

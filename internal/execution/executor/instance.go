@@ -22,6 +22,8 @@ type dispatcher interface {
 	startWatchdog(expire func(error)) watchdog
 	// getTime measures the duration of calls.
 	getTime() time.Time
+	// getTimeSimulator returns a function that lengthens the running call, or nil if calls take real time.
+	getTimeSimulator() func(time.Duration)
 }
 
 // watchdog times one call of task code. extend restarts it with the longer timeout of an inspection.
@@ -135,10 +137,13 @@ func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([
 	collector := &resultCollector{results: make([]Result, 0, len(steps))}
 	finish := func(err error) (hasFailed bool) {
 		results, isFirst := collector.takeResults()
-		if len(results) == len(steps) { // A timeout after the last result has no step to fail.
+		if len(results) == len(steps) || len(results) > 0 && results[len(results)-1].EndsBatch { // A timeout after the last result has no step to fail.
 			err = nil
 		}
 		if isFirst {
+			for err == nil && len(results) < len(steps) {
+				results = append(results, Result{IsSkipped: true})
+			}
 			i.postCallback(func() { done(results, err) })
 		}
 		return isFirst && err != nil
@@ -156,6 +161,14 @@ func (i *instance) processBatch(steps []Step, callOnLoop loopCaller, done func([
 		for index := range steps {
 			steps[index].Entries = &entries
 		}
+	}
+	var budget *Budget
+	addSimulatedTime := i.dispatcher.getTimeSimulator()
+	for index := range steps {
+		if index == 0 {
+			budget = StartBudget(steps[0].Limit, i.dispatcher.getTime)
+		}
+		steps[index].Budget, steps[index].addSimulatedTime = budget, addSimulatedTime
 	}
 	var usage batchUsage
 	reportedCount := 0

@@ -47,7 +47,7 @@ func (w *worker) runWithLoopCaller(closed <-chan struct{}, call func(loopCaller)
 }
 
 // runWithLoopCaller runs call as a coroutine, which alternates with the event loop deterministically.
-func (l *simulatedLauncher) runWithLoopCaller(closed <-chan struct{}, call func(loopCaller)) {
+func (l *simulatedDispatcher) runWithLoopCaller(closed <-chan struct{}, call func(loopCaller)) {
 	var resume func() (struct{}, bool)
 	resume, _ = iter.Pull(func(suspend func(struct{}) bool) {
 		call(func(request func(done func())) error {

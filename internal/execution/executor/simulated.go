@@ -25,16 +25,37 @@ type simulatedLauncher struct {
 }
 
 func (l *simulatedLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(Traits, error)) Instance {
-	return startInstance(l, l.newBackend(id, pipeline), os.TempDir(), ready)
+	return startInstance(&simulatedDispatcher{clock: l.clock}, l.newBackend(id, pipeline), os.TempDir(), ready)
 }
 
-func (l *simulatedLauncher) runInOrder(call func()) { l.clock.AfterFunc(0, call) }
-func (l *simulatedLauncher) runOnLoop(callback func()) {
-	l.clock.AfterFunc(simulatedCallTime, callback)
+// SimulateWork makes the step of ctx take duration of virtual time. It has no effect outside a simulated Launcher.
+func SimulateWork(ctx task.Context, duration time.Duration) {
+	if context, isStepContext := ctx.(*stepContext); isStepContext && context.step.addSimulatedTime != nil {
+		context.step.addSimulatedTime(duration)
+	}
 }
 
-func (l *simulatedLauncher) getTime() time.Time { return time.Unix(0, int64(l.clock.Now())) }
+type simulatedDispatcher struct {
+	clock platform.Clock
+	// workTime is the sum of SimulateWork in the running call.
+	workTime time.Duration
+}
 
-func (*simulatedLauncher) startWatchdog(func(error)) watchdog {
+func (l *simulatedDispatcher) runInOrder(call func()) { l.clock.AfterFunc(0, call) }
+
+func (l *simulatedDispatcher) runOnLoop(callback func()) {
+	l.clock.AfterFunc(simulatedCallTime+l.workTime, callback)
+	l.workTime = 0
+}
+
+func (l *simulatedDispatcher) getTime() time.Time {
+	return time.Unix(0, int64(l.clock.Now()+l.workTime))
+}
+
+func (l *simulatedDispatcher) getTimeSimulator() func(time.Duration) {
+	return func(duration time.Duration) { l.workTime += duration }
+}
+
+func (*simulatedDispatcher) startWatchdog(func(error)) watchdog {
 	return watchdog{func() {}, func() {}, func() {}}
 }

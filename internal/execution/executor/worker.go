@@ -47,6 +47,8 @@ func (w *worker) runOnLoop(callback func()) { w.post(callback) }
 
 func (*worker) getTime() time.Time { return time.Now() }
 
+func (*worker) getTimeSimulator() func(time.Duration) { return nil }
+
 func (w *worker) runInOrder(call func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

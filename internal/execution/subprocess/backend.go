@@ -179,14 +179,15 @@ func (b *backend) Process(steps []executor.Step, report func(executor.Result) er
 	if _, isDisconnected := b.process.pollSocket(); isDisconnected {
 		return fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, b.process.explainDisconnection())
 	}
-	// Without step numbers, a surplus result is recognizable only while no other one is expected.
 	stepsPerRequest := len(steps)
-	if b.version < numberedVersion {
+	if b.version < numberedVersion { // Without step numbers, a surplus result is recognizable only while no other one is expected.
 		stepsPerRequest = 1
+	} else if b.version < limitVersion && len(steps) > 0 && steps[0].Budget != nil {
+		stepsPerRequest = maxUnlimitedSteps
 	}
 	for index := range steps {
 		if index%stepsPerRequest == 0 {
-			if err := b.sendSteps(steps[index : index+stepsPerRequest]); err != nil {
+			if err := b.sendSteps(steps[index:min(index+stepsPerRequest, len(steps))]); err != nil {
 				return err
 			}
 		}
@@ -197,7 +198,10 @@ func (b *backend) Process(steps []executor.Step, report func(executor.Result) er
 		if err != nil {
 			return err
 		}
-		if err := report(result); err != nil {
+		if isExhausted := steps[index].Budget.AddResult(&steps[index], result); b.version < limitVersion {
+			result.EndsBatch = isExhausted && (index+1)%stepsPerRequest == 0
+		}
+		if err := report(result); err != nil || result.EndsBatch {
 			return err
 		}
 	}
@@ -209,7 +213,7 @@ func (b *backend) sendSteps(steps []executor.Step) error {
 		_, err := b.readReply(frameResult, maxResultBytes)
 		return fmt.Errorf("%w: %w", executor.ErrEndedWhileIdle, cmp.Or(err, errSurplusResult))
 	}
-	if err := writeFrame(b.process.socket, frameProcess, encodeSteps(steps)); err != nil {
+	if err := writeFrame(b.process.socket, frameProcess, encodeSteps(b.version, steps)); err != nil {
 		return b.process.explainDisconnection()
 	}
 	return nil
@@ -240,7 +244,13 @@ func (b *backend) readResult(step *executor.Step) (executor.Result, error) {
 	if hasSurplus {
 		return executor.Result{}, errSurplusResult
 	}
-	return decodeResult(d, b.traits.IsKeyed)
+	endsBatch := b.version >= limitVersion && d.readBool()
+	if endsBatch && step.Budget == nil {
+		return executor.Result{}, fmt.Errorf("%w: the task has ended a batch that has no limit", errProtocol)
+	}
+	result, err := decodeResult(d, b.traits.IsKeyed)
+	result.EndsBatch = endsBatch
+	return result, err
 }
 
 func (b *backend) sendRequest(requestType byte, body []byte, replyType byte) ([]byte, error) {

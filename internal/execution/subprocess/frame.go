@@ -13,10 +13,14 @@ import (
 const (
 	// The Start request has startVersion. The task's reply selects a version up to protocolVersion.
 	startVersion    = 1
-	protocolVersion = 3
+	protocolVersion = 4
 	// Results carry the number of their step from numberedVersion on. A task selects it only if versionVariable allows it.
 	numberedVersion = 3
-	versionVariable = "FURROW_TASK_PROTOCOL"
+	// From limitVersion on, a Process request has the limit of its batch, and a result can end the batch.
+	limitVersion = 4
+	// maxUnlimitedSteps bounds a request of version 3, so that the node can apply the limit between two requests.
+	maxUnlimitedSteps = 16
+	versionVariable   = "FURROW_TASK_PROTOCOL"
 	// socketVariable names the environment variable that holds the descriptor of the task's socket.
 	socketVariable = "FURROW_TASK_FD"
 

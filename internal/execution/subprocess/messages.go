@@ -71,7 +71,12 @@ func checkVersion(version uint64) error {
 	return nil
 }
 
-func encodeSteps(steps []executor.Step) (body encoder) {
+func encodeSteps(version uint64, steps []executor.Step) (body encoder) {
+	if version >= limitVersion {
+		limit := steps[0].Budget.GetRemainder()
+		body.writeUint64(uint64(limit.Duration))
+		body.writeUint64(uint64(limit.ByteCount))
+	}
 	body.writeUint32(len(steps))
 	for index := range steps {
 		step := &steps[index]
@@ -89,13 +94,17 @@ func encodeSteps(steps []executor.Step) (body encoder) {
 	return body
 }
 
-func decodeSteps(body []byte) ([]executor.Step, error) {
+func decodeSteps(version int, body []byte) ([]executor.Step, error) {
 	d := &decoder{data: body}
+	var budget *executor.Budget
+	if version >= limitVersion {
+		budget = executor.StartBudget(executor.BatchLimit{Duration: time.Duration(d.readUint64()), ByteCount: int64(d.readUint64())}, time.Now)
+	}
 	steps := readList(d, func() executor.Step {
 		return executor.Step{
 			Message: task.Message{ID: d.readString(), Key: d.readString(), Payload: d.readBytes(), Stage: d.readString(), Timer: d.readString()},
 			Time:    time.Unix(0, int64(d.readUint64())).UTC(),
-			Seed:    d.readUint64(), Epoch: d.readUint64(), IsReplay: d.readBool(), Records: d.readRecords(),
+			Seed:    d.readUint64(), Epoch: d.readUint64(), IsReplay: d.readBool(), Records: d.readRecords(), Budget: budget,
 		}
 	})
 	return steps, d.checkEnd()

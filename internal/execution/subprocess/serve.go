@@ -68,7 +68,7 @@ func (s *server) handleRequest(frameType byte, size int) error {
 		s.isKeyed = traits.IsKeyed
 		return s.replyUnlessFailed(frameStarted, encodeTraits(s.version, traits), err)
 	case frameProcess:
-		steps, err := decodeSteps(body)
+		steps, err := decodeSteps(s.version, body)
 		if err != nil {
 			return err
 		}
@@ -80,6 +80,9 @@ func (s *server) handleRequest(frameType byte, size int) error {
 			reply = reply[:0]
 			if s.stepCount++; s.version >= numberedVersion {
 				reply.writeUint64(s.stepCount)
+			}
+			if s.version >= limitVersion {
+				reply.writeBool(result.EndsBatch)
 			}
 			reply.writeResult(result, s.isKeyed)
 			return writeFrame(s.socket, frameResult, reply)

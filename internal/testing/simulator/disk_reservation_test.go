@@ -7,13 +7,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
 
 // startSingleStage runs newTask as the only stage on three nodes with large disks, and starts its consumer.
 func startSingleStage(t *testing.T, newTask task.Factory) *chain {
-	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 3, Handlers: task.Registry{"only": newTask}})
+	return startWrappedSingleStage(t, newTask, nil)
+}
+
+func startWrappedSingleStage(t *testing.T, newTask task.Factory, wrapLauncher func(platform.Clock, executor.Launcher) executor.Launcher) *chain {
+	cluster, err := simulator.StartCluster(simulator.Options{Seed: 1, NodeCount: 3, Handlers: task.Registry{"only": newTask}, WrapLauncher: wrapLauncher})
 	require.NoError(t, err)
 	c := submitWithoutConsumer(t, cluster, "name: single\nstages:\n- {name: source, handler: only}")
 	c.setDiskCapacity(1 << 30)

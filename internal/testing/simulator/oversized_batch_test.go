@@ -7,7 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/testing/knownbug"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
 
@@ -19,10 +23,30 @@ var expandMessage = task.Func(func(context task.Context, message task.Message) e
 	return nil
 })
 
+// unlimitedLauncher ignores the limit of a batch, which a program of subprocess protocol 3 can exceed.
+type unlimitedLauncher struct {
+	executor.Launcher
+	executor.Instance
+}
+
+func (l unlimitedLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(executor.Traits, error)) executor.Instance {
+	l.Instance = l.Launcher.Launch(id, pipeline, ready)
+	return l
+}
+
+func (l unlimitedLauncher) Process(steps []executor.Step, done func([]executor.Result, error)) {
+	steps[0].Limit = executor.BatchLimit{}
+	l.Instance.Process(steps, done)
+}
+
+func removeBatchLimit(_ platform.Clock, launcher executor.Launcher) executor.Launcher {
+	return unlimitedLauncher{Launcher: launcher}
+}
+
 // runOversizedBatches publishes roundCount times a series of small steps, during which the batches grow, and 24 large ones.
-func runOversizedBatches(t *testing.T, handler task.Task, roundCount int) (discardCount int) {
+func runOversizedBatches(t *testing.T, handler task.Task, roundCount int, wrapLauncher func(platform.Clock, executor.Launcher) executor.Launcher) (discardCount int) {
 	const smallCount, largeCount = 100, 24
-	c := startSingleStage(t, func(task.Config) (task.Task, error) { return handler, nil })
+	c := startWrappedSingleStage(t, func(task.Config) (task.Task, error) { return handler, nil }, wrapLauncher)
 	c.setDiskCapacity(admissionDiskBytes)
 	c.requireDelivery()
 	c.OnEvent(func(_, message string) {
@@ -46,7 +70,12 @@ func runOversizedBatches(t *testing.T, handler task.Task, roundCount int) (disca
 
 func TestNextInstanceRemembersTheStepsThatDidNotFit(t *testing.T) {
 	t.Parallel()
-	require.Equal(t, 1, runOversizedBatches(t, expandMessage, 4))
+	require.Equal(t, 1, runOversizedBatches(t, expandMessage, 4, removeBatchLimit))
+}
+
+func TestBatchEndsBeforeItExceedsTheDisk(t *testing.T) {
+	t.Parallel()
+	require.Zero(t, runOversizedBatches(t, expandMessage, 4, nil))
 }
 
 func TestBatchThatExceedsTheDiskRunsInSmallerOnes(t *testing.T) {
@@ -59,7 +88,7 @@ func TestBatchThatExceedsTheDiskRunsInSmallerOnes(t *testing.T) {
 			return expandMessage(context, message)
 		}),
 	} {
-		t.Run(kind, func(t *testing.T) { require.Positive(t, runOversizedBatches(t, handler, 1)) })
+		t.Run(kind, func(t *testing.T) { require.Positive(t, runOversizedBatches(t, handler, 1, removeBatchLimit)) })
 	}
 }
 

@@ -8,6 +8,7 @@ import socket
 import struct
 import sys
 import threading
+import time
 import traceback
 from collections import deque
 from collections.abc import Iterator
@@ -22,7 +23,8 @@ from furrow._keyed import VALUE_NAME
 
 _START_VERSION = 1
 _UNNUMBERED_VERSION = 2
-_VERSION = 3
+_LIMIT_VERSION = 4
+_VERSION = 4
 _VERSION_VARIABLE = "FURROW_TASK_PROTOCOL"
 _SOCKET_VARIABLE = "FURROW_TASK_FD"
 _HEADER = struct.Struct("<cI")
@@ -32,7 +34,9 @@ _TRAITS = struct.Struct("<I??")
 _DETERMINANTS = struct.Struct("<qQQ?I")
 _ENTRY_VALUE = struct.Struct("<?I")
 _TIMER = struct.Struct("<q?")
+_BATCH_LIMIT = struct.Struct("<QQ")
 _ZERO = _UINT32.pack(0)
+_BOOLS = b"\x00", b"\x01"
 
 
 class _Decoder:
@@ -58,6 +62,11 @@ class _Decoder:
         self._offset += 1
         value = self.read_bytes()
         return value if exists else None
+
+    def read_batch_limit(self) -> tuple[int, int]:
+        timeout_ns, byte_count = _BATCH_LIMIT.unpack_from(self._body, self._offset)
+        self._offset += _BATCH_LIMIT.size
+        return timeout_ns, byte_count
 
     def read_config(self) -> Config:
         if (version := self.read_uint32()) != _START_VERSION:
@@ -215,6 +224,8 @@ class _Server:
         return [reply.read_string() for _ in range(reply.read_uint32())]
 
     def _run_batch(self, instance: Instance, request: _Decoder) -> None:
+        timeout_ns, remaining_bytes = request.read_batch_limit() if self._version >= _LIMIT_VERSION else (0, 0)
+        deadline_ns = time.monotonic_ns() + timeout_ns
         self._later_steps.extend(request.read_step() for _ in range(request.read_uint32()))
         while self._later_steps:
             step = self._later_steps.popleft()
@@ -224,8 +235,13 @@ class _Server:
                 self._prefetched_values[step.message.key] = effects.writes[VALUE_NAME]
             self._step_count += 1
             step_number = _UINT64.pack(self._step_count) if self._version > _UNNUMBERED_VERSION else b""
-            self.write_frame(b"p", step_number, *_encode_effects(effects, instance.is_keyed))
-            del effects  # Frees the outputs before the next step runs.
+            parts = _encode_effects(effects, instance.is_keyed)
+            remaining_bytes -= sum(map(len, parts))
+            ends_batch = timeout_ns > 0 and (remaining_bytes <= 0 or time.monotonic_ns() >= deadline_ns)
+            if ends_batch:
+                self._later_steps.clear()
+            self.write_frame(b"p", step_number, _BOOLS[ends_batch] if self._version >= _LIMIT_VERSION else b"", *parts)
+            del effects, parts  # Frees the outputs before the next step runs.
         self._prefetched_values.clear()
 
     def _restore_snapshot(self, instance: Instance, size: int) -> None:

@@ -9,32 +9,40 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
-	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
 
-// The owner's followers receive only its first writeCount writes of a batch. The successor has another zoneOffset.
 func TestFailoverWithinABatchHidesNoDivergence(t *testing.T) {
 	t.Parallel()
+	checkFailoverWithinABatch(t, 4000, 6)
+}
+
+func TestFailoverWithinABacklogOfSixMegabytesHidesNoDivergence(t *testing.T) {
+	t.Parallel()
+	checkFailoverWithinABatch(t, 60_000, 6)
+}
+
+// The owner's followers receive only its first writeCount writes of a batch. The successor has another zoneOffset.
+func checkFailoverWithinABatch(t *testing.T, outputBytes, maxWriteCount int) {
 	const laterCount = 100
-	for writeCount := range 6 {
+	for writeCount := range maxWriteCount {
 		callCount, zoneOffset, hasRun := 0, 0, false
 		f := startChainWithHandler(t, 6, task.Stateful(func(ctx task.Context, count *int, message task.Message) error {
 			if callCount, *count = callCount+1, *count+1; message.Key == "zone" {
 				*count, hasRun = *count+zoneOffset, true
 			}
-			ctx.Emit("", append(fmt.Appendln(nil, *count, callCount), make([]byte, 4000)...))
+			paddingBytes := map[string]int{"key": 4000, "zone": 4000, "later": outputBytes}[message.Key]
+			ctx.Emit("", append(fmt.Appendln(nil, *count, callCount), make([]byte, paddingBytes)...))
 			return nil
 		}))
 		f.publishBeforeFailover(false)
 		f.producer.Publish("key", nil)
 		f.producer.Publish("zone", nil)
 		for range laterCount {
-			f.producer.Publish("key", nil)
+			f.producer.Publish("later", nil)
 		}
 		owner, sentCount := f.GetTask(f.middle).Owner.Name, 0
 		f.World.Intercept = func(packet sim.Packet) bool {
@@ -62,35 +70,6 @@ func TestFailoverWithinABatchHidesNoDivergence(t *testing.T) {
 			return count
 		}
 		require.Equal(t, laterCount, parseCount(21+laterCount)-parseCount(21), "writeCount is %d", writeCount)
-	}
-}
-
-func TestStepsShareARecordOnlyFromProtocolVersion3(t *testing.T) {
-	t.Parallel()
-	const messageCount = 50
-	for _, version := range []uint32{2, 3} {
-		f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 9, ProtocolVersion: version}, "handler: count")
-		f.startConsumer()
-		owner := f.GetTask(f.middle).Owner.Name
-		require.NotContains(t, []string{f.GetTask(f.source).Owner.Name, f.GetTask(f.sink).Owner.Name}, owner)
-		recordIndexes := map[uint64]bool{}
-		f.interceptEnvelopes(func(packet sim.Packet, envelope *proxypb.Envelope) bool {
-			for _, part := range envelope.GetDelivery().GetParts() {
-				if packet.From.Name == owner {
-					recordIndexes[part.Index] = true
-				}
-			}
-			return true
-		})
-		for range messageCount {
-			f.producer.Publish("key", nil)
-		}
-		f.waitForResultCount(messageCount)
-		if version == 2 {
-			require.Len(t, recordIndexes, messageCount)
-		} else {
-			require.Less(t, len(recordIndexes), messageCount/2)
-		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 	"furrow.example/furrow/internal/platform"
@@ -50,18 +49,17 @@ func (r *codeReleaser) releaseCode(task *ownedTask) {
 
 // reportEnd frees the resources of a removed task, once its last step has committed.
 func (r *codeReleaser) reportEnd(task *ownedTask) {
-	if r.control.State().ProtocolVersion() >= controlstate.EndTaskProtocolVersion && !task.pipeline.HasTaskEnded(task.id) {
+	if !task.pipeline.HasTaskEnded(task.id) {
 		task.writer.AfterCommit(func() { r.queueOperation(controlstate.EndTask{Task: task.id}) })
 	}
 }
 
 func (r *codeReleaser) releaseTask(task *ownedTask) {
 	task.logEvent("task released")
-	release := controlstate.ReleaseTask{Task: task.id}
-	if state := task.writer.State(); r.control.State().ProtocolVersion() >= layout.InheritanceProtocolVersion {
-		release.ResultCount, release.DeadLetterCount = state.Output(steplog.ResultEdge).Sequence, state.Output(steplog.DeadLetterEdge).Sequence
-	}
-	r.queueOperation(release)
+	state := task.writer.State()
+	r.queueOperation(controlstate.ReleaseTask{
+		Task: task.id, ResultCount: state.Output(steplog.ResultEdge).Sequence, DeadLetterCount: state.Output(steplog.DeadLetterEdge).Sequence,
+	})
 }
 
 func (r *codeReleaser) queueOperation(operation controlstate.Operation) {

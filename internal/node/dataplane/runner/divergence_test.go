@@ -17,7 +17,12 @@ import (
 )
 
 func startChainWithHandler(t *testing.T, seed uint64, factory task.Factory) *fixture {
-	cluster, err := simulator.StartCluster(simulator.Options{Seed: seed, NodeCount: 9, Handlers: task.Registry{"tested": factory}})
+	return startTestedChain(t, simulator.Options{Seed: seed}, factory)
+}
+
+func startTestedChain(t *testing.T, options simulator.Options, factory task.Factory) *fixture {
+	options.NodeCount, options.Handlers = 9, task.Registry{"tested": factory}
+	cluster, err := simulator.StartCluster(options)
 	require.NoError(t, err)
 	f := &fixture{Cluster: cluster, t: t}
 	f.submitChain("handler: tested")

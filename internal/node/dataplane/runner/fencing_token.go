@@ -5,12 +5,8 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
-const (
-	// tokenProtocolVersion is the first version whose owners add the logged increment to their ballot.
-	tokenProtocolVersion = 3
-	// replacementIncrement exceeds the ballots of a replaced task within one generation of the cluster.
-	replacementIncrement = 1 << 32
-)
+// replacementIncrement exceeds the ballots of a replaced task within one generation of the cluster.
+const replacementIncrement = 1 << 32
 
 // fencingToken provides Context.Epoch: the owner's ballot plus a logged increment, which covers further instances of
 // one owner and the tasks that a rescale has replaced. Steps use only a committed increment, which no later owner can miss.
@@ -43,7 +39,7 @@ func (f *fencingToken) startInstance() {
 func (f *fencingToken) prepareToken() bool {
 	task := f.task
 	increment, index := task.writer.State().GetTokenIncrement()
-	if increment < f.minIncrement && task.control.State().ProtocolVersion() >= tokenProtocolVersion {
+	if increment < f.minIncrement {
 		index = task.writer.Append(&steplogpb.Record{TokenIncrement: f.minIncrement}).Index
 	}
 	return task.log.CommitIndex() >= index

@@ -169,7 +169,7 @@ func (p *processor) consumeControl(pending *pendingStep) {
 	case p.task.router.isForwarding():
 		pending.step.Outputs = p.divideState(state)
 	default:
-		p.task.renameDuplicateTimers(state.Timers)
+		p.task.writer.State().RenameDuplicateTimers(state.Timers)
 		pending.writes, pending.step.TimerChanges = state.Entries, state.Timers
 		p.task.logEvent("moved state received")
 	}
@@ -184,12 +184,6 @@ func (p *processor) appendWithoutCode(batch ...*pendingStep) {
 			p.task.router.selectInputs()
 		}
 	})
-}
-
-func (t *ownedTask) renameDuplicateTimers(moved []*steplogpb.TimerChange) {
-	if t.control.State().ProtocolVersion() >= steplog.DuplicateTimerProtocolVersion {
-		t.writer.State().RenameDuplicateTimers(moved)
-	}
 }
 
 // getRemainingTime is negative for an overdue timer.

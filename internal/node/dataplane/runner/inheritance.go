@@ -134,10 +134,10 @@ func encodeConsumer(cursor steplog.Cursor) *controlstatepb.InheritedConsumer {
 	return &controlstatepb.InheritedConsumer{Name: cursor.Consumer, IsDeadLetters: cursor.Edge == steplog.DeadLetterEdge, Scope: cursor.Scope}
 }
 
-// needsOrphanReport reports whether the task is released, and the consumer of cursor is orphaned.
+// needsOrphanReport reports whether this owner has released the task, or an earlier one may have, and the consumer of cursor is orphaned.
 func (r *router) needsOrphanReport(cursor steplog.Cursor) bool {
-	return r.isReleased && r.task.control.State().ProtocolVersion() >= layout.InheritanceProtocolVersion &&
-		r.graph.IsOrphaned(r.task.id.StageIndex(), encodeConsumer(cursor))
+	endVersion := r.getHistory().EndVersion
+	return (r.isReleased || endVersion != 0 && r.adoptedVersion >= endVersion) && r.graph.IsOrphaned(r.task.id.StageIndex(), encodeConsumer(cursor))
 }
 
 // reportIfOrphaned copies a cursor of a released task, or its deletion, to the pipeline's record.

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// isolationProtocolVersion is the first version whose owners log that they are stable.
-	isolationProtocolVersion = 3
 	// An owner is stable once its node has outlived an in-process handler for stableDuration.
 	stableDuration = 10 * time.Second
 	// isolationDuration is how long a handler stays isolated if nothing fails.
@@ -40,7 +38,7 @@ func (d *dependencies) findIsolatedLauncher(handler string) executor.Launcher {
 
 // needsIsolation reports whether the owner of previousBallot had taken over, and never became stable.
 func (d *dependencies) needsIsolation(previousBallot, stableBallot uint64) bool {
-	return uint32(previousBallot) > controlstate.BallotRange && stableBallot < previousBallot && d.control.State().ProtocolVersion() >= isolationProtocolVersion
+	return uint32(previousBallot) > controlstate.BallotRange && stableBallot < previousBallot
 }
 
 // followHistory decides on the isolation as soon as a history allows that.

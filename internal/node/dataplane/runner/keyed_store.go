@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 
@@ -12,14 +11,8 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
 
-const (
-	// keyedProtocolVersion is the first whose nodes do not trim the records that hold keyed state.
-	keyedProtocolVersion = 2
-	// keyedTimerPrefix starts the logged name of a keyed task's timer. The quoted key and the task's name for it follow.
-	keyedTimerPrefix = "furrow.key:"
-)
-
-var errKeyedProtocolVersion = fmt.Errorf("keyed state needs protocol version %d: upgrade all nodes", keyedProtocolVersion)
+// keyedTimerPrefix starts the logged name of a keyed task's timer. The quoted key and the task's name for it follow.
+const keyedTimerPrefix = "furrow.key:"
 
 // keyedStore is the owner's access to a task's keyed state, including uncommitted writes. It implements executor.EntryStore.
 type keyedStore struct {

@@ -16,14 +16,11 @@ const (
 	// maxBatchSteps and maxBatchBytes bound one call of the executor.
 	maxBatchSteps = 1024
 	maxBatchBytes = 1 << 20
-	// maxBatchStepsAfterIdle applies after minIdleTime without a message, because the next ones may be much slower than the last.
-	maxBatchStepsAfterIdle = 8
-	minIdleTime            = time.Second
-	// maxBatchRecordBytes bounds the steps that commit together. Their first output waits for the replication of all.
-	maxBatchRecordBytes = 2 * maxBatchBytes
 	// targetBatchTime is how long a batch should run. The output of its first step waits for its last step.
 	targetBatchTime = 10 * time.Millisecond
-	// A batch that needs a state checksum runs checksumTimeFactor times as long as that, up to maxBatchTime.
+	// minBatchTimeout ends a batch whose steps are slower than those that have determined its size.
+	minBatchTimeout = 100 * time.Millisecond
+	// A batch that needs a state checksum runs checksumTimeFactor times as long as that, up to maxBatchTime or the checksum's own time.
 	checksumTimeFactor = 8
 	maxBatchTime       = 4 * time.Second
 	// maxErrorBytes bounds the logged text of a handler's error.
@@ -31,8 +28,6 @@ const (
 	// A stateless task announces a release at once after inputs of a disk's capacity divided by unannouncedDiskDivisor.
 	// An idle upstream task does not request it, and would retain those inputs indefinitely.
 	unannouncedDiskDivisor = 128
-	// batchProtocolVersion is the first whose nodes read Record.batched_steps.
-	batchProtocolVersion = 3
 )
 
 // processor runs new steps on an instance that has reached the end of the log, and appends them. One batch runs at a
@@ -50,9 +45,6 @@ type processor struct {
 	timerBatchSteps int
 	unlogged        *unloggedBatch
 	isBusy          bool
-	// isIdle means that no message has been available since idleStartTime.
-	isIdle        bool
-	idleStartTime time.Duration
 	// isInitialCheckpoint means that no step could be replayed without the last checkpoint, so steps wait for its chunks.
 	isInitialCheckpoint bool
 	// callStartTime is valid while isBusy.
@@ -65,6 +57,7 @@ type processor struct {
 
 func newProcessor(task *ownedTask, instance *instance, replayed backlog) *processor {
 	task.token.startInstance()
+	task.supervisor.interrupted.followRevision(instance.revision)
 	return &processor{
 		task:            task,
 		instance:        instance,
@@ -124,14 +117,14 @@ func (p *processor) startBatch(limit batchLimit) {
 		return
 	}
 	stage := task.getStage()
-	needsSnapshot := stage.CheckpointEveryStep && !p.instance.traits.IsStateless
+	needsSnapshot := (stage.CheckpointEveryStep || task.supervisor.lacksChecksums(p.instance)) && !p.instance.traits.IsStateless
 	if needsSnapshot {
 		if task.checkpointer.hasUnsentChunks() {
 			return
 		}
 		p.batchSteps, p.timerBatchSteps = 1, 1
 	}
-	batch := p.takeBatch(limit)
+	batch := p.inputs.takeBatch(task.throttle.limitStepCount(p.batchSteps), task.throttle.limitStepCount(p.timerBatchSteps), limit)
 	switch {
 	case len(batch) == 0:
 	case batch[0].control != nil:
@@ -140,24 +133,11 @@ func (p *processor) startBatch(limit batchLimit) {
 		p.forwardBatch(batch)
 	case stage.DeadLetter && batch[0].attemptCount >= stage.MaxAttempts:
 		p.appendDeadLetter(batch[0])
+	case task.supervisor.interrupted.isFailedMessage(batch[0].message.ID):
+		p.appendFailure(batch[0], task.supervisor.interrupted.takeError())
 	default:
 		p.runBatch(batch, needsSnapshot)
 	}
-}
-
-func (p *processor) takeBatch(limit batchLimit) []*pendingStep {
-	task, now := p.task, p.task.env.Clock.Now()
-	// While the log lags, each further batch would wait for the commit of the previous one.
-	if p.isIdle && now-p.idleStartTime >= max(minIdleTime, checksumTimeFactor*p.lastChecksumTime) && !task.log.IsLagging() {
-		p.batchSteps = min(p.batchSteps, maxBatchStepsAfterIdle)
-	}
-	batch := p.inputs.takeBatch(task.throttle.limitStepCount(p.batchSteps), task.throttle.limitStepCount(p.timerBatchSteps), limit)
-	if len(batch) == 0 && !p.isIdle {
-		p.isIdle, p.idleStartTime = true, now
-	} else if len(batch) > 0 && batch[len(batch)-1].step.GetTimer() == nil {
-		p.isIdle = false
-	}
-	return batch
 }
 
 func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
@@ -172,6 +152,10 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 			steps[index].Store = task.keyed
 		}
 	}
+	firstRuns := task.supervisor.interrupted.prepareVerification(steps)
+	if firstRuns == nil {
+		steps[0].Limit = executor.BatchLimit{Duration: max(minBatchTimeout, 2*p.getTargetTime(p.lastChecksumTime)), ByteCount: maxBatchBytes}
+	}
 	p.isBusy, p.callStartTime = true, task.env.Clock.Now()
 	p.instance.Process(steps, func(results []executor.Result, err error) {
 		p.isBusy = false
@@ -180,12 +164,23 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 			return
 		}
 		task.scheduleAdvance()
+		if firstRuns != nil && !task.supervisor.interrupted.finishVerification(firstRuns, results, err) {
+			task.supervisor.stop()
+			return
+		}
+		if hasUncoveredEffects(results) {
+			task.supervisor.withholdBatch(steps, results, err)
+			return
+		}
 		handlerTime := task.env.Clock.Now() - p.callStartTime
 		p.inputs.addHandlerTime(batch[0].step, handlerTime)
 		p.checksumTime = 0
 		completed := make([]*pendingStep, 0, len(results))
 		for index, result := range results {
-			if result.IsSkipped { // The changes of the completed steps apply to its timer when they are logged.
+			if result.IsSkipped && batch[index].timer == nil {
+				p.inputs.requeueMessages(batch[index:])
+				break
+			} else if result.IsSkipped { // The changes of the completed steps apply to its timer when they are logged.
 				p.inputs.timers.insert(batch[index].timer)
 				continue
 			}
@@ -212,7 +207,7 @@ func (p *processor) runBatch(batch []*pendingStep, needsSnapshot bool) {
 			}
 		})
 		if p.unlogged != nil && err == nil && batch[0].step.GetTimer() == nil {
-			p.unlogged.messages = batch
+			p.unlogged.messages = completed
 		}
 	})
 }
@@ -256,14 +251,12 @@ func (p *processor) appendBatch(batch []*pendingStep, handlerTime time.Duration)
 // no failover leaves some of them without it.
 func (p *processor) appendSteps(batch []*pendingStep) (loggedBytes int) {
 	task := p.task
-	if len(batch) > 1 && batch[len(batch)-1].step.StateChecksum != 0 && task.control.State().ProtocolVersion() >= batchProtocolVersion {
-		steps, stepBytes := make([]*steplogpb.Step, len(batch)), 0
+	if len(batch) > 1 && batch[len(batch)-1].step.StateChecksum != 0 {
+		steps := make([]*steplogpb.Step, len(batch))
 		for index, pending := range batch {
-			steps[index], stepBytes = pending.step, stepBytes+pending.step.SizeVT()
+			steps[index] = pending.step
 		}
-		if stepBytes <= maxBatchRecordBytes {
-			return task.writer.AppendBatch(task.timerClock.addElapsedTime(steplog.NewBatchRecord(steps)), p.inputs.markLogged).EncodedBytes
-		}
+		return task.writer.AppendBatch(task.timerClock.addElapsedTime(steplog.NewBatchRecord(steps)), p.inputs.markLogged).EncodedBytes
 	}
 	for _, pending := range batch {
 		record, byteCount := task.keyed.appendRecord(task.timerClock.addElapsedTime(&steplogpb.Record{Step: pending.step}), pending.writes)
@@ -277,18 +270,23 @@ func (p *processor) appendSteps(batch []*pendingStep) (loggedBytes int) {
 func (p *processor) updateBatchSteps(batch []*pendingStep, handlerTime time.Duration, loggedBytes int) {
 	computeLimit := func(previousLimit int, targetTime time.Duration) int {
 		stepCount := int64(len(batch))
-		limitByTime := stepCount * int64(min(targetTime, maxBatchTime)) / max(1, int64(handlerTime))
+		limitByTime := stepCount * int64(targetTime) / max(1, int64(handlerTime))
 		limitByBytes := stepCount * maxBatchBytes / int64(loggedBytes)
 		return int(max(1, min(limitByTime, limitByBytes, 8*int64(previousLimit), maxBatchSteps)))
 	}
 	p.lastChecksumTime = cmp.Or(p.checksumTime, p.lastChecksumTime)
 	if batch[len(batch)-1].step.GetTimer() != nil {
-		p.timerBatchSteps = computeLimit(p.timerBatchSteps, checksumTimeFactor*p.lastChecksumTime)
+		p.timerBatchSteps = computeLimit(p.timerBatchSteps, p.getTargetTime(p.lastChecksumTime))
 		if p.inputs.isInTimerRound || len(batch) > 1 {
 			return // The duration of timer steps does not predict that of a batch of messages.
 		}
 	}
-	p.batchSteps = computeLimit(p.batchSteps, max(targetBatchTime, checksumTimeFactor*p.checksumTime))
+	p.batchSteps = computeLimit(p.batchSteps, max(targetBatchTime, p.getTargetTime(p.checksumTime)))
+}
+
+// getTargetTime returns how long a batch should run to amortize a checksum of checksumTime.
+func (*processor) getTargetTime(checksumTime time.Duration) time.Duration {
+	return min(checksumTimeFactor*checksumTime, max(maxBatchTime, checksumTime))
 }
 
 func (p *processor) appendDeadLetter(pending *pendingStep) {

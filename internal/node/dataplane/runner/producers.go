@@ -6,7 +6,6 @@ import (
 
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/dataplane/proxy/proxypb"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
 )
@@ -17,15 +16,12 @@ const (
 	MaxProducers = 10_000
 	// producerPageSize bounds a reply to about 160 KiB.
 	producerPageSize = 1000
-	// producerFenceProtocolVersion introduced the fences, start indexes and incarnations of producers.
-	producerFenceProtocolVersion = 3
 )
 
-// isProducerLimitReached is false while producers cannot be deleted.
 func (q *publishQueue) isProducerLimitReached() bool {
 	state := q.task.writer.State()
 	count := state.CountActiveProducers()
-	if count+len(q.newest) < MaxProducers || q.task.control.State().ProtocolVersion() == controlstate.FirstProtocolVersion {
+	if count+len(q.newest) < MaxProducers {
 		return false
 	}
 	for name := range q.newest {
@@ -47,10 +43,6 @@ func listProducers(task *ownedTask, c *call, afterName string) {
 	task.confirmOwnership(func() { c.complete(reply) })
 }
 
-func canFenceProducers(task *ownedTask) bool {
-	return task.control.State().ProtocolVersion() >= producerFenceProtocolVersion
-}
-
 // getProducer ends the runs below the request's MinRunId, and reports the position that their accepted messages yield.
 func getProducer(task *ownedTask, c *call, name string) {
 	// The call appends records, which no quota limits. Deletions, which use the name "", and spools free space.
@@ -63,7 +55,7 @@ func getProducer(task *ownedTask, c *call, name string) {
 		return
 	}
 	minRunID := min(c.request.MinRunId, task.writer.GetNextIndex())
-	if canFenceProducers(task) && minRunID > task.writer.State().GetProducerFence(name).GetMinRunId() {
+	if minRunID > task.writer.State().GetProducerFence(name).GetMinRunId() {
 		task.writer.Append(&steplogpb.Record{ProducerFences: []*steplogpb.ProducerFence{{Name: name, MinRunId: minRunID}}})
 	}
 	task.requests.publishes.reportAcceptedPosition(c, name)
@@ -87,7 +79,7 @@ func checkProducerFence(task *ownedTask, publish *proxypb.Publish) error {
 
 // mayBeEvicted reports whether publish may be a late copy of the first request of a producer that the task has evicted.
 func mayBeEvicted(task *ownedTask, publish *proxypb.Publish) bool {
-	if publish.FirstSequence > 1 || publish.RunId > task.writer.State().GetMaxEvictedRunID() || !canFenceProducers(task) {
+	if publish.FirstSequence > 1 || publish.RunId > task.writer.State().GetMaxEvictedRunID() {
 		return false
 	}
 	last, _ := task.requests.publishes.findLastAccepted(publish.Producer)
@@ -117,10 +109,8 @@ func deleteProducers(task *ownedTask, c *call, names []string) {
 		}
 		fences = append(fences, fence)
 	}
-	var refusedCalls []*call
-	if canFenceProducers(task) {
-		record.ProducerFences, refusedCalls = fences, queue.markDeleted(isDeleted)
-	}
+	record.ProducerFences = fences
+	refusedCalls := queue.markDeleted(isDeleted)
 	task.writer.Append(record)
 	task.writer.AfterCommit(func() {
 		c.complete(reply)

@@ -73,7 +73,7 @@ func (q *publishQueue) acceptPublish(c *call, publish *proxypb.Publish) {
 			Incarnation: last.GetIncarnation(), FirstRunId: last.GetFirstRunId(),
 		}
 		last.ClientHashes, newClientHashes = newClientHashes, nil
-		if last.Sequence == 1 && canFenceProducers(q.task) {
+		if last.Sequence == 1 {
 			startIndex = q.task.writer.GetNextIndex()
 			last.FirstRunId = min(publish.RunId, startIndex)
 			last.StartIndex, last.Incarnation = startIndex, state.GetNextIncarnation(publish.Producer)
@@ -114,7 +114,7 @@ func (q *publishQueue) markDeleted(isDeleted map[string]bool) (calls []*call) {
 
 // forgetQueued keeps the queued messages of a finished producer from leaving it active.
 func (q *publishQueue) forgetQueued(producer string) {
-	if newest := q.newest[producer]; newest != nil && canFenceProducers(q.task) {
+	if newest := q.newest[producer]; newest != nil {
 		newest.published.Producer.IsForgotten = true
 	}
 }
@@ -136,7 +136,7 @@ func (q *publishQueue) reportLoggedPosition(c *call, producer string) {
 	state := q.task.writer.State()
 	reply := newPositionReply(state.Producer(producer))
 	reply.Producer.StartIndex = state.GetProducerStartIndex(producer)
-	if c.request.GetPublish() == nil && canFenceProducers(q.task) {
+	if c.request.GetPublish() == nil {
 		reply.NextIndex, reply.MaxDeletedRunId = q.task.writer.GetNextIndex(), state.GetProducerFence(producer).GetMaxDeletedRunId()
 	}
 	if c.request.GetPublish() == nil && strings.HasPrefix(producer, ident.SpoolProducerPrefix) {

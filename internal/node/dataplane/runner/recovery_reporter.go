@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -12,8 +13,7 @@ const (
 	largeStateBytes        = 1 << 20
 	recoveryReportInterval = time.Second
 	// recoveryReportTimeout is long, because each new proposal adds a command to the backlog of a lagging control plane.
-	recoveryReportTimeout   = 5 * time.Minute
-	recoveryProtocolVersion = 2
+	recoveryReportTimeout = 5 * time.Minute
 )
 
 // recoveryReporter keeps the controlstate.Recovery of this node's tasks current. Only a task with large state causes
@@ -42,11 +42,14 @@ func (r *recoveryReporter) proposeChanges() {
 		if !found || !task.isLogOpen || task.writer == nil {
 			continue
 		}
+		if state.HasProtocol4() && task.writer.State().Output(steplog.DeadLetterEdge).Sequence > 0 && !task.router.graph.HasDeadLetters(task.id.StageIndex()) {
+			operations = append(operations, controlstate.ReportDeadLetters{Task: task.id})
+		}
 		if report := task.describeRecovery(record.GetRecovery()); !report.Equal(record.GetRecovery()) {
 			operations = append(operations, controlstate.SetRecovery{Task: task.id, Epoch: task.epoch, Recovery: report})
 		}
 	}
-	if len(operations) > 0 && !r.isProposing && state.ProtocolVersion() >= recoveryProtocolVersion {
+	if len(operations) > 0 && !r.isProposing {
 		r.isProposing = true
 		r.control.Propose(0, operations, recoveryReportTimeout, func([]error, error) { r.isProposing = false })
 	}

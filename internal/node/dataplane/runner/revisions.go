@@ -3,10 +3,13 @@ package runner
 import (
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"furrow.example/furrow/internal/base/stablequote"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -36,7 +39,16 @@ func (c *stageCode) adoptCode(next stageCode) bool {
 
 // computeCodeChecksum covers what spec.HasSameCode compares, and is never 0. It is part of the disk format.
 func computeCodeChecksum(stage *furrowv1.StageSpec) uint32 {
-	return max(1, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q%q%q%q", stage.GetHandler(), stage.GetCommand(), stage.GetArtifact(), stage.GetConfig())))
+	quote := func(text string) string { return string(stablequote.Append(nil, text)) }
+	var arguments, settings []string
+	for _, argument := range stage.GetCommand() {
+		arguments = append(arguments, quote(argument))
+	}
+	for _, name := range slices.Sorted(maps.Keys(stage.GetConfig())) {
+		settings = append(settings, quote(name)+":"+quote(stage.Config[name]))
+	}
+	formatted := quote(stage.GetHandler()) + "[" + strings.Join(arguments, " ") + "]" + quote(stage.GetArtifact()) + "map[" + strings.Join(settings, " ") + "]"
+	return max(1, crc32.ChecksumIEEE([]byte(formatted)))
 }
 
 // selectReplayCode returns the code that replays the steps of history, which may be nil: the current code if it may, and
@@ -71,8 +83,8 @@ func selectReplayCode(pipeline *controlstate.Pipeline, id ident.TaskID, history 
 			return stageCode{}, fmt.Errorf("the log has steps of an update that a forced recovery has undone, and revision %d now has other code; "+
 				"update the stage with the code of that update, or, %s", revision, describeReplayOverride(revision))
 		}
-		return stageCode{}, fmt.Errorf("the log has steps of revision %d, whose code was replaced before all nodes had protocol version %d; %s",
-			stepRevisions[0], controlstate.RetiredCodeProtocolVersion, describeReplayOverride(revision))
+		return stageCode{}, fmt.Errorf("the log has steps of revision %d, whose code an earlier release has replaced without keeping it; %s",
+			stepRevisions[0], describeReplayOverride(revision))
 	}
 	// An update may have raised a limit that the retired code exceeds.
 	retired = proto.CloneOf(retired)

@@ -17,7 +17,6 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/runner"
 	"furrow.example/furrow/internal/platform"
 	"furrow.example/furrow/internal/platform/sim"
-	"furrow.example/furrow/internal/testing/simulator"
 	"furrow.example/furrow/task"
 )
 
@@ -173,25 +172,6 @@ func TestOwnerWaitsForARevisionThatItsTaskHasRun(t *testing.T) {
 	f.waitUntil("the new owner waits", func() bool { return strings.Contains(f.GetTaskStatus(f.middle).Reason, "has run a revision after 1") })
 	f.World.Intercept = nil
 	f.requireSum(1, 34)
-}
-
-func TestUpdateAtProtocolVersion1IsCorrectOrStopsTheTask(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, simulator.Options{Seed: 7, NodeCount: 9, ProtocolVersion: 1}, formatSum(1, ""))
-	f.startConsumer()
-	f.requireSum(10, 10)
-	for index, factor := range []int{1, 2} { // An unchanged stage, and then new code.
-		f.updateChain(uint64(index+1), formatSum(factor, ""))
-		f.World.RunFor(time.Second)
-		f.failOver(f.middle)
-		f.requireSum(10, 20*factor)
-	}
-
-	f.failSum()
-	f.updateChain(3, formatSum(3, "on_failure: dead_letter"))
-	f.waitUntil("the task stops", func() bool { return strings.Contains(f.GetTaskStatus(f.middle).Reason, "replays_revision: 3") })
-	f.updateChain(4, formatSum(2, "on_failure: dead_letter, replays_revision: 3"))
-	f.requireSum(0, 40)
 }
 
 // isolateFromControl freezes the named node's view of the control state.

@@ -31,6 +31,8 @@ type router struct {
 	isCheckingRelease bool
 	isReleased        bool
 	releaseAlarm      *platform.Alarm
+	// adoptedVersion is the logged version at the start of this epoch, if all outputs were acknowledged then, or else 0.
+	adoptedVersion uint64
 	// isInheritanceComplete means that graph leaves the task no consumers to register or to report.
 	isInheritanceComplete bool
 	// reported holds the inheritances for which this owner has reported the task's consumers.
@@ -58,6 +60,9 @@ func newRouter(task *ownedTask) *router {
 		r.hasDeferralExpired = true
 		r.executeDeferredCalls()
 	})
+	if r.areOutputsAcknowledged() {
+		r.adoptedVersion = task.writer.State().LayoutVersion()
+	}
 	r.followPipeline()
 	return r
 }

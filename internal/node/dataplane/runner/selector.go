@@ -33,7 +33,7 @@ type inputSelector struct {
 	needsStart bool
 	// deferred was taken from its source, and starts the next batch.
 	deferred *pendingStep
-	// requeued follows deferred. Its steps have run, and were discarded.
+	// requeued follows deferred. It holds messages that a batch has skipped, or whose steps were discarded.
 	requeued []*pendingStep
 	// A round of all timers that had expired at roundStartTime alternates with one batch of messages.
 	roundStartTime                time.Duration
@@ -77,7 +77,7 @@ func (s *inputSelector) takeBatch(maxSteps, maxTimerSteps int, limit batchLimit)
 			s.task.scheduleAdvance() // The throttle decides again, with the size of this input.
 			break
 		}
-		if s.setAttemptCount(next); next.attemptCount > 0 || next.control != nil {
+		if s.setAttemptCount(next); s.needsOwnBatch(next) || next.control != nil {
 			if len(batch) == 0 {
 				return []*pendingStep{next}
 			}
@@ -96,7 +96,7 @@ func (s *inputSelector) takeBatch(maxSteps, maxTimerSteps int, limit batchLimit)
 func (s *inputSelector) appendTimersOfRound(batch []*pendingStep, maxSteps int, byteCount int64) []*pendingStep {
 	for len(batch) < maxSteps && byteCount > 0 && s.isInTimerRound && s.timers.hasExpiredBy(s.roundStartTime) {
 		next := s.newTimerStep(s.timers.getEarliest())
-		if s.setAttemptCount(next); next.attemptCount > 0 {
+		if s.setAttemptCount(next); s.needsOwnBatch(next) {
 			break
 		}
 		next.timer = s.timers.heap[0]
@@ -112,17 +112,29 @@ func (s *inputSelector) setAttemptCount(next *pendingStep) {
 	}
 }
 
+func (s *inputSelector) needsOwnBatch(next *pendingStep) bool {
+	return next.attemptCount > 0 || s.task.supervisor.interrupted.isFailedMessage(next.message.ID)
+}
+
+// countRequeuedInputs counts the messages of upstream tasks that have left the inbox, and wait for a batch.
+func (s *inputSelector) countRequeuedInputs() uint64 {
+	if !s.task.inbox.HasUpstream() {
+		return 0
+	}
+	return uint64(len(s.requeued))
+}
+
 func (s *inputSelector) hasRunnableTimer() bool {
 	return !s.task.router.awaitsMovedState() && s.timers.hasExpiredBy(s.task.env.Clock.Now()) && (s.deferred == nil || s.deferred.step.GetTimer() == nil)
 }
 
-// requeueMessages discards the effects of the last batch of a keyed task, so that it runs again.
+// requeueMessages returns the last messages that were taken, without the effects of their steps.
 func (s *inputSelector) requeueMessages(batch []*pendingStep) {
 	for _, pending := range batch {
 		pending.step, pending.writes = &steplogpb.Step{Input: pending.step.Input}, nil
 	}
 	if s.deferred != nil {
-		batch, s.deferred = append(batch, s.deferred), nil
+		batch, s.deferred = append(slices.Clip(batch), s.deferred), nil
 	}
 	s.requeued = slices.Concat(batch, s.requeued)
 }
@@ -161,11 +173,6 @@ func (s *inputSelector) takeNext(isFirst bool) *pendingStep {
 		s.deferred = nil
 		return deferred
 	}
-	if len(s.requeued) > 0 {
-		next := s.requeued[0]
-		s.requeued = slices.Delete(s.requeued, 0, 1)
-		return next
-	}
 	if s.isMessageTurn || s.messageCredit > 0 && s.timerDebt == 0 {
 		s.isMessageTurn = false
 		if next := s.takeMessage(); next != nil {
@@ -179,7 +186,7 @@ func (s *inputSelector) takeNext(isFirst bool) *pendingStep {
 		}
 	}
 	next := s.takeMessage()
-	if next != nil && next.control == nil && s.needsStart { // A predecessor of protocol version 2 does not mark the end of its state.
+	if next != nil && next.control == nil && s.needsStart { // The stored log of a predecessor of protocol version 2 has no marker after its state.
 		s.deferred = next
 		return s.newTimerStep(s.takeTimer())
 	}
@@ -191,6 +198,11 @@ func (s *inputSelector) newTimerStep(timer *steplogpb.Timer) *pendingStep {
 }
 
 func (s *inputSelector) takeMessage() *pendingStep {
+	if len(s.requeued) > 0 {
+		next := s.requeued[0]
+		s.requeued[0], s.requeued = nil, s.requeued[1:]
+		return next
+	}
 	if input, found := s.task.inbox.TakeAny(); found {
 		reference := &steplogpb.Input{Task: uint64(input.Upstream), Position: input.Encode()}
 		step := &steplogpb.Step{Input: &steplogpb.Step_Upstream{Upstream: reference}}

@@ -7,74 +7,72 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/execution/executor"
-	"furrow.example/furrow/internal/model/ident"
-	"furrow.example/furrow/internal/platform"
-	"furrow.example/furrow/internal/testing/knownbug"
 	"furrow.example/furrow/internal/testing/simulator"
-	furrowv1 "furrow.example/furrow/proto/furrow/v1"
+	"furrow.example/furrow/task"
 )
 
-// slowMessageLauncher makes each message with the key "slow" take 500 ms in the middle stage, and records the longest batch.
-type slowMessageLauncher struct {
-	executor.Launcher
-	executor.Instance
-	clock            platform.Clock
-	maxBatchDuration *time.Duration
-}
+const slowStepDuration = 500 * time.Millisecond
 
-func (l slowMessageLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(executor.Traits, error)) executor.Instance {
-	if l.Instance = l.Launcher.Launch(id, pipeline, ready); id.StageIndex() != 1 {
-		return l.Instance
-	}
-	return l
-}
-
-func (l slowMessageLauncher) Process(steps []executor.Step, done func([]executor.Result, error)) {
-	l.Instance.Process(steps, func(results []executor.Result, err error) {
-		var duration time.Duration
-		for index, result := range results {
-			if steps[index].Message.Key == "slow" && !result.IsSkipped {
-				duration += 500 * time.Millisecond
-			}
+// startChainWithSlowKey returns a chain in whose middle stage each message with the key "slow" takes slowStepDuration.
+func startChainWithSlowKey(t *testing.T) *fixture {
+	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 5}, "handler: number")
+	f.onProcess = func(ctx task.Context, _ task.Config, message task.Message) error {
+		switch message.Key {
+		case "slow":
+			executor.SimulateWork(ctx, slowStepDuration)
+		case "timer":
+			ctx.SetTimer("tick", 2*time.Second)
 		}
-		*l.maxBatchDuration = max(*l.maxBatchDuration, duration)
-		l.clock.AfterFunc(duration, func() { done(results, err) })
-	})
-}
-
-// measureLongestBatch runs 50 slow messages. A backlog of 100 fast ones precedes them, directly unless isIdleBetween.
-func measureLongestBatch(t *testing.T, isIdleBetween bool) (maxBatchDuration time.Duration) {
-	const fastCount, slowCount = 100, 50
-	f := startFixture(t, simulator.Options{Seed: 1, NodeCount: 5, WrapLauncher: func(clock platform.Clock, launcher executor.Launcher) executor.Launcher {
-		return slowMessageLauncher{Launcher: launcher, clock: clock, maxBatchDuration: &maxBatchDuration}
-	}}, "handler: number")
+		return nil
+	}
 	f.startConsumer()
 	for range 3 {
 		f.publish(1, 0)
 		f.requireResults()
 	}
-	for range fastCount {
-		f.producer.Publish("fast", nil)
+	return f
+}
+
+func (f *fixture) publishKeys(key string, count int) {
+	for range count {
+		f.published = append(f.published, []byte(key))
+		f.producer.Publish(key, []byte(key))
 	}
-	if isIdleBetween {
-		f.waitForResultCount(len(f.published) + fastCount)
-		f.World.RunFor(time.Second)
+}
+
+// measureLongestGap runs 50 slow messages. A backlog of 100 fast ones precedes them, directly unless isIdleBetween.
+func measureLongestGap(t *testing.T, isIdleBetween bool) (maxGap time.Duration) {
+	f := startChainWithSlowKey(t)
+	if f.publishKeys("fast", 100); isIdleBetween {
+		f.requireResults()
 	}
-	for range slowCount {
-		f.producer.Publish("slow", nil)
+	f.publishKeys("slow", 50)
+	for count := len(f.consumer.Results); count < len(f.published); count = len(f.consumer.Results) {
+		startTime := f.World.Now()
+		require.True(t, f.World.RunUntil(time.Minute, func() bool { return len(f.consumer.Results) > count }))
+		maxGap = max(maxGap, f.World.Now()-startTime)
 	}
-	f.World.RunFor(slowCount * time.Second)
-	f.waitForResultCount(len(f.published) + fastCount + slowCount)
-	t.Log("the longest batch took", maxBatchDuration)
-	return maxBatchDuration
+	f.requireResults()
+	return maxGap
 }
 
 func TestFastStepsDoNotDelayTheOutputsOfSlowMessages(t *testing.T) {
 	t.Parallel()
-	require.LessOrEqual(t, measureLongestBatch(t, true), 8*time.Second)
+	require.LessOrEqual(t, measureLongestGap(t, true), 2*slowStepDuration)
 }
 
 func TestFastMessagesDoNotDelayTheOutputsOfSlowOnesInTheSameBacklog(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "OTHER-30", measureLongestBatch(t, false) <= 8*time.Second)
+	require.LessOrEqual(t, measureLongestGap(t, false), 2*slowStepDuration)
+}
+
+func TestSkippedMessagesCountAsBacklogAndDelayNoTimer(t *testing.T) {
+	t.Parallel()
+	f := startChainWithSlowKey(t)
+	f.publishKeys("fast", 100)
+	f.publishKeys("timer", 1)
+	f.publishKeys("slow", 50)
+	f.World.RunFor(5 * time.Second)
+	require.InDelta(t, 40, f.GetTaskStatus(f.middle).BacklogCount, 2)
+	require.Regexp(t, `slow [0-9]+  [0-9]+ slow`, f.consumer.ListPayloads(), "the timer has no output between those of the slow messages")
 }

@@ -144,7 +144,7 @@ func (i *stateImport) appendPage(owner *ownedTask, page *furrowv1.StatePage) {
 		delay := time.Duration(min(timer.RemainingMs, uint64(time.Duration(maxTimerDelay).Milliseconds()))) * time.Millisecond
 		step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{Name: name, DelayNanoseconds: computeMovedDelay(delay, i.timerCount)})
 	}
-	owner.renameDuplicateTimers(step.TimerChanges)
+	owner.writer.State().RenameDuplicateTimers(step.TimerChanges)
 	var writes []*steplogpb.KeyedWrite
 	for _, entry := range page.Entries {
 		writes = append(writes, &steplogpb.KeyedWrite{Key: entry.Key, Name: entry.Name, Value: entry.Value})

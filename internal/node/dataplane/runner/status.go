@@ -90,8 +90,10 @@ func (t *ownedTask) getStatus() TaskStatus {
 		status.InputCount, status.OutputCount = t.writer.State().InputCount(), t.writer.State().OutputCount()
 		status.DeadLetterCount, status.Consumers = t.writer.State().Output(steplog.DeadLetterEdge).Sequence, t.listConsumers()
 	}
-	if processor := t.supervisor.processor; processor != nil && processor.isBusy {
-		status.CallTime = t.env.Clock.Now() - processor.callStartTime
+	if processor := t.supervisor.processor; processor != nil {
+		if status.BacklogCount += processor.inputs.countRequeuedInputs(); processor.isBusy {
+			status.CallTime = t.env.Clock.Now() - processor.callStartTime
+		}
 	}
 	if edge, found := t.outbox.FindSlowestEdge(); found && status.State == StateBlocked && t.throttle.isBlocked {
 		status.BlockingConsumer, status.IsBlockedByTask = t.findRetainingConsumer(), !edge.IsClientEdge()

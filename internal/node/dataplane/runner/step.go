@@ -2,7 +2,6 @@ package runner
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"time"
 
@@ -46,7 +45,7 @@ func newPublishedMessage(id ident.TaskID, published *steplogpb.Published) task.M
 
 func newTimerMessage(id ident.TaskID, timer *steplogpb.Timer) task.Message {
 	key, name := decodeTimerName(timer.Name)
-	return task.Message{ID: cmp.Or(timer.MessageId, fmt.Sprintf("%s/timer/%s/%d", id, timer.Name, timer.Index)), Key: key, Timer: name}
+	return task.Message{ID: steplog.GetTimerID(id, timer), Key: key, Timer: name}
 }
 
 func getMessageSize(message task.Message) int {

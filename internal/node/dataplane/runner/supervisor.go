@@ -34,6 +34,10 @@ type supervisor struct {
 	processor *processor
 	// trials describes the replays since an instance last processed new inputs.
 	trials replayTrials
+	// interrupted is the last batch that ended without the checksum that its effects need.
+	interrupted interruptedBatch
+	// checksumlessRevision is the last revision whose code has failed to compute such a checksum, or 0.
+	checksumlessRevision uint64
 
 	restartAlarm *platform.Alarm
 	cancelLoad   func()
@@ -193,8 +197,6 @@ func (s *supervisor) advanceInstance() {
 		}
 		s.handleInstanceError("start the task", s.instance.err)
 	case !s.instance.isReady:
-	case s.instance.traits.IsKeyed && task.control.State().ProtocolVersion() < keyedProtocolVersion:
-		s.handleInstanceError("start the task", errKeyedProtocolVersion)
 	case !s.instance.traits.IsKeyed && task.keyed != nil && task.keyed.CountLiveBytes() > 0 && !task.router.isForwarding():
 		s.statelessRevision, s.statefulRevision = 0, 0 // Moved entries can arrive after the code has started.
 		s.haltTask(StateFailed, fmt.Sprintf("the code of revision %d is not keyed, %s; the state is kept: "+
@@ -246,6 +248,21 @@ func (s *supervisor) retryTask() {
 	}
 }
 
+// withholdBatch ends the instance without logging results, which no checksum covers.
+func (s *supervisor) withholdBatch(steps []executor.Step, results []executor.Result, err error) {
+	if err == nil {
+		s.checksumlessRevision = s.instance.revision
+	}
+	s.interrupted = newInterruptedBatch(s.instance.revision, steps, results, err)
+	s.task.logEvent("batch withheld", "steps", len(results))
+	s.stop()
+}
+
+// lacksChecksums reports whether each step of running needs a snapshot instead of a checksum.
+func (s *supervisor) lacksChecksums(running *instance) bool {
+	return s.checksumlessRevision == running.revision
+}
+
 // handleMessageFailure follows the record of a failed attempt.
 func (s *supervisor) handleMessageFailure(failure *steplogpb.Failure) {
 	s.errorCount = 0
@@ -285,7 +302,7 @@ func (s *supervisor) haltIfAttemptsExhausted() {
 	stage := s.task.getStage()
 	for _, failure := range s.task.writer.State().ListFailures(s.task.pipeline.Revision) {
 		if failure.AttemptCount >= stage.MaxAttempts && !stage.DeadLetter {
-			if failure.IsKeyed || failure.IsStateless { // An owner of protocol version 2 logs no kind.
+			if failure.IsKeyed || failure.IsStateless { // A stored failure of protocol version 2 has no kind.
 				s.recordCodeKind(failure.Revision, failure.IsKeyed, failure.IsStateless)
 			}
 			reason := fmt.Sprintf("a message failed %d attempts; update the pipeline with corrected code or with on_failure: dead_letter",

@@ -37,19 +37,10 @@ func newTimerClock(task *ownedTask) *timerClock {
 // owner's timers again, with the delay that remains by the calendar, as a successor of that version would compute it.
 func (c *timerClock) convertCalendarTimers() {
 	task := c.task
-	if task.control.State().ProtocolVersion() > controlstate.FirstProtocolVersion && task.previousBallot >= controlstate.BallotRange {
+	if task.previousBallot >= controlstate.BallotRange {
 		return
 	}
-	step := &steplogpb.Step{UnixNanoseconds: task.env.Clock.WallTime().UnixNano()}
-	for _, timer := range task.writer.State().ListTimers() {
-		elapsed := step.UnixNanoseconds - timer.SetUnixNanoseconds
-		if timer.MessageId == "" && timer.ElapsedNanoseconds == 0 && timer.SetUnixNanoseconds != 0 && elapsed > 0 {
-			step.TimerChanges = append(step.TimerChanges, &steplogpb.TimerChange{
-				Name: timer.Name, MessageId: newTimerMessage(task.id, timer).ID, DelayNanoseconds: max(0, timer.DelayNanoseconds-elapsed),
-			})
-		}
-	}
-	if len(step.TimerChanges) > 0 {
+	if step := task.writer.State().ConvertCalendarTimers(task.id, task.env.Clock.WallTime()); step != nil {
 		task.writer.Append(c.addElapsedTime(&steplogpb.Record{Step: step}))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"furrow.example/furrow/internal/base/stablequote"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/dataplane/steplog"
 	"furrow.example/furrow/internal/node/dataplane/steplog/steplogpb"
@@ -17,20 +18,17 @@ import (
 // maxTimerDelay keeps deadlines from overflowing. It is more than a century.
 const maxTimerDelay = math.MaxInt64 / 2
 
-// timerIDProtocolVersion is the first version whose nodes read the message id of a timer.
-const timerIDProtocolVersion = 2
-
 // assignTimerIDs derives the ids of the timers that step sets from that of its message. A timer can expire before
 // step has committed, and a failover then repeats both at other log indexes.
 func (t *ownedTask) assignTimerIDs(step *steplogpb.Step, messageID string) {
-	if len(step.TimerChanges) == 0 || t.control.State().ProtocolVersion() < timerIDProtocolVersion {
+	if len(step.TimerChanges) == 0 {
 		return
 	}
 	stageName := spec.GetDefinedName(t.getStage())
 	for _, change := range step.TimerChanges {
 		if !change.IsCanceled {
 			_, name := decodeTimerName(change.Name)
-			digest := sha256.Sum256(fmt.Appendf(nil, "%q%q%q", stageName, messageID, change.Name))
+			digest := sha256.Sum256(stablequote.Append(stablequote.Append(stablequote.Append(nil, stageName), messageID), change.Name))
 			change.MessageId = fmt.Sprintf("%x/timer/%.32s/%x", t.id.Pipeline(), name, digest[:12])
 		}
 	}

@@ -6,7 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/execution/executor"
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/dataplane/runner"
+	"furrow.example/furrow/internal/platform"
+	"furrow.example/furrow/internal/testing/simulator"
+	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 	"furrow.example/furrow/task"
 )
 
@@ -36,7 +41,7 @@ func TestLargeStateThatDependsOnItsNodeStopsTheTask(t *testing.T) {
 	}
 }
 
-// partlyVerifiedTask has a checksum only for its first steps, like a task that has used up the time for checksums.
+// partlyVerifiedTask has a checksum only for its first steps, like one whose checksums an earlier release found too slow.
 type partlyVerifiedTask struct {
 	numberingTask
 	getSuffix func(count uint64) string
@@ -59,7 +64,7 @@ func TestOtherEffectsAfterTheLastChecksumNeedEvidenceOfNondeterminism(t *testing
 	t.Parallel()
 	for firstDifferingIndex, expectedState := range map[uint64]string{0: runner.StateRunning, 15: runner.StateReplayDiverged} {
 		zone := "UTC"
-		f := startChainWithHandler(t, 6, func(task.Config) (task.Task, error) {
+		f := startChainOfEarlierRelease(t, 6, func(task.Config) (task.Task, error) {
 			return &partlyVerifiedTask{numberingTask: numberingTask{fixture: &fixture{}}, getSuffix: func(count uint64) string {
 				if count < firstDifferingIndex {
 					return ""
@@ -72,4 +77,30 @@ func TestOtherEffectsAfterTheLastChecksumNeedEvidenceOfNondeterminism(t *testing
 		f.failOver(f.middle)
 		f.waitForState(f.middle, expectedState)
 	}
+}
+
+// uncoveredEffectsLauncher lets steps commit without a checksum, as in the logs of earlier releases.
+type uncoveredEffectsLauncher struct {
+	executor.Launcher
+	executor.Instance
+}
+
+func (l uncoveredEffectsLauncher) Launch(id ident.TaskID, pipeline *furrowv1.PipelineSpec, ready func(executor.Traits, error)) executor.Instance {
+	l.Instance = l.Launcher.Launch(id, pipeline, ready)
+	return l
+}
+
+func (l uncoveredEffectsLauncher) Process(steps []executor.Step, done func([]executor.Result, error)) {
+	l.Instance.Process(steps, func(results []executor.Result, err error) {
+		for index := range results {
+			results[index].Evidence.HasUncoveredEffects = false
+		}
+		done(results, err)
+	})
+}
+
+func startChainOfEarlierRelease(t *testing.T, seed uint64, factory task.Factory) *fixture {
+	return startTestedChain(t, simulator.Options{Seed: seed, WrapLauncher: func(_ platform.Clock, launcher executor.Launcher) executor.Launcher {
+		return uncoveredEffectsLauncher{Launcher: launcher}
+	}}, factory)
 }

@@ -10,11 +10,7 @@ import (
 // A rescale or an import can give one task the equally named timers of several partitions. All but the first are
 // duplicates, whose logged name is duplicateTimerPrefix, a number from 1, a colon and the original name.
 
-const (
-	// DuplicateTimerProtocolVersion is the first protocol version whose nodes decode the name of a duplicate.
-	DuplicateTimerProtocolVersion = 3
-	duplicateTimerPrefix          = "furrow.duplicate:"
-)
+const duplicateTimerPrefix = "furrow.duplicate:"
 
 // GetOriginalTimerName returns the name that a logged timer would have if it were no duplicate.
 func GetOriginalTimerName(logged string) string {
