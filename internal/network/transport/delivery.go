@@ -38,15 +38,3 @@ func (t *Transport) MeasureDelivery(name string) (delivery platform.Delivery) {
 	delivery.Silence = p.measureSilence(time.Now())
 	return delivery
 }
-
-// measureSilence returns platform.Delivery.Silence.
-func (p *peer) measureSilence(now time.Time) time.Duration {
-	switch {
-	case !p.expiredSilenceStart.IsZero():
-		return now.Sub(p.expiredSilenceStart)
-	case p.isIdle():
-		return 0
-	default:
-		return now.Sub(p.flight.progressTime)
-	}
-}

@@ -3,6 +3,8 @@ package transport
 import (
 	"slices"
 	"time"
+
+	"furrow.example/furrow/internal/base/timescale"
 )
 
 const (
@@ -60,7 +62,8 @@ func (t *Transport) maintainPeers() {
 }
 
 func (p *peer) maintainSession(now time.Time) {
-	if now.Sub(p.flight.progressTime) >= queueTimeout {
+	scale := p.transport.TimeScale()
+	if now.Sub(p.flight.progressTime) >= queueTimeout+2*(scale.FailureTimeout()-timescale.BaseTimeout) {
 		p.expireMessages(now)
 	}
 	if silence := now.Sub(p.lastHeardTime); silence >= reassemblyTimeout && !p.member.IsZero() {
@@ -71,7 +74,10 @@ func (p *peer) maintainSession(now time.Time) {
 	if p.dropTime.IsZero() || now.Sub(p.dropTime) > contactDuration {
 		return
 	}
-	p.sendProbe(nil, now)
+	// The peer's first packet shows its return sooner, so these pings matter only if it has nothing to send.
+	if silence := now.Sub(p.lastHeardTime); now.Sub(p.lastPingTime) >= min(silence/8, scale.ScaleInterval(pingInterval))-maintenanceInterval/2 {
+		p.sendProbe(nil, now)
+	}
 	if !p.hasHealthySession() && now.Sub(p.dialer.lastDialTime) >= contactInterval {
 		p.dialer.needsContact = true
 		p.dialIfNeeded()
@@ -84,7 +90,7 @@ func (p *peer) expireMessages(now time.Time) {
 		p.removeSpans(p.nextPacketNumber, func(sent *sentSpan) bool { return now.Sub(sent.sendTime) > maxRTTSample })
 		return
 	}
-	p.expiredSilenceStart = now.Add(-p.measureSilence(now))
+	p.startStall(now)
 	p.discardLanes()
 	p.recordDrop()
 	if s := p.sendingSession(); s != nil && s.address.String() != p.advertisedAddress {

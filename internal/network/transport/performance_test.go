@@ -193,7 +193,7 @@ func TestOnlyAShortUrgentLanePassesAFullWindow(t *testing.T) {
 			// The lost data fills the window until the first ack, one round trip after the fade.
 			a.radio.SetConnected(false)
 			a.sendMessage("b", platform.ClassData, maxOrderedBytes)
-			time.Sleep((urgentProbeRoundTrips + 1) * link.RoundTripTime)
+			time.Sleep(9 * link.RoundTripTime)
 			a.radio.SetConnected(true)
 			latency := b.waitForMessage(t, a, a.sendMessage("b", platform.ClassUrgent, urgentBytes)).latency
 			require.Equal(t, urgentBytes < shortLaneBytes, latency < link.RoundTripTime, "%d urgent bytes took %v", urgentBytes, latency)
