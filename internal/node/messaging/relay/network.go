@@ -1,8 +1,8 @@
 // Package relay carries messages through a third node when two live nodes cannot reach each other.
 //
-// A peer that leaves messages unanswered is pinged directly, and then through a few other nodes. If only a relayed
-// ping returns, messages take that path, and the peer answers along it. The same check repeats while the path is in use,
-// and ends it when the direct link works again. A link with traffic in both directions costs no message and no timer.
+// A peer that has acknowledged nothing for two failure timeouts is pinged through a few other nodes, if the node's budget
+// admits that. If only a relayed ping returns, messages take that path, and the peer answers along it. The check repeats
+// while the path is in use, and ends it when the direct link works again. Delay alone never starts a check.
 package relay
 
 import (
@@ -23,6 +23,8 @@ type Network struct {
 	handlers           map[platform.Service]func(ident.Member, []byte)
 	reconnectListeners []func(string)
 	routes             map[string]*route
+	// watchedRoutes may have unacknowledged messages. One timer runs while there are any.
+	watchedRoutes []*route
 }
 
 // NewNetwork wraps env.Network. Only the services that are handled through the result are relayed.
@@ -41,14 +43,13 @@ func NewNetwork(env platform.Env, state *controlstate.State) *Network {
 // Send sends message along the current route to the named node.
 func (n *Network) Send(to string, service platform.Service, class platform.Class, message platform.Message) {
 	path := n.getRoute(to)
-	path.noteSent()
+	path.noteSent(class)
 	if path.relay == "" {
 		n.Network.Send(to, service, class, message)
 		return
 	}
 	relayed := &relaypb.Message{Service: uint32(service), Payload: platform.Encode(message)}
-	// The envelope could make a heartbeat exceed its size limit.
-	n.sendEnvelope(to, path.relay, max(class, platform.ClassUrgent), &relaypb.Envelope{Body: &relaypb.Envelope_Message{Message: relayed}})
+	n.sendEnvelope(to, path.relay, class, &relaypb.Envelope{Body: &relaypb.Envelope_Message{Message: relayed}})
 }
 
 // Handle registers the handler for the direct and the relayed messages of service.
@@ -106,10 +107,32 @@ func (n *Network) getRoute(name string) *route {
 	return path
 }
 
+func (n *Network) watchRoute(path *route) {
+	if path.isWatched {
+		return
+	}
+	if path.isWatched, n.watchedRoutes = true, append(n.watchedRoutes, path); len(n.watchedRoutes) == 1 {
+		n.env.Clock.AfterFunc(n.TimeScale().FailureTimeout(), n.checkWatchedRoutes)
+	}
+}
+
+func (n *Network) checkWatchedRoutes() {
+	watched := n.watchedRoutes
+	n.watchedRoutes = nil
+	for _, path := range watched {
+		if path.isWatched = false; path.checkSilence() {
+			n.watchRoute(path)
+		}
+	}
+}
+
 // sendEnvelope sends directly if relay is empty.
 func (n *Network) sendEnvelope(to, relay string, class platform.Class, envelope *relaypb.Envelope) {
 	if relay != "" {
 		envelope.Destination, envelope.Class, to = to, uint32(class), relay
+	}
+	if envelope.SizeVT() > platform.MaxHeartbeatBytes {
+		class = max(class, platform.ClassUrgent)
 	}
 	n.Network.Send(to, platform.ServiceRelay, class, envelope)
 }
@@ -117,8 +140,8 @@ func (n *Network) sendEnvelope(to, relay string, class platform.Class, envelope 
 func (n *Network) handleEnvelope(from ident.Member, envelope *relaypb.Envelope) {
 	if destination := envelope.Destination; destination != "" {
 		if _, found := n.state.Node(destination); found {
-			class := platform.Class(min(max(envelope.Class, uint32(platform.ClassUrgent)), uint32(platform.ClassBulk)))
-			n.Network.Send(destination, platform.ServiceRelay, class, &relaypb.Envelope{Origin: from.Encode(), Body: envelope.Body})
+			class := platform.Class(min(envelope.Class, uint32(platform.ClassBulk)))
+			n.sendEnvelope(destination, "", class, &relaypb.Envelope{Origin: from.Encode(), Body: envelope.Body})
 		}
 		return
 	}

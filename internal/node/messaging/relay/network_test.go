@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control/controltest"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
@@ -22,12 +23,13 @@ type testCluster struct {
 	*sim.World
 	networks      map[string]*Network
 	receivedCount int
+	class         platform.Class
 	// contactedNames holds the receivers of the packets of a.
 	contactedNames []string
 }
 
 func startTestCluster() *testCluster {
-	c := &testCluster{World: sim.NewWorld(1), networks: map[string]*Network{}}
+	c := &testCluster{World: sim.NewWorld(1), networks: map[string]*Network{}, class: platform.ClassData}
 	c.Link = sim.Link{Delay: 20 * time.Millisecond}
 	c.Intercept = func(packet sim.Packet) bool {
 		if packet.From.Name == "a" && !slices.Contains(c.contactedNames, packet.To) {
@@ -50,7 +52,7 @@ func startTestCluster() *testCluster {
 func (c *testCluster) sendMessages(duration time.Duration) (receivedCount int) {
 	c.receivedCount = 0
 	for range duration / sendInterval {
-		c.networks["a"].Send("b", platform.ServiceDelivery, platform.ClassData, &relaypb.Message{})
+		c.networks["a"].Send("b", platform.ServiceDelivery, c.class, &relaypb.Message{})
 		c.RunFor(sendInterval)
 	}
 	return c.receivedCount
@@ -72,4 +74,43 @@ func TestRelayCarriesMessagesOnlyDuringACut(t *testing.T) {
 	c.Heal()
 	c.sendMessages(5 * time.Second)
 	require.Equal(t, "b", c.networks["a"].findFirstHop("b"))
+}
+
+func TestOneMessageIntoACutFindsARelay(t *testing.T) {
+	c := startTestCluster()
+	c.Link.HasTransport = true
+	c.Block("a", "b")
+	c.sendMessages(sendInterval)
+	c.RunFor(2500 * time.Millisecond)
+	require.NotEqual(t, "b", c.networks["a"].findFirstHop("b"))
+}
+
+func TestDatagramsFindARelayAndStayDatagrams(t *testing.T) {
+	c := startTestCluster()
+	c.class = platform.ClassHeartbeat
+	c.Block("a", "b")
+	c.sendMessages(3 * time.Second)
+	relayedCount := 0
+	c.Intercept = func(packet sim.Packet) bool {
+		if packet.To == "b" && packet.Class == platform.ClassHeartbeat {
+			relayedCount++
+		}
+		return true
+	}
+	require.Equal(t, 100, c.sendMessages(10*time.Second))
+	require.Equal(t, 100, relayedCount)
+}
+
+func TestDelayAndFadesInvolveNoThirdNode(t *testing.T) {
+	c := startTestCluster()
+	c.Link.HasTransport = true
+	c.networks["a"].SetTimeScale(timescale.New(3 * time.Second))
+	c.Host("b").Fade(3 * time.Second)
+	c.sendMessages(10 * time.Second)
+
+	// The event loop of b is seconds behind, but its transport acknowledges.
+	c.networks["a"].SetTimeScale(timescale.Scale{})
+	c.Host("b").MessageTime = 2 * time.Second
+	c.sendMessages(30 * time.Second)
+	require.Equal(t, []string{"b"}, c.contactedNames)
 }
