@@ -33,7 +33,7 @@ func callMonitoredNode[Request, Response any](
 	go func() {
 		var searchDelay time.Duration
 		var nextSearch time.Time
-		for sleepUnlessCanceled(e.ctx, wire.KeepaliveInterval) {
+		for sleepUnlessCanceled(e.ctx, c.timeScale.getScale().KeepaliveInterval()) {
 			// The exchange sees the response, or its absence.
 			if node, _ := e.callDiscover(0); node.GetIsDetached() && time.Now().After(nextSearch) {
 				searchDelay = backoff.DoubleDelay(searchDelay, minExclusion, maxExclusion)

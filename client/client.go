@@ -34,6 +34,7 @@ type Client struct {
 	transport   *radioquic.HTTP3Transport
 	endpoints   *endpointSet
 	revocations *revocationList
+	timeScale   sharedScale
 	// ownSocket is nil if the caller supplied Config.PacketConn.
 	ownSocket net.PacketConn
 
@@ -66,7 +67,7 @@ func New(config Config) (*Client, error) {
 	}
 	tlsConfig := trust.APIClientTLS()
 	tlsConfig.VerifyConnection = c.revocations.verifyConnection
-	c.transport = radioquic.NewHTTP3Transport(socket, tlsConfig)
+	c.transport = radioquic.NewHTTP3Transport(socket, tlsConfig, c.timeScale.getScale)
 	// The host is a placeholder that exchangeRouter replaces, so that one set of stubs serves all nodes.
 	c.rpc = furrowv1connect.NewFurrowServiceClient(exchangeRouter{}, "https://"+pki.APIServerName,
 		connect.WithAcceptCompression("gzip", nil, nil))

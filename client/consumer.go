@@ -53,7 +53,8 @@ type ConsumerConfig struct {
 	StopAtEnd bool
 	// WindowBytes bounds the results that are fetched ahead of Receive. The default is 4 MiB.
 	WindowBytes int
-	// AcknowledgeInterval is how long acknowledgements are batched. Each batch is a log entry. The default is 1 s.
+	// AcknowledgeInterval is how long acknowledgements are batched. Each batch is a log entry. The default is 1 s, or the
+	// fleet's failure timeout if that is longer.
 	AcknowledgeInterval time.Duration
 	// OnMissed, if set, is called once for each partition whose first results this consumer never receives, because the
 	// other consumers had acknowledged them before it first subscribed. Later Consumers of the name are told too, until
@@ -106,7 +107,6 @@ func (c *Client) NewConsumer(ctx context.Context, config ConsumerConfig) (*Consu
 		return nil, err
 	}
 	config.WindowBytes = cmp.Or(config.WindowBytes, defaultConsumerWindowBytes)
-	config.AcknowledgeInterval = cmp.Or(config.AcknowledgeInterval, defaultAcknowledgeInterval)
 
 	lifetime, cancel := context.WithCancel(c.lifetime)
 	consumer := &Consumer{
@@ -199,7 +199,8 @@ func (c *Consumer) Acknowledge(result Result) {
 	}
 	partition.acknowledgedSequence = max(partition.acknowledgedSequence, min(result.Sequence, partition.receivedSequence))
 	if c.acknowledgeTimer == nil {
-		c.acknowledgeTimer = time.AfterFunc(c.config.AcknowledgeInterval, func() {
+		interval := cmp.Or(c.config.AcknowledgeInterval, max(defaultAcknowledgeInterval, c.client.timeScale.getScale().FailureTimeout()))
+		c.acknowledgeTimer = time.AfterFunc(interval, func() {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			c.sendAcknowledgements()

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	hedgeDelay     = 200 * time.Millisecond
+	minHedgeDelay  = 200 * time.Millisecond
 	maxHedgeFanOut = 8
 )
 
@@ -24,7 +24,7 @@ type probeResult struct {
 }
 
 // FindLiveNode returns the address of a node that has just answered. It probes the known nodes in order of
-// preference, and doubles the number of new probes at each hedgeDelay. It returns a node without contact to the
+// preference, and doubles the number of new probes at each hedge delay. It returns a node without contact to the
 // majority of the voters only if no other answers.
 func (c *Client) FindLiveNode(ctx context.Context) (string, error) {
 	best := c.probeNodes(ctx)
@@ -51,7 +51,7 @@ func (c *Client) probeNodes(ctx context.Context) probeResult {
 
 	var best probeResult
 	var settle <-chan time.Time
-	hedge := time.NewTicker(hedgeDelay)
+	hedge := time.NewTicker(c.getHedgeDelay())
 	defer hedge.Stop()
 	fanOut := 1
 	for startProbes(1); runningCount > 0; {
@@ -72,7 +72,7 @@ func (c *Client) probeNodes(ctx context.Context) probeResult {
 				return probeResult{err: result.err}
 			case settle != nil:
 			case result.err == nil:
-				best, settle = result, time.After(c.endpoints.getSilenceTimeout())
+				best, settle = result, time.After(c.endpoints.getSilenceTimeout()+c.getSilenceExtension())
 				probeAddresses(c.endpoints.listConfiguredAddresses(), maxHedgeFanOut)
 			case errcode.Of(best.err) != errcode.Unavailable:
 				// An address may have passed to another cluster, so that error is final only if it is the only kind.
@@ -113,6 +113,7 @@ func (e *exchange) callDiscover(addressCount uint32) (*furrowv1.DiscoverResponse
 	if err != nil {
 		return nil, err
 	}
+	e.recordAnnouncement(response.Msg)
 	c.learnRevocations(response.Msg.GetRevokedNodes()...)
 	c.revocations.hash.Store(response.Msg.GetRevocationHash())
 	return response.Msg, nil

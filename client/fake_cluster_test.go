@@ -15,6 +15,7 @@ import (
 
 	"furrow.example/furrow/client"
 	"furrow.example/furrow/errcode"
+	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/model/producerhash"
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/network/radioquic"
@@ -43,6 +44,7 @@ type fakeCluster struct {
 	mutex         sync.Mutex
 	preferredNode int
 	spareAddress  string
+	timeScale     timescale.Scale
 	revokedNodes  []string
 	publishError  error
 	receivedCount int
@@ -148,6 +150,7 @@ func (n *fakeNode) Discover(
 	defer n.mutex.Unlock()
 	return connect.NewResponse(&furrowv1.DiscoverResponse{
 		IsDetached: n.isDetached.Load(), Addresses: addresses, RevokedNodes: n.revokedNodes, RequestEpoch: n.requestEpoch,
+		FailureTimeoutMs: wire.EncodeTimeScale(n.timeScale),
 	}), nil
 }
 
@@ -299,12 +302,12 @@ func serveFakeStream[Request, Response any, ResponsePointer interface {
 			var route *furrowv1.Route
 			if !time.Now().Before(keepaliveTime) {
 				route = &furrowv1.Route{PreferredAddress: n.nodes[n.preferredNode].address, FallbackAddress: n.nodes[2].address}
-				route.SpareAddress = n.spareAddress
+				route.SpareAddress, route.FailureTimeoutMs = n.spareAddress, wire.EncodeTimeScale(n.timeScale)
 				if n.prefersItself {
 					route.PreferredAddress = n.address
 				}
 				route.IsDetached = n.isDetached.Load()
-				keepaliveTime = time.Now().Add(wire.KeepaliveInterval)
+				keepaliveTime = time.Now().Add(n.timeScale.KeepaliveInterval())
 			}
 			response = takeResponse(route)
 		})

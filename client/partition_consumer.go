@@ -81,6 +81,7 @@ func (q *partitionConsumer) runAttempt(attempt *streamAttempt) error {
 	first := stream.buildRequest()
 	first.Task, first.Consumer, first.DeadLetters = q.task, c.config.Name, c.config.DeadLetters
 	first.Scope, first.CursorIndex = wire.SelectScope(c.config.Stage), q.cursorIndex
+	first.FollowsFailureTimeout = true
 	if q.receivedSequence > 0 {
 		first.AfterSequence, stream.streamSequence = new(q.receivedSequence), q.receivedSequence
 	}

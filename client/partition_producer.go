@@ -160,7 +160,7 @@ func (q *partitionProducer) recordRetry(err error) {
 
 func (q *partitionProducer) runAttempt(attempt *streamAttempt) error {
 	var sentSequence uint64
-	first := &furrowv1.PublishStreamRequest{Task: q.task, Producer: q.producer.config.Name, RunId: q.runID}
+	first := &furrowv1.PublishStreamRequest{Task: q.task, Producer: q.producer.config.Name, RunId: q.runID, FollowsFailureTimeout: true}
 	nextRequest := func(ctx context.Context) *furrowv1.PublishStreamRequest {
 		request := q.waitForBatch(ctx, attempt, sentSequence)
 		sentSequence = request.GetPrevious().GetSequence() + uint64(len(request.GetMessages()))

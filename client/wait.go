@@ -41,7 +41,7 @@ func (b *retrySchedule) waitForRetry(ctx context.Context, cause error) error {
 	if !sleepUnlessCanceled(ctx, backoff.AddJitter(b.delay, rand.Int64N)) {
 		return explainCancellation(ctx, cause)
 	}
-	b.delay = backoff.DoubleDelay(b.delay, minRetryDelay, maxRetryDelay)
+	b.delay = backoff.DoubleDelay(b.delay, minRetryDelay, max(maxRetryDelay, b.client.timeScale.getScale().FailureTimeout()))
 	return nil
 }
 

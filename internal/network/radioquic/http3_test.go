@@ -17,6 +17,7 @@ import (
 	"go.uber.org/goleak"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/network/radioquic"
 	"furrow.example/furrow/internal/testing/nettest"
@@ -41,6 +42,7 @@ type fixture struct {
 	transport   *radioquic.HTTP3Transport
 	client      *connect.Client[message, message]
 	path        nettest.Path
+	timeScale   timescale.Scale
 }
 
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
@@ -52,7 +54,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		require.NoError(t, err)
 		f.startServer(t)
 		_, socket := f.listen(t, "127.0.0.1:2000")
-		f.transport = radioquic.NewHTTP3Transport(socket, authority.Trust().APIClientTLS())
+		f.transport = radioquic.NewHTTP3Transport(socket, authority.Trust().APIClientTLS(), func() timescale.Scale { return f.timeScale })
 		t.Cleanup(func() { require.NoError(t, f.transport.Close()) })
 		f.client = connect.NewClient[message, message](&http.Client{Transport: f.transport}, "https://"+serverAddress+procedure)
 		test(t, f)

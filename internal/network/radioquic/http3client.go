@@ -9,10 +9,13 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/http3"
+
+	"furrow.example/furrow/internal/base/timescale"
 )
 
 const clientKeepAlivePeriod = 15 * time.Second
@@ -25,6 +28,8 @@ type HTTP3Transport struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
+	// roundTripTime is a time.Duration.
+	roundTripTime atomic.Int64
 
 	mutex       sync.Mutex
 	connections map[string]*clientConnection
@@ -50,10 +55,10 @@ func (c *clientConnection) hasEnded() bool {
 	}
 }
 
-// NewHTTP3Transport returns a transport that dials from socket. It never closes socket.
-func NewHTTP3Transport(socket net.PacketConn, tlsConfig *tls.Config) *HTTP3Transport {
+// NewHTTP3Transport returns a transport that dials from socket. It never closes socket. getTimeScale is as in Options.
+func NewHTTP3Transport(socket net.PacketConn, tlsConfig *tls.Config, getTimeScale func() timescale.Scale) *HTTP3Transport {
 	t := &HTTP3Transport{
-		endpoint:    NewEndpoint(socket, Options{KeepAlivePeriod: clientKeepAlivePeriod}),
+		endpoint:    NewEndpoint(socket, Options{KeepAlivePeriod: clientKeepAlivePeriod, RestoresOrder: true, GetTimeScale: getTimeScale}),
 		tlsConfig:   withHTTP3Protocol(tlsConfig),
 		connections: map[string]*clientConnection{},
 	}
@@ -63,21 +68,22 @@ func NewHTTP3Transport(socket net.PacketConn, tlsConfig *tls.Config) *HTTP3Trans
 
 // RoundTrip implements http.RoundTripper.
 func (t *HTTP3Transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	client, err := t.waitForClient(request.Context(), net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "443")))
+	connection, err := t.waitForConnection(request.Context(), net.JoinHostPort(request.URL.Hostname(), cmp.Or(request.URL.Port(), "443")))
 	if err != nil {
 		if request.Body != nil {
 			_ = request.Body.Close()
 		}
 		return nil, err
 	}
+	connection.conn.delayPackets()
 	if hasStreamingBody(request) {
-		return sendStreamingRequest(client, request)
+		return connection.sendStreamingRequest(request)
 	}
-	return client.RoundTrip(request)
+	return connection.client.RoundTrip(request)
 }
 
-// waitForClient shares one dial among concurrent requests. Canceling one of them does not cancel the dial.
-func (t *HTTP3Transport) waitForClient(ctx context.Context, address string) (*http3.ClientConn, error) {
+// waitForConnection shares one dial among concurrent requests. Canceling one of them does not cancel the dial.
+func (t *HTTP3Transport) waitForConnection(ctx context.Context, address string) (*clientConnection, error) {
 	t.mutex.Lock()
 	if t.ctx.Err() != nil {
 		t.mutex.Unlock()
@@ -93,20 +99,22 @@ func (t *HTTP3Transport) waitForClient(ctx context.Context, address string) (*ht
 	t.mutex.Unlock()
 	select {
 	case <-connection.dialed:
-		return connection.client, connection.err
+		return connection, connection.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
 func (t *HTTP3Transport) runConnection(ctx context.Context, address string, connection *clientConnection) {
-	conn, err := t.endpoint.Dial(ctx, slices.Repeat([]string{address}, HedgeCount), HedgeInterval, t.tlsConfig)
+	hedgeInterval := t.endpoint.getTimeScale().ComputeHedgeDelay(t.GetRoundTripTime())
+	conn, err := t.endpoint.Dial(ctx, slices.Repeat([]string{address}, HedgeCount), hedgeInterval, t.tlsConfig)
 	if err != nil {
 		t.removeConnection(address, connection)
 		connection.err = fmt.Errorf("dial %s: %w", address, err)
 		close(connection.dialed)
 		return
 	}
+	t.roundTripTime.Store(int64(conn.ConnectionStats().MinRTT))
 	connection.client = (&http3.Transport{DisableCompression: true}).NewClientConn(conn.Conn)
 	t.mutex.Lock()
 	connection.tlsState, connection.conn = new(conn.ConnectionState().TLS), conn
@@ -142,6 +150,11 @@ func (t *HTTP3Transport) CloseConnection(address string) {
 	if connection != nil {
 		t.removeConnection(address, connection)
 	}
+}
+
+// GetRoundTripTime returns that of the latest handshake, or 0 before the first.
+func (t *HTTP3Transport) GetRoundTripTime() time.Duration {
+	return time.Duration(t.roundTripTime.Load())
 }
 
 // CountReceivedBytes returns the size of all packets that the connection to address has received, in order or not.

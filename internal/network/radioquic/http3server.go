@@ -1,6 +1,7 @@
 package radioquic
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -12,6 +13,7 @@ import (
 	"github.com/apernet/quic-go"
 	"github.com/apernet/quic-go/http3"
 
+	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/network/connlimit"
 )
 
@@ -28,15 +30,21 @@ type HTTP3Server struct {
 	running     sync.WaitGroup
 }
 
-// ServeHTTP3 serves handler on socket in the background, until Close. It never closes socket. connContext, if not nil,
-// returns the base context of a new connection's requests.
-func ServeHTTP3(
-	socket net.PacketConn, tlsConfig *tls.Config, handler http.Handler, connContext func(context.Context, *quic.Conn) context.Context,
-) (*HTTP3Server, error) {
+// ServerOptions configure an HTTP3Server.
+type ServerOptions struct {
+	// ConnContext, if not nil, returns the base context of a new connection's requests.
+	ConnContext func(context.Context, *quic.Conn) context.Context
+	// GetTimeScale is as in Options.
+	GetTimeScale func() timescale.Scale
+}
+
+// ServeHTTP3 serves handler on socket in the background, until Close. It never closes socket. options may be nil.
+func ServeHTTP3(socket net.PacketConn, tlsConfig *tls.Config, handler http.Handler, options *ServerOptions) (*HTTP3Server, error) {
+	options = cmp.Or(options, &ServerOptions{})
 	s := &HTTP3Server{
-		endpoint:    NewEndpoint(socket, Options{ResetKey: deriveResetKey(tlsConfig)}),
+		endpoint:    NewEndpoint(socket, Options{ResetKey: deriveResetKey(tlsConfig), RestoresOrder: true, GetTimeScale: options.GetTimeScale}),
 		handler:     handler,
-		connContext: connContext,
+		connContext: options.ConnContext,
 	}
 	if err := s.endpoint.Listen(withHTTP3Protocol(tlsConfig)); err != nil {
 		return nil, err
@@ -45,23 +53,27 @@ func ServeHTTP3(
 	s.cancel = cancel
 	s.running.Go(func() {
 		for conn, err := s.endpoint.Accept(ctx); err == nil; conn, err = s.endpoint.Accept(ctx) {
-			s.running.Go(func() { s.serveConnection(ctx, conn.Conn) })
+			s.running.Go(func() { s.serveConnection(ctx, conn) })
 		}
 	})
 	return s, nil
 }
 
 // serveConnection replaces the loop of http3.Server, which starts a goroutine for every stream at once.
-func (s *HTTP3Server) serveConnection(serverCtx context.Context, conn *quic.Conn) {
+func (s *HTTP3Server) serveConnection(serverCtx context.Context, conn *Conn) {
 	closeConnection := func() { _ = conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeNoError), "") }
 	defer closeConnection()
 	defer context.AfterFunc(serverCtx, closeConnection)()
 	ctx := conn.Context()
 	if s.connContext != nil {
-		ctx = s.connContext(ctx, conn)
+		ctx = s.connContext(ctx, conn.Conn)
 	}
-	server := &http3.Server{Handler: s.handler, MaxHeaderBytes: maxHeaderBytes, ConnContext: func(context.Context, *quic.Conn) context.Context { return ctx }}
-	httpConn, err := server.NewRawServerConn(conn)
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		s.handler.ServeHTTP(coalescingResponseWriter{writer, conn}, request)
+		conn.delayPackets() // The end of the stream follows, and all of a small response.
+	})
+	server := &http3.Server{Handler: handler, MaxHeaderBytes: maxHeaderBytes, ConnContext: func(context.Context, *quic.Conn) context.Context { return ctx }}
+	httpConn, err := server.NewRawServerConn(conn.Conn)
 	if err != nil {
 		return
 	}

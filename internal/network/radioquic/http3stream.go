@@ -23,11 +23,11 @@ func hasStreamingBody(request *http.Request) bool {
 	return request.Body != nil && request.Body != http.NoBody && request.ContentLength <= 0
 }
 
-// sendStreamingRequest is client.RoundTrip for a request with a streaming body and without trailers. It does not set
+// sendStreamingRequest is c.client.RoundTrip for a request with a streaming body and without trailers. It does not set
 // Response.TLS.
-func sendStreamingRequest(client *http3.ClientConn, request *http.Request) (*http.Response, error) {
+func (c *clientConnection) sendStreamingRequest(request *http.Request) (*http.Response, error) {
 	ctx := request.Context()
-	stream, err := client.OpenRequestStream(ctx)
+	stream, err := c.client.OpenRequestStream(ctx)
 	if err != nil {
 		_ = request.Body.Close()
 		return nil, cmp.Or(ctx.Err(), err)
@@ -41,7 +41,7 @@ func sendStreamingRequest(client *http3.ClientConn, request *http.Request) (*htt
 	header := *request
 	header.Body, header.ContentLength = http.NoBody, -1
 	if stream.SendRequestHeader(&header) == nil {
-		go sendBody(stream, request.Body)
+		go c.sendBody(stream, request.Body)
 	} else {
 		_ = request.Body.Close() // ReadResponse returns the stream's error, or the response of a server that stopped reading.
 	}
@@ -58,8 +58,8 @@ func sendStreamingRequest(client *http3.ClientConn, request *http.Request) (*htt
 	return response, nil
 }
 
-func sendBody(stream *http3.RequestStream, body io.ReadCloser) {
-	if _, err := io.CopyBuffer(stream, body, make([]byte, bodyBufferBytes)); err != nil {
+func (c *clientConnection) sendBody(stream *http3.RequestStream, body io.ReadCloser) {
+	if _, err := io.CopyBuffer(coalescingWriter{stream, c.conn}, body, make([]byte, bodyBufferBytes)); err != nil {
 		stream.CancelWrite(canceledErrorCode) // The server must not take a truncated body for a complete one.
 	}
 	_, _ = body.Close(), stream.Close()

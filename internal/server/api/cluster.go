@@ -13,6 +13,7 @@ import (
 	"furrow.example/furrow/internal/network/pki"
 	"furrow.example/furrow/internal/node/controlplane/control"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/server/api/wire"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
@@ -27,6 +28,7 @@ func (s *server) Discover(
 		state := s.node.Control.State()
 		response.IsDetached, response.RevokedNodes, nodes = !s.node.Control.IsConnected(), state.RevokedNames(), state.Nodes()
 		response.RequestEpoch = state.ConfigEpoch()
+		response.FailureTimeoutMs = wire.EncodeTimeScale(s.node.Env.Network.TimeScale())
 	})
 	if err != nil {
 		return nil, err

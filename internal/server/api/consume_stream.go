@@ -67,7 +67,7 @@ func (s *server) ConsumeStream(
 	}
 	defer c.results.unsubscribe()
 	go c.commitCursor()
-	return serveStream(c.session, stream, c, first)
+	return serveStream(c.session, stream, c, first, first.GetFollowsFailureTimeout())
 }
 
 func (s *server) openConsumeSession(ctx context.Context, first *furrowv1.ConsumeStreamRequest) (*consumeSession, error) {

@@ -79,7 +79,7 @@ func (s *server) PublishStream(
 		s.routePusher.removeTracker(p.routes)
 		p.cancelBatches()
 	})
-	return serveStream(p.session, stream, p, first)
+	return serveStream(p.session, stream, p, first, first.GetFollowsFailureTimeout())
 }
 
 func (p *publishSession) handleRequest(request *furrowv1.PublishStreamRequest) error {

@@ -73,7 +73,9 @@ func (d *Daemon) startAPI() error {
 		Metrics: metrics.NewHandler(d.Loop, d.Node, d.Store, d.Transport),
 	})
 	quicLimiter := &connlimit.Limiter{MaxCount: maxUnauthenticatedQUICCount, Timeout: authenticationTimeout}
-	udpServer, err := radioquic.ServeHTTP3(d.sockets.apiUDP, d.credentials.APIServerTLS(), handler, quicLimiter.AddQUICConnection)
+	udpServer, err := radioquic.ServeHTTP3(d.sockets.apiUDP, d.credentials.APIServerTLS(), handler, &radioquic.ServerOptions{
+		ConnContext: quicLimiter.AddQUICConnection, GetTimeScale: d.Transport.TimeScale,
+	})
 	if err != nil {
 		return err
 	}

@@ -87,9 +87,11 @@ type DiscoverResponse struct {
 	RevocationHash uint64   `protobuf:"fixed64,5,opt,name=revocation_hash,json=revocationHash,proto3" json:"revocation_hash,omitempty"`
 	// Copy it into the first attempt of a request, and keep it in retries. Once the cluster may have forgotten the
 	// request_id, a retry then fails with CONFLICT instead of executing again.
-	RequestEpoch  uint64 `protobuf:"varint,6,opt,name=request_epoch,json=requestEpoch,proto3" json:"request_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RequestEpoch uint64 `protobuf:"varint,6,opt,name=request_epoch,json=requestEpoch,proto3" json:"request_epoch,omitempty"`
+	// The silence after which the fleet takes a node for failed, at least 400. A shorter one may be a radio fade.
+	FailureTimeoutMs uint32 `protobuf:"varint,160,opt,name=failure_timeout_ms,json=failureTimeoutMs,proto3" json:"failure_timeout_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DiscoverResponse) Reset() {
@@ -160,6 +162,13 @@ func (x *DiscoverResponse) GetRevocationHash() uint64 {
 func (x *DiscoverResponse) GetRequestEpoch() uint64 {
 	if x != nil {
 		return x.RequestEpoch
+	}
+	return 0
+}
+
+func (x *DiscoverResponse) GetFailureTimeoutMs() uint32 {
+	if x != nil {
+		return x.FailureTimeoutMs
 	}
 	return 0
 }
@@ -1284,7 +1293,7 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\x1bfurrow/v1/cluster_api.proto\x12\tfurrow.v1\x1a\x1afurrow/v1/health_api.proto\x1a\x1cfurrow/v1/pipeline_api.proto\x1a\x19furrow/v1/spool_api.proto\"_\n" +
 	"\x0fDiscoverRequest\x12#\n" +
 	"\raddress_count\x18\x01 \x01(\rR\faddressCount\x12'\n" +
-	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\xd8\x01\n" +
+	"\x0frevocation_hash\x18\x02 \x01(\x06R\x0erevocationHash\"\x87\x02\n" +
 	"\x10DiscoverResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1f\n" +
 	"\vis_detached\x18\x02 \x01(\bR\n" +
@@ -1292,7 +1301,8 @@ const file_furrow_v1_cluster_api_proto_rawDesc = "" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12#\n" +
 	"\rrevoked_nodes\x18\x04 \x03(\tR\frevokedNodes\x12'\n" +
 	"\x0frevocation_hash\x18\x05 \x01(\x06R\x0erevocationHash\x12#\n" +
-	"\rrequest_epoch\x18\x06 \x01(\x04R\frequestEpoch\"\x12\n" +
+	"\rrequest_epoch\x18\x06 \x01(\x04R\frequestEpoch\x12-\n" +
+	"\x12failure_timeout_ms\x18\xa0\x01 \x01(\rR\x10failureTimeoutMs\"\x12\n" +
 	"\x10BootstrapRequest\"\x13\n" +
 	"\x11BootstrapResponse\"8\n" +
 	"\x17GetClusterStatusRequest\x12\x1d\n" +

@@ -93,6 +93,13 @@ func (m *DiscoverResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailureTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureTimeoutMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RequestEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestEpoch))
 		i--
@@ -1237,6 +1244,9 @@ func (m *DiscoverResponse) SizeVT() (n int) {
 	if m.RequestEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestEpoch))
 	}
+	if m.FailureTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureTimeoutMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1913,6 +1923,25 @@ func (m *DiscoverResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureTimeoutMs", wireType)
+			}
+			m.FailureTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureTimeoutMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1344,9 +1344,11 @@ type Route struct {
 	// The node that sends this has lost contact with the majority of the voters, so another one may serve better.
 	IsDetached bool `protobuf:"varint,3,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
 	// The API address to try if the other two nodes are silent.
-	SpareAddress  string `protobuf:"bytes,4,opt,name=spare_address,json=spareAddress,proto3" json:"spare_address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SpareAddress string `protobuf:"bytes,4,opt,name=spare_address,json=spareAddress,proto3" json:"spare_address,omitempty"`
+	// As in DiscoverResponse.
+	FailureTimeoutMs uint32 `protobuf:"varint,160,opt,name=failure_timeout_ms,json=failureTimeoutMs,proto3" json:"failure_timeout_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -1405,6 +1407,13 @@ func (x *Route) GetSpareAddress() string {
 		return x.SpareAddress
 	}
 	return ""
+}
+
+func (x *Route) GetFailureTimeoutMs() uint32 {
+	if x != nil {
+		return x.FailureTimeoutMs
+	}
+	return 0
 }
 
 // TaskReference names one partition of one submission of a pipeline.
@@ -1495,9 +1504,12 @@ type PublishStreamRequest struct {
 	Previous *ProducerPosition `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
 	Messages []*Message        `protobuf:"bytes,4,rep,name=messages,proto3" json:"messages,omitempty"`
 	// As in PublishRequest.
-	RunId         uint64 `protobuf:"varint,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunId uint64 `protobuf:"varint,5,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// Set in the first request only. The node then spaces its keepalives by a third of Route.failure_timeout_ms, if that is
+	// over 250 ms.
+	FollowsFailureTimeout bool `protobuf:"varint,160,opt,name=follows_failure_timeout,json=followsFailureTimeout,proto3" json:"follows_failure_timeout,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PublishStreamRequest) Reset() {
@@ -1565,7 +1577,14 @@ func (x *PublishStreamRequest) GetRunId() uint64 {
 	return 0
 }
 
-// An empty response is a keepalive. A node sends one after 250 ms without another response.
+func (x *PublishStreamRequest) GetFollowsFailureTimeout() bool {
+	if x != nil {
+		return x.FollowsFailureTimeout
+	}
+	return false
+}
+
+// An empty response is a keepalive. A node sends one after 250 ms without another response; see follows_failure_timeout.
 type PublishStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -1647,9 +1666,11 @@ type ConsumeStreamRequest struct {
 	// Set with after_sequence and acknowledge_sequence, as in Cursor.
 	ReceivedEpoch uint64 `protobuf:"varint,8,opt,name=received_epoch,json=receivedEpoch,proto3" json:"received_epoch,omitempty"`
 	// Set in the first request only.
-	Scope         ConsumerScope `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Scope ConsumerScope `protobuf:"varint,60,opt,name=scope,proto3,enum=furrow.v1.ConsumerScope" json:"scope,omitempty"`
+	// As in PublishStreamRequest.
+	FollowsFailureTimeout bool `protobuf:"varint,160,opt,name=follows_failure_timeout,json=followsFailureTimeout,proto3" json:"follows_failure_timeout,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ConsumeStreamRequest) Reset() {
@@ -1745,7 +1766,14 @@ func (x *ConsumeStreamRequest) GetScope() ConsumerScope {
 	return ConsumerScope_CONSUMER_SCOPE_UNSPECIFIED
 }
 
-// An empty response is a keepalive. A node sends one after 250 ms without another response.
+func (x *ConsumeStreamRequest) GetFollowsFailureTimeout() bool {
+	if x != nil {
+		return x.FollowsFailureTimeout
+	}
+	return false
+}
+
+// An empty response is a keepalive. A node sends one after 250 ms without another response; see follows_failure_timeout.
 type ConsumeStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Route   *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
@@ -1991,13 +2019,14 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"logIndexes\x1a=\n" +
 	"\x0fLogIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa5\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd4\x01\n" +
 	"\x05Route\x12+\n" +
 	"\x11preferred_address\x18\x01 \x01(\tR\x10preferredAddress\x12)\n" +
 	"\x10fallback_address\x18\x02 \x01(\tR\x0ffallbackAddress\x12\x1f\n" +
 	"\vis_detached\x18\x03 \x01(\bR\n" +
 	"isDetached\x12#\n" +
-	"\rspare_address\x18\x04 \x01(\tR\fspareAddress\"\xc3\x01\n" +
+	"\rspare_address\x18\x04 \x01(\tR\fspareAddress\x12-\n" +
+	"\x12failure_timeout_ms\x18\xa0\x01 \x01(\rR\x10failureTimeoutMs\"\xc3\x01\n" +
 	"\rTaskReference\x12\x1f\n" +
 	"\vpipeline_id\x18\x01 \x01(\x04R\n" +
 	"pipelineId\x12\x14\n" +
@@ -2006,17 +2035,18 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\vgroup_index\x18< \x01(\rH\x00R\n" +
 	"groupIndex\x88\x01\x01\x12'\n" +
 	"\x0flayout_revision\x18= \x01(\x04R\x0elayoutRevisionB\x0e\n" +
-	"\f_group_index\"\xe0\x01\n" +
+	"\f_group_index\"\x99\x02\n" +
 	"\x14PublishStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bproducer\x18\x02 \x01(\tR\bproducer\x127\n" +
 	"\bprevious\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\bprevious\x12.\n" +
 	"\bmessages\x18\x04 \x03(\v2\x12.furrow.v1.MessageR\bmessages\x12\x15\n" +
-	"\x06run_id\x18\x05 \x01(\x04R\x05runId\"\xa9\x01\n" +
+	"\x06run_id\x18\x05 \x01(\x04R\x05runId\x127\n" +
+	"\x17follows_failure_timeout\x18\xa0\x01 \x01(\bR\x15followsFailureTimeout\"\xa9\x01\n" +
 	"\x15PublishStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x123\n" +
 	"\x15acknowledged_sequence\x18\x02 \x01(\x04R\x14acknowledgedSequence\x123\n" +
-	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\x92\x03\n" +
+	"\x06stored\x18\x03 \x01(\v2\x1b.furrow.v1.ProducerPositionR\x06stored\"\xcb\x03\n" +
 	"\x14ConsumeStreamRequest\x12,\n" +
 	"\x04task\x18\x01 \x01(\v2\x18.furrow.v1.TaskReferenceR\x04task\x12\x1a\n" +
 	"\bconsumer\x18\x02 \x01(\tR\bconsumer\x12!\n" +
@@ -2026,7 +2056,8 @@ const file_furrow_v1_message_api_proto_rawDesc = "" +
 	"\x14acknowledge_sequence\x18\x06 \x01(\x04R\x13acknowledgeSequence\x12!\n" +
 	"\fcursor_index\x18\a \x01(\x04R\vcursorIndex\x12%\n" +
 	"\x0ereceived_epoch\x18\b \x01(\x04R\rreceivedEpoch\x12.\n" +
-	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scopeB\x11\n" +
+	"\x05scope\x18< \x01(\x0e2\x18.furrow.v1.ConsumerScopeR\x05scope\x127\n" +
+	"\x17follows_failure_timeout\x18\xa0\x01 \x01(\bR\x15followsFailureTimeoutB\x11\n" +
 	"\x0f_after_sequence\"\x80\x03\n" +
 	"\x15ConsumeStreamResponse\x12&\n" +
 	"\x05route\x18\x01 \x01(\v2\x10.furrow.v1.RouteR\x05route\x12+\n" +

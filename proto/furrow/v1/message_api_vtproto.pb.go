@@ -1223,6 +1223,13 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailureTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailureTimeoutMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.SpareAddress) > 0 {
 		i -= len(m.SpareAddress)
 		copy(dAtA[i:], m.SpareAddress)
@@ -1350,6 +1357,18 @@ func (m *PublishStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsFailureTimeout {
+		i--
+		if m.FollowsFailureTimeout {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RunId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunId))
@@ -1485,6 +1504,18 @@ func (m *ConsumeStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsFailureTimeout {
+		i--
+		if m.FollowsFailureTimeout {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Scope != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Scope))
@@ -2161,6 +2192,9 @@ func (m *Route) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FailureTimeoutMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailureTimeoutMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2217,6 +2251,9 @@ func (m *PublishStreamRequest) SizeVT() (n int) {
 	}
 	if m.RunId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunId))
+	}
+	if m.FollowsFailureTimeout {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2277,6 +2314,9 @@ func (m *ConsumeStreamRequest) SizeVT() (n int) {
 	}
 	if m.Scope != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Scope))
+	}
+	if m.FollowsFailureTimeout {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5691,6 +5731,25 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SpareAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureTimeoutMs", wireType)
+			}
+			m.FailureTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailureTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6059,6 +6118,26 @@ func (m *PublishStreamRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsFailureTimeout", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsFailureTimeout = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6455,6 +6534,26 @@ func (m *ConsumeStreamRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsFailureTimeout", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsFailureTimeout = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
