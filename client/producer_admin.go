@@ -36,8 +36,7 @@ func (c *Client) DeleteProducers(ctx context.Context, pipeline, stage string, na
 }
 
 // deleteInScope sends a request without a scope, to prepare a deletion, and then one with the scope of the response. A
-// retry repeats both, and keeps the first known index of each task. A node before protocol version 3 deletes at the first
-// request, and returns no scope.
+// retry repeats both, and keeps the first known index of each task.
 func deleteInScope[Request, Response any, ResponsePointer interface {
 	*Response
 	GetScope() *furrowv1.DeletionScope
@@ -48,16 +47,14 @@ func deleteInScope[Request, Response any, ResponsePointer interface {
 		if err != nil {
 			return nil, err
 		}
-		if scope := ResponsePointer(response.Msg).GetScope(); scope != nil {
-			for task, index := range previous.GetLogIndexes() {
-				if current, found := scope.GetLogIndexes()[task]; found {
-					scope.LogIndexes[task] = min(index, current)
-				}
+		scope := ResponsePointer(response.Msg).GetScope()
+		for task, index := range previous.GetLogIndexes() {
+			if current, found := scope.GetLogIndexes()[task]; found {
+				scope.LogIndexes[task] = min(index, current)
 			}
-			previous = scope
-			return send(ctx, connect.NewRequest(buildRequest(scope)))
 		}
-		return response, nil
+		previous = scope
+		return send(ctx, connect.NewRequest(buildRequest(scope)))
 	}
 	return callIdempotent(ctx, c, sendBoth, buildRequest(nil))
 }

@@ -202,7 +202,7 @@ func listPipelines(ctx context.Context, in *invocation) error {
 	return printValue(in.Command, &furrowv1.ListPipelinesResponse{Pipelines: pipelines}, func() {
 		header := table.Row{"name", "revision", "paused", "stages", "tasks", "health", "lag"}
 		printTable(in.Command, header, pipelines, func(p *furrowv1.Pipeline) table.Row {
-			condition := cmp.Or(p.GetHealth(), &furrowv1.Health{State: health.Unknown}) // A node of protocol version 1 sends none.
+			condition := p.GetHealth()
 			return table.Row{
 				p.GetName(), p.GetRevision(), formatBool(p.GetIsPaused()), len(p.GetSpec().GetStages()), countTasks(p.GetSpec()),
 				condition.GetState(), formatLag(condition.LagMs),

@@ -51,7 +51,7 @@ func TestClients(t *testing.T) {
 		{"binary keys and payloads survive", decodeHex, testBinaryResults, nil},
 		{"binary key cannot be published", identity, testBinaryKeyIsRefused, []string{"JSON"}},
 		{"unknown field of a message is refused", identity, testUnknownMessageField, []string{"Go", "Python", "CLI"}},
-		{"repeated deletion without a scope", identity, testRepeatedDeletionWithoutScope, []string{"Go", "Python", "CLI"}},
+		{"repeated deletion without a scope", identity, testDeletionWithoutScopeIsRefused, []string{"Go", "Python", "CLI"}},
 		{"unusual text survives", identity, testUnusualText, nil},
 		{"errors have the same codes", identity, testClientErrorCodes, nil},
 		{"fetch serves one generation of a stage", identity, testFetchAfterRescale, []string{"Go", "Python", "CLI"}},

@@ -100,12 +100,9 @@ func (s *server) CancelDrain(
 ) (*connect.Response[furrowv1.CancelDrainResponse], error) {
 	name := request.Msg.GetName()
 	requestID := hashRequestID("cancel drain "+name, request.Msg.GetRequestId())
-	err := s.requireProtocolVersion(ctx, controlstate.CancelDrainProtocolVersion, "cancellation of a drain")
-	if err == nil {
-		err = s.changeMember(ctx, name, requestID, request.Msg.GetRequestEpoch(), func(member ident.Member) controlstate.Operation {
-			return controlstate.CancelDrain{Member: member}
-		})
-	}
+	err := s.changeMember(ctx, name, requestID, request.Msg.GetRequestEpoch(), func(member ident.Member) controlstate.Operation {
+		return controlstate.CancelDrain{Member: member}
+	})
 	return respondToMutation(&furrowv1.CancelDrainResponse{}, err)
 }
 

@@ -75,10 +75,13 @@ func (s *server) DeleteConsumer(
 		addOrphanScope(scope, pipeline, request.Msg)
 		return buildResponse(&furrowv1.DeleteConsumerResponse{Scope: scope}, err)
 	}
+	if request.Msg.GetScope() == nil {
+		return nil, errMissingScope
+	}
 	err = runForEachTask(ctx, tasks, func(ctx context.Context, task ident.TaskID) error {
-		maxStartIndex, isInScope, err := s.findScopeIndex(ctx, request.Msg.GetScope(), task)
+		maxStartIndex, isInScope := findScopeIndex(request.Msg.GetScope(), task)
 		if !isInScope {
-			return err
+			return nil
 		}
 		return s.awaitCompletion(ctx, func(done func(error)) func() {
 			return s.node.Gateway.DeleteConsumer(task, selectOutput(deadLetters), consumer, maxStartIndex, done)

@@ -29,7 +29,11 @@ func updatePipeline(ctx context.Context, t *testing.T, s *server, id ident.Pipel
 }
 
 func deleteReader(ctx context.Context, t *testing.T, s *server) {
-	_, err := s.DeleteConsumer(ctx, connect.NewRequest(&furrowv1.DeleteConsumerRequest{Pipeline: "survey", Consumer: "reader"}))
+	request := &furrowv1.DeleteConsumerRequest{Pipeline: "survey", Consumer: "reader", IsPreparation: true}
+	preparation, err := s.DeleteConsumer(ctx, connect.NewRequest(request))
+	require.NoError(t, err)
+	request.IsPreparation, request.Scope = false, preparation.Msg.GetScope()
+	_, err = s.DeleteConsumer(ctx, connect.NewRequest(request))
 	require.NoError(t, err)
 }
 

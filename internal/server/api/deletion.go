@@ -15,15 +15,15 @@ import (
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
 
-// implicitScopeTimeout bounds the read for a deletion without a scope. Its client may have repeated it on another node
-// since, and have used the name again.
-const implicitScopeTimeout = 2 * time.Second
-
 const (
 	// unknownScopeIndex marks a task that did not answer the preparation within partialScopeTimeout.
 	unknownScopeIndex   = math.MaxUint64
 	partialScopeTimeout = 4 * time.Second
 )
+
+// errMissingScope refuses a request that equals a late copy of an earlier deletion, after which the name may be in use again.
+var errMissingScope = errcode.New(errcode.InvalidArgument,
+	"scope is required; send the request with is_preparation first, and then with the scope of the response, or upgrade the client")
 
 // readDeletionScope answers the preparation of a deletion.
 func readDeletionScope(
@@ -62,18 +62,9 @@ func checkScopeComplete(scope *furrowv1.DeletionScope) error {
 }
 
 // findScopeIndex returns the log index up to which a deletion applies in task. A task that is newer than scope is not in it.
-func (s *server) findScopeIndex(ctx context.Context, scope *furrowv1.DeletionScope, task ident.TaskID) (index uint64, isInScope bool, err error) {
-	if scope != nil {
-		index, isInScope = scope.GetLogIndexes()[uint64(task)]
-		return index, isInScope && index != unknownScopeIndex, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, implicitScopeTimeout)
-	defer cancel()
-	index, err = s.readNextIndex(ctx, task)
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		err = errcode.New(errcode.Unavailable, "task %s did not answer within %v", task, implicitScopeTimeout)
-	}
-	return index, err == nil, err
+func findScopeIndex(scope *furrowv1.DeletionScope, task ident.TaskID) (index uint64, isInScope bool) {
+	index, isInScope = scope.GetLogIndexes()[uint64(task)]
+	return index, isInScope && index != unknownScopeIndex
 }
 
 func (s *server) readNextIndex(ctx context.Context, task ident.TaskID) (uint64, error) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -25,7 +26,7 @@ func (errorEncoder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 
 func (errorEncoder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
 	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
-		return encodeError(ctx, next(ctx, decodingConn{conn}))
+		return encodeError(ctx, next(ctx, decodingConn{conn, ctx}))
 	}
 }
 
@@ -33,14 +34,17 @@ func (errorEncoder) WrapStreamingClient(next connect.StreamingClientFunc) connec
 	return next
 }
 
-// decodingConn returns the errors of requestCodec.
-type decodingConn struct{ connect.StreamingHandlerConn }
+// decodingConn returns the errors of requestCodec and checkClientRelease.
+type decodingConn struct {
+	connect.StreamingHandlerConn
+	ctx context.Context
+}
 
 func (c decodingConn) Receive(request any) error {
 	if err := c.StreamingHandlerConn.Receive(request); err != nil {
 		return err
 	}
-	return findDecodingError(request)
+	return cmp.Or(findDecodingError(request), checkClientRelease(c.ctx, request))
 }
 
 // encodeError reports the revocation of the request's token in place of the cancellation that it caused.

@@ -63,7 +63,7 @@ func NewHandler(config Config) http.Handler {
 	mux := http.NewServeMux()
 	budget := newRequestBudget()
 	handleProtected := func(pattern string, handler http.Handler) {
-		mux.Handle(pattern, authorizer.wrapHandler(budget.wrapHandler(handler)))
+		mux.Handle(pattern, authorizer.wrapHandler(budget.wrapHandler(markHTTP3(handler))))
 	}
 
 	// Payloads are mostly compressed already, and gzip would limit a node's throughput.

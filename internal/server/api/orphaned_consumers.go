@@ -37,7 +37,7 @@ func (s *server) deleteOrphanedConsumer(ctx context.Context, id ident.PipelineID
 		return err
 	}
 	for _, deletion := range listOrphanDeletions(pipeline, request) {
-		if _, isInScope := request.GetScope().GetLogIndexes()[uint64(deletion.Task)]; isInScope || request.GetScope() == nil {
+		if _, isInScope := request.GetScope().GetLogIndexes()[uint64(deletion.Task)]; isInScope {
 			if err := s.submitOperation(ctx, 0, deletion); err != nil {
 				return err
 			}

@@ -145,10 +145,7 @@ func (s *server) setPipelinePaused(ctx context.Context, request *furrowv1.SetPip
 	if err != nil {
 		return err
 	}
-	requestID, err := s.hashBoundRequestID(ctx, fmt.Sprintf("set paused %s %t", request.GetName(), isPaused), request.GetRequestId(), request.GetId())
-	if err != nil {
-		return err
-	}
+	requestID := hashBoundRequestID(fmt.Sprintf("set paused %s %t", request.GetName(), isPaused), request.GetRequestId(), request.GetId())
 	err = s.submitOperationAtEpoch(ctx, requestID, request.GetRequestEpoch(), controlstate.SetPaused{ID: pipeline.ID, IsPaused: isPaused}, restart...)
 	if errcode.Of(err) == errcode.Conflict && !errors.Is(err, controlstate.ErrRequestExpired) {
 		return nil // A concurrent update has restarted the tasks.
@@ -187,30 +184,20 @@ func (s *server) planRestart(ctx context.Context, pipeline *controlstate.Pipelin
 				pipeline.Spec.GetName(), row.GetStage(), row.GetReason())
 		}
 	}
-	// At an earlier version, every update replaces the code of all stages. A paused pipeline is then only resumed.
-	subject := fmt.Sprintf("restart of the failed tasks of pipeline %q", pipeline.Spec.GetName())
-	if err = s.requireProtocolVersion(ctx, controlstate.RetiredCodeProtocolVersion, subject); pipeline.IsPaused && errcode.Of(err) == errcode.Conflict {
+	if err := s.requireUpgradedState(ctx); pipeline.IsPaused && errcode.Of(err) == errcode.Conflict {
 		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	update := controlstate.UpdatePipeline{ID: pipeline.ID, Revision: pipeline.Revision, Spec: spec.GetDefinition(pipeline.Spec)}
-	if err == nil {
-		update.KeptStages, err = s.listKeptStages(ctx, pipeline, update.Spec)
-	}
+	update.KeptStages, err = s.listKeptStages(ctx, pipeline, update.Spec)
 	return []controlstate.Operation{update}, err
 }
 
-// boundRequestProtocolVersion introduced hashBoundRequestID. All nodes must compute the same id for a retry.
-const boundRequestProtocolVersion = 3
-
 // hashBoundRequestID is hashRequestID for a request that is a retry only if it also has the same arguments. They must
 // come from the request alone: its name may resolve to another pipeline in a retry.
-func (s *server) hashBoundRequestID(ctx context.Context, scope, requestID string, arguments ...any) (uint64, error) {
-	return readState(ctx, s, func(state *controlstate.State) (uint64, error) {
-		if state.ProtocolVersion() >= boundRequestProtocolVersion {
-			scope = fmt.Sprintf("%s %x", scope, arguments)
-		}
-		return hashRequestID(scope, requestID), nil
-	})
+func hashBoundRequestID(scope, requestID string, arguments ...any) uint64 {
+	return hashRequestID(fmt.Sprintf("%s %x", scope, arguments), requestID)
 }
 
 func (s *server) DeletePipeline(

@@ -56,11 +56,14 @@ func (s *server) DeleteProducers(
 		scope, err := readDeletionScope(ctx, tasks, s.readNextIndex)
 		return buildResponse(&furrowv1.DeleteProducersResponse{Scope: scope}, err)
 	}
+	if request.Msg.GetScope() == nil {
+		return nil, errMissingScope
+	}
 	deleted, err := s.collectProducers(ctx, request.Msg.GetPipeline(), request.Msg.GetPipelineId(), request.Msg.GetStage(),
 		func(ctx context.Context, id ident.TaskID) ([]*steplogpb.Producer, error) {
-			maxStartIndex, isInScope, err := s.findScopeIndex(ctx, request.Msg.GetScope(), id)
+			maxStartIndex, isInScope := findScopeIndex(request.Msg.GetScope(), id)
 			if !isInScope {
-				return nil, err
+				return nil, nil
 			}
 			return awaitResult(ctx, s, func(done func([]*steplogpb.Producer, error)) func() {
 				return s.node.Gateway.DeleteProducers(id, names, maxStartIndex, done)

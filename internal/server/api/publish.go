@@ -100,9 +100,8 @@ func (s *server) publishBatch(
 	} else if previousHash == nil {
 		if start, err = s.findRequestStart(ctx, id, producer, firstSequence); err != nil {
 			return gateway.ProducerPosition{}, err
-		} else if start != nil {
-			previousHash = &start.Hash
 		}
+		previousHash = &start.Hash
 	}
 	stored, err := awaitResult(ctx, s, func(done func(gateway.ProducerPosition, error)) func() {
 		releaseReservation(ctx) // The gateway's queue has a share for each pipeline.
@@ -110,24 +109,20 @@ func (s *server) publishBatch(
 			Producer: producer, FirstSequence: firstSequence, PreviousHash: previousHash, Messages: batch, RunID: runID, StoresStart: start != nil,
 		}, done)
 	})
-	if err == nil && stored.Sequence == 0 { // The owner runs protocol version 1.
-		stored, err = s.getProducerPosition(ctx, id, producer)
-	}
 	lastSequence := firstSequence - 1 + uint64(len(batch))
 	switch {
 	case err != nil:
 	case stored.Sequence != lastSequence:
 		err = errcode.New(errcode.ProducerMismatch, "producer %q has %d messages stored in partition %d, so messages %d to %d "+
 			"cannot be verified; continue from the position that GetProducer returns", producer, stored.Sequence, id.Partition(), firstSequence, lastSequence)
-	case previousHash != nil && extendHash(*previousHash, batch) != stored.Hash:
+	case extendHash(*previousHash, batch) != stored.Hash:
 		err = errcode.New(errcode.ProducerMismatch, "messages 1 to %d of producer %q differ from those stored in partition %d",
 			lastSequence, producer, id.Partition())
 	}
 	return stored, err
 }
 
-// findRequestStart returns the position before firstSequence, for a request without previous_hash. It returns nil for a
-// possible retry of a request that a node of protocol version 1 has handled.
+// findRequestStart returns the position before firstSequence, for a request without previous_hash.
 func (s *server) findRequestStart(ctx context.Context, id ident.TaskID, producer string, firstSequence uint64) (*gateway.ProducerPosition, error) {
 	stored, err := s.getProducerPosition(ctx, id, producer)
 	switch {
@@ -138,13 +133,8 @@ func (s *server) findRequestStart(ctx context.Context, id ident.TaskID, producer
 	case stored.RequestStart != nil && stored.RequestStart.Sequence == firstSequence-1:
 		return stored.RequestStart, nil
 	}
-	return readState(ctx, s, func(state *controlstate.State) (*gateway.ProducerPosition, error) {
-		if state.ProtocolVersion() == controlstate.FirstProtocolVersion {
-			return nil, nil
-		}
-		return nil, errcode.New(errcode.ProducerMismatch, "producer %q has %d messages stored in partition %d, so first_sequence %d "+
-			"cannot be verified without previous_hash; continue from the position that GetProducer returns", producer, stored.Sequence, id.Partition(), firstSequence)
-	})
+	return nil, errcode.New(errcode.ProducerMismatch, "producer %q has %d messages stored in partition %d, so first_sequence %d "+
+		"cannot be verified without previous_hash; continue from the position that GetProducer returns", producer, stored.Sequence, id.Partition(), firstSequence)
 }
 
 func (s *server) getProducerPosition(ctx context.Context, id ident.TaskID, producer string) (gateway.ProducerPosition, error) {

@@ -62,12 +62,12 @@ func (s *server) checkStageStarts(ctx context.Context, current *controlstate.Pip
 	}
 	var nodes []string
 	var failure error
-	isSupported, err := readState(ctx, s, func(state *controlstate.State) (bool, error) {
+	_, err := readState(ctx, s, func(state *controlstate.State) (struct{}, error) {
 		eligible, unmetRequirement := placement.SelectMatchingNodes(placement.ListUpNodes(state), stage)
 		nodes, failure = selectCheckingNodes(state, current, stage, eligible), errors.New("no node that is up has "+unmetRequirement)
-		return state.ProtocolVersion() > controlstate.FirstProtocolVersion, nil
+		return struct{}{}, nil
 	})
-	if !isSupported {
+	if err != nil {
 		return err
 	}
 	checkCtx, cancel := context.WithTimeout(ctx, timeout)

@@ -13,10 +13,7 @@ import (
 	"furrow.example/furrow/task"
 )
 
-const (
-	stateProtocolVersion = 2
-	maxStatePageBytes    = 8 << 20
-)
+const maxStatePageBytes = 8 << 20
 
 func (s *server) ReadState(ctx context.Context, request *connect.Request[furrowv1.ReadStateRequest]) (*connect.Response[furrowv1.StatePage], error) {
 	transfer := request.Msg.GetTransfer()
@@ -48,9 +45,6 @@ func (s *server) importPage(
 	ctx context.Context, pipeline *controlstate.Pipeline, id ident.TaskID, transfer *furrowv1.StateTransfer, page *furrowv1.StatePage,
 ) error {
 	recordImport := func(isComplete bool) error {
-		if version, err := s.readProtocolVersion(ctx); err != nil || version < controlstate.ImportProtocolVersion {
-			return err
-		}
 		return s.submitOperation(ctx, 0, controlstate.SetImport{Task: id, TransferID: transfer.GetId(), Revision: pipeline.Revision, IsComplete: isComplete})
 	}
 	if last := pipeline.GetImport(id); last.GetIsComplete() && last.GetTransferId() == transfer.GetId() {
@@ -77,7 +71,7 @@ func (s *server) importPage(
 	return recordImport(true)
 }
 
-// checkImportable sends each task a first request without a page, which changes nothing. An owner of any protocol version
+// checkImportable sends each task a first request without a page, which changes nothing. The owner
 // answers INVALID_ARGUMENT only if it would accept an import.
 func (s *server) checkImportable(ctx context.Context, tasks []ident.TaskID) error {
 	return s.awaitTasks(ctx, tasks, func(id ident.TaskID, done func(error)) func() {
@@ -91,9 +85,6 @@ func (s *server) checkImportable(ctx context.Context, tasks []ident.TaskID) erro
 }
 
 func (s *server) findTransferTask(ctx context.Context, transfer *furrowv1.StateTransfer) (*controlstate.Pipeline, ident.TaskID, error) {
-	if err := s.requireProtocolVersion(ctx, stateProtocolVersion, "a transfer of state"); err != nil {
-		return nil, 0, err
-	}
 	pipeline, err := s.findPipelineByID(ctx, ident.PipelineID(transfer.GetPipelineId()))
 	if err == nil {
 		pipeline, err = s.awaitRevision(ctx, pipeline, transfer.GetRevision())

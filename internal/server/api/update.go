@@ -11,8 +11,6 @@ import (
 	"furrow.example/furrow/errcode"
 	"furrow.example/furrow/internal/model/spec"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
-	"furrow.example/furrow/internal/node/controlplane/controlstate/controlstatepb"
-	"furrow.example/furrow/internal/node/controlplane/controlstate/layout"
 	"furrow.example/furrow/internal/node/status/query/querypb"
 	furrowv1 "furrow.example/furrow/proto/furrow/v1"
 )
@@ -37,10 +35,7 @@ func (s *server) updatePipeline(ctx context.Context, request *furrowv1.UpdatePip
 	}
 	update := controlstate.UpdatePipeline{ID: current.ID, Revision: cmp.Or(request.GetRevision(), current.Revision), Spec: definition}
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(definition) // A normalized definition has an encoding.
-	requestID, err := s.hashBoundRequestID(ctx, "update "+definition.GetName(), request.GetRequestId(), request.GetId(), request.GetRevision(), encoded)
-	if err != nil {
-		return nil, err
-	}
+	requestID := hashBoundRequestID("update "+definition.GetName(), request.GetRequestId(), request.GetId(), request.GetRevision(), encoded)
 	// The checks of a retry would concern the definition that its first attempt has created.
 	isRetry, err := s.hasExecutedRequest(ctx, requestID)
 	if err == nil && !isRetry {
@@ -83,6 +78,9 @@ func (s *server) prepareUpdate(
 	ctx context.Context, request *furrowv1.UpdatePipelineRequest, current *controlstate.Pipeline, update *controlstate.UpdatePipeline,
 ) (err error) {
 	definition := update.Spec
+	if err := s.requireUpgradedState(ctx); err != nil {
+		return err
+	}
 	if err := s.checkFootprint(ctx, definition); err != nil {
 		return err
 	}
@@ -91,7 +89,7 @@ func (s *server) prepareUpdate(
 			return err
 		}
 	}
-	if update.Consumers, err = s.checkUpdate(ctx, current, definition, request.GetDiscardedStages()); err != nil {
+	if err := s.checkUpdate(ctx, current, definition, request.GetDiscardedStages()); err != nil {
 		return err
 	}
 	if update.KeptStages, err = s.listKeptStages(ctx, current, definition); err != nil {
@@ -108,21 +106,16 @@ func (s *server) prepareUpdate(
 	return nil
 }
 
-// checkUpdate returns why definition cannot replace that of current, or the consumers that its stages inherit.
-func (s *server) checkUpdate(
-	ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec, discardedStages []string,
-) ([]*controlstatepb.Consumers, error) {
+// checkUpdate returns why definition cannot replace that of current.
+func (s *server) checkUpdate(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec, discardedStages []string) error {
 	if err := spec.CheckReplayedRevisions(definition, current.Revision); err != nil {
-		return nil, err
+		return err
 	}
 	previous := spec.GetDefinition(current.Spec)
 	hasSameGraph := spec.HasSameGraph(previous, definition)
 	if !hasSameGraph {
-		if err := s.requireProtocolVersion(ctx, layout.ProtocolVersion, "a change of stages, inputs or parallelism"); err != nil {
-			return nil, err
-		}
 		if err := checkGraphChange(current, definition); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	explainState := func(stageName string, ignoresKeyed bool) (string, error) {
@@ -130,82 +123,51 @@ func (s *server) checkUpdate(
 		return s.explainStageState(ctx, current, stageIndex, ignoresKeyed)
 	}
 	if err := spec.CheckUpdate(previous, definition, discardedStages, explainState); err != nil || hasSameGraph {
-		return nil, err
+		return err
 	}
 	if err := s.checkRetiredStages(ctx, current, definition); err != nil {
-		return nil, err
+		return err
 	}
 	if err := s.checkClosingSenders(ctx, current, definition); err != nil {
-		return nil, err
+		return err
 	}
-	// It also refuses the update if an owner could not report its consumers now.
-	inherited, err := s.listInheritedConsumers(ctx, current, definition)
+	return s.checkConsumersKnown(ctx, current, definition)
+}
+
+// checkConsumersKnown refuses an update that moves outputs whose owners could not report their consumers now.
+func (s *server) checkConsumersKnown(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec) error {
+	table, err := s.describeTasks(ctx, []*controlstate.Pipeline{current}, &querypb.Request{Pipeline: uint64(current.ID), WithConsumers: true})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if version, err := s.readProtocolVersion(ctx); err != nil || version >= layout.InheritanceProtocolVersion {
-		return nil, err
-	}
-	return inherited, nil
-}
-
-func (s *server) readProtocolVersion(ctx context.Context) (uint32, error) {
-	return readState(ctx, s, func(state *controlstate.State) (uint32, error) { return state.ProtocolVersion(), nil })
-}
-
-func (s *server) requireProtocolVersion(ctx context.Context, required uint32, subject string) error {
-	version, err := s.readProtocolVersion(ctx)
-	if err == nil && version < required {
-		return errcode.New(errcode.Conflict, "%s needs protocol version %d, but the cluster has %d; upgrade the remaining nodes", subject, required, version)
+	movedNames := listMovedOutputs(current.Spec, definition)
+	for _, row := range table.rows[current.ID] {
+		if !slices.Contains(movedNames, row.GetStage()) || row.HasConsumers || row.GetEpoch() == 0 {
+			continue
+		}
+		code := errcode.InvalidSpec
+		if row.IsFailingOver() {
+			code = errcode.Unavailable
+		}
+		err = errcode.New(code, "stage %q: its consumers must move with its outputs, but no owner reported those of "+
+			"partition %d; retry when it is running", row.GetStage(), row.GetPartition())
 	}
 	return err
 }
 
-// listInheritedConsumers returns, for each stage of definition, the consumers of the outputs that it replaces. Otherwise
-// the acknowledgements of one consumer would delete the results of another that is offline during the update.
-func (s *server) listInheritedConsumers(
-	ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec,
-) ([]*controlstatepb.Consumers, error) {
-	table, err := s.describeTasks(ctx, []*controlstate.Pipeline{current}, &querypb.Request{Pipeline: uint64(current.ID), WithConsumers: true})
-	if err != nil {
-		return nil, err
-	}
-	listConsumers := func(isDeadLetters bool, stageNames ...string) (names []string) {
-		for _, row := range table.rows[current.ID] {
-			if slices.Contains(stageNames, row.GetStage()) && !row.HasConsumers && row.GetEpoch() > 0 {
-				code := errcode.InvalidSpec
-				if row.IsFailingOver() {
-					code = errcode.Unavailable
-				}
-				err = errcode.New(code, "stage %q: its consumers must move with its outputs, but no owner reported those of "+
-					"partition %d; retry when it is running", row.GetStage(), row.GetPartition())
-			}
-			for _, consumer := range row.Consumers {
-				if slices.Contains(stageNames, row.GetStage()) && consumer.GetDeadLetters() == isDeadLetters && consumer.GetName() != "" {
-					names = append(names, consumer.GetName())
-				}
-			}
-		}
-		slices.Sort(names)
-		return slices.Compact(names)
-	}
-	previousFinals, finals := spec.ListFinalNames(current.Spec), spec.ListFinalNames(definition)
+// listMovedOutputs names the stages of current whose results or dead letters other tasks produce in definition.
+func listMovedOutputs(current, definition *furrowv1.PipelineSpec) (names []string) {
+	previousFinals, finals := spec.ListFinalNames(current), spec.ListFinalNames(definition)
 	replacedFinals := slices.DeleteFunc(slices.Clone(previousFinals), func(name string) bool { return slices.Contains(finals, name) })
-	var inherited []*controlstatepb.Consumers
 	for _, stage := range definition.GetStages() {
-		consumers, before := &controlstatepb.Consumers{}, spec.GetStage(current.Spec, stage.GetName())
-		isRescaled := before != nil && before.GetParallelism() != stage.GetParallelism()
-		switch {
-		case !slices.Contains(finals, stage.GetName()):
-		case !slices.Contains(previousFinals, stage.GetName()):
-			consumers.Results = listConsumers(false, replacedFinals...)
-		case isRescaled:
-			consumers.Results = listConsumers(false, stage.GetName())
+		before, isFinal := spec.GetStage(current, stage.GetName()), slices.Contains(finals, stage.GetName())
+		isNewFinal := isFinal && !slices.Contains(previousFinals, stage.GetName())
+		if isNewFinal {
+			names = append(names, replacedFinals...)
 		}
-		if isRescaled && stage.GetDeadLetter() {
-			consumers.DeadLetters = listConsumers(true, stage.GetName())
+		if before != nil && before.GetParallelism() != stage.GetParallelism() && (isFinal && !isNewFinal || stage.GetDeadLetter()) {
+			names = append(names, stage.GetName())
 		}
-		inherited = append(inherited, consumers)
 	}
-	return inherited, err
+	return names
 }

@@ -132,9 +132,6 @@ func (s *server) checkCodeKind(ctx context.Context, current *controlstate.Pipeli
 // listKeptStages returns the removed stages that keep their code, although definition has their name: all that are not known
 // to need a correction.
 func (s *server) listKeptStages(ctx context.Context, current *controlstate.Pipeline, definition *furrowv1.PipelineSpec) (kept []uint32, _ error) {
-	if version, err := s.readProtocolVersion(ctx); err != nil || version < layout.KeptStagesProtocolVersion {
-		return nil, err
-	}
 	for stageIndex, stage := range current.Spec.GetStages() {
 		if !spec.IsRetired(stage) || stage.GetHandler() == "" && len(stage.GetCommand()) == 0 || spec.GetStage(definition, spec.GetDefinedName(stage)) == nil {
 			continue

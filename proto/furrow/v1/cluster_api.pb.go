@@ -781,7 +781,7 @@ type Node struct {
 	DiskCapacityBytes *int64 `protobuf:"varint,12,opt,name=disk_capacity_bytes,json=diskCapacityBytes,proto3,oneof" json:"disk_capacity_bytes,omitempty"`
 	// The disk_used_bytes from which the pipeline with the largest backlog can be blocked.
 	DiskBackpressureBytes *int64 `protobuf:"varint,50,opt,name=disk_backpressure_bytes,json=diskBackpressureBytes,proto3,oneof" json:"disk_backpressure_bytes,omitempty"`
-	// What `furrow version` prints on the node. It is empty for a node of protocol version 1.
+	// What `furrow version` prints on the node.
 	Version       string `protobuf:"bytes,20,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

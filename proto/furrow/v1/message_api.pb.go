@@ -544,8 +544,7 @@ func (x *GetProducerResponse) GetRuns() []*ProducerRun {
 	return nil
 }
 
-// ProducerRun orders a run of a producer among the other runs and the deletions in one partition. Its fields are zero
-// until all nodes implement protocol version 3.
+// ProducerRun orders a run of a producer among the other runs and the deletions in one partition.
 type ProducerRun struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id for a run that starts at the returned position. Later calls return higher ones.
@@ -1164,7 +1163,7 @@ type DeleteConsumerRequest struct {
 	PipelineId uint64 `protobuf:"varint,4,opt,name=pipeline_id,json=pipelineId,proto3" json:"pipeline_id,omitempty"`
 	// The request deletes nothing, and returns the scope for the actual one.
 	IsPreparation bool `protobuf:"varint,5,opt,name=is_preparation,json=isPreparation,proto3" json:"is_preparation,omitempty"`
-	// Without a scope, the node reads one when it handles the request.
+	// Required, unless is_preparation is set.
 	Scope         *DeletionScope `protobuf:"bytes,6,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1244,7 +1243,7 @@ func (x *DeleteConsumerRequest) GetScope() *DeletionScope {
 
 type DeleteConsumerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Answers is_preparation. A node before protocol version 3 ignores that, deletes at once, and returns no scope.
+	// Answers is_preparation.
 	Scope         *DeletionScope `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -197,8 +197,7 @@ class Producer:
             if error.code != "PRODUCER_MISMATCH" or not self._resolve_mismatch(partition):
                 raise
             return
-        # A node of protocol version 1 reports no position.
-        stored = _decode_position(response["position"]) if "position" in response else partition.list_positions()[-1]
+        stored = _decode_position(response["position"])
         partition.stored, partition.pending[:], partition.has_acknowledgement = stored, [], True
 
     def _resolve_mismatch(self, partition: _Partition) -> bool:
@@ -223,12 +222,10 @@ class Producer:
         if partition is not None:
             request["partition"] = partition
         response = self._connection.call_procedure("GetProducer", request)
-        # A node before protocol version 3 returns neither the source nor runs. Id 1 precedes all others.
-        self._target.update({name: response[name] for name in ("stage", "groupIndex") if name in response})
-        runs = response.get("runs") or [{}] * len(response["positions"])
+        self._target.update(stage=response["stage"], groupIndex=response["groupIndex"])
         return [
-            _RunStart(_decode_position(position), int(run.get("id", 1)), int(run.get("maxDeletedId", 0)))
-            for position, run in zip(response["positions"], runs, strict=True)
+            _RunStart(_decode_position(position), int(run["id"]), int(run.get("maxDeletedId", 0)))
+            for position, run in zip(response["positions"], response["runs"], strict=True)
         ]
 
     @contextmanager

@@ -34,6 +34,16 @@ func (s *State) CanRaiseProtocolVersion() bool {
 	return s.ProtocolVersion() < CurrentProtocolVersion && s.findLowestProtocolVersion() > s.ProtocolVersion()
 }
 
+// ListNodesBelowProtocol names the members that keep ProtocolVersion below version.
+func (s *State) ListNodesBelowProtocol(version uint32) (names []string) {
+	for _, node := range s.Nodes() {
+		if node.ProtocolVersion() < version {
+			names = append(names, node.Member.Name)
+		}
+	}
+	return names
+}
+
 // findLowestProtocolVersion includes the nodes that are Down, because they may return before their removal.
 func (s *State) findLowestProtocolVersion() uint32 {
 	version := uint32(CurrentProtocolVersion)
