@@ -142,7 +142,7 @@ func (p *Producer) startRun(ctx context.Context) error {
 	}
 	for index, start := range starts {
 		partition := p.partitions[index]
-		partition.stored, partition.runID = start.position, start.run.GetId()
+		partition.stored, partition.runID = start.position, cmp.Or(start.run.GetId(), wire.FirstRunID)
 		if p.config.Append {
 			partition.last = partition.stored
 		} else if partition.stored.sequence > 0 {
@@ -311,14 +311,16 @@ func (p *Producer) getStoredPositions(ctx context.Context, partition *uint32, mi
 	if err != nil {
 		return nil, err
 	}
-	if len(response.GetPositions()) != len(p.partitions) || len(response.GetRuns()) != len(p.partitions) {
+	if len(response.GetPositions()) != len(p.partitions) {
 		return nil, errcode.New(errcode.Conflict, "pipeline %q was replaced: stage %q has %d partitions, expected %d",
 			p.config.Pipeline, p.config.Stage, len(response.GetPositions()), len(p.partitions))
 	}
 	positions := make([]runStart, len(p.partitions))
 	for index, position := range response.GetPositions() {
 		positions[index].position = producerPosition{position.GetSequence(), position.GetHash()}
-		positions[index].run = response.GetRuns()[index]
+		if index < len(response.GetRuns()) {
+			positions[index].run = response.GetRuns()[index]
+		}
 	}
 	return positions, nil
 }

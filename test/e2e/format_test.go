@@ -23,7 +23,7 @@ const (
 	// fixturePath is the directory of a stopped three-node cluster in the current formats. Its keys protect nothing else. Every
 	// later release must open it, so a new disk format adds a fixture and keeps this one.
 	fixturePath = "testdata/disk-format-3.tar.gz"
-	// secondFixturePath was written by protocol2Release.
+	// secondFixturePath was written by the release 005bf5f.
 	secondFixturePath = "testdata/disk-format-2.tar.gz"
 	// firstFixturePath was written by the first release.
 	firstFixturePath = "testdata/disk-format-1.tar.gz"
@@ -100,16 +100,19 @@ func TestWriteDiskFixture(t *testing.T) {
 	c.writeFile("revoked.token", token)
 	c.runCommand("", "token", "revoke", token)
 	c.stopDev()
+	c.packFixture(fixturePath)
+}
 
+func (c *cluster) packFixture(fixturePath string) {
 	for _, pattern := range []string{"*.log", "*.py", "*.yaml*", "*.html", "node?/tasks", "node?/artifacts"} {
 		paths, _ := filepath.Glob(c.getPath(pattern))
 		for _, path := range paths {
-			require.NoError(t, os.RemoveAll(path))
+			require.NoError(c.t, os.RemoveAll(path))
 		}
 	}
 	packed, err := archive.Pack(c.directory)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(fixturePath, packed, 0o644))
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(fixturePath, packed, 0o644))
 }
 
 func unpackFixture(t *testing.T, path string) *cluster {
@@ -146,7 +149,8 @@ func testKeyedFixtureOpens(t *testing.T, path string) {
 	c.requireLedgerRest("imported", 40, c.readFile("keyed.results"))
 }
 
-func testFixtureOpens(t *testing.T, path string) *cluster {
+// startFixture starts the nodes of a fixture with this release.
+func startFixture(t *testing.T, path string) *cluster {
 	c := unpackFixture(t, path)
 	// The stored ports are ephemeral ones on some hosts, where any client may take them.
 	port := 9900
@@ -161,7 +165,11 @@ func testFixtureOpens(t *testing.T, path string) *cluster {
 	}))
 	c.startDev()
 	require.Len(t, c.nodes, 3)
+	return c
+}
 
+func testFixtureOpens(t *testing.T, path string) *cluster {
+	c := startFixture(t, path)
 	c.requireResults("survey", 11, 20)
 	c.publishAsCamera("survey", 30)
 	c.requireResults("survey", 21, 30)

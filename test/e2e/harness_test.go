@@ -276,11 +276,13 @@ func (c *cluster) relaunchNode(name string) *devNode {
 func (c *cluster) restartNode(name string) {
 	c.t.Helper()
 	node := c.relaunchNode(name)
-	c.waitUntil(name+" has joined", func() bool {
-		var status clusterStatus
-		output, err := c.tryCommand("", "cluster", "status", "--json", "--address", node.APIAddress)
-		return err == nil && json.Unmarshal([]byte(output), &status) == nil && status.IsMember
-	})
+	c.waitUntil(name+" has joined", func() bool { return c.isMember(*node) })
+}
+
+func (c *cluster) isMember(node devNode) bool {
+	var status clusterStatus
+	output, err := c.tryCommand("", "cluster", "status", "--json", "--address", node.APIAddress)
+	return err == nil && json.Unmarshal([]byte(output), &status) == nil && status.IsMember
 }
 
 // startAgent enrolls and starts a node on free loopback ports.

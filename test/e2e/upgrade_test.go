@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -75,42 +76,112 @@ func (c *cluster) spoolLedger(pipeline string, count int) {
 	c.runCommand(formatLedgerInput(count), "publish", pipeline, "--spool", "--producer", "camera", "--key-separator", ",", "--address", c.nodes[0].APIAddress)
 }
 
-// All pipelines have keyed state and timers. The release's clients publish to live and consume it throughout. The pipeline
-// spooled gets messages from a spool after each node's upgrade, and keeps its results. The spool of paused outlasts the upgrade.
-func TestRollingUpgradeKeepsKeyedStateTimersAndSpools(t *testing.T) {
+// upgradeFixture is a cluster of previousRelease, whose clients publish to the pipeline live and consume it throughout.
+type upgradeFixture struct {
+	old, upgraded *cluster
+	// upgradedCount is the number of nodes, from the first, that run this release.
+	upgradedCount int
+	// factor is that of the code of live.
+	factor       int64
+	spooledCount int
+}
+
+// restartNodes signals the nodes at indexes, calls whileDown, and starts each with the release that it should have.
+func (f *upgradeFixture) restartNodes(signal syscall.Signal, whileDown func(), indexes ...int) {
+	for _, index := range indexes {
+		f.old.signalNodes(signal, f.old.nodes[index].Name)
+	}
+	whileDown()
+	for _, index := range indexes {
+		release := f.old
+		if index < f.upgradedCount {
+			release = f.upgraded
+		}
+		release.relaunchNode(f.old.nodes[index].Name)
+	}
+	f.old.waitUntil("all nodes have joined", func() bool {
+		return !slices.ContainsFunc(indexes, func(index int) bool { return !f.old.isMember(f.old.nodes[index]) })
+	})
+	f.old.waitForMembers(len(f.old.nodes))
+	f.old.waitUntilHealthy("backlog")
+	f.old.waitUntilHealthy("live")
+	f.old.waitForTicks("live", f.factor)
+}
+
+func (f *upgradeFixture) upgradeNextNode() {
+	f.old.waitForProtocolVersion(3)
+	f.spooledCount += 100
+	f.old.spoolLedger("spooled", f.spooledCount)
+	f.upgradedCount++
+	f.restartNodes(syscall.SIGTERM, func() {}, f.upgradedCount-1)
+}
+
+// killOwner kills a node of the given release that owns a task of live, and waits for the failover before it restarts that.
+func (f *upgradeFixture) killOwner(isUpgraded bool) {
+	index := f.upgradedCount
+	if isUpgraded {
+		index--
+	}
+	name := f.old.nodes[index].Name
+	if f.old.listTasks("live")[ledgerTaskIndex].Node != name {
+		f.old.runCommand("", "task", "move", "live", "ledger", "--partition", "0", "--to", name)
+	}
+	f.old.waitUntil(name+" owns the task", func() bool { return f.old.waitUntilHealthy("live")[ledgerTaskIndex].Node == name })
+	f.restartNodes(syscall.SIGKILL, func() {
+		f.old.waitUntilHealthy("live", name)
+		f.old.waitForTicks("live", f.factor)
+	}, index)
+}
+
+// cutQuorum kills all nodes but the first, which is upgraded, and the last, which is not.
+func (f *upgradeFixture) cutQuorum() {
+	f.restartNodes(syscall.SIGKILL, func() {
+		f.old.waitUntil("the quorum is lost", func() bool {
+			output, _ := f.old.tryCommand("", "cluster", "status", "--json", "--address", f.old.nodes[0].APIAddress)
+			var status clusterStatus
+			return json.Unmarshal([]byte(output), &status) == nil && !status.HasQuorum
+		})
+	}, 1, 2, 3)
+}
+
+// The pipeline backlog has stateful code and unread results, and the others keyed state; all have timers. The pipeline spooled gets
+// messages from a spool before each node's upgrade, and keeps its results. The spool of paused outlasts the upgrade.
+func TestRollingUpgradeUnderFaultsLosesNothing(t *testing.T) {
 	t.Parallel()
 	releaseDirectory := buildRelease(t, previousRelease)
 	old := newCluster(t)
-	old.binaryPath, old.ledgerPath = filepath.Join(releaseDirectory, "furrow"), keyedLedgerPath
+	old.binaryPath = filepath.Join(releaseDirectory, "furrow")
 	old.startDev("--nodes", "5")
 	upgraded := &cluster{t: t, directory: old.directory, nodes: old.nodes, ledgerPath: keyedLedgerPath}
-	for _, pipeline := range []string{"live", "backlog", "spooled", "paused"} {
+	old.applyLedger("submit", "backlog", 1, true)
+	old.ledgerPath = keyedLedgerPath
+	for _, pipeline := range []string{"live", "spooled", "paused"} {
 		old.applyLedger("submit", pipeline, 1, false)
-		old.waitUntilHealthy(pipeline)
 	}
 	old.runCommand(formatLedgerInput(2000), "publish", "backlog", "--producer", "camera", "--key-separator", ",")
 	backlogOutput := old.runCommand("", "consume", "backlog", "--consumer", "test", "--count", "100")
+	old.waitUntilHealthy("paused")
 	old.pausePipeline("paused")
 	old.spoolLedger("paused", 300)
 	old.startFollowing("live")
 	stopPublishing := old.startPublishingLines(formatLedgerLine, "publish", "live", "--producer", "camera", "--key-separator", ",")
 
-	for index, node := range old.nodes {
-		old.waitForProtocolVersion(3)
-		old.spoolLedger("spooled", 100*(index+1))
-		upgraded.signalNodes(syscall.SIGTERM, node.Name)
-		upgraded.restartNode(node.Name)
-		old.waitForMembers(len(old.nodes))
-		old.waitUntilHealthy("backlog")
-		old.waitForProgress("live")
-		old.waitForTicks("live", 1)
-	}
+	f := &upgradeFixture{old: old, upgraded: upgraded, factor: 1}
+	f.upgradeNextNode()
+	f.upgradeNextNode()
+	f.killOwner(true)
+	f.cutQuorum()
+	f.upgradeNextNode()
+	f.factor = 2
+	upgraded.applyLedger("update", "live", 2, false, "--address", old.nodes[0].APIAddress)
+	f.killOwner(false)
+	f.upgradeNextNode()
+	f.upgradeNextNode()
+
 	upgraded.waitForProtocolVersion(4)
-	upgraded.applyLedger("update", "live", 2, false)
-	old.waitForTicks("live", 2)
+	f.killOwner(true) // A task switches to the new protocol at its next assignment.
 	upgraded.rescaleLedger()
 	old.waitForTicks("live", 2)
-
 	liveCount := stopPublishing()
 	old.waitUntil("the follower has all results", func() bool { return strings.Count(old.readFile("live.results"), "\n") >= liveCount })
 	requireLedgerOf(t, liveCount, old.readFile("live.results"))
@@ -122,8 +193,8 @@ func TestRollingUpgradeKeepsKeyedStateTimersAndSpools(t *testing.T) {
 
 	upgraded.runCommand("", "pipeline", "resume", "paused")
 	upgraded.requireLedgerRest("paused", 300, "")
-	upgraded.spoolLedger("spooled", 600)
-	upgraded.requireLedgerRest("spooled", 600, "")
+	upgraded.spoolLedger("spooled", f.spooledCount+100)
+	upgraded.requireLedgerRest("spooled", f.spooledCount+100, "")
 	require.Empty(t, (&droneFixture{cluster: upgraded, drone: &old.nodes[0]}).listSpools("held", "loss"))
 	old.requireNoLoggedError()
 }
