@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"flag"
-	"fmt"
 	"hash/crc32"
-	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -17,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"furrow.example/furrow/internal/model/archive"
+	"furrow.example/furrow/internal/network/portlease"
 )
 
 const (
@@ -123,15 +123,25 @@ func unpackFixture(t *testing.T, path string) *cluster {
 	return c
 }
 
-func TestDiskFormat1Opens(t *testing.T) { testFixtureOpens(t, firstFixturePath) }
+func TestDiskFormat1Opens(t *testing.T) {
+	t.Parallel()
+	testFixtureOpens(t, firstFixturePath)
+}
 
 func TestPrereleaseDiskFormat2Opens(t *testing.T) {
+	t.Parallel()
 	testFixtureOpens(t, "testdata/disk-format-2-prerelease.tar.gz")
 }
 
-func TestDiskFormat2Opens(t *testing.T) { testKeyedFixtureOpens(t, secondFixturePath) }
+func TestDiskFormat2Opens(t *testing.T) {
+	t.Parallel()
+	testKeyedFixtureOpens(t, secondFixturePath)
+}
 
-func TestDiskFormat3Opens(t *testing.T) { testKeyedFixtureOpens(t, fixturePath) }
+func TestDiskFormat3Opens(t *testing.T) {
+	t.Parallel()
+	testKeyedFixtureOpens(t, fixturePath)
+}
 
 // testKeyedFixtureOpens is for a fixture that also has a rescaled keyed stage with timers, a spool and a state file.
 func testKeyedFixtureOpens(t *testing.T, path string) {
@@ -153,16 +163,14 @@ func testKeyedFixtureOpens(t *testing.T, path string) {
 func startFixture(t *testing.T, path string) *cluster {
 	c := unpackFixture(t, path)
 	// The stored ports are ephemeral ones on some hosts, where any client may take them.
-	port := 9900
-	c.writeFile("layout.json", regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(c.readFile("layout.json"), func(string) (address string) {
-		c.waitUntil("a port is free", func() bool {
-			port++
-			address = fmt.Sprint("127.0.0.1:", port)
-			socket, err := net.ListenPacket("udp", address)
-			return err == nil && socket.Close() == nil
-		})
-		return address
+	ports := portlease.NewAllocator(netip.MustParseAddr("127.0.0.1"), 0)
+	t.Cleanup(func() { _ = ports.Close() })
+	c.writeFile("layout.json", regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(c.readFile("layout.json"), func(string) string {
+		addresses, err := ports.ReserveAddresses()
+		require.NoError(t, err)
+		return addresses.API.String()
 	}))
+	require.NoError(t, os.RemoveAll(c.getPath("cluster.json"))) // A killed cluster leaves it.
 	c.startDev()
 	require.Len(t, c.nodes, 3)
 	return c

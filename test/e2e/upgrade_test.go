@@ -20,7 +20,7 @@ func buildRelease(t *testing.T, releaseCommit string) string {
 	directory := t.TempDir()
 	runProgram(t, "../..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), releaseCommit)
 	runProgram(t, directory, "tar", "-xf", "source.tar")
-	runProgram(t, directory, "go", "build", "./cmd/furrow")
+	runProgram(t, directory, "go", "build", "-trimpath", "./cmd/furrow")
 	return directory
 }
 

@@ -26,7 +26,8 @@ class FakeConnection:
 
     def call_procedure(self, procedure: str, request: dict[str, Any]) -> Any:
         if procedure == "GetProducer":
-            return {"positions": self.positions}
+            runs = [{"id": "1"}] * len(self.positions)
+            return {"positions": self.positions, "runs": runs, "stage": "ingest", "groupIndex": 0}
         if messages := request["messages"]:
             if self.request_budget <= 0:
                 raise FurrowError(self.error_code, "request_budget is 0")
