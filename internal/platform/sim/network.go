@@ -117,7 +117,13 @@ func (n *network) Send(to string, service platform.Service, class platform.Class
 	if size > platform.MaxMessageBytes || class == platform.ClassHeartbeat && size > platform.MaxHeartbeatBytes {
 		panic(fmt.Sprintf("send: message of %d bytes exceeds the limit of class %d", size, class))
 	}
-	if n.process.hasEnded || n.getPeer(to).isRevoked || world.Intercept != nil && !world.Intercept(packet) {
+	if n.process.hasEnded || n.getPeer(to).isRevoked {
+		return
+	}
+	if world.Intercept != nil && !world.Intercept(packet) {
+		if class != platform.ClassHeartbeat {
+			n.getPeer(to).startSilence() // A lost message has no acknowledgement.
+		}
 		return
 	}
 	if to == packet.From.Name {

@@ -13,6 +13,8 @@ const (
 	minWitnessCount = 3
 	// minTolerantWitnessCount is the size from which a set tolerates one absent or draining member.
 	minTolerantWitnessCount = 7
+	// maxEndangeredWitnessCount remaining members of a full set keep a majority after only two more losses.
+	maxEndangeredWitnessCount = 8
 )
 
 // The costs of a witness.
@@ -91,6 +93,22 @@ func HasTooManyStaleWitnesses(state *controlstate.State, witnesses []ident.Membe
 		return false
 	}
 	return staleCount > 1 || staleCount == 1 && (len(witnesses) < minTolerantWitnessCount || lacksOneAfterZoneLoss(state, witnesses))
+}
+
+// MustReplaceWitnesses reports whether the replacement of a set must not wait: because a drain waits for it, or because
+// stale members have left it with at most 8, or without a majority after the loss of some zone.
+func (p *Policy) MustReplaceWitnesses(witnesses []ident.Member) bool {
+	isDraining := func(member ident.Member) bool {
+		node, found := p.state.Node(member.Name)
+		return found && node.Status == controlstate.NodeDraining
+	}
+	upCount := countUpMembers(p.state, witnesses)
+	return slices.ContainsFunc(witnesses, isDraining) || upCount < len(witnesses) && upCount <= maxEndangeredWitnessCount ||
+		!keepsMajorityAfterZoneLoss(p.state, witnesses) && keepsMajorityAfterZoneLoss(p.state, p.ChooseWitnesses())
+}
+
+func keepsMajorityAfterZoneLoss(state *controlstate.State, witnesses []ident.Member) bool {
+	return !slices.ContainsFunc(countSurvivorsByZone(state, witnesses), func(count int) bool { return 2*count <= len(witnesses) })
 }
 
 // HasLostMostWitnesses reports whether a new owner of task could not fence its log. A running owner does not need them.

@@ -24,8 +24,8 @@ const (
 const (
 	// recoveryWindowTime is the latency, queue included, at which the window of copies on a full link stops growing.
 	recoveryWindowTime = 75 * time.Millisecond
-	// A window holds at least minRecoveryWindowBytes, and one round trip at minRecoveryBytesPerSecond. That is below the
-	// rate of a radio, so a queue cannot raise the window by as much as its own size.
+	// A window holds at least minRecoveryWindowBytes, and one round trip at minRecoveryBytesPerSecond. On a slower link, it
+	// holds what that carries in one round trip and recoveryWindowTime.
 	minRecoveryWindowBytes    = 96 << 10
 	minRecoveryBytesPerSecond = 1 << 20
 )
@@ -38,10 +38,12 @@ type RecoveryWindow struct {
 }
 
 // RecordDelivery adds byteCount, which may be 0, and returns the size of the window.
-func (w *RecoveryWindow) RecordDelivery(byteCount int, roundTripTime, now time.Duration) (windowBytes int) {
+func (w *RecoveryWindow) RecordDelivery(byteCount int, linkBytesPerSecond int64, roundTripTime, now time.Duration) (windowBytes int) {
 	w.deliveredBytes = w.deliveredBytes/(1+float64(now-w.updateTime)/float64(recoveryWindowTime)) + float64(byteCount)
 	w.updateTime = now
-	return max(int(w.deliveredBytes), minRecoveryWindowBytes, int(min(roundTripTime, time.Second).Seconds()*minRecoveryBytesPerSecond))
+	roundTripTime = min(roundTripTime, time.Second)
+	initialBytes := max(minRecoveryWindowBytes, roundTripTime.Seconds()*minRecoveryBytesPerSecond)
+	return int(max(1, w.deliveredBytes, min(initialBytes, (roundTripTime+recoveryWindowTime).Seconds()*float64(linkBytesPerSecond))))
 }
 
 // RecoveryBudget divides the recovery window of one node's downlink equally among the transfers of the most urgent

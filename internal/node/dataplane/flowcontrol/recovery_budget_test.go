@@ -7,6 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const fastBytesPerSecond = 100 << 20
+
+func TestRecoveryWindowFitsASlowLink(t *testing.T) {
+	const roundTripTime = 125 * time.Millisecond
+	var window RecoveryWindow
+	require.Equal(t, 20_000, window.RecordDelivery(0, 100_000, roundTripTime, time.Second))
+}
+
 func TestRecoveryBudgetServesOnePriorityAtATime(t *testing.T) {
 	priorities := []RecoveryPriority{PriorityTakeover, PriorityRepair, PriorityCatchUp, PriorityMove}
 	var budget RecoveryBudget
@@ -30,8 +38,8 @@ func TestRecoveryWindowFollowsTheDeliveredRate(t *testing.T) {
 	const bytesPerMillisecond = 10_000
 	var window RecoveryWindow
 	for now := time.Millisecond; now <= time.Second; now += time.Millisecond {
-		window.RecordDelivery(bytesPerMillisecond, 0, now)
+		window.RecordDelivery(bytesPerMillisecond, fastBytesPerSecond, 0, now)
 	}
-	require.InEpsilon(t, bytesPerMillisecond*recoveryWindowTime.Milliseconds(), window.RecordDelivery(0, 0, time.Second), 0.05)
-	require.Equal(t, minRecoveryWindowBytes, window.RecordDelivery(0, 0, 2*time.Second))
+	require.InEpsilon(t, bytesPerMillisecond*recoveryWindowTime.Milliseconds(), window.RecordDelivery(0, fastBytesPerSecond, 0, time.Second), 0.05)
+	require.Equal(t, minRecoveryWindowBytes, window.RecordDelivery(0, fastBytesPerSecond, 0, 2*time.Second))
 }

@@ -22,7 +22,7 @@ const (
 	maxOrderedBytes = 500 << 10
 	// maxStatePageBytes bounds the reply to a ReadState request.
 	maxStatePageBytes = 2 << 20
-	// minPollTimeout is the floor of the time after which the owner is asked about the oldest request.
+	// minPollTimeout is the floor of the time after which the owner is asked about the oldest request, at the base time scale.
 	minPollTimeout = 250 * time.Millisecond
 	// transferTimePerByte extends that time for a request that a poll could overtake. It allows for 1 Mbit/s.
 	transferTimePerByte = 8 * time.Microsecond
@@ -83,6 +83,8 @@ type requestQueue struct {
 	class platform.Class
 
 	location proxy.Location
+	// hasMoved is set until the first reply of a new owner, which discards requests until it has learned of its role.
+	hasMoved bool
 	requests []*request
 	// The first sentCount requests were sent to location. Their size is sentBytes.
 	sentCount, sentBytes int
@@ -144,7 +146,7 @@ func (q *requestQueue) advanceRequests() {
 	location := q.gateway.proxy.Locate(q.task)
 	if oldest := q.requests[0]; location != q.location || oldest.reply != nil && !oldest.isComplete() {
 		q.adoptGeneration(controlstate.GenerationOf(location.Epoch))
-		q.location, q.pollCount = location, 0
+		q.location, q.pollCount, q.hasMoved = location, 0, q.location != proxy.Location{}
 		q.alarm.Stop()
 		for _, r := range q.requests {
 			q.markUnsent(r)
@@ -197,11 +199,14 @@ func (q *requestQueue) sendToOwner(content *proxypb.Request) {
 }
 
 func (q *requestQueue) getPollTimeout(startTime time.Duration) time.Duration {
-	oldest := q.requests[0]
-	initialTimeout := platform.ComputeTimeout(q.gateway.env.Network, q.location.Node, 6, minPollTimeout)
+	oldest, network := q.requests[0], q.gateway.env.Network
+	initialTimeout := platform.ComputeTimeout(network, q.location.Node, 6, minPollTimeout)
+	if !q.hasMoved {
+		initialTimeout = max(initialTimeout, network.TimeScale().ScaleInterval(minPollTimeout))
+	}
 	timeout := proxy.BackOff(initialTimeout, q.pollCount)
 	// Only the reply to a poll reports a stall, so the backoff must not extend past stallTimeout.
-	if remaining := oldest.startTime + stallTimeout - startTime; remaining > 0 {
+	if remaining := oldest.startTime + q.getStallTimeout() - startTime; remaining > 0 {
 		timeout = min(timeout, max(remaining, initialTimeout))
 	}
 	if oldest.bytes > maxOrderedBytes && q.pollCount == 0 && q.location.Node != "" {
@@ -227,7 +232,9 @@ func (q *requestQueue) handleTimeout() {
 		oldest.mayBeOvertaken = env.Network.MeasureProgress(q.location.Node, platform.ClassData).IsReceivingUnordered &&
 			env.Clock.Now()-oldest.sendTime < maxStatePageBytes*maxTransferTimePerByte
 	}
-	q.sendToOwner(&proxypb.Request{Id: oldest.content.Id})
+	if !proxy.IsRetransmitting(env.Network, q.location.Node, q.class) {
+		q.sendToOwner(&proxypb.Request{Id: oldest.content.Id})
+	}
 	q.advanceRequests()
 }
 
@@ -250,7 +257,12 @@ func (q *requestQueue) checkPlacement() error {
 }
 
 func (q *requestQueue) isStalled() bool {
-	return q.gateway.env.Clock.Now()-q.requests[0].startTime >= stallTimeout
+	return q.gateway.env.Clock.Now()-q.requests[0].startTime >= q.getStallTimeout()
+}
+
+// getStallTimeout outlasts a failover also in a fleet with long fades.
+func (q *requestQueue) getStallTimeout() time.Duration {
+	return max(stallTimeout, 3*q.gateway.env.Network.TimeScale().FailureTimeout())
 }
 
 func (q *requestQueue) handleReply(answered *request, reply *proxypb.Reply) {
@@ -277,7 +289,7 @@ func (q *requestQueue) handleReply(answered *request, reply *proxypb.Reply) {
 			return
 		}
 		completed := q.remove(0)
-		q.pollCount = 0
+		q.pollCount, q.hasMoved = 0, false
 		q.alarm.Stop()
 		if publish := completed.content.GetPublish(); publish != nil {
 			if startIndex := completed.reply.GetProducer().GetStartIndex(); startIndex != q.acknowledgedStartIndex {

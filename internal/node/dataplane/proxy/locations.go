@@ -12,7 +12,8 @@ import (
 	"furrow.example/furrow/internal/platform"
 )
 
-// lookupInterval separates two lookups of one task. Each goes to one witness, and more than half of those know the owner.
+// lookupInterval separates two lookups of one task, at the base time scale.
+// Each goes to one witness, and more than half of those know the owner.
 const lookupInterval = 500 * time.Millisecond
 
 // Location is a task's owner. Node is empty while the task is unplaced or unknown.
@@ -115,7 +116,7 @@ func (p *Proxy) expireAnnouncements(change controlstate.Change) {
 
 // sendLookups asks witnesses for newer owners while the control state cannot name them.
 func (p *Proxy) sendLookups() {
-	p.env.Clock.AfterFunc(lookupInterval, p.sendLookups)
+	p.env.Clock.AfterFunc(p.env.Network.TimeScale().ScaleInterval(lookupInterval), p.sendLookups)
 	if p.config.Control.IsConnected() {
 		return
 	}

@@ -140,6 +140,13 @@ func BackOff(timeout time.Duration, retryCount int) time.Duration {
 	return backoff.ComputeDelay(timeout, 8*timeout, retryCount)
 }
 
+// IsRetransmitting reports whether messages of class wait for the named node to acknowledge anything. A probe would only
+// queue behind them.
+func IsRetransmitting(network platform.Network, name string, class platform.Class) bool {
+	delivery := network.MeasureDelivery(name)
+	return delivery.IsHolding(class) && delivery.Silence > 2*network.RoundTripTime(name)
+}
+
 // NewNotFoundError returns the error for a task that the control state does not hold.
 func NewNotFoundError(task ident.TaskID) error {
 	return errcode.New(errcode.NotFound, "task %s does not exist, or its pipeline was deleted", task)

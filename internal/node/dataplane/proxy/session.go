@@ -15,8 +15,8 @@ const (
 	deliveryBytes = 128 << 10
 	// minReferenceBytes is the smallest payload for which a reference is worth a disk read.
 	minReferenceBytes = 128
-	// minProbeTimeout is the floor of the idle time after which unacknowledged deliveries are probed. It can be long,
-	// because the next delivery also exposes a loss, and because the network reports when it has dropped messages.
+	// minProbeTimeout is the floor of the idle time after which unacknowledged deliveries are probed, at the base time
+	// scale. It can be long, because the next delivery also exposes a loss, and because the network reports when it has dropped messages.
 	minProbeTimeout = time.Second
 	// maxProbeCount is the number of unanswered probes after which the session of a failed node is suspended.
 	maxProbeCount = 3
@@ -146,7 +146,7 @@ func (s *session) advanceDelivery() {
 	} else if s.deliveryCount != previousCount || !s.probeAlarm.IsPending() {
 		network := s.outbox.proxy.env.Network
 		s.probeAlarm.ResetTimeout(network, func() time.Duration {
-			return BackOff(platform.ComputeTimeout(network, s.subscriber.Name, 8, minProbeTimeout), s.probeCount)
+			return BackOff(platform.ComputeTimeout(network, s.subscriber.Name, 8, network.TimeScale().ScaleInterval(minProbeTimeout)), s.probeCount)
 		})
 	}
 }
@@ -160,7 +160,7 @@ func (s *session) probeSubscriber() {
 		s.isSuspended = true
 		s.probeAlarm.Reset(suspensionTimeout)
 	default:
-		s.needsProgress = true
+		s.needsProgress = s.needsProgress || !IsRetransmitting(s.outbox.proxy.env.Network, s.subscriber.Name, platform.ClassData)
 		s.advanceDelivery()
 	}
 }

@@ -150,6 +150,10 @@ func (s *Subscription) sendSubscribe() {
 	}
 	envelope := &proxypb.Envelope{Body: &proxypb.Envelope_Subscribe{Subscribe: subscribe}}
 	s.proxy.SendToOwner(s.config.Task, s.location, platform.ClassUrgent, envelope)
+	s.awaitDelivery()
+}
+
+func (s *Subscription) awaitDelivery() {
 	s.alarm.ResetTimeout(s.proxy.env.Network, func() time.Duration { return BackOff(s.getTimeout(), s.retryCount) })
 }
 
@@ -163,7 +167,11 @@ func (s *Subscription) handleTimeout() {
 		return
 	}
 	s.retryCount++
-	s.sendSubscribe()
+	if s.proxy.env.Network.MeasureDelivery(s.location.Node).IsHolding(platform.ClassUrgent) {
+		s.awaitDelivery()
+	} else {
+		s.sendSubscribe() // A node discards it until it has learned that it owns the task.
+	}
 }
 
 // getCreditLimit ignores the parts of an incomplete message, so that a message may be larger than the window.

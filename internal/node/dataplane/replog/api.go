@@ -65,7 +65,7 @@ type Control interface {
 	State() *controlstate.State
 	Watch(listener func(controlstate.Change))
 	Propose(requestID uint64, operations []controlstate.Operation, timeout time.Duration, done func(results []error, err error))
-	ConfirmDeleted(id ident.PipelineID, done func(isDeleted bool))
+	ConfirmDeletions(ids []ident.PipelineID, done func(deleted []ident.PipelineID))
 	IsMember() bool
 	IsConnected() bool
 }
@@ -90,5 +90,6 @@ type Placement interface {
 	RankFollowers(task ident.TaskID, current []ident.Member, isExcluded func(ident.Member) bool) []ident.Member
 	IsConfinedToOneZone(followers ...ident.Member) bool
 	ChooseWitnesses() []ident.Member
+	MustReplaceWitnesses(members []ident.Member) bool
 	CanOwn(task *controlstate.Task) bool
 }

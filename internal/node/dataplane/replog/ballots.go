@@ -99,6 +99,11 @@ func (c *witnessClient) needsNewRange() bool {
 	return c.hasClaims && c.ballot >= c.getBaseBallot()+rangeRenewalOffset
 }
 
+// isRangeRunningOut reports whether few claims are left, after which a failover needs consensus.
+func (c *witnessClient) isRangeRunningOut() bool {
+	return c.hasClaims && c.ballot >= c.getBaseBallot()+2*rangeRenewalOffset
+}
+
 // mayLeaveWitnesses is false while a claimant could still commit through the current witnesses, unseen by the next ones.
 func (c *witnessClient) mayLeaveWitnesses() bool {
 	return !c.hasClaims || !c.hasMembers() || c.isSalvaging || c.ballot == c.getClosingBallot()
@@ -122,6 +127,13 @@ func (c *witnessClient) outbidClaim(claimed uint64) bool {
 		c.startBid(claimed + 1)
 	}
 	return true
+}
+
+// outbidEndedClaim is optional: it saves the next manifest two rounds. The claimant repeats its report until then.
+func (c *witnessClient) outbidEndedClaim(claimed uint64) {
+	if claimed > c.getHighestBallot() && c.env.Budget.AdmitOptional(platform.WorkWitnessChange) {
+		c.outbidClaim(claimed)
+	}
 }
 
 func (c *witnessClient) startBid(ballot uint64) {
@@ -160,8 +172,6 @@ func (c *witnessClient) sendBid() {
 		if c.bid.ballot != c.assignedEpoch {
 			request.Claimant = c.claimant
 		}
-		for _, member := range c.bid.replies.ListRecipients() {
-			c.sendMessage(member.Name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_FenceWitness{FenceWitness: request}})
-		}
+		c.sendToRecipients(c.bid.witnessRound, &replogpb.Message{Body: &replogpb.Message_FenceWitness{FenceWitness: request}})
 	}
 }

@@ -35,8 +35,11 @@ func (s *Service) WatchTakeovers(listener func(expected *controlstate.Task, ball
 }
 
 // ClaimLog prepares the failover that would turn a task's record into expected. hasVerdict starts that failover.
+// A node that is behind does not prepare: most suspicions are then caused by delay.
 func (s *Service) ClaimLog(record, expected *controlstate.Task, hasVerdict bool) {
-	s.claimLog(record, expected, record.Owner.Name, hasVerdict, false)
+	if hasVerdict || !s.env.Budget.IsBehind() {
+		s.claimLog(record, expected, record.Owner.Name, hasVerdict, false)
+	}
 }
 
 func (s *Service) claimLog(record, expected *controlstate.Task, suspect string, hasVerdict, mayRepeat bool) {
@@ -83,7 +86,7 @@ func (s *Service) startClaim(record, expected *controlstate.Task, suspect string
 			log.followers = append(log.followers, candidate)
 		}
 	}
-	log.claim.expiry.Reset(renewalDelay) // Only some nodes hear that a suspicion has ended.
+	log.claim.expiry.Reset(max(renewalDelay, 2*getFailureTimeout(s.env))) // Only some nodes hear that a suspicion has ended.
 	return log
 }
 

@@ -77,6 +77,10 @@ func (p *testPolicy) ChooseWitnesses() []ident.Member {
 	return p.Policy.ChooseWitnesses()
 }
 
+func (p *testPolicy) MustReplaceWitnesses(members []ident.Member) bool {
+	return p.witnesses != nil || p.Policy.MustReplaceWitnesses(members)
+}
+
 // viewDetector reports exactly the nodes as failed that its view does not show as running.
 type viewDetector struct{ control *controltest.Service }
 

@@ -16,7 +16,7 @@ type confirmation struct {
 // ConfirmOwnership runs done once both followers have accepted a write that was sent after this call. Like the commit of a
 // new entry, that proves that no later owner had committed anything at the time of the call. It adds no entry.
 func (l *Log) ConfirmOwnership(done func()) {
-	retryTime := l.env.Clock.Now() + computeReplyTimeout(l.env, "")
+	retryTime := l.env.Clock.Now() + computeRetryDelay(l.env, 0)
 	l.confirmations = append(l.confirmations, confirmation{counter: l.nextVersion().Counter, retryTime: retryTime, done: done})
 	for _, f := range l.listRequiredFollowers() {
 		f.needsWrite = true

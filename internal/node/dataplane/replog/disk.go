@@ -74,7 +74,7 @@ func (l *Log) RefreshDiskUsage() {
 			l.peers.sendProbe(f.member.Name)
 		}
 	}
-	l.service.reviewAlarm.FireWithin(maxRetryDelay)
+	l.service.reviewAlarm.FireWithin(computeRetryDelay(l.env, 1))
 }
 
 func (d *diskAdmission) getLogSize() flowcontrol.LogSize {

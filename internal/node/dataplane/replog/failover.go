@@ -8,7 +8,6 @@ import (
 	"furrow.example/furrow/internal/node/controlplane/diskmark"
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
-	"furrow.example/furrow/internal/platform"
 )
 
 // maxSpareCount bounds the candidates that a failover adds to its first two.
@@ -17,6 +16,7 @@ const maxSpareCount = 2
 // failover is the state of a Log until it is open. Creation is the failover of an empty log without witnesses.
 type failover struct {
 	isCreation bool
+	startTime  time.Duration
 	// replies has the reply of each replica of the last segment of the highest manifest, or nil.
 	replies      [manifest.ReplicaCount]*fencedReplica
 	fenceRequest retry
@@ -40,7 +40,7 @@ type fencedReplica struct {
 // candidates while it fences the witnesses. The assumption decides only what is sent early: entries are stored by
 // content, and every later step judges what the candidates hold by the manifest that the witnesses report.
 func (l *Log) startFailover() {
-	l.service.logs[l.task] = l
+	l.service.logs[l.task], l.failover.startTime = l, l.env.Clock.Now()
 	l.local.Accept(l.nextVersion())
 	if l.failover.isCreation = !l.witnesses.hasMembers(); l.failover.isCreation {
 		l.layout = manifest.NewEmpty()
@@ -143,7 +143,7 @@ func (l *Log) finishAdopting() {
 		}
 		for _, named := range l.layout.LastSegment().Replicas {
 			request := &replogpb.Message_FenceReplica{FenceReplica: &replogpb.FenceReplica{WriterEpoch: l.layout.WriterEpoch()}}
-			l.sendMessage(named.Name, platform.ClassUrgent, &replogpb.Message{Body: request})
+			l.sendAttempt(&l.failover.fenceRequest, named.Name, &replogpb.Message{Body: request})
 		}
 	}
 }
@@ -259,7 +259,7 @@ func (l *Log) countSpares() int {
 	}
 	answerCount := 0
 	for _, candidate := range l.followers {
-		if candidate.hasAnswered && !candidate.isWaitingForDisk {
+		if (candidate.hasAnswered || l.isWorthAwaiting(candidate)) && !candidate.isWaitingForDisk {
 			answerCount++
 		}
 	}
@@ -269,10 +269,18 @@ func (l *Log) countSpares() int {
 		}
 		timeout := computeReplyTimeout(l.env, "")
 		if state.isCreation {
-			timeout = maxRetryDelay
+			timeout = computeRetryDelay(l.env, 1)
 		}
 		state.spareDeadline = l.env.Clock.Now() + timeout
 		l.alarm.FireWithin(timeout)
 	}
 	return state.spareCount
+}
+
+// isWorthAwaiting reports whether candidate stores the log, and has just answered another request of this failover. A spare
+// that overtook it would save a retransmission, and cost a copy of the whole log.
+func (l *Log) isWorthAwaiting(candidate *follower) bool {
+	replicas, answerTime := l.layout.LastSegment().Replicas, l.peers.get(candidate.member.Name).answerTime
+	return slices.Contains(replicas[:], candidate.member) && answerTime > l.failover.startTime &&
+		!l.hasPassed(min(answerTime, l.failover.startTime+l.detector.FollowerTimeout())+l.detector.FollowerTimeout())
 }

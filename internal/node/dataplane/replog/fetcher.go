@@ -21,7 +21,7 @@ const (
 )
 
 // fetcher copies entries from other replicas to the local one, for adoption, repair and Log.Read. A fetch tries its
-// sources in turn, and then all of them every maxRetryDelay. It waits longer for a source that answers probes: the
+// sources in turn, and then all of them repeatedly. It waits longer for a source that answers probes: the
 // reply is then slow because a link is full, and a second copy would add to that.
 type fetcher struct {
 	*session
@@ -133,7 +133,7 @@ func (f *fetcher) hasSourceFailed(pending *fetch) bool {
 }
 
 func (f *fetcher) askNextSource(pending *fetch) {
-	sources, timeout := f.listSources(pending.index), maxRetryDelay
+	sources, timeout := f.listSources(pending.index), computeRetryDelay(f.env, 1)
 	if pending.prefersSecondSource && len(sources) > 1 && f.getSourceHealth(sources[1]) == detector.Alive {
 		sources[0], sources[1] = sources[1], sources[0]
 	}
@@ -201,7 +201,7 @@ func (f *fetcher) isReceivingFrom(pending *fetch, timeout time.Duration) bool {
 		class = platform.ClassBulk
 	}
 	return pending.source != "" && f.env.Clock.Now() < pending.sendTime+maxQueueTime && f.getSourceHealth(pending.source) == detector.Alive &&
-		f.env.Network.MeasureProgress(pending.source, class).ReceiveIdleTime < max(timeout, maxRetryDelay)
+		f.env.Network.MeasureProgress(pending.source, class).ReceiveIdleTime < max(timeout, computeRetryDelay(f.env, 1))
 }
 
 // isInTransit reports whether the source of pending has answered the probe that accompanied the request.

@@ -43,7 +43,7 @@ type follower struct {
 	// of the first that has no reply, or 0.
 	poll        retry
 	pollCounter uint64
-	// stall counts the reply timeouts for which the follower has been silent beyond the follower timeout.
+	// stall counts the probes of possible successors since the follower timeout passed.
 	stall retry
 	// urgentBytes is how much more of the tail is sent as ClassUrgent, because a recovery waits for it.
 	urgentBytes int
@@ -135,8 +135,11 @@ func (f *follower) recordReply(holdings manifest.Holdings, reply *replogpb.Write
 	if hasProgressed {
 		f.firstLossTime, f.stall = 0, retry{}
 	}
-	if isLost || reply.IsRefused {
-		f.rewindWrites()
+	if isLost || reply.IsRefused && reply.RepairWindowBytes == 0 {
+		f.rewindTail()
+	}
+	if reply.IsRefused && reply.RepairWindowBytes > 0 {
+		f.rewindRepair()
 	}
 	if isLost && now < f.getStallStartTime()+maxTransferTime {
 		f.stall = retry{}
@@ -155,11 +158,24 @@ func (f *follower) lacksWritesBefore(counter uint64) bool {
 	return f.acknowledgedNotice.manifestCounter < f.sentNotice.manifestCounter && f.sentNotice.manifestCounter < counter
 }
 
-// rewindWrites treats everything in flight as lost.
-func (f *follower) rewindWrites() {
-	f.sent, f.sentNotice = slices.Clone(f.held), f.acknowledgedNotice
-	f.tail, f.repair, f.lastForwardedIndex = transfer{}, transfer{}, 0
+// rewindTail treats the writes in flight on the tail as lost.
+func (f *follower) rewindTail() {
+	f.tail, f.sentNotice, f.lastForwardedIndex = transfer{}, f.acknowledgedNotice, 0
 	f.needsWrite = f.needsWrite || f.awaitsReply
+	f.resetSent()
+}
+
+// rewindRepair treats the repair writes in flight as lost.
+func (f *follower) rewindRepair() {
+	f.repair = transfer{}
+	f.resetSent()
+}
+
+func (f *follower) resetSent() {
+	f.sent = slices.Clone(f.held)
+	for _, write := range slices.Concat(f.tail.writes, f.repair.writes) {
+		f.sent.Add(write.extent)
+	}
 }
 
 // transfer is a queue of unacknowledged writes.

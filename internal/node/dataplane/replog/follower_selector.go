@@ -1,6 +1,7 @@
 package replog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,12 +36,15 @@ type followerSelector struct {
 	witnesses *witnessClient
 	control   Control
 	placement Placement
+	repairs   *repairQueue
 	// reviewAlarm makes a review due for all logs of the node.
 	reviewAlarm *platform.Alarm
 	// addFollower returns the state of a node that joins the replica set.
 	addFollower func(candidate ident.Member) *follower
 
 	review reviewState
+	// deferralTime, if not zero, is since when a planned change has been waiting.
+	deferralTime time.Duration
 	// suspect is the previous owner until a claimant has opened the log. Only some nodes are told of its suspicion.
 	suspect string
 }
@@ -201,7 +205,7 @@ func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderRe
 		return slices.ContainsFunc(preferred, func(member ident.Member) bool { return member.Name == f.member.Name })
 	}
 
-	chosen := slices.Clone(current)
+	chosen, isWaiting := slices.Clone(current), false
 	for _, candidate := range preferred {
 		position := slices.IndexFunc(chosen, func(f *follower) bool {
 			mayAbandonRepair := s.env.Clock.Now() < repairStartTime+repairTimeout || s.content.shouldAbandonRepair(f, candidate)
@@ -209,18 +213,43 @@ func (s *followerSelector) choosePlannedFollowers(current []*follower, isUnderRe
 		})
 		switch {
 		case position < 0 || findByName(chosen, candidate.Name) != nil:
-		case s.hasAnsweredRecently(candidate.Name) && s.witnesses.hearsWriteQuorum():
+		case s.prepareChange(current, candidate, mayProbe):
 			chosen[position] = s.addFollower(candidate)
 		default:
-			s.review = reviewProbing
-			s.reviewAlarm.FireWithin(reviewRetryDelay)
-			if mayProbe {
-				s.peers.sendProbe(candidate.Name)
-				s.witnesses.probeMembers()
-			}
+			isWaiting = true
 		}
 	}
+	if !isWaiting {
+		s.deferralTime = 0
+	}
 	return chosen
+}
+
+// prepareChange reports whether a planned change may make candidate a follower now, and otherwise works towards that.
+//
+// An optional change waits while this node is behind, but not for ever: the preferred followers also save traffic, so a
+// lasting overload may end only with them.
+func (s *followerSelector) prepareChange(current []*follower, candidate ident.Member, mayProbe bool) (isAdmitted bool) {
+	now, budget := s.env.Clock.Now(), s.env.Budget
+	s.deferralTime = cmp.Or(s.deferralTime, now)
+	isRequired := s.getCopyPurpose(current) == flowcontrol.PurposeRepair || now >= s.deferralTime+observationLifetime && s.repairs.isEmpty()
+	switch {
+	case !isRequired && budget.IsBehind():
+	case !s.hasAnsweredRecently(candidate.Name):
+		if mayProbe {
+			s.peers.sendProbe(candidate.Name)
+		}
+		s.review = reviewProbing
+	case !s.witnesses.hearsWriteQuorum():
+		s.witnesses.probeMembers()
+		s.review = reviewProbing
+	case isRequired && budget.AdmitRepair(platform.WorkFollowerChange), !isRequired && budget.AdmitOptional(platform.WorkFollowerChange):
+		return true
+	default:
+		s.reviewAlarm.FireWithin(scaleInterval(s.env, reviewDelay))
+	}
+	s.reviewAlarm.FireWithin(reviewRetryDelay)
+	return false
 }
 
 // isDeprioritized reports whether the named node should become a follower only if no other can.
@@ -244,7 +273,8 @@ func (s *followerSelector) allowsPlannedCopy(current []*follower, name string) b
 
 // hasTimedOutRecently keeps a congested follower, which still answers probes, from being replaced and taken back in turn.
 func (s *followerSelector) hasTimedOutRecently(name string) bool {
-	return s.env.Clock.Now()-s.peers.get(name).timeoutTime < 2*reviewRetryDelay
+	observed := s.peers.get(name)
+	return s.env.Clock.Now()-observed.timeoutTime < observed.exclusionDuration
 }
 
 func (s *followerSelector) isDraining(f *follower) bool {

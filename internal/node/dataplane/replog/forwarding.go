@@ -61,7 +61,7 @@ func (l *Log) recordForwardedWrite(target *follower, write sentWrite) {
 func (l *Log) rewindForwardedWrites() {
 	for _, f := range l.followers {
 		if f.lastForwardedIndex > l.findEnd(f.held) {
-			f.rewindWrites()
+			f.rewindTail()
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 func TestBareMajorityOfAnOddSetCountsASlowRestart(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "HANG-23", commitsAfterRestart(t, 2*absenceTimeout))
+	knownbug.ExpectFailure(t, "HANG-23", commitsAfterRestart(t, 2*minAbsenceTimeout))
 }
 
 func TestFollowerIsReplacedWithAQuorumButWithoutMostWitnesses(t *testing.T) {

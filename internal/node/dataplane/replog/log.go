@@ -96,7 +96,8 @@ func newLog(service *Service, task *controlstate.Task, epoch uint64, observer Ob
 	l.disks = diskAdmission{session: &l.session, content: &l.content, local: service.disk, listFollowers: l.listWrittenFollowers}
 	l.selector = followerSelector{
 		session: &l.session, content: &l.content, disks: &l.disks, witnesses: l.witnesses,
-		control: service.control, placement: service.placement, reviewAlarm: service.reviewAlarm, addFollower: l.addFollower,
+		control: service.control, placement: service.placement, repairs: &service.repairs,
+		reviewAlarm: service.reviewAlarm, addFollower: l.addFollower,
 	}
 	return l
 }

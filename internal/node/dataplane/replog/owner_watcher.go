@@ -94,7 +94,7 @@ func (w *ownerWatcher) checkOwner(watch *ownerWatch, record *controlstate.Task, 
 	}
 	assign, requiredTickCount := controlstate.Assign{Owner: s.env.Self, IsLogOnly: !s.placement.CanOwn(record)}, 1+rank*ticksPerRank
 	if assign.IsLogOnly { // The owner must count as a loss, and every replica that can run the task must have tried.
-		requiredTickCount += max(int(absenceTimeout/s.detector.FollowerTimeout()), manifest.ReplicaCount*ticksPerRank)
+		requiredTickCount += max(int(computeAbsenceTimeout(s.env)/s.detector.FollowerTimeout()), manifest.ReplicaCount*ticksPerRank)
 	}
 	watch.silentTickCount++
 	if watch.silentTickCount <= requiredTickCount {

@@ -22,6 +22,8 @@ const (
 	requiredPaddedProbeCount = 3
 	// maxConsecutiveRunCount bounds peer.consecutiveRuns.
 	maxConsecutiveRunCount = 16
+	// These bound peer.exclusionDuration.
+	minExclusionDuration, maxExclusionDuration = 10 * time.Second, 80 * time.Second
 )
 
 // peer is what this node has observed of another. It guides choices and never affects safety.
@@ -31,7 +33,7 @@ type peer struct {
 	member ident.Member
 	// recorded is the run in the node's record.
 	recorded ident.Member
-	// consecutiveRuns lists the latest senders of batches, each of which followed the one before within absenceTimeout.
+	// consecutiveRuns lists the latest senders of batches, each of which followed the one before within minAbsenceTimeout.
 	consecutiveRuns []ident.Member
 
 	usage     flowcontrol.Disk
@@ -46,9 +48,9 @@ type peer struct {
 	lag time.Duration
 	// answerTime is when the node last showed that both directions of its link and its disk work.
 	answerTime time.Duration
-	// timeoutTime is when the node last timed out as a follower.
-	timeoutTime time.Duration
-	probeTime   time.Duration
+	// timeoutTime is when the node last timed out as a follower. No planned change takes it back for exclusionDuration.
+	timeoutTime, exclusionDuration time.Duration
+	probeTime                      time.Duration
 	// needsPaddedProbe is set from when the node has timed out although it answered probes, until it answers padded ones.
 	needsPaddedProbe bool
 	// paddedProbeCount numbers the padded probes, of which the last was sent at paddedProbeTime. Those from
@@ -127,13 +129,13 @@ func (p *peer) recordRun(sender ident.Member, now time.Duration) {
 	if slices.Contains(p.consecutiveRuns, sender) {
 		return
 	}
-	if now-p.usageTime >= absenceTimeout || len(p.consecutiveRuns) == maxConsecutiveRunCount {
+	if now-p.usageTime >= minAbsenceTimeout || len(p.consecutiveRuns) == maxConsecutiveRunCount {
 		p.consecutiveRuns = nil
 	}
 	p.consecutiveRuns = append(p.consecutiveRuns, sender)
 }
 
-// hasRestartedPromptly reports whether each restart since earlier has silenced its node for less than absenceTimeout.
+// hasRestartedPromptly reports whether each restart since earlier has silenced its node for less than minAbsenceTimeout.
 func (t *peerTable) hasRestartedPromptly(earlier ident.Member) bool {
 	return slices.Contains(t.get(earlier.Name).consecutiveRuns, earlier)
 }
@@ -188,6 +190,12 @@ func (t *peerTable) isDownFor(name string, duration time.Duration) bool {
 	return isDown && t.env.Clock.Now()-downTime >= duration
 }
 
+// isKnownDown reports whether a current view shows the named node as Down, and no batch has contradicted that.
+func (t *peerTable) isKnownDown(name string) bool {
+	downTime, isDown := t.downTimes[name]
+	return isDown && t.get(name).usageTime < downTime && t.control.IsConnected()
+}
+
 // hearsMajority reports whether most of members have answered within the last period.
 func (t *peerTable) hearsMajority(members []ident.Member, period time.Duration) bool {
 	answerCount := 0
@@ -201,12 +209,26 @@ func (t *peerTable) hearsMajority(members []ident.Member, period time.Duration) 
 
 func (t *peerTable) noteAnswer(name string) { t.getOrCreate(name).answerTime = t.env.Clock.Now() }
 
-func (t *peerTable) noteTimeout(name string) { t.getOrCreate(name).timeoutTime = t.env.Clock.Now() }
+// noteTimeout doubles the exclusion of a node that times out again soon after its last one has ended.
+func (t *peerTable) noteTimeout(name string) {
+	known, now := t.getOrCreate(name), t.env.Clock.Now()
+	switch elapsed := now - known.timeoutTime; {
+	case elapsed >= maxExclusionDuration+known.exclusionDuration:
+		known.exclusionDuration = minExclusionDuration
+	case elapsed >= known.exclusionDuration:
+		known.exclusionDuration = min(2*known.exclusionDuration, maxExclusionDuration)
+	}
+	known.timeoutTime = now
+}
 
-// sendProbe asks the named node for an answer and its disk usage. Concurrent probes of all logs share one message.
+// sendProbe asks the named node for an answer and its disk usage. All logs share one unanswered probe.
 func (t *peerTable) sendProbe(name string) {
-	now := t.env.Clock.Now()
-	if name != t.env.Self.Name && now-t.get(name).probeTime >= computeReplyTimeout(t.env, name) {
+	now, known := t.env.Clock.Now(), t.get(name)
+	isDue := now-known.probeTime >= computeReplyTimeout(t.env, name)
+	if known.answerTime < known.probeTime {
+		isDue = now-known.probeTime >= getFailureTimeout(t.env) && !t.env.Network.MeasureDelivery(name).IsHolding(platform.ClassUrgent)
+	}
+	if isDue && name != t.env.Self.Name {
 		t.getOrCreate(name).probeTime = now
 		t.outbox.queueMessage(name, platform.ClassUrgent, &replogpb.Message{Body: &replogpb.Message_Probe{Probe: &replogpb.Probe{}}})
 	}

@@ -13,8 +13,8 @@ const maxTransferAllowance = 4 * time.Second
 // their loss, so that progress may be of other messages. The first transmission still counts when it arrives.
 const maxQueueTime = time.Minute
 
-// watchProgress decides whether an awaited follower is late, has lost writes, or is silent. Only the last leads to its
-// replacement, which would add a repair to the load that makes a follower late.
+// watchProgress decides whether an awaited follower is late, has lost writes, is stalled or is silent. Only the last two lead
+// to its replacement, which would add a repair to the load that makes a follower late.
 func (l *Log) watchProgress(f *follower) {
 	if !f.isAwaited() {
 		f.poll, f.stall, f.firstLossTime = retry{}, retry{}, 0
@@ -29,14 +29,49 @@ func (l *Log) watchProgress(f *follower) {
 	answerTime := max(f.progressTime, l.peers.get(f.member.Name).answerTime)
 	// A transfer that fills the link also delays the probes.
 	silenceStartTime := min(max(answerTime, f.transferTime), min(answerTime, f.getStallStartTime())+maxTransferTime)
-	if l.hasPassed(silenceStartTime + timeout/2) {
+	// A probe would add nothing to a write that the network cannot deliver.
+	if l.hasPassed(silenceStartTime+timeout/2) && l.env.Network.MeasureDelivery(f.member.Name).Silence < timeout/4 {
 		l.peers.sendProbe(f.member.Name)
 	}
-	if !l.hasPassed(silenceStartTime + timeout) {
+	switch {
+	case !l.hasPassed(silenceStartTime+timeout) ||
+		f.stall.attemptCount == 0 && !l.isSilent(f, timeout) && !l.hasPassed(silenceStartTime+timeout+l.computeStallAllowance()):
 		f.stall = retry{}
-	} else if l.startAttempt(&f.stall) {
+	case f.stall.attemptCount == 0:
+		l.recordAttempt(&f.stall, computeReplyTimeout(l.env, ""))
+		l.prepareReplacement(f)
+	case l.startAttempt(&f.stall):
 		l.prepareReplacement(f)
 	}
+}
+
+// isSilent reports whether not even the network of f has acknowledged anything for the failure timeout.
+func (l *Log) isSilent(f *follower, followerTimeout time.Duration) bool {
+	silence := l.env.Network.MeasureDelivery(f.member.Name).Silence
+	return silence > 0 && l.hasPassed(l.env.Clock.Now()-silence+min(getFailureTimeout(l.env), followerTimeout))
+}
+
+// computeStallAllowance returns how much longer than a silent follower one is awaited that receives writes, but whose disk or
+// CPU has stalled. It is the cost of the remedy: two changes of followers and two copies of the log, because placement will
+// prefer that follower again. Waiting for that long costs at most twice as much as the best choice in hindsight.
+func (l *Log) computeStallAllowance() time.Duration {
+	if l.env.Budget.IsBehind() {
+		return maxTransferAllowance
+	}
+	return min(2*(getFailureTimeout(l.env)+l.env.Network.MeasureUplink().ComputeSendTime(l.RetainedBytes())), maxTransferAllowance)
+}
+
+// findLostWrites follows a report that the network has dropped messages to f, or changed its route. They may be those of
+// other logs, so a poll decides about the tail.
+func (l *Log) findLostWrites(f *follower) {
+	if f.isAwaited() {
+		f.poll, f.pollCounter = retry{}, 0
+		l.sendPoll(f)
+	}
+	if !l.env.Network.MeasureDelivery(f.member.Name).IsHolding(l.getRepairClass()) {
+		f.rewindRepair()
+	}
+	l.scheduleAdvance()
 }
 
 // findTransferTime returns when the network last advanced a message that a write of class to f, or its reply, may wait for.
@@ -80,20 +115,25 @@ func (l *Log) pollFollower(f *follower, timeout time.Duration) {
 			f.transferTime = max(f.transferTime, startTime)
 		}
 	}
-	if l.hasPassed(startTime+timeout) && l.startAttempt(&f.poll) {
-		f.recordPoll(l.nextVersion().Counter)
-		l.sendEmptyWrite(f)
+	if l.hasPassed(startTime+timeout) && l.startAttempt(&f.poll) &&
+		(f.pollCounter == 0 || !l.env.Network.MeasureDelivery(f.member.Name).IsHolding(platform.ClassData)) {
+		l.sendPoll(f)
 	}
+}
+
+func (l *Log) sendPoll(f *follower) {
+	f.recordPoll(l.nextVersion().Counter)
+	l.sendEmptyWrite(f)
 }
 
 // prepareReplacement probes the possible successors of a silent follower. The witnesses are among them, since no replacement
 // succeeds unless most of those are reachable.
 func (l *Log) prepareReplacement(f *follower) {
 	if successor, found := l.selector.findSuccessor(l.followers, f); found {
-		l.peers.sendProbe(successor.Name)
+		l.refreshAnswer(successor.Name)
 	}
 	for _, member := range l.witnesses.current.Members {
-		l.peers.sendProbe(member.Name)
+		l.refreshAnswer(member.Name)
 	}
 	if f.hasTimedOut() {
 		l.peers.noteTimeout(f.member.Name)

@@ -112,7 +112,7 @@ func TestRestartedWitnessCompletesABareMajorityWithoutAQuorum(t *testing.T) {
 	c.Host("n1").Crash()
 	c.Host("n1").Start()
 	owner.appendEntries(1, 100)
-	owner.waitUntilCommitted(absenceTimeout + 5*time.Second)
+	owner.waitUntilCommitted(minAbsenceTimeout + 5*time.Second)
 }
 
 func TestRolledBackWitnessDoesNotCompleteABareMajority(t *testing.T) {
@@ -122,7 +122,7 @@ func TestRolledBackWitnessDoesNotCompleteABareMajority(t *testing.T) {
 	owner.commitEntries(1, 100)
 	c.RunFor(3 * time.Second)
 	rollBack()
-	c.RunFor(2 * absenceTimeout)
+	c.RunFor(2 * minAbsenceTimeout)
 	requireNoCommit(t, owner)
 }
 
@@ -154,7 +154,7 @@ func commitsAfterRestart(t *testing.T, downtime time.Duration) bool {
 	c.RunFor(downtime)
 	c.Host("n1").Start()
 	owner.appendEntries(1, 100)
-	c.RunFor(2 * absenceTimeout)
+	c.RunFor(2 * minAbsenceTimeout)
 	return owner.commitIndex == owner.log.LastIndex()
 }
 

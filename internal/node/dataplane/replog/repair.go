@@ -59,6 +59,8 @@ func (q *repairQueue) remove(log *Log) {
 	}
 }
 
+func (q *repairQueue) isEmpty() bool { return len(q.repairs) == 0 }
+
 func (q *repairQueue) find(log *Log) int {
 	return slices.IndexFunc(q.repairs, func(queued queuedRepair) bool { return queued.log == log })
 }
@@ -77,7 +79,7 @@ func (q *repairQueue) sendRepairs(env platform.Env) {
 	q.hasChanged = false
 	slices.SortStableFunc(q.repairs, func(a, b queuedRepair) int { return cmp.Compare(a.copyCount, b.copyCount) })
 	inFlightBytes := q.countInFlightBytes()
-	windowBytes := q.window.RecordDelivery(max(0, q.inFlightBytes-inFlightBytes), env.Network.RoundTripTime(""), env.Clock.Now())
+	windowBytes := recordDelivery(env, &q.window, max(0, q.inFlightBytes-inFlightBytes))
 	q.inFlightBytes = inFlightBytes
 	for _, queued := range q.repairs {
 		if q.inFlightBytes >= windowBytes {
@@ -145,6 +147,13 @@ func (l *Log) countCopies() int {
 	return least
 }
 
+func (l *Log) getRepairClass() platform.Class {
+	if l.env.Clock.Now() >= l.repairStartTime+scaleInterval(l.env, repairPromotionDelay) {
+		return platform.ClassData
+	}
+	return platform.ClassBulk
+}
+
 func (l *Log) isMove() bool { return l.countCopies() == manifest.ReplicaCount }
 
 // DeferRepair omits the entries before obsoleteIndex from repairs, until the next call. The caller must be about to trim them.
@@ -195,7 +204,7 @@ func (l *Log) expireRepairWrites() {
 			timeout += maxTransferAllowance // A full link loses packets in bursts.
 		}
 		if l.hasPassed(max(transferTime, f.repair.progressTime) + timeout) {
-			f.rewindWrites()
+			f.rewindRepair()
 			f.needsWrite = true // An idle log has no other write to which the follower timeout applies.
 		}
 	}
@@ -231,7 +240,12 @@ func (s *server) recordCopy(task ident.TaskID, isMove bool, byteCount int) (wind
 		priority = flowcontrol.PriorityMove
 	}
 	s.recovery.RecordTransfer(task, priority, now, now+2*computeReplyTimeout(s.env, ""))
-	return max(1, s.recovery.ComputeShare(priority, s.downlink.RecordDelivery(byteCount, s.env.Network.RoundTripTime(""), now), now))
+	return max(1, s.recovery.ComputeShare(priority, recordDelivery(s.env, &s.downlink, byteCount), now))
+}
+
+// recordDelivery returns the size of window. Only the uplink's rate is measured, so it stands for the downlink's too.
+func recordDelivery(env platform.Env, window *flowcontrol.RecoveryWindow, byteCount int) (windowBytes int) {
+	return window.RecordDelivery(byteCount, env.Network.MeasureUplink().BytesPerSecond, env.Network.RoundTripTime(""), env.Clock.Now())
 }
 
 // GetRecoveryBudget returns the budget that all transfers of recovery data to this node share.

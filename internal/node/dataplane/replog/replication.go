@@ -172,7 +172,7 @@ func (l *Log) isNoticeDue(f *follower) bool {
 		return false
 	}
 	if f.noticeDeadline == 0 {
-		f.noticeDeadline = l.env.Clock.Now() + noticeDelay
+		f.noticeDeadline = l.env.Clock.Now() + scaleInterval(l.env, noticeDelay)
 	}
 	return l.hasPassed(f.noticeDeadline)
 }
@@ -204,8 +204,8 @@ func (l *Log) sendWrite(f *follower, class platform.Class, write *replogpb.Write
 		f.recordNotice(current, l.committedBytes)
 	}
 	write.Class, write.IsMove = uint32(class), class == platform.ClassBulk && l.isMove()
-	if class == platform.ClassBulk && l.env.Clock.Now() >= l.repairStartTime+repairPromotionDelay {
-		class = platform.ClassData
+	if class == platform.ClassBulk {
+		class = l.getRepairClass()
 	}
 	l.sendMessage(f.member.Name, class, &replogpb.Message{Body: &replogpb.Message_Write{Write: write}})
 }

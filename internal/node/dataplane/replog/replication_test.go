@@ -204,7 +204,7 @@ func TestWitnessesOfAllLogsAreReplacedByOneProposal(t *testing.T) {
 	owners := openAllOn(c, "n0", "n1")
 	require.Equal(t, 1, c.authority.ProposalCount)
 	previous := c.histories[0].getRecord().Witnesses
-	c.failNodes(previous.Members[0].Name, previous.Members[1].Name)
+	c.failNodes(previous.Members[0].Name, previous.Members[1].Name, previous.Members[2].Name)
 	c.RunFor(2 * time.Second)
 	require.Equal(t, 2, c.authority.ProposalCount)
 	for _, owner := range owners {

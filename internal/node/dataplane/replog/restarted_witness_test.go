@@ -21,5 +21,5 @@ func TestWitnessThatRestartedWithAQuorumCompletesALaterBareMajority(t *testing.T
 		c.Host(name).Crash()
 	}
 	owner.appendEntries(1, 100)
-	owner.waitUntilCommitted(2 * absenceTimeout)
+	owner.waitUntilCommitted(2 * minAbsenceTimeout)
 }

@@ -14,8 +14,8 @@ import (
 const (
 	// restoreEpoch marks the reads of a restorer and their replies. No owner has it.
 	restoreEpoch = 0
-	// damageReportLifetime is how long an owner counts a replica as damaged after a read of its restorer.
-	damageReportLifetime = 3 * maxRetryDelay
+	// damageReportLifetime is how many intervals between the reads of a restorer an owner counts its replica as damaged.
+	damageReportLifetime = 3
 )
 
 // restorer replaces the damaged entries of this node's replicas with copies from other nodes. Epoch and index name the
@@ -60,7 +60,7 @@ func (r *restorer) requestEntries() {
 		for _, source := range r.listSources(task, local, extent.First) {
 			r.sendRead(source, task, extent)
 		}
-		r.alarm.FireWithin(maxRetryDelay)
+		r.alarm.FireWithin(computeRetryDelay(r.env, 1))
 	}
 }
 
@@ -161,10 +161,11 @@ func (l *Log) noteDamageReport(from string, read *replogpb.Read) {
 	if epoch, _ := l.layout.FindRun(read.FirstIndex); epoch != read.EntryEpoch {
 		return
 	}
-	l.damageReportDeadline = l.env.Clock.Now() + damageReportLifetime
+	l.damageReportDeadline = l.env.Clock.Now() + damageReportLifetime*computeRetryDelay(l.env, 1)
 	// A restored entry causes no acknowledgement, but a repeated write does.
 	if f := l.findFollower(from); f != nil && l.layout.FindMissing(f.held, read.FirstIndex) <= read.LastIndex {
-		f.rewindWrites()
+		f.rewindTail()
+		f.rewindRepair()
 		l.scheduleAdvance()
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"furrow.example/furrow/internal/node/dataplane/replog/manifest"
 	"furrow.example/furrow/internal/node/dataplane/replog/replogpb"
 	"furrow.example/furrow/internal/node/dataplane/replog/witness"
-	"furrow.example/furrow/internal/platform"
 )
 
 // witnessClient reads and writes the manifest of one log on its witnesses, and moves it to other witnesses.
@@ -127,10 +126,7 @@ func (c *witnessClient) publishManifest(latest *manifest.Manifest) {
 // moveTo starts to replace the witnesses by members, if they differ and a replacement can start. Before the owner has
 // published a manifest, it moves the one that the fence found.
 func (c *witnessClient) moveTo(members []ident.Member) {
-	if c.fence != nil || c.latest == nil || len(members) < witness.MinSetSize || !c.isAssigned {
-		return
-	}
-	if c.next != nil && (c.next.isProposed || haveSameMembers(c.next.Members, members)) {
+	if !c.canMoveTo(members) {
 		return
 	}
 	// A set that was never proposed cannot commit, so it can be abandoned. Its generation is not reused, because
@@ -146,6 +142,16 @@ func (c *witnessClient) moveTo(members []ident.Member) {
 			c.startBid(c.getClosingBallot())
 		}
 	}
+}
+
+func (c *witnessClient) canMoveTo(members []ident.Member) bool {
+	return c.fence == nil && c.latest != nil && len(members) >= witness.MinSetSize && c.isAssigned &&
+		(c.next == nil || !c.next.isProposed && !haveSameMembers(c.next.Members, members))
+}
+
+// wouldStartMove reports whether moveTo would start a replacement while none is in progress.
+func (c *witnessClient) wouldStartMove(members []ident.Member) bool {
+	return c.next == nil && c.canMoveTo(members) && (!haveSameMembers(c.current.Members, members) || c.needsNewRange())
 }
 
 // noteCommitted takes the generation in the task's record of this epoch.
@@ -213,7 +219,7 @@ func (c *witnessClient) hearsWriteQuorum() bool {
 func (c *witnessClient) probeMembers() {
 	for _, set := range c.listSets() {
 		for _, member := range set.Members {
-			c.peers.sendProbe(member.Name)
+			c.refreshAnswer(member.Name)
 		}
 	}
 }
@@ -227,14 +233,14 @@ func (c *witnessClient) listSets() []controlstate.WitnessSet {
 }
 
 // hasConfirmedQuorum counts the restarted witnesses whose disks a majority of their observers confirms, once the others
-// have been silent for absenceTimeout. It needs no verdict about those, so they may be running in another partition, and
+// have been silent for the absence timeout. It needs no verdict about those, so they may be running in another partition, and
 // marks can miss what a witness has stored there. The unrestarted witnesses must therefore intersect every majority, or,
 // if isWrite, each restarted one must have stayed within reach of this node.
 func (c *witnessClient) hasConfirmedQuorum(round *witnessRound, isWrite bool) bool {
 	return round.request.isOverdue() && round.replies.HasIntactQuorum(func(earlier, current ident.Member) bool {
 		return (round.replies.IsHalfUnrestarted() || isWrite && c.peers.hasRestartedPromptly(earlier)) &&
 			c.marks.VerifyDisk(earlier, current) == diskmark.Intact
-	}) && c.hasPassed(round.request.startTime+absenceTimeout)
+	}) && c.hasPassed(round.request.startTime+computeAbsenceTimeout(c.env))
 }
 
 func (c *witnessClient) newEvidence(round *witnessRound) witness.Evidence {
@@ -283,9 +289,15 @@ func (c *witnessClient) sendManifest(round *witnessRound) {
 	}
 }
 
+// sendToRecipients omits the members that are Down from the first attempt, if the others are more than a majority.
 func (c *witnessClient) sendToRecipients(round *witnessRound, message *replogpb.Message) {
-	for _, member := range round.replies.ListRecipients() {
-		c.sendMessage(member.Name, platform.ClassUrgent, message)
+	recipients := round.replies.ListRecipients()
+	reachable := slices.DeleteFunc(slices.Clone(recipients), func(member ident.Member) bool { return c.peers.isKnownDown(member.Name) })
+	if round.request.attemptCount == 1 && len(reachable) > len(round.Members)/2+1 {
+		recipients = reachable
+	}
+	for _, member := range recipients {
+		c.sendAttempt(&round.request, member.Name, message)
 	}
 }
 

@@ -23,6 +23,8 @@ type Authority struct {
 	HasQuorum bool
 	// ProposalCount counts the calls of Propose and Submit.
 	ProposalCount int
+	// ReadCount counts the calls of ConfirmDeletions.
+	ReadCount int
 
 	state    *controlstate.State
 	commands []func(*controlstate.State)
@@ -181,6 +183,17 @@ func (s *Service) ConfirmDeleted(id ident.PipelineID, done func(isDeleted bool))
 	s.CheckQuorum(func(hasQuorum bool) {
 		_, found := s.authority.state.Pipeline(id)
 		done(hasQuorum && !found)
+	})
+}
+
+// ConfirmDeletions is ConfirmDeleted for several pipelines. It counts as one read.
+func (s *Service) ConfirmDeletions(ids []ident.PipelineID, done func(deleted []ident.PipelineID)) {
+	s.authority.ReadCount++
+	s.CheckQuorum(func(hasQuorum bool) {
+		done(slices.DeleteFunc(slices.Clone(ids), func(id ident.PipelineID) bool {
+			_, found := s.authority.state.Pipeline(id)
+			return found || !hasQuorum
+		}))
 	})
 }
 

@@ -1,0 +1,75 @@
+package replog
+
+import (
+	"time"
+
+	"furrow.example/furrow/internal/base/backoff"
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// reviewDelay separates a change of the cluster from the planned changes of followers and witnesses that it causes,
+	// which keeps their traffic out of the failover that usually precedes them.
+	reviewDelay = 500 * time.Millisecond
+	// reviewRetryDelay is the interval between attempts at a planned change whose candidate is not ready.
+	reviewRetryDelay = 5 * time.Second
+	// witnessSpreadPerNode spreads the witness replacements after a dropout, each a consensus command, over a time that
+	// grows with the cluster.
+	witnessSpreadPerNode = 10 * time.Millisecond
+	// maxWitnessChangeDelay, at the base time scale, is twice the least wait of an optional witness replacement. That costs
+	// about 90 messages per log, so it follows the failovers and repairs, and covers all changes of the cluster until then.
+	maxWitnessChangeDelay = 12 * time.Second
+)
+
+// reviewMembers starts the planned changes of followers, and schedules those of witnesses.
+func (s *Service) reviewMembers() {
+	for _, log := range s.listLogs() {
+		log.selector.requestReview()
+		log.scheduleAdvance()
+	}
+	if len(s.logs) > 0 && !s.witnessAlarm.IsPending() {
+		s.witnessAlarm.Reset(time.Duration(s.env.Random.IntN(len(s.control.State().Nodes())+1)) * witnessSpreadPerNode)
+	}
+}
+
+// reviewWitnesses waits for a control quorum, because no claim succeeds while a replacement is unfinished.
+func (s *Service) reviewWitnesses() {
+	if !s.control.IsConnected() {
+		s.witnessAlarm.Reset(reviewDelay)
+		return
+	}
+	preferred, hasWaitingLog := s.placement.ChooseWitnesses(), false
+	for _, log := range s.listLogs() {
+		if log.witnesses.wouldStartMove(preferred) && !s.admitWitnessChange(log.witnesses, preferred) {
+			hasWaitingLog = true
+			continue
+		}
+		log.witnesses.moveTo(preferred)
+		log.scheduleAdvance()
+	}
+	if !hasWaitingLog {
+		s.witnessChangeTime = 0
+	}
+}
+
+// admitWitnessChange charges the replacement of the witnesses of one log to the node's budget, or schedules another review.
+func (s *Service) admitWitnessChange(client *witnessClient, preferred []ident.Member) (isAdmitted bool) {
+	now, delay := s.env.Clock.Now(), scaleInterval(s.env, reviewDelay)
+	if s.witnessChangeTime == 0 {
+		s.witnessChangeTime = now + backoff.AddJitter(scaleInterval(s.env, maxWitnessChangeDelay), s.env.Random.Int64N)
+	}
+	members := client.current.Members
+	switch {
+	case len(members) < len(preferred) || client.isSalvaging || client.isRangeRunningOut() || s.placement.MustReplaceWitnesses(members):
+		isAdmitted = s.env.Budget.AdmitRepair(platform.WorkWitnessChange)
+	case now >= s.witnessChangeTime || client.needsNewRange():
+		isAdmitted = s.env.Budget.AdmitOptional(platform.WorkWitnessChange)
+	default:
+		delay = s.witnessChangeTime - now
+	}
+	if !isAdmitted {
+		s.reviewAlarm.FireWithin(delay)
+	}
+	return isAdmitted
+}
