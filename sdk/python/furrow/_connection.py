@@ -33,13 +33,17 @@ _DISCOVERY_INTERVAL_SECONDS = 10.0
 # Within a call, each timeout lengthens the next one of that node, so that a slow node is not left forever.
 _INITIAL_SILENCE_TIMEOUT_SECONDS = 3.0
 _TIMEOUT_GROWTH_FACTOR = 1.5
+# The fleet's failure timeout until a node has announced it. It outlasts the radio's fades.
+_MIN_FAILURE_TIMEOUT_SECONDS = 0.4
+# TCP backs off during a fade, and can stay silent for as long again. A probe's handshake follows.
+_FAILURE_TIMEOUTS_PER_SILENCE_TIMEOUT = 3
 # A socket's timeout bounds one write, so a request is written in parts of this size.
 _WRITE_BYTES = 16 << 10
 # The time that a live node may take to forward a request and send it to two replicas. It allows for 300 kbit/s.
 _REPLICATION_SECONDS_PER_BYTE = 80e-6
 # It replaces that for a detached node, which may never answer.
 _DETACHED_SECONDS_PER_BYTE = 8e-6
-# How many learned addresses, and how many configured ones, one search for a live node tries in parallel.
+# How many learned addresses, and how many configured ones, one search for a live node tries.
 _SEARCH_ADDRESS_COUNT = 16
 
 
@@ -81,6 +85,7 @@ class Connection:
         self._peer_certificate: Any = None
         self._revocations = RevocationList(revoked_nodes_path)
         self._next_discovery_time = 0.0
+        self._failure_timeout_seconds = _MIN_FAILURE_TIMEOUT_SECONDS
 
     def close(self) -> None:
         if self._http is not None:
@@ -100,14 +105,14 @@ class Connection:
     def call_procedure(self, procedure: str, request: dict[str, Any], timeout_seconds: float | None = None) -> Any:
         """Repeat request, on other nodes if necessary, until it has a final answer or the timeout has passed."""
         deadline = time.monotonic() + (timeout_seconds or self._timeout_seconds)
-        response_timeout, retry_delay = _INITIAL_SILENCE_TIMEOUT_SECONDS, 0.01
+        response_timeout, retry_delay = self._get_silence_timeout(), 0.01
         timeout_counts: Counter[str] = Counter()
         slow_addresses: set[str] = set()
         unanswered_count = 0
         body = json.dumps(request).encode()
         while True:
             address, rotation_count, should_search = self._addresses[0], 1, False
-            silence_timeout = _INITIAL_SILENCE_TIMEOUT_SECONDS * _TIMEOUT_GROWTH_FACTOR ** timeout_counts[address]
+            silence_timeout = self._get_silence_timeout() * _TIMEOUT_GROWTH_FACTOR ** timeout_counts[address]
             try:
                 connection = self._connect(_limit_timeout(silence_timeout, deadline))
                 self._write_request(connection, procedure, body, deadline)
@@ -142,11 +147,15 @@ class Connection:
             self.close()
             self._addresses.rotate(-rotation_count)
             if should_search and time.monotonic() < deadline:
-                self._search_live_node(_limit_timeout(_INITIAL_SILENCE_TIMEOUT_SECONDS, deadline))
+                self._search_live_node(_limit_timeout(self._get_silence_timeout(), deadline))
             if time.monotonic() + retry_delay > deadline:
                 raise last_error
             time.sleep(retry_delay)
-            retry_delay = min(0.5, 2 * retry_delay)
+            retry_delay = min(max(0.5, self._failure_timeout_seconds), 2 * retry_delay)
+
+    def _get_silence_timeout(self) -> float:
+        fade_seconds = _FAILURE_TIMEOUTS_PER_SILENCE_TIMEOUT * self._failure_timeout_seconds
+        return max(_INITIAL_SILENCE_TIMEOUT_SECONDS, fade_seconds)
 
     def _wait_for_response(
         self,
@@ -230,7 +239,11 @@ class Connection:
         return self._ask_nodes(list(self._addresses), lambda address: self._ask_connected_node(address, request))
 
     def _ask_nodes(self, addresses: list[str], get_answer: Callable[[str], Any]) -> Any:
-        """Call get_answer in parallel. Return the first result that is not None, and continue with its address."""
+        """Return the first result of get_answer that is not None, and continue with its address.
+
+        Each call costs a handshake, and a narrow link cannot carry many. So the next call starts after a failure, and
+        the number of calls doubles after half a failure timeout without one.
+        """
         answers: queue.SimpleQueue[tuple[str, Any]] = queue.SimpleQueue()
 
         def ask_node(address: str) -> None:
@@ -240,10 +253,17 @@ class Connection:
             finally:
                 answers.put((address, answer))
 
-        for address in addresses:
-            threading.Thread(target=ask_node, args=(address,), daemon=True).start()
-        for _ in addresses:
-            address, answer = answers.get()
+        started_count, finished_count, allowed_count = 0, 0, 1
+        while finished_count < len(addresses):
+            for address in addresses[started_count:allowed_count]:
+                threading.Thread(target=ask_node, args=(address,), daemon=True).start()
+            started_count = min(allowed_count, len(addresses))
+            try:
+                address, answer = answers.get(timeout=self._failure_timeout_seconds / 2)
+            except queue.Empty:
+                allowed_count = 2 * started_count
+                continue
+            finished_count, allowed_count = finished_count + 1, started_count + 1
             if answer is not None:
                 self.close()
                 self._addresses.rotate(-self._addresses.index(address))
@@ -253,7 +273,7 @@ class Connection:
     def _ask_connected_node(self, address: str, request: dict[str, Any]) -> Any:
         """Return the pipeline or a NOT_FOUND error if the node at address has a quorum, and otherwise None."""
         try:
-            with closing(self._open_connection(address, _INITIAL_SILENCE_TIMEOUT_SECONDS)) as connection:
+            with closing(self._open_connection(address, self._get_silence_timeout())) as connection:
                 if self._send_request(connection, "Discover", {}).get("isDetached"):
                     return None
                 pipeline = self._send_request(connection, "GetPipeline", request)
@@ -291,6 +311,9 @@ class Connection:
         request = {"addressCount": _MAX_ADDRESS_COUNT if self._use_discovery else 0}
         response = self._send_request(connection, "Discover", request)
         self._next_discovery_time = time.monotonic() + _DISCOVERY_INTERVAL_SECONDS
+        if not response.get("isDetached"):
+            announced_seconds = response.get("failureTimeoutMs", 0) / 1000
+            self._failure_timeout_seconds = max(_MIN_FAILURE_TIMEOUT_SECONDS, announced_seconds)
         addresses = dict.fromkeys([self._addresses[0], *response.get("addresses", []), *self._addresses])
         self._addresses = deque(dict.fromkeys(list(addresses)[: 2 * _MAX_ADDRESS_COUNT] + self._configured_addresses))
         self._revocations.add_names(response.get("revokedNodes", []), self._peer_certificate)

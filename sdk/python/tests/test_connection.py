@@ -23,12 +23,17 @@ class FakeNetwork:
         self.seconds_per_byte = self.publish_seconds = 0.0
         self.publish_requests: list[bytes] = []
         self.address_change_time = math.inf
+        self.failure_timeout_ms, self.connection_count, self.fade_seconds = 400, 0, 0.0
 
     def advance_clock(self, seconds: float) -> None:
         if threading.current_thread() is threading.main_thread():
             self.now += max(0, seconds)
 
     def create_connection(self, address: tuple[str, int], timeout: float) -> "FakeSocket":
+        self.connection_count += 1
+        self.advance_clock(min(self.fade_seconds, timeout))
+        if self.fade_seconds > timeout:
+            raise TimeoutError
         if f"{address[0]}:{address[1]}" not in self.live_addresses:
             self.advance_clock(timeout)
             raise TimeoutError
@@ -70,7 +75,8 @@ class FakeSocket(mock.MagicMock):
     def makefile(self, _mode: str) -> io.BytesIO:
         self.block_for(self.response_time - self.network.now)
         is_detached = self.host in self.network.detached_hosts
-        body = json.dumps({"addresses": self.network.announced_addresses, "isDetached": is_detached})
+        answer = {"addresses": self.network.announced_addresses, "isDetached": is_detached}
+        body = json.dumps({**answer, "failureTimeoutMs": self.network.failure_timeout_ms})
         return io.BytesIO(f"HTTP/1.1 200 OK\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
 
 
@@ -123,6 +129,21 @@ class ConnectionTest(unittest.TestCase):
         self.network.seconds_per_byte = 4e-6
         create_connection(["mast:1"]).call_procedure("Publish", {"payload": "x" * 7_000_000})
         self.assertEqual(1, len(self.network.publish_requests))
+
+    def test_announced_fade_does_not_repeat_request(self) -> None:
+        self.network.failure_timeout_ms = 3200
+        connection = create_connection(["mast:1"])
+        connection.call_procedure("Discover", {})
+        self.network.fade_seconds, self.network.publish_seconds = 3, 6
+        connection.call_procedure("Publish", {})
+        self.assertEqual(1, len(self.network.publish_requests))
+
+    def test_search_ends_at_first_live_node(self) -> None:
+        addresses = [f"node{index}:1" for index in range(30)]
+        self.network.live_addresses = set(addresses[3:])
+        with mock.patch("threading.Thread", InlineThread):
+            create_connection(addresses).call_procedure("Discover", {})
+        self.assertEqual(5, self.network.connection_count, "three silent nodes, one probe and the call")
 
     def test_slow_replication_does_not_repeat_request(self) -> None:
         self.network.publish_seconds = 25
