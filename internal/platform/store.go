@@ -91,6 +91,8 @@ type Store interface {
 	ListStreams(space Space) []Stream
 	// ListIndexes returns the indexes of the records in stream, in increasing order.
 	ListIndexes(stream Stream) []uint64
+	// IterateIndexes is ListIndexes without the memory for a long stream. The caller must not add or delete its records meanwhile.
+	IterateIndexes(stream Stream) iter.Seq[uint64]
 	// Usage returns how full the store is.
 	Usage() DiskUsage
 	// WatchDamage sets the listener of a repairable space. It runs at least once for each record that is or becomes

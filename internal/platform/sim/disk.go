@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -39,6 +40,11 @@ func (d *DiskImage) ListStreams(space platform.Space) []platform.Stream {
 // ListIndexes returns the indexes of the records in stream, in increasing order.
 func (d *DiskImage) ListIndexes(stream platform.Stream) []uint64 {
 	return slices.Sorted(maps.Keys(d.streams[stream]))
+}
+
+// IterateIndexes returns the elements of ListIndexes.
+func (d *DiskImage) IterateIndexes(stream platform.Stream) iter.Seq[uint64] {
+	return slices.Values(d.ListIndexes(stream))
 }
 
 func (d *DiskImage) put(stream platform.Stream, index uint64, value []byte) {

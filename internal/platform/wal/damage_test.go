@@ -172,7 +172,7 @@ func TestStartNamesTheRecordsOfADamagedPageOrTakesANewDiskID(t *testing.T) {
 			}
 
 			reopened := openHarness(t, clone)
-			if slices.ContainsFunc(store.index.streams[voteStream], isOnPage) {
+			if slices.ContainsFunc(slices.Collect(store.index.streams[voteStream].listAll()), isOnPage) {
 				newDiskCount++
 				require.NotEqual(t, store.Disk(), reopened.Disk(), "offset %d", offset)
 				continue
@@ -180,7 +180,7 @@ func TestStartNamesTheRecordsOfADamagedPageOrTakesANewDiskID(t *testing.T) {
 			require.Equal(t, store.Disk(), reopened.Disk(), "offset %d", offset)
 			require.Equal(t, store.ListIndexes(entryStream), reopened.ListIndexes(entryStream))
 			actual := reopened.readContent()
-			for _, stored := range store.index.streams[entryStream] {
+			for stored := range store.index.streams[entryStream].listAll() {
 				if key := fmt.Sprint(entryStream, stored.index); isOnPage(stored) {
 					namedCount++
 					require.NotContains(t, actual, key)

@@ -1,9 +1,7 @@
 package wal
 
 import (
-	"cmp"
 	"iter"
-	"slices"
 
 	"furrow.example/furrow/internal/platform"
 )
@@ -61,23 +59,19 @@ type location struct {
 
 func (l location) isDamaged() bool { return l.size == 0 }
 
-// recordIndex maps each stream to the locations of its live records, sorted by index.
+// recordIndex maps each stream to the locations of its live records.
 type recordIndex struct {
-	streams      map[platform.Stream][]location
+	// streams has no empty list.
+	streams      map[platform.Stream]*locationList
 	liveBytes    int64
 	damagedCount int64
 }
 
-func newRecordIndex() *recordIndex { return &recordIndex{streams: map[platform.Stream][]location{}} }
-
-func searchLocations(locations []location, index uint64) (position int, found bool) {
-	return slices.BinarySearchFunc(locations, index, func(l location, index uint64) int { return cmp.Compare(l.index, index) })
-}
+func newRecordIndex() *recordIndex { return &recordIndex{streams: map[platform.Stream]*locationList{}} }
 
 func (x *recordIndex) find(stream platform.Stream, index uint64) (location, bool) {
-	locations := x.streams[stream]
-	if position, found := searchLocations(locations, index); found {
-		return locations[position], true
+	if stored, found := x.streams[stream].findFrom(index); found && stored.index == index {
+		return stored, true
 	}
 	return location{}, false
 }
@@ -86,10 +80,8 @@ func (x *recordIndex) find(stream platform.Stream, index uint64) (location, bool
 func (x *recordIndex) listLocations(source *segment) iter.Seq2[platform.Stream, location] {
 	return func(yield func(platform.Stream, location) bool) {
 		for stream, bounds := range source.streams {
-			locations := x.streams[stream]
-			start, _ := searchLocations(locations, bounds.first)
-			for position := start; position < len(locations) && locations[position].index <= bounds.last; position++ {
-				if locations[position].segment == source && !yield(stream, locations[position]) {
+			for stored := range x.streams[stream].listRange(bounds.first, bounds.last) {
+				if stored.segment == source && !yield(stream, stored) {
 					return
 				}
 			}
@@ -100,8 +92,11 @@ func (x *recordIndex) listLocations(source *segment) iter.Seq2[platform.Stream, 
 // listDamaged returns the stream and index of each damaged record.
 func (x *recordIndex) listDamaged() iter.Seq2[platform.Stream, uint64] {
 	return func(yield func(platform.Stream, uint64) bool) {
+		if x.damagedCount == 0 {
+			return
+		}
 		for stream, locations := range x.streams {
-			for _, stored := range locations {
+			for stored := range locations.listAll() {
 				if stored.isDamaged() && !yield(stream, stored.index) {
 					return
 				}
@@ -120,51 +115,39 @@ func (x *recordIndex) countLocation(counted location, sign int64) {
 
 func (x *recordIndex) put(stream platform.Stream, added location) {
 	locations := x.streams[stream]
+	if locations == nil {
+		locations = &locationList{}
+		x.streams[stream] = locations
+	}
 	x.countLocation(added, 1)
 	added.segment.noteRecord(stream, added.index)
-	if position, found := searchLocations(locations, added.index); found {
-		x.countLocation(locations[position], -1)
-		locations[position] = added
-	} else {
-		x.streams[stream] = slices.Insert(locations, position, added)
+	if replaced, isReplaced := locations.put(added); isReplaced {
+		x.countLocation(replaced, -1)
 	}
 }
 
-// deleteRange reports whether the range held any record.
+// deleteRange removes the records with from <= index < to, and reports whether there was any.
 func (x *recordIndex) deleteRange(stream platform.Stream, from, to uint64) bool {
-	locations := x.streams[stream]
-	start, _ := searchLocations(locations, from)
-	end, _ := searchLocations(locations, to)
-	if start >= end {
+	if first, found := x.streams[stream].findFrom(from); !found || first.index >= to {
 		return false
 	}
-	for _, deleted := range locations[start:end] {
-		x.countLocation(deleted, -1)
-	}
-	if start == 0 {
-		x.setLocations(stream, locations[end:]) // Trimming a log must not move its remainder.
-	} else {
-		x.setLocations(stream, slices.Delete(locations, start, end))
-	}
+	x.deleteLocations(stream, from, to-1)
 	return true
+}
+
+func (x *recordIndex) deleteLocations(stream platform.Stream, first, last uint64) {
+	locations := x.streams[stream]
+	if locations.deleteRange(first, last, func(deleted location) { x.countLocation(deleted, -1) }); len(locations.blocks) == 0 {
+		delete(x.streams, stream)
+	}
 }
 
 func (x *recordIndex) deleteWhere(isDeleted func(platform.Stream, location) bool) {
 	for stream, locations := range x.streams {
-		x.setLocations(stream, slices.DeleteFunc(locations, func(candidate location) bool {
-			if !isDeleted(stream, candidate) {
-				return false
+		for candidate := range locations.listAll() {
+			if isDeleted(stream, candidate) {
+				x.deleteLocations(stream, candidate.index, candidate.index)
 			}
-			x.countLocation(candidate, -1)
-			return true
-		}))
-	}
-}
-
-func (x *recordIndex) setLocations(stream platform.Stream, locations []location) {
-	if len(locations) == 0 {
-		delete(x.streams, stream)
-	} else {
-		x.streams[stream] = locations
+		}
 	}
 }

@@ -8,6 +8,7 @@ package wal
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -121,13 +122,27 @@ func (s *Store) ListStreams(space platform.Space) []platform.Stream {
 
 // ListIndexes implements platform.Store.
 func (s *Store) ListIndexes(stream platform.Stream) (indexes []uint64) {
-	for _, stored := range s.index.streams[stream] {
+	for stored := range s.index.streams[stream].listAll() {
 		indexes = append(indexes, stored.index)
 	}
 	if changes := s.deferred.streams[stream]; changes != nil {
 		return changes.applyToIndexes(indexes)
 	}
 	return indexes
+}
+
+// IterateIndexes implements platform.Store.
+func (s *Store) IterateIndexes(stream platform.Stream) iter.Seq[uint64] {
+	if s.deferred.streams[stream] != nil {
+		return slices.Values(s.ListIndexes(stream))
+	}
+	return func(yield func(uint64) bool) {
+		for stored := range s.index.streams[stream].listAll() {
+			if !yield(stored.index) {
+				return
+			}
+		}
+	}
 }
 
 // Sync implements platform.Store.

@@ -41,7 +41,7 @@ func Load(disk platform.Store) *Store {
 	for _, stream := range disk.ListStreams(platform.SpaceEntries) {
 		task, epoch := DecodeEntryStream(stream)
 		loaded := store.GetOrCreate(task)
-		for _, index := range disk.ListIndexes(stream) {
+		for index := range disk.IterateIndexes(stream) {
 			data, found := disk.Get(stream, index)
 			loaded.noteEntry(epoch, index, len(data))
 			if !found {
