@@ -8,8 +8,6 @@
 - A forced recovery that undoes both the deletion of a task and its first witness set may create its log anew (LOSS-46). No surviving record shows that the task has run.
 - Three idle Python consumers had too low a `missed_count` across many updates, two of them without faults. `fetch` keeps the largest count of any
   response, which may be the cause (WRONG-36).
-- A data directory into which only earlier releases have written the WAL files of two is not refused (LOSS-47). With such a mix, a node had lost its votes
-  and passed as intact; three runs gave no wrong answer.
 
 ## Hang
 

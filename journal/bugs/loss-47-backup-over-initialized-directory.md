@@ -8,6 +8,9 @@
 
 **Fix.** The WAL refuses to open if its segments differ in the bits of the disk id that a corruption keeps. It changes no file.
 
-**Limit.** Earlier releases replaced the whole id, so their segments are compared only if they do not precede the first one of disk format 3.
+**Earlier formats.** Releases before disk format 3 replaced the whole id, so the first fix exempted their segments. That left the bug: in one run over all 21 pairs of
+seven such logs, three mixes opened under an old disk id without its vote. Their segments are now refused if two have the same sequence and other ids, which no corruption
+causes, or another owner. Any other mix is harmless: the live segments of the longer log are consecutive, so the other log ends before them, and counts as released.
+It cannot be told from the spare files of a repaired disk.
 
-**Test.** `TestSegmentsOfTwoDirectoriesAreRefused` in `wal`.
+**Tests.** `mixed_directory_test.go` in `wal`.

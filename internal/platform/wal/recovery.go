@@ -71,16 +71,19 @@ func (f *segmentFile) readHeader() (header segmentHeader, err error) {
 }
 
 // checkSameDirectory refuses files that were copied from another directory. Before directoryIDFormatVersion, corruption
-// replaced the whole disk id, so the segments that precede the first one of that version may have any.
+// replaced the whole disk id, so the segments that precede the first one of that version may have any. But it never
+// repeated a sequence. Without a repetition, the older log ends before the live segments of the newer one, and has no effect.
 func (c *directoryContent) checkSameDirectory() error {
 	index := slices.IndexFunc(c.segments, func(found *segment) bool { return found.header.Version >= directoryIDFormatVersion })
-	if index < 0 {
-		return nil
-	}
-	first := c.segments[index]
-	for _, other := range c.segments {
-		if other.header.Sequence >= first.header.Sequence && !first.header.hasSameDirectory(other.header) {
-			return fmt.Errorf("%s and %s are from two data directories; restore a backup only into an empty one", first.file.path, other.file.path)
+	for position, current := range c.segments {
+		previous := c.segments[max(position-1, 0)]
+		isForeign := current.header.Owner != previous.header.Owner ||
+			current.header.Sequence == previous.header.Sequence && !current.header.hasSameDirectory(previous.header)
+		if index >= 0 && position > index {
+			isForeign = isForeign || !current.header.hasSameDirectory(previous.header)
+		}
+		if isForeign {
+			return fmt.Errorf("%s and %s are from two data directories; restore a backup only into an empty one", previous.file.path, current.file.path)
 		}
 	}
 	return nil
