@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -42,6 +43,7 @@ func replaceWildcard(bound net.Addr, getHost func() (string, error)) (string, er
 
 // findOnlyInterfaceAddress refuses to choose among several networks, because only one of them may be the mesh. A machine
 // without any address, such as a drone that starts out of range, gets the unspecified one until it has a lease.
+// A link-local address counts only if there is no other IPv4 address.
 // A restart within the process keeps the choice of the previous incarnation.
 func (c *Config) findOnlyInterfaceAddress() (string, error) {
 	assigned, err := c.System.listAddresses()
@@ -49,21 +51,33 @@ func (c *Config) findOnlyInterfaceAddress() (string, error) {
 		return "", err
 	}
 	if len(assigned) == 0 {
+		if index := slices.IndexFunc(c.Join, isLinkLocalIPv6); index >= 0 {
+			return "", fmt.Errorf("set --advertise to the HOST:PORT at which other nodes reach this one; it has no address but link-local "+
+				"IPv6 ones like the join address %s, whose interface name may differ between machines", c.Join[index])
+		}
 		return netip.IPv4Unspecified().String(), nil
 	}
+	isRoutable := func(address interfaceAddress) bool { return !address.ip.IsLinkLocalUnicast() }
+	hasRoutableIPv4 := slices.ContainsFunc(assigned, func(address interfaceAddress) bool { return address.ip.Is4() && isRoutable(address) })
 	var candidates []string
 	for _, address := range assigned {
-		if address.ip.Is4() {
+		if address.ip.Is4() && isRoutable(address) == hasRoutableIPv4 {
 			candidates = append(candidates, address.ip.String())
 		}
 	}
-	if len(candidates) != 1 {
+	// Interfaces that wait for a lease have link-local addresses, and the route to a join address corrects the choice.
+	if len(candidates) == 0 || len(candidates) > 1 && (hasRoutableIPv4 || len(c.Join) == 0) {
 		if host, _, err := net.SplitHostPort(c.previousAdvertise); err == nil {
 			return host, nil
 		}
 		return "", fmt.Errorf("set --advertise to the HOST:PORT at which other nodes reach this one; its IPv4 addresses are %v", candidates)
 	}
 	return candidates[0], nil
+}
+
+func isLinkLocalIPv6(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err == nil && parsed.Addr().Is6() && parsed.Addr().IsLinkLocalUnicast()
 }
 
 // followAddresses advertises the addresses that replace the initial ones, as after a new DHCP lease, until ctx ends.
@@ -77,6 +91,8 @@ func (d *Daemon) followAddresses(ctx context.Context) string {
 	if d.config.isAdvertiseAPIDerived {
 		api.findRouteSource = d.findRouteSource
 	}
+	node.isLinkLocalChosen = !d.config.isAdvertiseDerived && node.isLinkLocal()
+	api.isLinkLocalChosen = !d.config.isAdvertiseAPIDerived && api.isLinkLocal()
 	for node.canChange || api.canChange {
 		if assigned, err := d.config.System.listAddresses(); err != nil {
 			d.config.Logger.Debug("cannot list the network interfaces", "error", err)
@@ -94,21 +110,27 @@ func (d *Daemon) followAddresses(ctx context.Context) string {
 	return node.address
 }
 
-// findRouteSource returns the local address of the route to a join address, or the zero Addr. It sends that no packet.
+// findRouteSource returns the local address of the route to a join address, or the zero Addr. It prefers IPv4, and sends no packet.
 func (d *Daemon) findRouteSource() netip.Addr {
-	for _, address := range d.config.Join {
-		if conn, err := net.DialTimeout("udp4", address, addressPollInterval/time.Duration(len(d.config.Join))); err == nil {
-			_ = conn.Close()
-			return udpbatch.ConvertAddress(conn.LocalAddr()).Addr()
+	for _, network := range []string{"udp4", "udp6"} {
+		for _, address := range d.config.Join {
+			if conn, err := net.DialTimeout(network, address, addressPollInterval/time.Duration(len(d.config.Join))); err == nil {
+				_ = conn.Close()
+				return udpbatch.ConvertAddress(conn.LocalAddr()).Addr()
+			}
 		}
 	}
 	return netip.Addr{}
 }
 
-// interfaceAddress is a global unicast address of this machine.
+// interfaceAddress is a global unicast or link-local IPv4 address of this machine.
 type interfaceAddress struct {
 	interfaceName string
 	ip            netip.Addr
+}
+
+func canAdvertise(ip netip.Addr) bool {
+	return ip.IsGlobalUnicast() || ip.Is4() && ip.IsLinkLocalUnicast()
 }
 
 func listInterfaceAddresses() (assigned []interfaceAddress, err error) {
@@ -122,7 +144,7 @@ func listInterfaceAddresses() (assigned []interfaceAddress, err error) {
 			return nil, err
 		}
 		for _, address := range addresses {
-			if prefix, err := netip.ParsePrefix(address.String()); err == nil && prefix.Addr().IsGlobalUnicast() {
+			if prefix, err := netip.ParsePrefix(address.String()); err == nil && canAdvertise(prefix.Addr()) {
 				assigned = append(assigned, interfaceAddress{device.Name, prefix.Addr()})
 			}
 		}
@@ -136,6 +158,8 @@ type addressTracker struct {
 	address       string
 	interfaceName string
 	canChange     bool
+	// isLinkLocalChosen means that the operator has set a link-local address, which then yields to no routable one.
+	isLinkLocalChosen bool
 	// findRouteSource, if not nil, chooses among several networks. It is set unless the operator has chosen.
 	findRouteSource func() netip.Addr
 }
@@ -145,29 +169,54 @@ func newAddressTracker(advertised string, bound net.Addr) *addressTracker {
 	return &addressTracker{address: advertised, canChange: err == nil && udpbatch.ConvertAddress(bound).Addr().IsUnspecified()}
 }
 
+func (t *addressTracker) isLinkLocal() bool {
+	parsed, _ := netip.ParseAddrPort(t.address) // A host name gives the zero address.
+	return parsed.Addr().IsLinkLocalUnicast()
+}
+
 // update replaces an address that is no longer assigned by one of the same interface and IP version, if there is one.
-// Any interface may replace the unspecified address.
+// Any interface may replace the unspecified address. A link-local address yields to a lease, unless it has the route.
 func (t *addressTracker) update(assigned []interfaceAddress) (hasChanged bool) {
 	if !t.canChange {
 		return false
 	}
 	current := netip.MustParseAddrPort(t.address)
-	if t.findRouteSource != nil && slices.ContainsFunc(assigned, func(a interfaceAddress) bool { return a.ip.Is4() && a.ip != current.Addr() }) {
-		source := t.findRouteSource()
-		if index := slices.IndexFunc(assigned, func(a interfaceAddress) bool { return a.ip == source }); index >= 0 && source != current.Addr() {
-			t.address, t.interfaceName = netip.AddrPortFrom(source, current.Port()).String(), assigned[index].interfaceName
-			return true
-		}
-	}
-	if index := slices.IndexFunc(assigned, func(a interfaceAddress) bool { return a.ip == current.Addr() }); index >= 0 {
-		t.interfaceName = assigned[index].interfaceName
+	chosen, found := t.chooseAddress(assigned, current.Addr())
+	if !found {
 		return false
 	}
-	for _, candidate := range assigned {
-		if (candidate.interfaceName == t.interfaceName || current.Addr().IsUnspecified()) && candidate.ip.Is4() == current.Addr().Is4() {
-			t.address = netip.AddrPortFrom(candidate.ip, current.Port()).String()
-			return true
+	if t.interfaceName = chosen.interfaceName; chosen.ip == current.Addr() {
+		return false
+	}
+	t.address = netip.AddrPortFrom(chosen.ip, current.Port()).String()
+	return true
+}
+
+func (t *addressTracker) chooseAddress(assigned []interfaceAddress, current netip.Addr) (interfaceAddress, bool) {
+	findAddress := func(matches func(interfaceAddress) bool) (interfaceAddress, bool) {
+		if index := slices.IndexFunc(assigned, matches); index >= 0 {
+			return assigned[index], true
+		}
+		return interfaceAddress{}, false
+	}
+	kept, isKept := findAddress(func(a interfaceAddress) bool { return a.ip == current })
+	// Most machines have IPv6 addresses beside their IPv4 one. They need no lookup of a route while that is assigned.
+	_, hasAlternative := findAddress(func(a interfaceAddress) bool { return a.ip != current && (a.ip.Is4() || !isKept) })
+	if t.findRouteSource != nil && hasAlternative {
+		source := t.findRouteSource()
+		if routed, found := findAddress(func(a interfaceAddress) bool { return a.ip == source }); found {
+			return routed, true
 		}
 	}
-	return false
+	if isKept && (t.isLinkLocalChosen || !current.IsLinkLocalUnicast()) {
+		return kept, true
+	}
+	acceptsAnyInterface := current.IsUnspecified() || t.findRouteSource != nil && current.IsLinkLocalUnicast()
+	isCandidate := func(a interfaceAddress) bool {
+		return (acceptsAnyInterface || a.interfaceName == cmp.Or(kept.interfaceName, t.interfaceName)) && a.ip.Is4() == current.Is4()
+	}
+	if leased, found := findAddress(func(a interfaceAddress) bool { return isCandidate(a) && !a.ip.IsLinkLocalUnicast() }); found || isKept {
+		return cmp.Or(leased, kept), true
+	}
+	return findAddress(isCandidate)
 }

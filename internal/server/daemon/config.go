@@ -95,5 +95,15 @@ func (c *Config) applyDefaults() error {
 			return fmt.Errorf("expected HOST:PORT: %w", err)
 		}
 	}
+	return errors.Join(checkAdvertisedAddress(c.Advertise), checkAdvertisedAddress(c.AdvertiseAPI))
+}
+
+// checkAdvertisedAddress refuses an address that leads no other machine to this one. It accepts "".
+func checkAdvertisedAddress(address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	ip := net.ParseIP(host)
+	if address != "" && (host == "" || port == "" || port == "0" || ip.IsMulticast() || ip.Equal(net.IPv4bcast) || ip.Equal(net.IPv6unspecified)) {
+		return fmt.Errorf("advertised address %q must have the host name or unicast address of this machine, and a port", address)
+	}
 	return nil
 }
