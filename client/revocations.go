@@ -55,7 +55,7 @@ func (l *revocationList) addNames(names []string) bool {
 	}
 	// Appending is safe among concurrent clients. The directory may be read-only.
 	if file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644); err == nil {
-		_, _ = file.Write(lines)
+		_, _ = file.Write(append([]byte{'\n'}, lines...)) // A power cut may have left the last line incomplete.
 		_ = file.Close()
 	}
 	return true

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -23,7 +24,8 @@ const (
 	configVariable = "FURROW_CONFIG"
 	// addressCacheSuffix names the file in which learned addresses outlive a command. Without it, a configuration
 	// file would stop working once the nodes that it lists have been replaced.
-	addressCacheSuffix = ".addresses"
+	addressCacheSuffix    = ".addresses"
+	maxCachedAddressCount = 32
 
 	defaultTimeout  = 20 * time.Second
 	warningInterval = 5 * time.Second
@@ -85,8 +87,7 @@ func (c *connector) withStreamingClient(run func(context.Context, *invocation) e
 		}
 		in := &invocation{Command: command, arguments: arguments, configuredAddresses: config.Addresses, timeout: c.timeout}
 		if !config.DisableDiscovery {
-			cached, _ := os.ReadFile(path + addressCacheSuffix) // The cache is optional.
-			config.Addresses = slices.Concat(config.Addresses, strings.Fields(string(cached)))
+			config.Addresses = slices.Concat(config.Addresses, loadAddresses(path+addressCacheSuffix))
 		}
 		config.OnRetry = (&retryWarner{command: command}).warn
 		if in.client, err = client.New(config); err != nil {
@@ -103,9 +104,21 @@ func (c *connector) withStreamingClient(run func(context.Context, *invocation) e
 	}
 }
 
+// loadAddresses returns the intact lines of the cache, which is optional, and may be damaged after a power cut.
+func loadAddresses(path string) (addresses []string) {
+	content, _ := os.ReadFile(path)
+	for line := range strings.Lines(string(content)) {
+		if address := strings.TrimSpace(line); cachedAddress.MatchString(address) && len(addresses) < maxCachedAddressCount {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+var cachedAddress = regexp.MustCompile(`^([\w.-]+|\[[\w.:%-]+\]):\d+$`)
+
 func saveAddresses(path string, addresses []string) {
-	const maxCount = 32
-	content := strings.Join(addresses[:min(len(addresses), maxCount)], "\n") + "\n"
+	content := strings.Join(addresses[:min(len(addresses), maxCachedAddressCount)], "\n") + "\n"
 	_ = renameio.WriteFile(path, []byte(content), 0o644) // The directory may be read-only.
 }
 

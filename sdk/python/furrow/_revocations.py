@@ -15,14 +15,15 @@ class RevocationList:
 
     def __init__(self, path: Path | None) -> None:
         self._path = path
-        self._entries = set(path.read_text().splitlines() if path and path.exists() else ())
+        self._entries = set(path.read_text(errors="replace").splitlines() if path and path.exists() else ())
 
     def add_names(self, names: Iterable[str], peer_certificate: Any) -> None:
         added = {f"{_get_common_name(peer_certificate, 'issuer')}/{name}" for name in names} - self._entries
         self._entries |= added
         if added and self._path:
             with suppress(OSError), self._path.open("a") as file:  # The directory may be read-only.
-                file.writelines(f"{entry}\n" for entry in sorted(added))
+                # The first line is empty, because a power cut may have left the last one incomplete.
+                file.writelines(f"{entry}\n" for entry in ["", *sorted(added)])
 
     def verify_peer(self, certificate: Any) -> None:
         name = _get_common_name(certificate, "subject")
