@@ -6,9 +6,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -124,18 +121,4 @@ func signalDescendants(group int, sent syscall.Signal) {
 		}
 	}
 	_ = syscall.Kill(-group, sent)
-}
-
-// listDescendants returns nothing on a system without Linux's /proc.
-func listDescendants(pid int) (descendants []int) {
-	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
-	for _, path := range paths {
-		children, _ := os.ReadFile(path)
-		for field := range strings.FieldsSeq(string(children)) {
-			if child, err := strconv.Atoi(field); err == nil {
-				descendants = append(append(descendants, child), listDescendants(child)...)
-			}
-		}
-	}
-	return descendants
 }
