@@ -52,7 +52,14 @@ type offloadSocket struct {
 	packets                   []Packet
 	// zones caches the names of interfaces by index, for the reader.
 	zones map[int]string
+	// unsegmentedWriteCount is how many more writes request no segmentation, after a device has refused it.
+	unsegmentedWriteCount int
+	// send is sendMessage, except in tests.
+	send func(data, control []byte, destination netip.AddrPort) error
 }
+
+// segmentationRetryCount makes the failed calls negligible, and lets offload resume after a change of the route.
+const segmentationRetryCount = 1000
 
 func adaptUDP(conn *net.UDPConn) Socket {
 	forbidFragmentation(conn)
@@ -67,6 +74,7 @@ func adaptUDP(conn *net.UDPConn) Socket {
 		readControl:  make([]byte, unix.CmsgSpace(4)),
 		writeControl: make([]byte, unix.CmsgSpace(2)),
 	}
+	s.send = s.sendMessage
 	header := (*unix.Cmsghdr)(unsafe.Pointer(&s.writeControl[0]))
 	header.Level, header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
 	header.SetLen(unix.CmsgLen(2))
@@ -118,18 +126,27 @@ func (s *offloadSocket) WriteSegments(data []byte, segmentBytes int, destination
 	if destination.Addr().Zone() != "" { // Only package net caches the indexes of interfaces.
 		return writeEachSegment(s.conn, data, segmentBytes, destination)
 	}
-	if len(data) > segmentBytes {
+	if len(data) > segmentBytes && s.unsegmentedWriteCount > 0 {
+		s.unsegmentedWriteCount--
+	} else if len(data) > segmentBytes {
 		binary.NativeEndian.PutUint16(s.writeControl[unix.CmsgLen(0):], uint16(segmentBytes))
-		if err := s.sendMessage(data, s.writeControl, destination); !IsSegmentationError(err, s.writeControl) {
+		switch err := s.send(data, s.writeControl, destination); {
+		case errors.Is(err, unix.EIO): // The device has no checksum offload.
+			s.unsegmentedWriteCount = segmentationRetryCount
+		case errors.Is(err, unix.EINVAL), errors.Is(err, unix.EMSGSIZE): // From Linux 6.14, a segment above the MTU gives EMSGSIZE.
+		default:
 			return err
 		}
 	}
+	var sizeError error
 	for segment := range slices.Chunk(data, segmentBytes) {
-		if err := s.sendMessage(segment, nil, destination); err != nil {
+		if err := s.send(segment, nil, destination); errors.Is(err, unix.EMSGSIZE) {
+			sizeError = err // The last segment may be shorter.
+		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return sizeError
 }
 
 // sendMessage fails if the socket's buffer is full, where package net would wait.
