@@ -56,3 +56,9 @@ type Allocator interface {
 	// AllocateSpace extends an empty file to size bytes, which read as zeros. Not every file system supports it.
 	AllocateSpace(size int64) error
 }
+
+// CopyOnWriteDisabler is a File whose file system may need new blocks for an overwrite.
+type CopyOnWriteDisabler interface {
+	// DisableCopyOnWrite must be called on an empty file. It reports whether overwrites now reuse its blocks, uncompressed.
+	DisableCopyOnWrite() bool
+}

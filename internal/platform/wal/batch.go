@@ -66,9 +66,12 @@ func (b *batch) write(ctx context.Context, pool *filePool) (err error) {
 			}
 		}
 		file := current.segment.file
-		if _, err = file.WriteAt(b.getExtentData(extentIndex), current.fileOffset); err == nil {
-			err = file.Sync()
-		}
+		err = pool.retryOverwrite(ctx, func() error {
+			if _, err := file.WriteAt(b.getExtentData(extentIndex), current.fileOffset); err != nil {
+				return err
+			}
+			return file.Sync()
+		})
 		if err != nil {
 			return fmt.Errorf("commit to %s: %w", file.path, err)
 		}

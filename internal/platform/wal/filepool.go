@@ -2,6 +2,7 @@ package wal
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,7 +10,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"furrow.example/furrow/internal/platform/vfs"
@@ -32,7 +32,7 @@ const (
 	prewriteBytes = 4 << 10
 )
 
-// segmentFile is a file whose blocks are allocated, so that writing it cannot run out of space.
+// segmentFile is a file whose blocks are allocated, so that overwriting it in place cannot run out of space.
 type segmentFile struct {
 	vfs.File
 	path string
@@ -72,6 +72,8 @@ type filePool struct {
 	limitBytes, reservedBytes int64
 	// availableBytes is the size of the pool's files plus the free space of the file system. totalBytes is its size, or 0.
 	availableBytes, totalBytes int64
+	// overwriteBytes is the free space that availableBytes omits, because an overwrite has needed some.
+	overwriteBytes int64
 	// maxAvailableBytes is the maximum of availableBytes since the store was opened.
 	maxAvailableBytes int64
 	// liveBytes is that of the store at its last commit, and minLiveBytes its minimum since the store was opened.
@@ -83,10 +85,14 @@ type filePool struct {
 
 // newFilePool counts all files of content as used. previousSegmentBytes is the size of its last segment, or 0.
 func newFilePool(options Options, content *directoryContent, previousSegmentBytes int64) (*filePool, error) {
+	segmentBytes, err := chooseSegmentBytes(options.LimitBytes, options.MaxFileCount)
+	if err != nil {
+		return nil, err
+	}
 	pool := &filePool{
 		fs:           options.FS,
 		directory:    options.Directory,
-		segmentBytes: chooseSegmentBytes(options.LimitBytes),
+		segmentBytes: segmentBytes,
 		logger:       options.Logger,
 		limitBytes:   options.LimitBytes,
 		openFiles:    map[*segmentFile]bool{},
@@ -105,7 +111,6 @@ func newFilePool(options Options, content *directoryContent, previousSegmentByte
 		return nil, err
 	}
 	// Segments of another size cannot reuse the existing files.
-	const minFileCount = MinLimitBytes / minSegmentBytes
 	lacksSpace := pool.availableBytes-pool.usedBytes < minFileCount*max(pool.segmentBytes, previousSegmentBytes)
 	if lacksSpace && previousSegmentBytes >= minSegmentBytes && previousSegmentBytes <= min(maxSegmentBytes, options.LimitBytes/minFileCount) {
 		pool.segmentBytes = previousSegmentBytes
@@ -125,7 +130,7 @@ func (p *filePool) measureFileSystem(fileBytes int64) error {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.availableBytes, p.totalBytes = fileBytes+freeBytes, totalBytes
+	p.availableBytes, p.totalBytes = fileBytes+max(0, freeBytes-p.overwriteBytes), totalBytes
 	p.maxAvailableBytes = max(p.maxAvailableBytes, p.availableBytes)
 	p.publishLimits()
 	return nil
@@ -152,7 +157,7 @@ func (p *filePool) takeFile(ctx context.Context) (*segmentFile, error) {
 		select {
 		case <-p.hasSpare:
 		case <-time.After(fileWarningInterval):
-			p.logger.Warn("commit waits for a segment file; free space on the file system", "directory", p.directory, "required_bytes", p.segmentBytes)
+			p.logger.Warn("commit waits for a segment file; free space on the file system, or file descriptors", "directory", p.directory, "required_bytes", p.segmentBytes)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -243,7 +248,10 @@ func (p *filePool) adjustFilesTo(targetSpareCount int) (isCreated bool, err erro
 	}
 
 	file, err := p.createFile()
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if isOutOfDescriptors(err) { // Tasks or clients hold them. Until they end, the store reuses its files.
+		return false, nil
+	}
+	if isOutOfSpace(err) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		p.availableBytes = fileBytes
@@ -279,14 +287,20 @@ func (p *filePool) createFile() (*segmentFile, error) {
 }
 
 // reserveSpace extends an empty file to segmentBytes of zeros. Writing them saves each later fsync a metadata update, but
-// doubles the bytes that reach the disk, so a busy store only allocates them.
+// doubles the bytes that reach the disk, so a busy store only allocates them. A copy-on-write file system gets random bytes,
+// because it would store zeros or an allocation without reserving their space.
 func (p *filePool) reserveSpace(file vfs.File) (err error) {
-	if allocator, ok := file.(vfs.Allocator); ok && p.isStoreBusy.Load() && allocator.AllocateSpace(p.segmentBytes) == nil {
+	disabler, ok := file.(vfs.CopyOnWriteDisabler)
+	isCopiedOnWrite := ok && !disabler.DisableCopyOnWrite()
+	if allocator, ok := file.(vfs.Allocator); ok && !isCopiedOnWrite && p.isStoreBusy.Load() && allocator.AllocateSpace(p.segmentBytes) == nil {
 		return nil
 	}
-	zeros := make([]byte, prewriteBytes)
+	page := make([]byte, prewriteBytes)
 	for offset := int64(0); offset < p.segmentBytes && err == nil; offset += prewriteBytes {
-		_, err = file.WriteAt(zeros, offset)
+		if isCopiedOnWrite {
+			_, _ = cryptorand.Read(page) // Documented never to fail.
+		}
+		_, err = file.WriteAt(page, offset)
 	}
 	return err
 }

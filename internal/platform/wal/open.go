@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/bits"
 	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +20,7 @@ const (
 
 	minSegmentBytes = 1 << 20
 	maxSegmentBytes = 64 << 20
+	minFileCount    = MinLimitBytes / minSegmentBytes
 	// targetFileCount is about how many files a full store has open.
 	targetFileCount = 512
 )
@@ -32,6 +32,8 @@ type Options struct {
 	Directory string
 	// LimitBytes bounds the total size of the files.
 	LimitBytes int64
+	// MaxFileCount, if not 0, bounds the number of open files at that size.
+	MaxFileCount int
 	// Owner identifies the node and its cluster. A directory that another owner wrote is refused.
 	Owner uint64
 	Clock platform.Clock
@@ -49,7 +51,9 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("disk limit of %d bytes is below the minimum of %d", options.LimitBytes, MinLimitBytes)
 	}
 	content, err := openDirectory(options.FS, options.Directory)
-	if err != nil {
+	if isOutOfDescriptors(err) {
+		return nil, fmt.Errorf("%w: %w", ErrTooFewDescriptors, err)
+	} else if err != nil {
 		return nil, err
 	}
 	store, err := recoverStore(options, content)
@@ -140,26 +144,33 @@ func recoverStore(options Options, content *directoryContent) (*Store, error) {
 // continueSegment appends to the last segment of the previous run, which leaves the free files to compaction. It first
 // erases the remains of a torn write, which an append could make valid again.
 func (s *Store) continueSegment(last *segment) error {
-	scan, zeros := scanner{file: last.file, limit: last.file.size}, make([]byte, pageBytes)
-	for offset := last.usedBytes; offset < last.header.FileBytes; offset = alignToPage(offset + 1) {
-		erased := zeros[:alignToPage(offset+1)-offset]
-		if bytes.Equal(scan.readBytes(offset, int64(len(erased))), erased) {
-			continue
-		}
-		if _, err := last.file.WriteAt(erased, offset); err != nil {
-			return err
-		}
+	withoutWaiting, cancel := context.WithCancel(context.Background())
+	cancel()
+	if err := s.pool.retryOverwrite(withoutWaiting, last.eraseEnd); err != nil {
+		return err
 	}
 	last.encodedHeader = last.header.appendTo(nil)
 	if alignToPage(last.usedBytes)+s.summary.measureMarker() <= last.header.FileBytes {
 		s.startExtent(last)
 	}
-	return last.file.Sync()
+	return nil
 }
 
-// chooseSegmentBytes returns a power of two, so that a small change of the limit keeps the existing files.
-func chooseSegmentBytes(limitBytes int64) int64 {
-	return min(max(int64(1)<<(bits.Len64(uint64(limitBytes/targetFileCount))-1), minSegmentBytes), maxSegmentBytes)
+func (s *segment) eraseEnd() error {
+	if err := s.file.DropCache(); err != nil { // After a failed attempt, only the cache may have the zeros.
+		return err
+	}
+	scan, zeros := scanner{file: s.file, limit: s.file.size}, make([]byte, pageBytes)
+	for offset := s.usedBytes; offset < s.header.FileBytes; offset = alignToPage(offset + 1) {
+		erased := zeros[:alignToPage(offset+1)-offset]
+		if bytes.Equal(scan.readBytes(offset, int64(len(erased))), erased) {
+			continue
+		}
+		if _, err := s.file.WriteAt(erased, offset); err != nil {
+			return err
+		}
+	}
+	return s.file.Sync()
 }
 
 // Run performs the store's disk writes and its scrub until ctx ends, a write fails, another program changes the

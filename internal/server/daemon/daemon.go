@@ -6,18 +6,17 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/gofrs/flock"
-	"github.com/pbnjay/memory"
 	"golang.org/x/sync/errgroup"
 
 	"furrow.example/furrow/internal/execution/executor"
@@ -120,17 +119,21 @@ func (d *Daemon) closeResources() (err error) {
 }
 
 func (d *Daemon) openStore() (err error) {
+	descriptorLimit := readDescriptorLimit()
 	d.Store, err = wal.Open(wal.Options{
-		FS:         d.config.System.FS,
-		Directory:  filepath.Join(d.config.DataDirectory, WALDirectoryName),
-		LimitBytes: d.config.DiskLimit,
-		Owner:      xxhash.Sum64String(d.credentials.Trust().ClusterID() + "/" + d.credentials.Name()),
-		Clock:      d.Loop,
-		Post:       d.Loop.Post,
-		OnRead:     recordDiskRead,
-		Logger:     d.config.Logger,
+		FS:           d.config.System.FS,
+		Directory:    filepath.Join(d.config.DataDirectory, WALDirectoryName),
+		LimitBytes:   d.config.DiskLimit,
+		MaxFileCount: descriptorLimit / 2, // The others are for tasks and clients.
+		Owner:        xxhash.Sum64String(d.credentials.Trust().ClusterID() + "/" + d.credentials.Name()),
+		Clock:        d.Loop,
+		Post:         d.Loop.Post,
+		OnRead:       recordDiskRead,
+		Logger:       d.config.Logger,
 	})
-	if err != nil {
+	if errors.Is(err, wal.ErrTooFewDescriptors) {
+		return fmt.Errorf("%w; it may use half of RLIMIT_NOFILE, which is %d: raise that (ulimit -Hn, or LimitNOFILE in systemd)", err, descriptorLimit)
+	} else if err != nil {
 		return err
 	}
 	d.resources = append(d.resources, closeFunction(d.closeStore))
@@ -174,6 +177,7 @@ func (d *Daemon) startNode() (err error) {
 		Launcher: newLauncher(subprocess.NewFactory(subprocesses, inProcess)),
 		Isolated: newLauncher(subprocess.NewHandlerFactory(subprocesses, inProcess)), Handlers: subprocess.ListServedHandlers(),
 	}
+	cpuCount, memoryBytes := measureCapacity()
 	d.Node = node.New(env, node.Config{
 		Control: control.Config{JoinAddresses: config.Join, Node: controlstate.Node{
 			Member:      self,
@@ -182,8 +186,8 @@ func (d *Daemon) startNode() (err error) {
 			Zone:        config.Zone,
 			Release:     config.Version,
 			Labels:      config.Labels,
-			CPU:         float64(runtime.NumCPU()),
-			MemoryBytes: int64(memory.TotalMemory()),
+			CPU:         cpuCount,
+			MemoryBytes: memoryBytes,
 			DiskLimit:   config.DiskLimit,
 			Handlers:    slices.Sorted(maps.Keys(config.Handlers)),
 		}},

@@ -87,7 +87,7 @@ func (d *Daemon) startAPI() error {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
-	tcpLimiter := &connlimit.Limiter{MaxCount: maxUnauthenticatedTCPCount, Timeout: authenticationTimeout}
+	tcpLimiter := &connlimit.Limiter{MaxCount: min(maxUnauthenticatedTCPCount, readDescriptorLimit()/8), Timeout: authenticationTimeout}
 	tcpLimiter.ConfigureServer(tcpServer)
 	d.resources = append(d.resources, udpServer, tcpServer)
 	go func() {
