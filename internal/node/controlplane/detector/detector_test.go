@@ -81,7 +81,7 @@ func TestNodeWithoutObserversChoosesThemAtItsNextHeartbeat(t *testing.T) {
 
 	fleet.AddNode()
 	sender.isChoiceStale = true
-	sender.sendHeartbeat(now + heartbeatInterval)
+	sender.sendHeartbeat(now + baseHeartbeatInterval)
 	require.Len(t, sender.observers, 1)
 }
 
@@ -183,10 +183,19 @@ func TestTimeoutAdaptsToFadesThatRoundTripTimeDoesNotPredict(t *testing.T) {
 func TestOutagesThatEndDoNotInflateTimeout(t *testing.T) {
 	t.Parallel()
 	fleet := startFieldFleet(t)
-	for range 20 {
-		fleet.runOutage(time.Second+fleet.DrawDuration(time.Second), 2*time.Second, fleet.DrawNames(1)...)
-	}
 	fleet.runOutage(550*time.Millisecond, 2*time.Second, "n010", "n011", "n012", "n013", "n014", "n015")
+	for range 20 { // One silence in six is as long as a long fade.
+		for range 5 {
+			fleet.runOutage(250*time.Millisecond, 500*time.Millisecond, fleet.DrawNames(1)...)
+		}
+		fleet.runOutage(time.Second+fleet.DrawDuration(time.Second), 2*time.Second, fleet.DrawNames(1)...)
+		require.Less(t, fleet.getLongestTimeout(), 350*time.Millisecond)
+	}
+
+	fleet = startFieldFleet(t)
+	for range 20 {
+		fleet.runOutage(4*time.Second+fleet.DrawDuration(time.Second), 2*time.Second, fleet.DrawNames(1)...)
+	}
 	require.Less(t, fleet.getLongestTimeout(), 350*time.Millisecond)
 
 	fleet = startFieldFleet(t)
@@ -313,7 +322,7 @@ func TestMinorityOfVotersDoesNotRaiseTheTimeoutOfTheOthers(t *testing.T) {
 	fleet := startFieldFleet(t)
 	for index := range 3 {
 		timing := fleet.detectors[fleettest.FormatName(index)].timing
-		for _, name := range []string{"n010", "n011"} {
+		for _, name := range []string{"n010", "n011", "n012"} {
 			timing.samples = append(timing.samples, silenceSample{name: name, duration: time.Second, endedAt: fleet.Now()})
 		}
 	}
@@ -321,7 +330,7 @@ func TestMinorityOfVotersDoesNotRaiseTheTimeoutOfTheOthers(t *testing.T) {
 		fleet.RunFor(100 * time.Millisecond)
 		require.Less(t, fleet.detectors["n008"].timing.getTimeout(), 350*time.Millisecond)
 	}
-	require.Equal(t, 1100*time.Millisecond, fleet.detectors["n000"].timing.getTimeout())
+	require.Equal(t, 1250*time.Millisecond, fleet.detectors["n000"].timing.getTimeout())
 }
 
 func TestFleetThatLacksCPUTimeEvictsNobodyAndThenDetectsQuickly(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/control/controltest"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/detector/fleettest"
@@ -28,9 +29,13 @@ type recordedVerdict struct {
 }
 
 func startFleet(t *testing.T, seed uint64, nodeCount, voterCount int, radio fleettest.Radio) *testFleet {
+	return startZonedFleet(t, seed, nodeCount, 6, voterCount, radio)
+}
+
+func startZonedFleet(t *testing.T, seed uint64, nodeCount, zoneCount, voterCount int, radio fleettest.Radio) *testFleet {
 	fleet := &testFleet{t: t, detectors: map[string]*Detector{}}
 	fleet.Fleet = fleettest.Start(fleettest.Config{
-		Seed: seed, NodeCount: nodeCount, ZoneCount: 6, VoterCount: voterCount, Radio: radio,
+		Seed: seed, NodeCount: nodeCount, ZoneCount: zoneCount, VoterCount: voterCount, Radio: radio,
 		Boot: func(env platform.Env, control *controltest.Service) {
 			detector := New(env, control)
 			fleet.detectors[env.Self.Name] = detector
@@ -126,4 +131,12 @@ func (f *testFleet) getLongestTimeout() time.Duration {
 		longest = max(longest, detector.timing.getTimeout())
 	}
 	return longest
+}
+
+// listMembers returns the running incarnations of the first count nodes.
+func (f *testFleet) listMembers(count int) (members []ident.Member) {
+	for _, host := range f.Hosts()[:count] {
+		members = append(members, host.Env().Self)
+	}
+	return members
 }

@@ -18,7 +18,7 @@ type Health uint8
 const (
 	// Alive means that nothing suggests a failure.
 	Alive Health = iota
-	// Suspected means that the node has been silent for half the baseline timeout. Most such silences are fades.
+	// Suspected means that the node has been silent for nearly the timeout, and half of it at least. Most such silences are fades.
 	Suspected
 	// Failed means that a decider has reached a verdict, or that the node is Down or absent in the control state.
 	Failed

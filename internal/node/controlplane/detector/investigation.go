@@ -22,8 +22,9 @@ const (
 
 // accusation is the latest report of one node.
 type accusation struct {
-	accuser    string
-	receivedAt time.Duration
+	accuser string
+	// expiresAt outlasts the loss of the accuser's next report.
+	expiresAt time.Duration
 	// heardAt is when the accuser last heard the suspect, on the decider's clock.
 	heardAt time.Duration
 }
@@ -40,54 +41,65 @@ type investigation struct {
 
 	nextProbeAt  time.Duration
 	nextReportAt time.Duration
+	// These schedule the probes by other nodes. See indirect.go.
+	hasRequestedProbes               bool
+	nextRequestAt, earliestVerdictAt time.Duration
 
-	accusations   []accusation
-	observerCount int
+	accusations       []accusation
+	observerCount     int
+	heartbeatInterval time.Duration
 	// Reports from other nodes have arrived without interruption from accusedSince to accusedAt. That proves that the
 	// decider was running and connected, so a reply to its probes would have reached it.
 	isAccused               bool
 	accusedSince, accusedAt time.Duration
+	// accusedUntil is when the last of those reports expires.
+	accusedUntil time.Duration
 }
 
 // thresholds are the durations against which evidence is compared.
 type thresholds struct {
 	timeout time.Duration
-	// suspicionTimeout does not depend on the learned timeout. Only suspected silences become samples, so a long
-	// learned timeout would otherwise exclude the short samples that lower it.
+	// suspicionTimeout leaves the time to confirm a majority and to prepare the takeovers, and no more.
 	suspicionTimeout time.Duration
-	responseTime     time.Duration
-	// reportLifetime is how long a report counts. It outlasts the loss of the next one.
-	reportLifetime time.Duration
+	// minSampleDuration does not depend on the learned timeout, which would otherwise exclude the samples that lower it.
+	minSampleDuration             time.Duration
+	responseTime, jitterAllowance time.Duration
+	// probeInterval separates the decider's ticks.
+	probeInterval time.Duration
+}
+
+func (i *investigation) findAccusation(accuser string) int {
+	return slices.IndexFunc(i.accusations, func(a accusation) bool { return a.accuser == accuser })
 }
 
 func (i *investigation) addAccusation(added accusation) {
-	index := slices.IndexFunc(i.accusations, func(a accusation) bool { return a.accuser == added.accuser })
+	index := i.findAccusation(added.accuser)
 	if index < 0 {
 		i.accusations = append(i.accusations, added)
 		return
 	}
 	// Reports about the same heartbeat differ only by their delay, so the first estimate stays.
-	if previous := i.accusations[index]; added.heardAt < previous.heardAt+heartbeatInterval {
+	if previous := i.accusations[index]; added.heardAt < previous.heardAt+i.heartbeatInterval {
 		added.heardAt = previous.heardAt
 	}
 	i.accusations[index] = added
 }
 
-func (i *investigation) recordRemoteReport(now time.Duration, limits thresholds) {
-	if !i.isAccusedNow(now, limits) {
+func (i *investigation) recordRemoteReport(now, expiresAt time.Duration) {
+	if !i.isAccusedNow(now) {
 		i.accusedSince = now
 	}
-	i.isAccused, i.accusedAt = true, now
+	i.isAccused, i.accusedAt, i.accusedUntil = true, now, expiresAt
 }
 
-func (i *investigation) isAccusedNow(now time.Duration, limits thresholds) bool {
-	return i.isAccused && now-i.accusedAt <= limits.reportLifetime
+func (i *investigation) isAccusedNow(now time.Duration) bool {
+	return i.isAccused && now <= i.accusedUntil
 }
 
-func (i *investigation) countAccusers(now time.Duration, limits thresholds) int {
+func (i *investigation) countAccusers(now time.Duration) int {
 	count := 0
 	for _, accusation := range i.accusations {
-		if now-accusation.receivedAt <= limits.reportLifetime {
+		if now <= accusation.expiresAt {
 			count++
 		}
 	}
@@ -105,23 +117,36 @@ func (i *investigation) getSilence(now time.Duration) time.Duration {
 		heardAt = max(heardAt, accusation.heardAt)
 	}
 	unreportedCount := max(0, i.observerCount-len(i.accusations))
-	return now - heardAt - time.Duration(1+unreportedCount)*heartbeatInterval
+	return now - heardAt - time.Duration(1+unreportedCount)*i.heartbeatInterval
 }
 
 // supportsSuspicion reports whether the silence has lasted suspicionTimeout on more than one link.
 func (i *investigation) supportsSuspicion(now time.Duration, limits thresholds) bool {
-	isCorroborated := i.countAccusers(now, limits) > 1 || now-i.accusedSince > 2*limits.responseTime+reportInterval
-	return i.isAccusedNow(now, limits) && isCorroborated && i.getSilence(now) >= limits.suspicionTimeout
+	isCorroborated := i.countAccusers(now) > 1 || now-i.accusedSince > 2*limits.responseTime+2*i.heartbeatInterval
+	return i.isAccusedNow(now) && isCorroborated && i.getSilence(now) >= limits.suspicionTimeout
 }
 
 // supportsVerdict reports whether the silence has outlasted the timeout, and is still being reported.
 func (i *investigation) supportsVerdict(now time.Duration, limits thresholds) bool {
 	// A later decider leaves the notice of an earlier one time to arrive.
-	rankDelay := time.Duration(min(i.rank, deciderCount)) * (limits.responseTime/2 + heartbeatInterval)
+	rankDelay := time.Duration(min(i.rank, deciderCount)) * (limits.responseTime/2 + i.heartbeatInterval)
 	probingTime := limits.timeout / 3
-	if i.countAccusers(now, limits) < 2 {
+	if i.countAccusers(now) < 2 {
 		probingTime *= 2
 	}
-	return i.isAccused && now-i.accusedAt <= heartbeatInterval &&
+	return i.isAccused && now-i.accusedAt <= i.heartbeatInterval && now >= i.earliestVerdictAt &&
 		now-i.accusedSince >= probingTime+rankDelay && i.getSilence(now) >= limits.timeout+rankDelay
+}
+
+// computeProbeDelay returns the time until the next probe. Only the probes just before the verdict need to be frequent: an
+// earlier end of the silence is also reported by the observers, and a later one is only measured.
+func (i *investigation) computeProbeDelay(now time.Duration, limits thresholds, isFailed bool) time.Duration {
+	silence := i.getSilence(now)
+	switch {
+	case isFailed || !i.isAccusedNow(now):
+		return max(4*limits.probeInterval, limits.responseTime*3/2, silence/(2*backoffDivisor))
+	case silence < limits.timeout*2/3-limits.responseTime:
+		return 4 * limits.probeInterval
+	}
+	return limits.probeInterval
 }

@@ -71,6 +71,21 @@ func (c *majorityCheck) hearsMajority(now time.Duration) bool {
 	return 2*replyCount > len(c.state.Voters())
 }
 
+// lacksSeveralVoters reports whether more live voters have failed to reply than one fade and packet loss explain.
+func (c *majorityCheck) lacksSeveralVoters(now time.Duration) bool {
+	if c.repliedAt == nil || now-c.startedAt < c.timing.getResponseTime()+c.timing.getJitterAllowance() {
+		return false
+	}
+	silentCount := 0
+	for _, voter := range c.state.Voters() {
+		if repliedAt, found := c.repliedAt[voter.Name]; voter != c.env.Self && c.state.IsLive(voter) && (!found || now-repliedAt > c.getWindow()) {
+			silentCount++
+		}
+	}
+	expectedLossCount := 2 * c.timing.lossRate * float64(len(c.state.Voters()))
+	return silentCount >= 2+int(2*expectedLossCount)
+}
+
 // hasFailed reports whether a majority has had the time to reply, and has not.
 func (c *majorityCheck) hasFailed(now time.Duration) bool {
 	return c.repliedAt != nil && now-c.startedAt > c.getWindow() && !c.hearsMajority(now)

@@ -3,6 +3,7 @@ package detector
 import (
 	"time"
 
+	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/detector/detectorpb"
 	"furrow.example/furrow/internal/platform"
@@ -15,17 +16,25 @@ func sendDatagram(env platform.Env, envelope *detectorpb.Envelope, recipients ..
 	}
 }
 
-func newHeartbeat(observerCount int) *detectorpb.Envelope {
-	heartbeat := &detectorpb.Heartbeat{ObserverCount: uint32(observerCount)}
+func newHeartbeat(observerCount int, interval time.Duration) *detectorpb.Envelope {
+	heartbeat := &detectorpb.Heartbeat{ObserverCount: uint32(observerCount), IntervalMs: encodeInterval(interval, baseHeartbeatInterval)}
 	return &detectorpb.Envelope{Message: &detectorpb.Envelope_Heartbeat{Heartbeat: heartbeat}}
 }
 
-func newReport(suspect ident.Member, silence time.Duration, observerCount int) *detectorpb.Envelope {
+// newReport describes silent, whose next report follows after reportInterval.
+func newReport(silent *subject, silence, reportInterval time.Duration) *detectorpb.Envelope {
 	return &detectorpb.Envelope{Message: &detectorpb.Envelope_Report{Report: &detectorpb.Report{
-		Suspect:       suspect.Encode(),
-		SilenceMs:     uint32(silence.Milliseconds()),
-		ObserverCount: uint32(observerCount),
+		Suspect:             silent.member.Encode(),
+		SilenceMs:           uint32(silence.Milliseconds()),
+		ObserverCount:       uint32(silent.observerCount),
+		HeartbeatIntervalMs: encodeInterval(silent.interval, baseHeartbeatInterval),
+		ReportIntervalMs:    encodeInterval(reportInterval, baseReportInterval),
 	}}}
+}
+
+func newFade(name string, duration time.Duration) *detectorpb.Envelope {
+	fade := &detectorpb.Fade{Node: name, DurationMs: uint32(duration.Milliseconds())}
+	return &detectorpb.Envelope{Message: &detectorpb.Envelope_Fade{Fade: fade}}
 }
 
 func newRefutation(suspect ident.Member) *detectorpb.Envelope {
@@ -39,10 +48,23 @@ func newProbe(target ident.Member, learnedTimeout time.Duration) *detectorpb.Env
 }
 
 func newProbeReply(probe *detectorpb.Probe) *detectorpb.Envelope {
-	reply := &detectorpb.ProbeReply{Incarnation: probe.GetIncarnation()}
+	reply := &detectorpb.ProbeReply{Incarnation: probe.GetIncarnation(), Requester: probe.GetRequester()}
 	return &detectorpb.Envelope{Message: &detectorpb.Envelope_ProbeReply{ProbeReply: reply}}
 }
 
 func decodeMilliseconds(milliseconds uint32) time.Duration {
 	return time.Duration(milliseconds) * time.Millisecond
+}
+
+// encodeInterval omits an interval that is not above baseInterval.
+func encodeInterval(interval, baseInterval time.Duration) uint32 {
+	if interval <= baseInterval {
+		return 0
+	}
+	return uint32(interval.Milliseconds())
+}
+
+// decodeInterval returns at least baseInterval, and at most what that becomes at the longest timeout, with backoff.
+func decodeInterval(milliseconds uint32, baseInterval time.Duration) time.Duration {
+	return min(max(baseInterval, decodeMilliseconds(milliseconds)), 2*timescale.New(maxTimeout).ScaleInterval(baseInterval))
 }

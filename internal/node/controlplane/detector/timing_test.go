@@ -7,12 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/platform"
 )
 
 func TestLearnedTimeoutForgetsAnEpisodeOfLongSilences(t *testing.T) {
 	t.Parallel()
-	var estimate timing
+	estimate := newTiming(platform.Env{Network: &laggingNetwork{}}, controlstate.NewState())
 	var now time.Duration
 	addSilences := func(count int, duration time.Duration) {
 		for range count {
@@ -22,11 +23,11 @@ func TestLearnedTimeoutForgetsAnEpisodeOfLongSilences(t *testing.T) {
 		}
 	}
 	addSilences(10, 600*time.Millisecond)
-	addSilences(samplesPerOutlier-1, 300*time.Millisecond)
-	require.Equal(t, 660*time.Millisecond, estimate.learnedTimeout)
+	addSilences(recentSampleCount-1, 300*time.Millisecond)
+	require.Equal(t, 660*time.Millisecond+300*time.Millisecond/29, estimate.learnedTimeout)
 
 	addSilences(1, 300*time.Millisecond)
-	require.Equal(t, 360*time.Millisecond, estimate.learnedTimeout)
+	require.Equal(t, 375*time.Millisecond, estimate.learnedTimeout)
 }
 
 type laggingNetwork struct {
@@ -43,7 +44,7 @@ func TestSilencesOfAnOverloadAreForgottenSoonAfterIt(t *testing.T) {
 	const silence = 600 * time.Millisecond
 	for inboxDelay, isKept := range map[time.Duration]bool{0: true, 200 * time.Millisecond: false} {
 		network := &laggingNetwork{inboxDelay: inboxDelay}
-		estimate := newTiming(platform.Env{Network: network})
+		estimate := newTiming(platform.Env{Network: network}, controlstate.NewState())
 		var now time.Duration
 		for index := range 5 {
 			now += time.Second

@@ -32,6 +32,11 @@ var (
 		Link:             sim.Link{Delay: 75 * time.Millisecond, Jitter: 50 * time.Millisecond, Loss: 0.05},
 		MeanFadeInterval: 30 * time.Second, MinFade: 100 * time.Millisecond, MaxFade: 600 * time.Millisecond,
 	}
+	// NarrowbandRadio has a least round-trip time of 100 ms, and fades that last for seconds.
+	NarrowbandRadio = Radio{
+		Link:             sim.Link{Delay: 50 * time.Millisecond, Jitter: 30 * time.Millisecond, Loss: 0.02},
+		MeanFadeInterval: 50 * time.Second, MinFade: 400 * time.Millisecond, MaxFade: 2 * time.Second,
+	}
 )
 
 // Config describes a fleet. The first VoterCount nodes are its voters.
@@ -102,16 +107,19 @@ func (f *Fleet) AddNode() *sim.Host {
 // Disconnect cuts the named nodes off from the network and from the control plane.
 func (f *Fleet) Disconnect(names ...string) {
 	for _, name := range names {
+		f.outageCounts[name]++
 		f.views[name].SetConnected(false)
-		f.beginOutage(name)
+		f.Isolate(name)
 	}
 }
 
 // Reconnect ends a Disconnect.
 func (f *Fleet) Reconnect(names ...string) {
 	for _, name := range names {
-		f.views[name].SetConnected(true)
-		f.endOutage(name)
+		if f.outageCounts[name]--; f.outageCounts[name] == 0 {
+			f.views[name].SetConnected(true)
+			f.Rejoin(name)
+		}
 	}
 }
 
@@ -122,25 +130,22 @@ func (f *Fleet) StartFades() {
 	}
 }
 
+// SetFadeRange changes the duration of later fades. With a maxFade of 0, the fades end.
+func (f *Fleet) SetFadeRange(minFade, maxFade time.Duration) {
+	f.config.Radio.MinFade, f.config.Radio.MaxFade = minFade, maxFade
+}
+
 func (f *Fleet) scheduleFade(name string) {
-	radio := f.config.Radio
+	radio := &f.config.Radio
 	f.After(time.Duration(f.Random.ExpFloat64()*float64(radio.MeanFadeInterval)), func() {
+		if radio.MaxFade == 0 {
+			return
+		}
 		f.FadeCount++
-		f.beginOutage(name)
-		f.After(radio.MinFade+f.DrawDuration(radio.MaxFade-radio.MinFade), func() { f.endOutage(name) })
+		f.Disconnect(name)
+		f.After(radio.MinFade+f.DrawDuration(radio.MaxFade-radio.MinFade), func() { f.Reconnect(name) })
 		f.scheduleFade(name)
 	})
-}
-
-func (f *Fleet) beginOutage(name string) {
-	f.outageCounts[name]++
-	f.Isolate(name)
-}
-
-func (f *Fleet) endOutage(name string) {
-	if f.outageCounts[name]--; f.outageCounts[name] == 0 {
-		f.Rejoin(name)
-	}
 }
 
 // DrawNames returns the names of count random nodes.

@@ -1,0 +1,52 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/node/controlplane/detector/detectorpb"
+	"furrow.example/furrow/internal/platform"
+)
+
+// When a link of a mesh fails, a decider and some observers lose their routes to a node that the others still hear. The
+// decider then lacks the report of an observer, or the replies of several voters. In that case it asks the other observers
+// and the voters to probe the suspect, and delays its verdict until they could have answered. A node that fails alone
+// causes neither these messages nor this delay.
+
+// requestProbesIfDue sends a round of probe requests if the evidence against a suspect is incomplete.
+func (d *decider) requestProbesIfDue(current *investigation, now time.Duration, limits thresholds) {
+	// Each observer reports two periods after its last heartbeat, at its next tick.
+	reportsDueAfter := min(limits.timeout, (2*maxObserverCount+1)*current.heartbeatInterval+limits.jitterAllowance+limits.responseTime/2)
+	if !d.state.HasProtocol4() || current.observerCount == 0 || now < current.nextRequestAt ||
+		current.getSilence(now) < reportsDueAfter || d.health.getHealth(current.node.Member.Name) == Failed ||
+		len(current.accusations) >= current.observerCount && !d.majority.lacksSeveralVoters(now) {
+		return
+	}
+	suspect := current.node.Member
+	recipients := RankVoters(d.state, suspect.Name)
+	if len(current.accusations) < current.observerCount {
+		for _, observer := range chooseObservers(d.state, suspect.Name) {
+			recipients = append(recipients, observer.Name)
+		}
+	}
+	slices.Sort(recipients)
+	recipients = slices.DeleteFunc(slices.Compact(recipients), func(name string) bool {
+		return name == d.env.Self.Name || current.findAccusation(name) >= 0
+	})
+	request := &detectorpb.ProbeRequest{Suspect: suspect.Encode()}
+	sendDatagram(d.env, &detectorpb.Envelope{Message: &detectorpb.Envelope_ProbeRequest{ProbeRequest: request}}, recipients...)
+
+	current.nextRequestAt = now + limits.timeout
+	if !current.hasRequestedProbes && len(recipients) > 0 {
+		current.hasRequestedProbes, current.earliestVerdictAt = true, now+2*limits.responseTime+2*limits.jitterAllowance
+	}
+}
+
+// handleProbeRequest keeps no state: the probe and its reply name the requester.
+func handleProbeRequest(env platform.Env, from ident.Member, request *detectorpb.ProbeRequest) {
+	if suspect := ident.DecodeMember(request.GetSuspect()); env.Network.HasSession(suspect.Name) {
+		probe := &detectorpb.Probe{Incarnation: suspect.Incarnation, Requester: from.Name}
+		sendDatagram(env, &detectorpb.Envelope{Message: &detectorpb.Envelope_Probe{Probe: probe}}, suspect.Name)
+	}
+}

@@ -1,0 +1,93 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"furrow.example/furrow/internal/node/controlplane/controlstate"
+	"furrow.example/furrow/internal/platform"
+)
+
+const (
+	// learnerSubject ranks the voters that learn the fade timeout. No node can have this name.
+	learnerSubject = "/fades"
+	// minLoweringSampleCount samples justify a shorter fade timeout. Two can justify a longer one.
+	minLoweringSampleCount = 10
+	// A sample is long if it exceeds half the fade timeout. That timeout halves when no long sample has arrived for
+	// quietGapCount times their mean gap, and for minQuietDuration.
+	quietGapCount    = 10
+	minQuietDuration = 30 * time.Second
+)
+
+// fadeLearner pools the silences that all deciders measure, and keeps the resulting timeout in the control state. The
+// first voter for learnerSubject proposes it. The next ones receive the samples too, so that they can succeed it.
+type fadeLearner struct {
+	env     platform.Env
+	control Control
+	state   *controlstate.State
+	timing  *timing
+	history fadeHistory
+
+	// quietSince is the time of the last long sample or halving, or the last time at which this node was no learner.
+	quietSince    time.Duration
+	quietDuration time.Duration
+	isProposing   bool
+}
+
+func newFadeLearner(env platform.Env, control Control, timing *timing) *fadeLearner {
+	return &fadeLearner{
+		env: env, control: control, state: control.State(), timing: timing, quietSince: env.Clock.Now(), quietDuration: maxSampleAge / 2,
+	}
+}
+
+func listFadeLearners(state *controlstate.State) []string {
+	return listFirstVoters(state, learnerSubject, deciderCount)
+}
+
+func (l *fadeLearner) addSample(name string, duration time.Duration) {
+	if duration > maxFadeDuration {
+		return
+	}
+	now := l.env.Clock.Now()
+	sample := silenceSample{name: name, duration: duration, endedAt: now}
+	l.history.addSample(sample)
+	isShort := func(sample silenceSample) bool { return sample.duration < l.state.FadeTimeout()/2 }
+	if !isShort(sample) {
+		l.quietSince = now
+		if long := slices.DeleteFunc(slices.Clone(l.history), isShort); len(long) > 1 {
+			meanGap := (now - long[0].endedAt) / time.Duration(len(long)-1)
+			l.quietDuration = min(max(minQuietDuration, quietGapCount*meanGap), maxSampleAge)
+		}
+	}
+	l.reviewTimeout(now)
+}
+
+// reviewTimeout proposes another fade timeout if the estimate is a twentieth above the present one, or a tenth below it.
+func (l *fadeLearner) reviewTimeout(now time.Duration) {
+	rank := slices.Index(listFadeLearners(l.state), l.env.Self.Name)
+	if rank < 0 {
+		l.history, l.quietSince = nil, now
+		return
+	}
+	l.history.deleteExpired(now)
+	current := l.state.FadeTimeout()
+	expected := l.history.estimateTimeout(max(current, l.timing.getBaseline()))
+	if len(l.history) < minLoweringSampleCount {
+		expected = max(expected, current)
+	}
+	// Fades below half the timeout are not reported, so the absence of samples justifies no shorter value than that.
+	if now-l.quietSince >= l.quietDuration {
+		expected, l.quietSince = current/2, now
+		l.history = slices.DeleteFunc(l.history, func(sample silenceSample) bool { return sample.duration > expected })
+	}
+	if expected <= minToleratedFade {
+		expected = 0
+	}
+	if rank > 0 || l.isProposing || !l.state.HasProtocol4() || expected >= current-current/10 && expected <= current+current/20 {
+		return
+	}
+	l.isProposing = true
+	l.env.Logger.Info("fade timeout changes", "timeout_ms", expected.Milliseconds(), "sample_count", len(l.history))
+	l.control.Propose(0, []controlstate.Operation{controlstate.SetFadeTimeout{Timeout: expected}}, maxTimeout,
+		func([]error, error) { l.isProposing = false })
+}

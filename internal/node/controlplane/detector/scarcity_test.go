@@ -1,0 +1,56 @@
+package detector
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"furrow.example/furrow/internal/node/controlplane/detector/fleettest"
+)
+
+// The zones form three rows of four. A route follows the sender's row, and then the receiver's column. The link between
+// the two inner zones fails, and the routes avoid it after 2 s.
+func TestFailedBackhaulLinkCausesNoVerdict(t *testing.T) {
+	t.Parallel()
+	const zoneCount, columnCount = 12, 4
+	isCut := func(from, to int) bool { return from/columnCount == 1 && from%columnCount < 2 != (to%columnCount < 2) }
+	for seed := range uint64(3) {
+		fleet := startZonedFleet(t, seed, 96, zoneCount, 15, fleettest.FieldRadio)
+		for first, firstHost := range fleet.Hosts() {
+			for second, secondHost := range fleet.Hosts() {
+				if isCut(first%zoneCount, second%zoneCount) {
+					fleet.Block(firstHost.Name, secondHost.Name)
+				}
+			}
+		}
+		fleet.RunFor(2 * time.Second)
+		fleet.Heal()
+		fleet.RunFor(5 * time.Second)
+		require.Empty(t, fleet.listFailedNames(), "seed %d", seed)
+		require.Less(t, fleet.getLongestTimeout(), 400*time.Millisecond, "seed %d", seed)
+	}
+}
+
+func TestReportsBackOffWhileNoVerdictCommits(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, 1, 60, 9, fleettest.FieldRadio)
+	idleRate := fleet.measureMessageRate(2 * time.Second)
+	fleet.Authority.HasQuorum = false
+	var names []string
+	for index := 40; index < 60; index++ {
+		names = append(names, fleettest.FormatName(index))
+	}
+	fleet.Disconnect(names...)
+	fleet.RunFor(time.Second)
+	rate := fleet.measureMessageRate(time.Second)
+	t.Logf("messages per node and second: %.0f idle, %.0f with a third of the nodes silent", idleRate, rate)
+	require.Less(t, rate, 5*idleRate)
+
+	fleet.Authority.HasQuorum = true
+	fleet.RunFor(10 * time.Second)
+	for _, name := range names {
+		require.True(t, fleet.Authority.State().IsDown(name), name)
+	}
+	require.Less(t, fleet.measureMessageRate(2*time.Second), 1.1*idleRate)
+}
