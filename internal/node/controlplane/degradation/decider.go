@@ -61,11 +61,16 @@ func (d *decider) countVote(peer string, received *degradationpb.Vote) (node *co
 	return node, voteCount >= received.GetReport().GetRequiredVoteCount()
 }
 
-// scheduleChange reverses the status in the record node, unless an earlier decider does.
-func (d *decider) scheduleChange(node *controlstate.Node) {
+// scheduleChange reverses the status in the record node, unless an earlier decider does. A slow disk is no sign of
+// an overload that the moves would add to, so its remedy does not wait while this voter is behind.
+func (d *decider) scheduleChange(node *controlstate.Node, hasDiskLag bool) {
+	admit := d.env.Budget.AdmitOptional
+	if hasDiskLag {
+		admit = d.env.Budget.AdmitRepair
+	}
 	if rank := slices.Index(detector.ListDeciders(d.state, node.Member.Name), d.env.Self.Name); rank >= 0 {
 		d.env.Clock.AfterFunc(platform.ComputeTimeout(d.env.Network, "", rank*backoffRoundTrips, time.Duration(rank)*sampleInterval), func() {
-			if current, _ := d.state.Node(node.Member.Name); current == node {
+			if current, _ := d.state.Node(node.Member.Name); current == node && !d.isProposing[node.Member.Name] && admit(platform.WorkDegradation) {
 				d.proposeStatus(node, node.Status != controlstate.NodeDegraded, false)
 			}
 		})

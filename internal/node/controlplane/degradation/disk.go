@@ -56,11 +56,15 @@ func (s *TimedStore) probe(done func()) {
 	s.Sync(done)
 }
 
-func (s *TimedStore) measureLag() time.Duration {
+func (s *TimedStore) isFull() bool {
 	usage := s.Usage()
 	s.maxCapacityBytes = max(s.maxCapacityBytes, usage.CapacityBytes)
 	lostBytes := cmp.Or(usage.MaxCapacityBytes, s.maxCapacityBytes) - usage.CapacityBytes
-	if max(0, usage.CapacityBytes-usage.LiveBytes) < min(minFreeBytes, lostBytes/lostCapacityDivisor) {
+	return max(0, usage.CapacityBytes-usage.LiveBytes) < min(minFreeBytes, lostBytes/lostCapacityDivisor)
+}
+
+func (s *TimedStore) measureLag() time.Duration {
+	if s.isFull() {
 		return maxLag
 	}
 	duration := s.lastSyncDuration

@@ -14,25 +14,34 @@ import (
 	"furrow.example/furrow/internal/platform/sim"
 )
 
-type losslessDetector struct{}
+type losslessDetector struct{ state *controlstate.State }
 
-func (losslessDetector) FollowerTimeout() time.Duration { return 0 }
-func (losslessDetector) GetRecentLossRate() float64     { return 0 }
+func (d losslessDetector) FollowerTimeout() time.Duration { return d.state.FadeTimeout() }
+func (losslessDetector) GetRecentLossRate() float64       { return 0 }
+
+// startMonitors runs six nodes until they know their peers.
+func startMonitors() (world *sim.World, authority *controltest.Authority, members []ident.Member) {
+	world, authority = sim.NewWorld(1), controltest.NewAuthority()
+	for index := range 6 {
+		world.AddHost(fmt.Sprint("node", index), func(env platform.Env) {
+			members = append(members, env.Self)
+			disk := NewTimedStore(env)
+			control := authority.Join(env, controlstate.Node{Member: env.Self})
+			New(env, control, losslessDetector{control.State()}, disk)
+			var write func()
+			write = func() { disk.probe(func() { env.Clock.AfterFunc(sampleInterval, write) }) }
+			write()
+		}).Start()
+	}
+	authority.SetVoters(members)
+	world.RunFor(3 * time.Second)
+	return world, authority, members
+}
 
 // On a fast network, a node learns that it is Down and joins again between two of its samples.
 func TestRejoinedNodeIsNotDegradedForItsOutage(t *testing.T) {
 	for outage := 3 * time.Second; outage < 5*time.Second; outage += sampleInterval {
-		world, authority := sim.NewWorld(1), controltest.NewAuthority()
-		var members []ident.Member
-		for index := range 6 {
-			world.AddHost(fmt.Sprint("node", index), func(env platform.Env) {
-				members = append(members, env.Self)
-				New(env, authority.Join(env, controlstate.Node{Member: env.Self}), losslessDetector{}, NewTimedStore(env))
-			}).Start()
-		}
-		authority.SetVoters(members)
-		world.RunFor(3 * time.Second)
-
+		world, authority, members := startMonitors()
 		isolated, _ := authority.State().Node(members[0].Name)
 		world.Intercept = func(packet sim.Packet) bool {
 			return packet.From != isolated.Member && packet.To != isolated.Member.Name
@@ -44,5 +53,40 @@ func TestRejoinedNodeIsNotDegradedForItsOutage(t *testing.T) {
 		results := authority.Apply(controlstate.MarkDown{Member: isolated.Member, JoinCount: isolated.JoinCount}, controlstate.Join{Node: rejoined})
 		require.Equal(t, []error{nil, nil}, results)
 		require.False(t, world.RunUntil(3*time.Second, func() bool { return authority.State().IsDegraded(isolated.Member.Name) }), "outage of %v", outage)
+	}
+}
+
+func TestDiskIsDegradedOnlyForALastingStall(t *testing.T) {
+	t.Parallel()
+	world, authority, members := startMonitors()
+	host := world.Host(members[0].Name)
+	isDegraded := func() bool { return authority.State().IsDegraded(host.Name) }
+	usualDelay := host.SyncDelay
+	for range 10 {
+		host.SyncDelay = 800 * time.Millisecond
+		require.False(t, world.RunUntil(time.Second, isDegraded))
+		host.SyncDelay = usualDelay
+		require.False(t, world.RunUntil(4*time.Second, isDegraded))
+	}
+	host.SyncDelay = time.Minute
+	require.True(t, world.RunUntil(minDiskStall+time.Second, isDegraded))
+}
+
+func TestLongFadesDegradeNoNodeAndSlowTheEchoes(t *testing.T) {
+	t.Parallel()
+	world, authority, members := startMonitors()
+	world.Link.RetransmitFor = 5 * time.Second
+	authority.Apply(controlstate.SetFadeTimeout{Timeout: 2300 * time.Millisecond})
+	world.RunFor(time.Second)
+	startCount := world.Traffic().MessageCount
+	world.RunFor(10 * time.Second)
+	require.LessOrEqual(t, world.Traffic().MessageCount-startCount, int64(12*len(members)))
+
+	for _, member := range members {
+		isDegraded := func() bool { return authority.State().IsDegraded(member.Name) }
+		world.Isolate(member.Name)
+		world.RunFor(2 * time.Second)
+		world.Heal()
+		require.False(t, world.RunUntil(10*time.Second, isDegraded), member.Name)
 	}
 }

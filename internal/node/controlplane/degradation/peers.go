@@ -14,7 +14,7 @@ const (
 	// A node with fewer than minPeerCount neighbors adds voters.
 	minPeerCount = 5
 	maxPeerCount = 7
-	// echoTimeout is the age at which an echo is repeated, because the transport may have dropped it.
+	// echoTimeout is the age at which an echo is repeated, because the transport may have dropped it, unless the peer is silent.
 	echoTimeout = time.Second
 )
 
@@ -85,7 +85,7 @@ func (s *peerSample) sendEcho(to *peer) {
 	now := s.env.Clock.Now()
 	if !to.isEchoPending {
 		to.isEchoPending, to.firstEchoTime = true, now
-	} else if now-to.lastEchoTime < echoTimeout {
+	} else if now-to.lastEchoTime < echoTimeout || s.env.Network.MeasureDelivery(to.node.Member.Name).Silence >= echoTimeout {
 		return
 	}
 	to.lastEchoTime = now
@@ -102,8 +102,8 @@ func (s *peerSample) probeOnePeer(round int) {
 }
 
 // takeLateEcho reports, once, that the echo of probeOnePeer is late.
-func (s *peerSample) takeLateEcho() bool {
-	if s.lastProbed == nil || s.lastProbed.measureEchoLag(s.env.Clock.Now()) <= toleratedLag {
+func (s *peerSample) takeLateEcho(maxEchoLag time.Duration) bool {
+	if s.lastProbed == nil || s.lastProbed.measureEchoLag(s.env.Clock.Now()) <= maxEchoLag {
 		return false
 	}
 	s.lastProbed = nil
