@@ -33,3 +33,12 @@ type Delivery struct {
 
 // IsHolding reports whether a message of class has yet to be acknowledged.
 func (d Delivery) IsHolding(class Class) bool { return d.HeldBytes[class] > 0 }
+
+// IsRepetitionRedundant reports whether the network may still hold an urgent request to the named node that was first sent
+// age ago, so that a copy would only queue behind it. The held bytes may be those of other messages. So after the failure
+// timeout, a request to a peer that acknowledges is repeated anyway, unless the node's own link is behind.
+func IsRepetitionRedundant(network Network, name string, age time.Duration) bool {
+	delivery := network.MeasureDelivery(name)
+	return delivery.IsHolding(ClassUrgent) && (age < network.TimeScale().FailureTimeout() ||
+		delivery.Silence > 2*network.RoundTripTime(name) || network.MeasureUplink().IsBehind())
+}

@@ -49,15 +49,19 @@ func newTestCluster(t testing.TB, seed uint64) *testCluster {
 // startCluster returns a converged cluster of the nodes n0, n1, ..., of which the first voterCount vote.
 func startCluster(t testing.TB, seed uint64, nodeCount, voterCount int) *testCluster {
 	c := newTestCluster(t, seed)
+	c.formCluster(nodeCount, voterCount)
+	return c
+}
+
+func (c *testCluster) formCluster(nodeCount, voterCount int) {
 	for _, name := range nameNodes(0, nodeCount) {
 		c.addNode(name, "n0")
 	}
-	require.NoError(t, c.bootstrap("n0"))
+	require.NoError(c, c.bootstrap("n0"))
 	c.waitForConvergence()
 	c.setVoters(nameNodes(0, voterCount)...)
 	c.RunFor(5 * time.Second)
 	c.waitForConvergence()
-	return c
 }
 
 func nameNodes(from, to int) []string {

@@ -172,10 +172,10 @@ func TestLoadReportsShareBroadcasts(t *testing.T) {
 	const reportCount, reportsPerInterval = 45, 10
 	for range reportCount {
 		c.services["n0"].Propose(0, []controlstate.Operation{controlstate.SetLoad{Task: ident.NewTaskID(9, 0, 0)}}, time.Second, nil)
-		c.RunFor(broadcastInterval / reportsPerInterval)
+		c.RunFor(minBroadcastInterval / reportsPerInterval)
 	}
 	require.LessOrEqual(t, messageCount, 1+reportCount/reportsPerInterval)
-	c.RunFor(broadcastInterval)
+	c.RunFor(minBroadcastInterval)
 	require.Equal(t, reportCount, entryCount)
 
 	c.mustPropose("n0", newCreation(1))

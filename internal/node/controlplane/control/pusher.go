@@ -44,16 +44,26 @@ func (p *pusher) pushAssignments(operations []controlstate.Operation) {
 		push := &controlpb.Push{
 			Id: p.env.Random.Uint64(), Generation: p.state.Generation(), Tasks: controlstate.EncodeTasks(tasksByOwner[owner]),
 		}
-		p.sendPush(owner, push, platform.ComputeTimeout(p.env.Network, owner, 2, minPushInterval))
+		p.sendPush(owner, push)
+		p.scheduleResend(owner, push, platform.ComputeTimeout(p.env.Network, owner, 2, minPushInterval))
 	}
 }
 
-func (p *pusher) sendPush(owner string, push *controlpb.Push, interval time.Duration) {
+func (p *pusher) sendPush(owner string, push *controlpb.Push) {
 	p.sendUrgent(owner, &controlpb.Envelope{Body: &controlpb.Envelope_Push{Push: push}})
+}
+
+func (p *pusher) scheduleResend(owner string, push *controlpb.Push, interval time.Duration) {
 	delete(p.resendTimers, push.Id)
-	if interval <= maxPushInterval {
-		p.resendTimers[push.Id] = p.env.Clock.AfterFunc(interval, func() { p.sendPush(owner, push, 2*interval) })
+	if interval > maxPushInterval {
+		return
 	}
+	p.resendTimers[push.Id] = p.env.Clock.AfterFunc(interval, func() {
+		if !platform.IsRepetitionRedundant(p.env.Network, owner, interval) {
+			p.sendPush(owner, push)
+		}
+		p.scheduleResend(owner, push, 2*interval)
+	})
 }
 
 func (p *pusher) handlePush(from string, push *controlpb.Push) {

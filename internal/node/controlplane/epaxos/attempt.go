@@ -3,6 +3,7 @@ package epaxos
 import (
 	"furrow.example/furrow/internal/node/controlplane/epaxos/epaxospb"
 	"furrow.example/furrow/internal/platform"
+	"time"
 )
 
 // A command above largeCommandBytes is repeated only after a reconnect, and once in retriesPerCommandCopy retransmissions.
@@ -29,6 +30,7 @@ type attempt struct {
 
 	retransmission *platform.Alarm
 	retryCount     int
+	stageStartTime time.Duration
 
 	// One of these is set, depending on whether the ballot is the initial one.
 	fastPath *fastPath
@@ -40,8 +42,10 @@ func (r *replica) beginAttempt(target *instance) *attempt {
 	current.retransmission = platform.NewAlarm(r.env.Clock, func() {
 		current.retryCount++
 		current.retransmission.ResetTimeout(r.env.Network, newRetryTimeout(r.env, current.retryCount))
-		for index := range r.config.Voters {
-			r.retransmitRequest(target, index, current.retryCount%retriesPerCommandCopy == 0)
+		for index, member := range r.config.Voters {
+			if !platform.IsRepetitionRedundant(r.env.Network, member.Name, r.env.Clock.Now()-current.stageStartTime) {
+				r.retransmitRequest(target, index, current.retryCount%retriesPerCommandCopy == 0)
+			}
 		}
 	})
 	target.attempt = current
@@ -74,6 +78,7 @@ func (i *instance) isInStage(stage epaxospb.Kind) bool {
 func (r *replica) beginStage(target *instance, stage epaxospb.Kind, proposed value) {
 	current := target.attempt
 	current.stage, current.value, current.replies, current.retryCount = stage, proposed, tally{}, 0
+	current.stageStartTime = r.env.Clock.Now()
 	current.retransmission.ResetTimeout(r.env.Network, newRetryTimeout(r.env, 0))
 	isRepetition := current.fastPath != nil && stage != epaxospb.Kind_KIND_PRE_ACCEPT && target.hasLargeCommand()
 	for index := range r.config.Voters {

@@ -88,12 +88,14 @@ func (g *Group) beginProbe(
 	getConfig func() Config, computeTimeout func() time.Duration, isSufficient func(*probeResult) bool, done func(*probeResult),
 ) {
 	// A random nonce excludes the replies to earlier incarnations.
-	nonce, retryCount := g.env.Random.Uint64(), 0
+	nonce, retryCount, startTime := g.env.Random.Uint64(), 0, g.env.Clock.Now()
 	started := &probe{getConfig: getConfig, isSufficient: isSufficient, done: done}
 	broadcast := func() {
 		config, body := getConfig(), &epaxospb.Envelope_Probe{Probe: &epaxospb.Probe{Nonce: nonce}}
 		for _, member := range config.Voters {
-			g.sendMessage(member.Name, platform.ClassUrgent, &epaxospb.Envelope{Epoch: config.Epoch, Body: body})
+			if retryCount == 0 || !platform.IsRepetitionRedundant(g.env.Network, member.Name, g.env.Clock.Now()-startTime) {
+				g.sendMessage(member.Name, platform.ClassUrgent, &epaxospb.Envelope{Epoch: config.Epoch, Body: body})
+			}
 		}
 		started.retransmission.ResetTimeout(g.env.Network, newRetryTimeout(g.env, retryCount))
 		retryCount++

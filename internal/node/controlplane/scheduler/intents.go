@@ -29,7 +29,8 @@ func (s *Scheduler) WatchCandidacies(listener func(record *controlstate.Task)) {
 // handleSuspicion plans in advance the failover of suspect, and again those of the suspected owners whose standby it is.
 func (s *Scheduler) handleSuspicion(suspect string, health detector.Health) {
 	v := s.view
-	if health != detector.Suspected || !v.canAct() {
+	// A voter that is behind suspects many nodes that are only late, and each intent costs a claim at 11 witnesses.
+	if health != detector.Suspected || !v.canAct() || v.env.Budget.IsBehind() {
 		return
 	}
 	owners := []string{suspect}

@@ -9,6 +9,7 @@ import (
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node/controlplane/controlstate"
 	"furrow.example/furrow/internal/node/controlplane/placement"
+	"furrow.example/furrow/internal/platform"
 )
 
 const (
@@ -107,6 +108,9 @@ func (r *rebalancer) startBalancing(planner *placement.Planner, nodes []*control
 			return
 		}
 		if planned, found := planRebalancingMove(planner, r.drawCandidates(source), isQuiet); found {
+			if !r.env.Budget.AdmitOptional(platform.WorkMove) {
+				return
+			}
 			planned.deadline, planned.isOptional = r.env.Clock.Now()+maxReadinessTimeout, true
 			r.balancingTargets[planned.task] = planned.target
 			delete(r.shedTargets, planned.task)
