@@ -69,7 +69,7 @@ func TestDiskIsDegradedOnlyForALastingStall(t *testing.T) {
 		require.False(t, world.RunUntil(4*time.Second, isDegraded))
 	}
 	host.SyncDelay = time.Minute
-	require.True(t, world.RunUntil(minDiskStall+time.Second, isDegraded))
+	require.True(t, world.RunUntil(hungSyncDuration+time.Second, isDegraded))
 }
 
 func TestLongFadesDegradeNoNodeAndSlowTheEchoes(t *testing.T) {

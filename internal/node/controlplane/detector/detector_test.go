@@ -322,7 +322,8 @@ func TestMinorityOfVotersDoesNotRaiseTheTimeoutOfTheOthers(t *testing.T) {
 	fleet := startFieldFleet(t)
 	for index := range 3 {
 		timing := fleet.detectors[fleettest.FormatName(index)].timing
-		for _, name := range []string{"n010", "n011", "n012"} {
+		for offset := range 7 {
+			name := fleettest.FormatName(10 + offset)
 			timing.samples = append(timing.samples, silenceSample{name: name, duration: time.Second, endedAt: fleet.Now()})
 		}
 	}
@@ -330,7 +331,7 @@ func TestMinorityOfVotersDoesNotRaiseTheTimeoutOfTheOthers(t *testing.T) {
 		fleet.RunFor(100 * time.Millisecond)
 		require.Less(t, fleet.detectors["n008"].timing.getTimeout(), 350*time.Millisecond)
 	}
-	require.Equal(t, 1250*time.Millisecond, fleet.detectors["n000"].timing.getTimeout())
+	require.Equal(t, 1200*time.Millisecond, fleet.detectors["n000"].timing.getTimeout())
 }
 
 func TestFleetThatLacksCPUTimeEvictsNobodyAndThenDetectsQuickly(t *testing.T) {

@@ -17,7 +17,7 @@ const (
 	samplesPerOutlier = 40
 	// recentSampleCount shorter silences end the effect of an episode of long ones.
 	recentSampleCount = 20
-	// priorSampleCount is the weight of the present timeout among the samples. Three long silences outweigh it.
+	// priorSampleCount is the weight of the present timeout among the samples. That many outages are not yet taken for fades.
 	priorSampleCount = 6
 	// Silences that begin or end within commonCauseWindow have one cause, such as a failed backhaul link.
 	commonCauseWindow = 2 * maxObserverCount * baseHeartbeatInterval
@@ -57,7 +57,7 @@ func (h *fadeHistory) deleteExpired(now time.Duration) {
 
 // estimateTimeout returns a tenth more than the longest usual silence, or 0 if too few nodes have been silent.
 //
-// It disregards the silences far above the upper quartile, which are outages. It also disregards the nodes with the very
+// It disregards the silences far above the median, which are outages. It also disregards the nodes with the very
 // longest ones, at least one, so that one bad radio does not slow every failover.
 func (h fadeHistory) estimateTimeout(presentTimeout time.Duration) time.Duration {
 	durations := slices.Repeat([]time.Duration{presentTimeout}, priorSampleCount)
@@ -65,7 +65,7 @@ func (h fadeHistory) estimateTimeout(presentTimeout time.Duration) time.Duration
 		durations = append(durations, sample.duration)
 	}
 	slices.Sort(durations)
-	outageDuration := durations[(len(durations)-1)*3/4] * 5 / 2
+	outageDuration := 3 * durations[(len(durations)-1)/2]
 
 	fades := slices.DeleteFunc(slices.Clone(h), func(sample silenceSample) bool { return sample.duration > outageDuration })
 	longestByNode := map[string]time.Duration{}

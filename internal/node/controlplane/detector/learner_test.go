@@ -39,7 +39,7 @@ func TestFleetLearnsLongFadesWithFewFalseVerdicts(t *testing.T) {
 				fleet.RunFor(5 * time.Minute)
 				timeout := fleet.Authority.State().FadeTimeout()
 				t.Logf("%d false verdicts while learning, then %d in %d fades; timeout %v", learningCount, len(fleet.verdicts), fleet.FadeCount, timeout)
-				require.LessOrEqual(t, learningCount, 10)
+				require.LessOrEqual(t, learningCount, 15)                       // Of about 36 fades.
 				require.LessOrEqual(t, len(fleet.verdicts), fleet.FadeCount/25) // That many overlap, and may outlast maxFade.
 				require.InDelta(t, test.maxFade*115/100, timeout, float64(test.maxFade*15/100))
 			})

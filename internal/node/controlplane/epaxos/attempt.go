@@ -1,9 +1,10 @@
 package epaxos
 
 import (
+	"time"
+
 	"furrow.example/furrow/internal/node/controlplane/epaxos/epaxospb"
 	"furrow.example/furrow/internal/platform"
-	"time"
 )
 
 // A command above largeCommandBytes is repeated only after a reconnect, and once in retriesPerCommandCopy retransmissions.
