@@ -166,7 +166,7 @@ func (c *consumer) receiveResult(subscription *gateway.Subscription, result gate
 }
 
 func (c *consumer) acknowledgePeriodically() {
-	c.env.Clock.AfterFunc(acknowledgeInterval, c.acknowledgePeriodically)
+	c.env.Clock.AfterFunc(max(acknowledgeInterval, c.env.Network.TimeScale().FailureTimeout()), c.acknowledgePeriodically)
 	if sequence := c.receivedCount; sequence > c.acknowledgedCount {
 		c.acknowledgedCount = sequence
 		c.sendRequest(0, func(target *node.Node) {

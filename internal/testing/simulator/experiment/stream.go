@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"furrow.example/furrow/internal/base/backoff"
+	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/model/ident"
 	"furrow.example/furrow/internal/node"
 	"furrow.example/furrow/internal/node/dataplane/gateway"
@@ -92,6 +93,7 @@ func (c *connection) getName() string { return c.node.Env.Self.Name }
 type route struct {
 	preferred, fallback string
 	isDetached          bool
+	timeScale           timescale.Scale
 }
 
 // exclusion is a period that doubles with each consecutive failure.
@@ -190,14 +192,15 @@ func (s *stream) drawNode() string {
 
 // hasTimedOut gives a node maxSilenceTimeout if it has recently missed the silence timeout, and responded afterwards.
 func (s *stream) hasTimedOut(c *connection) bool {
-	now := s.env.Clock.Now()
-	if now-c.heardTime <= minSilenceTimeout+2*s.env.Network.RoundTripTime(c.getName()) {
+	now, scale := s.env.Clock.Now(), s.env.Network.TimeScale()
+	extension := scale.FailureTimeout() - timescale.BaseTimeout + scale.KeepaliveInterval() - keepaliveInterval
+	if now-c.heardTime <= minSilenceTimeout+extension+2*s.env.Network.RoundTripTime(c.getName()) {
 		return false
 	}
 	silenceTime, wasSilent := s.silenceTimes[c.node]
 	s.silenceTimes[c.node] = now
 	isSlow := wasSilent && now-silenceTime < maxExclusion && c.route != nil
-	return !isSlow || now-c.heardTime > maxSilenceTimeout
+	return !isSlow || now-c.heardTime > maxSilenceTimeout+extension
 }
 
 func (s *stream) activate(next *connection) {
@@ -227,9 +230,9 @@ func (s *stream) connect(name string) *connection {
 			return
 		}
 		target.Env.Clock.AfterFunc(routePollInterval, pollRoute)
-		current := route{isDetached: target.IsDetached()}
+		current := route{isDetached: target.IsDetached(), timeScale: target.Env.Network.TimeScale()}
 		if current.preferred, current.fallback = s.selectNodes(target.Gateway, s.task); current != sent || target.Env.Clock.Now() >= keepaliveTime {
-			sent, keepaliveTime = current, target.Env.Clock.Now()+keepaliveInterval
+			sent, keepaliveTime = current, target.Env.Clock.Now()+current.timeScale.KeepaliveInterval()
 			s.experiment.calls.sendCall(target.Env, s.env, 0, func() { s.handleRoute(opened, current) })
 		}
 	}
@@ -241,6 +244,9 @@ func (s *stream) connect(name string) *connection {
 func (s *stream) handleRoute(from *connection, received route) {
 	if from.isClosed {
 		return
+	}
+	if !received.isDetached { // A detached node may have learned nothing yet.
+		s.env.Network.SetTimeScale(received.timeScale)
 	}
 	previous := from.route
 	from.route, from.heardTime = &received, s.env.Clock.Now()
