@@ -105,8 +105,8 @@ func (p *peer) selectProbeSpans(now time.Time) (copies []span, copiedBytes int) 
 	if !isFirstProbe && !mayBeFade {
 		return nil, 0
 	}
-	isAllowed := t.hasSpareCapacity(now) && (isFirstProbe || congestion.IsCopyUseful(&p.path, t.TimeScale()))
-	if !isAllowed && !p.stall.hasFadeEnded {
+	isAllowed := p.hasSpareCapacity(now) && (isFirstProbe || congestion.IsCopyUseful(&p.path, t.TimeScale()))
+	if !isAllowed && !p.stall.hasFadeEnded || p.path.ComputeRateDelay(now, true) > 0 {
 		return nil, 0
 	}
 	for _, sent := range p.flight.spans {
@@ -128,7 +128,7 @@ func (p *peer) selectProbeSpans(now time.Time) (copies []span, copiedBytes int) 
 func (p *peer) queueSecondCopies(now time.Time) {
 	f, copiedBytes := &p.flight, 0
 	for ; len(f.uncopied) > 0 && now.Sub(f.uncopied[0].sendTime) >= secondCopyDelay; f.uncopied = dropPrefix(f.uncopied, 1) {
-		if !p.isSilent(now) && p.transport.hasSpareCapacity(now) {
+		if !p.isSilent(now) && p.hasSpareCapacity(now) {
 			p.repeatSpan(f.uncopied[0].span, true)
 			copiedBytes += f.uncopied[0].length() + maxFragmentHeaderBytes
 		}
@@ -140,7 +140,7 @@ func (p *peer) queueSecondCopies(now time.Time) {
 
 // isWithheld reports whether a message of class must wait for the ack of a probe.
 func (p *peer) isWithheld(class platform.Class, now time.Time) bool {
-	return p.isSilent(now) && (class != platform.ClassUrgent || !p.transport.hasSpareCapacity(now))
+	return p.isSilent(now) && (class != platform.ClassUrgent || !p.hasSpareCapacity(now))
 }
 
 // recordFadeEnd makes a silent peer's next probe due, because the path has probably returned.
@@ -164,10 +164,10 @@ func (t *Transport) recordHeard(now time.Time) {
 	}
 }
 
-func (t *Transport) hasSpareCapacity(now time.Time) bool {
-	return t.budget.HasSpare(now, t.TimeScale())
+func (p *peer) hasSpareCapacity(now time.Time) bool {
+	return p.transport.budget.HasSpare(now, p.transport.TimeScale()) && !p.path.IsBusy(now)
 }
 
 func (t *Transport) chargeBudget(now time.Time, payloadBytes int) {
-	t.budget.Charge(now, t.TimeScale(), payloadBytes, t.scheduler.uplink.EstimateRate(t.estimateTypicalRTT()))
+	t.budget.Charge(now, t.TimeScale(), payloadBytes, t.scheduler.uplink.EstimateRate(now, t.estimateTypicalRTT()))
 }

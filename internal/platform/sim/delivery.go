@@ -14,7 +14,7 @@ func (n *network) MeasureUplink() platform.Uplink {
 		rate := cmp.Or(n.process.host.getBytesPerSecond(), unlimitedBytesPerSecond)
 		return platform.Uplink{BytesPerSecond: rate, Backlog: max(0, n.dataEndTime-n.world.now)}
 	}
-	uplink, unsentBytes := platform.Uplink{BytesPerSecond: n.uplink.EstimateRate(n.estimateTypicalRTT())}, 0
+	uplink, unsentBytes := platform.Uplink{BytesPerSecond: n.uplink.EstimateRate(n.world.getControllerTime(), n.estimateTypicalRTT())}, 0
 	for _, class := range []platform.Class{platform.ClassUrgent, platform.ClassData} {
 		for _, p := range n.waitingPeers[class] {
 			if !p.window.IsStalled() && !p.isPaused && p.hasSession() {

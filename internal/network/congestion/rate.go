@@ -1,0 +1,58 @@
+package congestion
+
+import "time"
+
+// EstimateRate returns the capacity in bytes per second. Until the uplink overflows, it is that of the window on paths of
+// roundTripTime.
+func (u *Uplink) EstimateRate(now time.Time, roundTripTime time.Duration) int64 {
+	return int64(min(u.capacity.computeRate(now), float64(u.window.size)/max(roundTripTime, minRoundDuration).Seconds()))
+}
+
+// IsBusy reports whether the path or the uplink is still sending earlier bytes at its measured rate.
+func (p *Path) IsBusy(now time.Time) bool {
+	return p.capacity.busyUntil.After(now) || p.uplink.capacity.busyUntil.After(now)
+}
+
+// RecordSent charges size bytes of messages to the measured rates of the path and of the uplink.
+func (p *Path) RecordSent(now time.Time, size int) {
+	p.capacity.charge(now, size)
+	p.uplink.capacity.charge(now, size)
+}
+
+// ComputeRateDelay returns how long the next packet must wait for those rates. No message is exempt from them, but an
+// urgent one may run further ahead, and so goes first. A delay lets the rate grow if the bottleneck has no queue.
+func (p *Path) ComputeRateDelay(now time.Time, isUrgent bool) time.Duration {
+	burst := rateBurst
+	if isUrgent {
+		burst *= 2
+	}
+	delay := p.capacity.computeDelay(now, burst)
+	if delay == 0 {
+		delay = p.uplink.capacity.computeDelay(now, burst)
+	}
+	if delay > 0 {
+		p.recordWait(p.uplink.window.size)
+	}
+	return delay
+}
+
+// detectOverflow tells overflow from a fade by the delay of the packets around the loss. A probe that reveals the loss of
+// a whole tail finds the queue empty, so the last acknowledgement before it counts too.
+func (p *Path) detectOverflow(lostBytes int, latestRTT time.Duration) {
+	if p.isStalled {
+		latestRTT = max(latestRTT, p.latestSample)
+	}
+	if p.latestSample == 0 || latestRTT <= p.baseline.computeTargetRTT()+pathDelayMargin {
+		return
+	}
+	if p.capacity.addOverflow(lostBytes) {
+		p.capacity.recordOverflow()
+	}
+	if u, now := p.uplink, p.capacity.intervalStart; u.capacity.addOverflow(lostBytes) {
+		// One path alone cannot show whether this node's queue has overflowed, or its peer's.
+		if u.overflowedPath != p && now.Sub(u.overflowTime) < capacityDoublingTime {
+			u.capacity.recordOverflow()
+		}
+		u.overflowedPath, u.overflowTime = p, now
+	}
+}
