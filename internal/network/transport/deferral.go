@@ -2,6 +2,8 @@ package transport
 
 import (
 	"time"
+
+	"furrow.example/furrow/internal/network/congestion"
 )
 
 // A reply usually shares its packet with the first ack of its request. If that packet is lost, the requester misses the
@@ -31,16 +33,18 @@ func (p *peer) isIdle() bool {
 
 // hasOnlyReplies reports whether all that the peer lacks are new, small messages for the packet with its awaited ack.
 func (p *peer) hasOnlyReplies() bool {
-	data := &p.lanes[laneData]
+	data, express := &p.lanes[laneData], &p.lanes[laneExpress]
 	unsentBytes := data.countUnsentBytes()
+	if !congestion.IsCopyUseful(&p.path, p.transport.TimeScale()) { // Otherwise an express message needs its second copy.
+		unsentBytes += express.countUnsentBytes()
+	}
 	return p.received.isAckAwaited && p.queuedBytes == p.flight.deferral.queuedBytes+unsentBytes && unsentBytes <= maxDeferredBytes &&
-		len(data.repeats) == 0 && !p.path.IsStalled() && p.sendingSession().isConfirmed()
+		len(data.repeats)+len(express.repeats) == 0 && !p.path.IsStalled() && p.sendingSession().isConfirmed()
 }
 
 // recordReplyAck notes whether the packet that has acknowledged reply answers it.
 func (p *peer) recordReplyAck(reply *sentSpan, hasFragments bool, now time.Time) {
-	roundTripTime := p.estimateRTT()
-	p.flight.deferral.isAnswered = hasFragments && now.Sub(reply.sendTime) <= roundTripTime+p.rttVariation+computeAckDelay(roundTripTime)
+	p.flight.deferral.isAnswered = hasFragments && now.Sub(reply.sendTime) <= p.estimateRTT()+p.rttVariation+p.computeAckDelay()
 }
 
 // repeatDeferredSpans adds the replies that a probing peer lacks to the ack of its probe.

@@ -31,10 +31,11 @@ func (t *Transport) MeasureDelivery(name string) (delivery platform.Delivery) {
 	if p == nil {
 		return delivery
 	}
-	for id := range laneCount {
-		delivery.HeldBytes[laneSettings[id].class] += p.lanes[id].queuedBytes
-	}
-	delivery.HeldBytes[platform.ClassData] -= min(p.flight.deferral.queuedBytes, delivery.HeldBytes[platform.ClassData])
 	delivery.Silence = p.measureSilence(time.Now())
+	if !p.isIdle() { // Replies that await their deferred acks do not count.
+		for id := range laneCount {
+			delivery.HeldBytes[laneSettings[id].class] += p.lanes[id].queuedBytes
+		}
+	}
 	return delivery
 }

@@ -116,6 +116,7 @@ func TestLargestHeartbeatFitsTheSmallestMTUDespiteTheLargestAck(t *testing.T) {
 				for index := range lastIndex + 1 {
 					const step = maxCounter / (2 * maxAckIntervals)
 					p.received.numbers.add(interval{(2*index + 1) * step, (2*index + 2) * step})
+					p.received.arrivals[0].add(interval{(2*index + 1) * step, (2*index + 2) * step})
 				}
 			})
 			a.deliverMessage(t, b, platform.ClassHeartbeat, platform.MaxHeartbeatBytes)

@@ -27,8 +27,14 @@ type stall struct {
 	hasFadeEnded bool
 }
 
+// computeAckTimeout returns the time in which a probe is answered.
 func (p *peer) computeAckTimeout() time.Duration {
 	return p.estimateRTT() + max(3*p.rttVariation, minAckTimeoutMargin)
+}
+
+// computeAckDelay returns how much longer the ack of any other packet may take.
+func (p *peer) computeAckDelay() time.Duration {
+	return selectAckDelay(p.transport.TimeScale()).computeDuration(p.estimateRTT())
 }
 
 func (p *peer) isSilent(now time.Time) bool {
@@ -62,7 +68,7 @@ func (p *peer) endStall() {
 // computeProbeTime returns when an ack is overdue, or zero if no message depends on one.
 func (p *peer) computeProbeTime() time.Time {
 	f, roundTripTime := &p.flight, p.estimateRTT()
-	ackTimeout := p.computeAckTimeout() + computeAckDelay(roundTripTime)
+	ackTimeout := p.computeAckTimeout() + p.computeAckDelay()
 	switch {
 	case p.queuedBytes == 0 && !p.stall.hasFadeEnded || len(p.sessions) == 0:
 		return time.Time{}

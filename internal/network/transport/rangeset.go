@@ -33,6 +33,16 @@ func (s rangeSet) covers(inner interval) bool {
 	return false
 }
 
+// widen returns the interval of s that covers inner, or else inner.
+func (s rangeSet) widen(inner interval) interval {
+	for _, outer := range slices.Backward(s) {
+		if outer.start <= inner.start && inner.end <= outer.end {
+			return outer
+		}
+	}
+	return inner
+}
+
 func (s rangeSet) contains(value uint64) bool { return s.covers(interval{value, value + 1}) }
 
 // end returns one more than the highest value, or zero.

@@ -26,6 +26,9 @@ const (
 	flagBulkThrottled
 	// flagAckDeferred lets the ack of the packet's fragments wait for deferredAckDelay. The receiver may ignore it.
 	flagAckDeferred
+	// The two highest bits are an ackDelayCode. The receiver may ignore it.
+	ackDelayShift   = iota
+	maxAckDelayCode = 3
 
 	// paddingService has no handler. An MTU probe is a heartbeat for it.
 	paddingService platform.Service = 255
