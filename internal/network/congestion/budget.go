@@ -7,6 +7,9 @@ import (
 )
 
 const (
+	// BaseQueueTimeout is the result of ComputeQueueTimeout at timescale.BaseTimeout.
+	BaseQueueTimeout = 5 * time.Second
+
 	// writesPerTimeout is the number of writes that a Budget admits per failure timeout. On a shared channel, each write
 	// costs one channel access, however small it is.
 	writesPerTimeout = 48
@@ -43,4 +46,9 @@ func (b *Budget) ComputeProbeDelay(now time.Time, scale timescale.Scale, roundTr
 // negligible if failures are not even detected with that precision.
 func IsCopyUseful(path *Path, scale timescale.Scale) bool {
 	return path.baseline.minRTT > scale.HeartbeatInterval()
+}
+
+// ComputeQueueTimeout returns how long messages wait for a peer that acknowledges nothing. It outlasts two fades in a row.
+func ComputeQueueTimeout(scale timescale.Scale) time.Duration {
+	return BaseQueueTimeout + 2*(scale.FailureTimeout()-timescale.BaseTimeout)
 }

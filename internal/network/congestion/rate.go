@@ -2,10 +2,14 @@ package congestion
 
 import "time"
 
-// EstimateRate returns the capacity in bytes per second. Until the uplink overflows, it is that of the window on paths of
-// roundTripTime.
+// EstimateRate returns the capacity in bytes per second. Unless the uplink has overflowed or is full, it is that of the
+// window on paths of roundTripTime.
 func (u *Uplink) EstimateRate(now time.Time, roundTripTime time.Duration) int64 {
-	return int64(min(u.capacity.computeRate(now), float64(u.window.size)/max(roundTripTime, minRoundDuration).Seconds()))
+	rate := min(u.capacity.computeRate(now), float64(u.window.size)/max(roundTripTime, minRoundDuration).Seconds())
+	if u.queueDelay > targetQueueDelay {
+		rate = min(rate, max(u.capacity.peakRate, minWindow))
+	}
+	return int64(rate)
 }
 
 // IsBusy reports whether the path or the uplink is still sending earlier bytes at its measured rate.

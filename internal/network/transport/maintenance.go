@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"furrow.example/furrow/internal/base/timescale"
+	"furrow.example/furrow/internal/network/congestion"
 )
 
 const (
@@ -63,7 +63,7 @@ func (t *Transport) maintainPeers() {
 
 func (p *peer) maintainSession(now time.Time) {
 	scale := p.transport.TimeScale()
-	if now.Sub(p.flight.progressTime) >= queueTimeout+2*(scale.FailureTimeout()-timescale.BaseTimeout) {
+	if now.Sub(p.flight.progressTime) >= congestion.ComputeQueueTimeout(scale) {
 		p.expireMessages(now)
 	}
 	if silence := now.Sub(p.lastHeardTime); silence >= reassemblyTimeout && !p.member.IsZero() {

@@ -79,8 +79,9 @@ type transmission struct {
 	departureTime, deadline time.Duration
 	// missingBytes is the part of a message in the transport model that has not arrived.
 	missingBytes int
-	// isExpress means that each packet is sent twice, regardless of the windows.
+	// isExpress means that each packet is sent twice, if the budget allows.
 	isExpress bool
+	isStarted bool
 	isOrdered bool
 	isSettled bool
 	isLost    bool

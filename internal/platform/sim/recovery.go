@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// queueTimeout is how long messages wait for a peer that acknowledges nothing.
-	queueTimeout = 5 * time.Second
 	// At pauseInboxBytes of unhandled messages, a receiver's acknowledgements ask its peers to pause.
 	pauseInboxBytes    = 4 << 20
 	typicalRTTInterval = time.Second
@@ -114,9 +112,11 @@ func (p *peer) releaseOverdueTrains(roundTripTime time.Duration) {
 func (p *peer) scheduleProbe() {
 	if !p.isProbing {
 		p.isProbing = true
-		interval := congestion.ComputeProbeInterval(p.world.now - p.progressTime)
-		if p.world.Mesh != nil { // Probes take airtime there, so they need the lower bound of package transport.
-			interval = max(interval, p.estimateRTT()/3)
+		n, now := p.network, p.world.getControllerTime()
+		n.chargeBudget(0)
+		interval := n.budget.ComputeProbeDelay(now, n.timeScale, p.estimateRTT(), p.world.now-p.silenceStart)
+		if remaining := p.path.from.radio.fadeEndTime - p.world.now; remaining > 0 { // A node notices the end of its own fade.
+			interval = min(interval, remaining+p.estimateRTT()/2)
 		}
 		p.world.After(interval, p.finishProbe)
 	}
@@ -138,7 +138,7 @@ func (p *peer) finishProbe() {
 }
 
 func (p *peer) expireMessages() {
-	if p.world.now-p.progressTime >= queueTimeout {
+	if p.world.now-p.progressTime >= congestion.ComputeQueueTimeout(p.network.timeScale) {
 		p.hasDropped = p.hasDropped || !p.isIdle()
 		p.discardMessages()
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 	pacingBurst          = 5 * time.Millisecond
 	minQueuedWindowCount = 2
 	minQueueDuration     = 5 * platform.CongestionPollInterval
+	duplicateSearchCount = 128
 	classCount           = platform.ClassBulk + 1
 )
 
@@ -48,8 +50,10 @@ type scheduler struct {
 	uplink       *congestion.Uplink
 	waitingPeers [classCount][]*peer
 	// pacedUntil is when the packets sent so far would have left at the pacing rate.
-	pacedUntil       time.Duration
-	isFlushScheduled bool
+	pacedUntil time.Duration
+	// flushTime is the time of the earliest scheduled flush, or 0.
+	flushTime time.Duration
+	budget    congestion.Budget
 }
 
 // enqueueMessage drops packet if its lane is full.
@@ -57,6 +61,9 @@ func (p *peer) enqueueMessage(packet Packet) {
 	queue := &p.lanes[packet.Class]
 	if queue.queuedBytes >= maxLaneBytes[packet.Class] {
 		p.hasDropped = true
+		return
+	}
+	if packet.Class == platform.ClassUrgent && p.isDuplicate(packet) {
 		return
 	}
 	if p.isIdle() {
@@ -71,6 +78,15 @@ func (p *peer) enqueueMessage(packet Packet) {
 	p.insertSpan(len(queue.spans), span{message, message.missingBytes})
 	p.dialIfNeeded()
 	p.network.flush()
+}
+
+// isDuplicate reports whether an equal message has yet to be sent, or to be retransmitted after a stall.
+func (p *peer) isDuplicate(packet Packet) bool {
+	queue := p.inFlight[packet.Class]
+	return slices.ContainsFunc(queue[max(0, len(queue)-duplicateSearchCount):], func(held *transmission) bool {
+		isWaiting := !held.isSettled && (p.window.IsStalled() || !held.isStarted)
+		return isWaiting && held.packet.Service == packet.Service && bytes.Equal(held.packet.Payload, packet.Payload)
+	})
 }
 
 func (p *peer) insertSpan(index int, inserted span) {
@@ -126,11 +142,12 @@ func (n *network) flush() {
 }
 
 func (p *peer) canSend(class platform.Class) bool {
-	isBulk, bytesInFlight := class == platform.ClassBulk, p.window.BytesInFlight()
+	queue, isBulk, bytesInFlight := &p.lanes[class], class == platform.ClassBulk, p.window.BytesInFlight()
 	switch {
-	case !p.hasSession():
+	case !p.hasSession(), p.window.IsStalled() && (class != platform.ClassUrgent || !p.hasSpareCapacity()), !p.requestRateBudget(class):
 		return false
-	case class == platform.ClassUrgent && (p.lanes[class].queuedBytes <= shortLaneBytes || p.lanes[class].spans[0].message.isExpress):
+	case class == platform.ClassUrgent && (queue.queuedBytes <= shortLaneBytes || queue.spans[0].message.isExpress) &&
+		queue.queuedBytes-queue.unsentBytes < p.window.WindowBytes():
 		return true
 	case isBulk && p.isBulkThrottled && bytesInFlight > 0, p.isPaused && class != platform.ClassUrgent, !p.window.CanSend(isBulk):
 		return false
@@ -142,14 +159,43 @@ func (p *peer) canSend(class platform.Class) bool {
 // requestPacingBudget reports whether the pacer admits a train. If not, it schedules a flush for when it does.
 func (n *network) requestPacingBudget() bool {
 	debt := n.pacedUntil - n.world.now
-	if debt >= pacingBurst && !n.isFlushScheduled {
-		n.isFlushScheduled = true
-		n.world.After(debt-pacingBurst/4, func() {
-			n.isFlushScheduled = false
-			n.flush()
-		})
+	if debt >= pacingBurst {
+		n.scheduleFlush(debt - pacingBurst/4)
 	}
 	return debt < pacingBurst
+}
+
+// requestRateBudget is requestPacingBudget for the measured rates.
+func (p *peer) requestRateBudget(class platform.Class) bool {
+	delay := p.window.ComputeRateDelay(p.world.getControllerTime(), class == platform.ClassUrgent)
+	if delay > 0 {
+		p.network.scheduleFlush(delay)
+	}
+	return delay == 0
+}
+
+func (n *network) scheduleFlush(delay time.Duration) {
+	flushTime := n.world.now + delay
+	if n.flushTime != 0 && n.flushTime <= flushTime {
+		return
+	}
+	n.flushTime = flushTime
+	n.world.After(delay, func() {
+		if n.flushTime == flushTime {
+			n.flushTime = 0
+			n.flush()
+		}
+	})
+}
+
+func (p *peer) hasSpareCapacity() bool {
+	now := p.world.getControllerTime()
+	return p.network.budget.HasSpare(now, p.network.timeScale) && !p.window.IsBusy(now)
+}
+
+func (n *network) chargeBudget(payloadBytes int) {
+	now := n.world.getControllerTime()
+	n.budget.Charge(now, n.timeScale, payloadBytes, n.uplink.EstimateRate(now, n.estimateTypicalRTT()))
 }
 
 // sendTrain transmits the next few packets of a lane.
@@ -157,9 +203,15 @@ func (p *peer) sendTrain(class platform.Class) {
 	queue, n, now := &p.lanes[class], p.network, p.world.now
 	sent := &train{span: queue.spans[0], sendTime: now, receiver: p.session, generation: p.generation}
 	sent.byteCount = min(sent.byteCount, maxTrainBytes)
-	if class == platform.ClassBulk && p.isBulkThrottled {
+	if class == platform.ClassBulk && p.isBulkThrottled || p.window.IsBusy(p.world.getControllerTime()) {
 		sent.byteCount = min(sent.byteCount, packetPayloadBytes)
 	}
+	isCopied := sent.message.isExpress && !p.window.IsStalled() && congestion.IsCopyUseful(&p.window, n.timeScale) && p.hasSpareCapacity()
+	if isCopied || p.window.IsStalled() {
+		n.chargeBudget(sent.byteCount)
+	}
+	p.window.RecordSent(p.world.getControllerTime(), sent.byteCount)
+	sent.message.isStarted = true
 	queue.unsentBytes -= sent.byteCount
 	if queue.spans[0].byteCount -= sent.byteCount; queue.spans[0].byteCount == 0 {
 		queue.spans[0], queue.spans = span{}, queue.spans[1:]
@@ -174,7 +226,7 @@ func (p *peer) sendTrain(class platform.Class) {
 		size := min(packetPayloadBytes, sent.byteCount-offset)
 		var isLost bool
 		queueDelay, isLost = p.path.transmitPacket(size)
-		if sent.message.isExpress {
+		if isCopied {
 			_, isCopyLost := p.path.transmitPacket(size)
 			isLost = isLost && isCopyLost
 		}

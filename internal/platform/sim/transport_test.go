@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"furrow.example/furrow/internal/base/timescale"
 	"furrow.example/furrow/internal/model/ident"
+	"furrow.example/furrow/internal/network/congestion"
 	"furrow.example/furrow/internal/platform"
 )
 
@@ -113,7 +115,7 @@ func TestDroppedMessagesCauseAReconnect(t *testing.T) {
 	for expectedCount, dropMessages := range map[int]func(*testWorld){
 		16 << 20 / testMessageBytes: func(w *testWorld) { w.sendBytes("a", "b", platform.ClassData, 20<<20) },
 		0: func(w *testWorld) {
-			w.Host("b").Fade(queueTimeout + time.Second)
+			w.Host("b").Fade(congestion.ComputeQueueTimeout(timescale.Scale{}) + time.Second)
 			w.sendBytes("a", "b", platform.ClassData, 1<<20)
 		},
 	} {
