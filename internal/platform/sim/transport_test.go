@@ -205,6 +205,7 @@ func TestDeliveryAndUplinkDescribeTheQueues(t *testing.T) {
 
 	w.RunFor(2 * time.Second)
 	require.True(t, sender.MeasureUplink().IsBehind())
+	w.RunFor(time.Second)
 	require.InEpsilon(t, testBytesPerSecond, sender.MeasureUplink().BytesPerSecond, 0.5)
 	w.RunFor(5 * time.Second)
 	require.Zero(t, sender.MeasureDelivery("b"))
