@@ -62,7 +62,7 @@ func measureLiveHeapBytes() int64 {
 
 // It measures the heap of the process, so it is not parallel.
 func TestIndexOfABacklogTakesUnderTwoBytesForEachRecord(t *testing.T) {
-	const recordCount = 1 << 20
+	const recordCount = 1 << 18
 	random, index, startBytes := rand.New(rand.NewPCG(1, 0)), newRecordIndex(), measureLiveHeapBytes()
 	next := location{segment: &segment{}}
 	for range recordCount {

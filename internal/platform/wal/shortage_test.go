@@ -129,7 +129,8 @@ func TestStoreOutlastsAShortageOfDescriptors(t *testing.T) {
 	t.Parallel()
 	disk := &limitedFS{FS: vfs.NewMemory(2 * MinLimitBytes), maxFileCount: reserveSegments}
 	store := openHarness(t, disk)
-	store.commitBytes(minSegmentBytes / 2)
+	store.commitBytes(minSegmentBytes)
+	require.Less(t, store.pool.countSpares(), reserveSegments)
 	disk.maxFileCount = minFileCount
 	store.commitBytes(4 * minSegmentBytes)
 }

@@ -128,3 +128,14 @@ func TestLinkedNodesAreInDistinctZones(t *testing.T) {
 	}
 	require.Len(t, linkCounts, 5)
 }
+
+func TestSamplesFromBeforeAQuorumLossAreNotShown(t *testing.T) {
+	t.Parallel()
+	const nodeCount, pipelineCount = 100, 20 // Each node has one task, and one request queries at most 50 nodes.
+	fleet := overviewtest.NewFleet(nodeCount, pipelineCount)
+	fleet.GetOverview(pollInterval, nil)
+	require.Equal(t, map[string]uint32{"running": 100}, fleet.GetOverview(pollInterval, nil).GetActivity().GetTaskCounts())
+	fleet.RunFor(pollInterval)
+	fleet.IsDetached = true
+	require.Equal(t, map[string]uint32{"running": 50, "unknown": 50}, fleet.GetOverview(pollInterval, nil).GetActivity().GetTaskCounts())
+}

@@ -45,6 +45,8 @@ type Fleet struct {
 	// QueryCounts counts the queries to each node, and ReportBytes sums the sizes of the answers.
 	QueryCounts map[string]int
 	ReportBytes int
+	// IsDetached makes the first node report that it has no quorum.
+	IsDetached bool
 
 	reporter *query.Service
 }
@@ -81,7 +83,7 @@ func NewFleet(nodeCount, pipelineCount int) *Fleet {
 	for id := range ident.PipelineID(pipelineCount) {
 		f.createPipeline(id+1, members)
 	}
-	f.Overview = overview.New(firstEnv, connectedControl{f.Authority.NewService(firstEnv)}, f, f)
+	f.Overview = overview.New(firstEnv, fakeControl{f.Authority.NewService(firstEnv), f}, f, f)
 	return f
 }
 
@@ -144,9 +146,12 @@ func (*Fleet) ExplainUnplaced(ident.TaskID) string { return UnplacedReason }
 // ExplainMissingTarget implements overview.Scheduler.
 func (*Fleet) ExplainMissingTarget(*controlstate.Task) string { return UnplacedReason }
 
-type connectedControl struct{ *controltest.Service }
+type fakeControl struct {
+	*controltest.Service
+	fleet *Fleet
+}
 
-func (connectedControl) IsConnected() bool { return true }
+func (c fakeControl) IsConnected() bool { return !c.fleet.IsDetached }
 
 // staticView shares the state of the authority, and reports no change.
 type staticView struct{ *controltest.Authority }
