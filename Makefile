@@ -1,6 +1,6 @@
 TOOLS := $(CURDIR)/bin/tools
 
-.PHONY: build release cross-build test-tools test lint test-python test-unit test-processes test-benchmarks generate simulate defects
+.PHONY: build release test test-packages test-tools generate simulate defects
 
 build:
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -18,16 +18,40 @@ cross-build:
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build -gcflags 'all=-N -l -dwarf=false' ./... || exit; \
 	done
 
-# A second job uses the cores that downloads and the slowest unit tests leave idle. The process tests inject faults on
-# a schedule, so nothing runs beside them.
-test:
-	$(MAKE) -j 2 lint test-unit cross-build test-python test-benchmarks
-	$(MAKE) test-processes
+# The jobs of `make test`, by the CPU groups of .ci/run-job. Each is also a target of its own.
+JOBS.e2e := test-e2e
+JOBS.testbed := test-testbed
+JOBS.unit := test-unit
+JOBS.audit := test-audit test-unit-386 test-python test-benchmarks
+JOBS.idle := lint cross-build test-deterministic test-deterministic-386 test-simulator-race
+CPU_GROUPS := e2e testbed unit audit idle
+JOBS := $(foreach group,$(CPU_GROUPS),$(JOBS.$(group)))
 
+.PHONY: $(JOBS)
+
+# Prints the output of each job when it ends, and then a summary. A failed job does not stop the others.
+test: test-packages
+	@export JOB_DIRECTORY=$$(mktemp -d); trap 'cat $$JOB_DIRECTORY/summary; rm -r $$JOB_DIRECTORY' EXIT; \
+	$(MAKE) --no-print-directory --jobs --keep-going --output-sync=recurse $(addprefix job/,$(JOBS))
+
+job/%:
+	@.ci/run-job $(foreach group,$(CPU_GROUPS),$(if $(filter $*,$(JOBS.$(group))),$(group))) $*
+
+test-packages:
+	.ci/install-packages
+
+test-tools: test-packages $(TOOLS)/grpcurl $(TOOLS)/nfpm
+
+# benchmarks/ is a separate module, which ./... does not match.
 lint: $(TOOLS)/golangci-lint
 	$(TOOLS)/golangci-lint run --allow-parallel-runners ./...
+	cd benchmarks && $(TOOLS)/golangci-lint run --allow-parallel-runners ./...
 
-PYTHON_TOOLS := $(CURDIR)/bin/python-tools
+test-benchmarks:
+	cd benchmarks && go test ./...
+
+# The underscore hides the directory from ./..., which other jobs expand during the installation.
+PYTHON_TOOLS := $(CURDIR)/bin/_python-tools
 
 test-python: $(PYTHON_TOOLS)/bin/mypy
 	.ci/install-packages python3
@@ -39,26 +63,43 @@ test-python: $(PYTHON_TOOLS)/bin/mypy
 $(PYTHON_TOOLS)/bin/mypy:
 	.ci/install-python-tools $(PYTHON_TOOLS)
 
-# A simulated world runs on one goroutine, and ten times slower with the race detector. A few parallel trials suffice to
-# find state that worlds share.
+# The timeout only ends a test that hangs, and allows for a machine with two CPUs.
+GO_TEST := go test -timeout 45m
+# The parallel tests of a package share an address space of 4 GiB.
+GO_TEST_386 := GOARCH=386 GOMEMLIMIT=2GiB $(GO_TEST) -parallel 4
+
+# These packages start no goroutine, so the race detector would only make them four to ten times slower.
+DETERMINISTIC_PACKAGES := ./internal/node/... ./internal/testing/simulator/...
+PROCESS_PACKAGES := ./test/e2e ./test/audit ./internal/testing/testbed
+UNIT_PACKAGES = $(filter-out $(shell go list $(DETERMINISTIC_PACKAGES) $(PROCESS_PACKAGES)),$(shell go list ./...))
+
+test-deterministic:
+	$(GO_TEST) $(DETERMINISTIC_PACKAGES)
+
+test-deterministic-386:
+	$(GO_TEST_386) ./internal/node/...
+	FURROW_SIM_SEEDS=2 $(GO_TEST_386) -run RandomFaults ./internal/testing/simulator
+
+# A few parallel trials of whole nodes suffice to find state that simulated worlds share.
+test-simulator-race:
+	FURROW_SIM_SEEDS=4 $(GO_TEST) -race -run RandomFaults ./internal/testing/simulator
+
 test-unit:
-	go test -race -timeout 20m $$(go list ./... | grep -v -e /furrow/test/ -e '/internal/testing/testbed$$' -e /internal/testing/simulator)
-	FURROW_SIM_SEEDS=4 go test -race -run RandomFaults ./internal/testing/simulator
-	go test -timeout 20m ./internal/testing/simulator/...
+	@$(GO_TEST) -race $(UNIT_PACKAGES)
 
-# These tests start clusters of real processes, so their packages run one at a time. Their results are not cached,
-# because the cache does not track the sources of a program that a test builds.
-test-processes: test-tools
-	go test -race -count 1 ./internal/testing/testbed
-	PATH="$(TOOLS):$$PATH" go test -count 1 -p 1 -timeout 30m ./test/...
+test-unit-386:
+	@$(GO_TEST_386) $(UNIT_PACKAGES)
 
-# benchmarks/ is a separate module, which ./... does not match.
-test-benchmarks: $(TOOLS)/golangci-lint
-	cd benchmarks && $(TOOLS)/golangci-lint run --allow-parallel-runners ./...
-	cd benchmarks && go test ./...
+# The results of the process tests are not cached, because the cache does not track the sources of a program that a test
+# builds. A cluster gets one CPU, two under constant load, and four if its faults have a schedule.
+test-e2e: test-tools
+	PATH="$(TOOLS):$$PATH" $(GO_TEST) -count 1 ./test/e2e
 
-test-tools: $(TOOLS)/grpcurl $(TOOLS)/nfpm
-	.ci/install-packages
+test-audit: test-packages
+	$(GO_TEST) -count 1 -parallel $$((($$(nproc) + 1) / 2)) ./test/audit
+
+test-testbed:
+	$(GO_TEST) -count 1 -parallel $$(($$(nproc) < 4 ? 1 : $$(nproc) / 4)) -race ./internal/testing/testbed
 
 SEEDS ?= 10000
 FIRST_SEED ?= 1000

@@ -34,7 +34,7 @@ type browser struct {
 
 func findProgram(t *testing.T, name string) string {
 	path, err := exec.LookPath(name)
-	require.NoError(t, err, "`make test-processes` installs %s and adds it to PATH", name)
+	require.NoError(t, err, "`make test-e2e` installs %s and adds it to PATH", name)
 	return path
 }
 
