@@ -1,4 +1,4 @@
-# Failures of `make test`
+# Failures and duration of `make test`
 
 ## A refusal arrived up to 2 s after the stall timeout
 
@@ -55,8 +55,8 @@ Repeating the process tests on VMs whose ephemeral ports are 16384-32767 gave 3 
 
 Afterwards 32 of 33 runs of `./test/...` passed, four at a time on 8 cores, and 66 of 66 audits, three at a time on 4 cores.
 In the one failure, a node did not answer after the audit had restarted it. The likely cause is that a cluster of a
-concurrent run took its port, which `make test` excludes. That is not proven, because the log was lost. The audit now
-prints the log of a node that has exited.
+concurrent run took its port. That is not proven, because the log was lost. The audit now prints the log of a node that
+has exited, and `portlease` keeps the ports of stopped nodes from other clusters.
 
 ## Slow hosts
 
@@ -66,5 +66,64 @@ Its limits are unchanged.
 
 ## Duration
 
-With empty build and module caches, `.ci/run` took 13.4 minutes on a shared 8-core host that already had Chromium. The steps before
-the process tests run two at a time, and took 5.1.
+`.ci/run` took 13.4 minutes on 8 cores, and later, with more tests, 24 minutes on 32. More cores did not help, because most
+tests were serial, and the packages of the process tests ran one at a time after everything else.
+
+All figures below are single runs on a 32-core VM that other work shared, with load averages of 100 to 400 and up to 30% of
+steal time. CPU times are therefore more reliable than elapsed times.
+
+| Change | Before | After |
+| --- | --- | --- |
+| `t.Parallel()` in `test/e2e` | 1,072 s | 255 s on 12 cores, 191 s on 16 |
+| `t.Parallel()` in `test/audit` | 579 s for its three serial tests | 108 to 141 s for all, on 8 cores |
+| `t.Parallel()` in the simulator | Over 12 minutes | 158 s, for 637 s of CPU time |
+| No race detector on `internal/node/...` | `replog`: 326 s of CPU time | 67 to 76 s |
+| Concurrent jobs | The sum of the jobs | The slowest CPU group |
+
+Two hazards came with the parallel e2e tests. The release hooks write to `bin/completions`, so `buildPackage` holds a
+mutex. The tutorial test passes its URL to its shell, because `t.Setenv` excludes `t.Parallel`.
+
+### CPU groups
+
+Tests in real time need a CPU at the right moment but leave most of it unused: e2e used 5.4 of 16 cores, the audit 2.5 of 8
+and the testbed 2.5 of 8. Deterministic work needs 3,000 s of CPU time, at any moment. Fixed core sets for both kinds would
+leave that work about 8 cores, or 6 minutes. So `.ci/run-job` divides all cores among the tests in real time, and runs the
+deterministic jobs on all cores with `SCHED_IDLE`. The separate sets keep a burst, such as a build or a browser, from
+delaying another job's faults. Below 16 CPUs the testbed would get fewer than the 4 that it needs (see above), so jobs run one at a time.
+
+One run from a clean clone, with a warm module cache:
+
+| Job | Elapsed | Cores | CPU time |
+| --- | --- | --- | --- |
+| `test-testbed` | 263 s | 8 | 665 s |
+| `test-unit` | 195 s | 8 | 460 s |
+| `test-e2e` | 191 s | 16 | 1,034 s |
+| `test-unit-386` | 162 s | 8 | 258 s |
+| `test-audit` | 108 s | 8 | 272 s |
+| `test-python`, `test-benchmarks` | 12 s | 8 | 23 s |
+| `test-deterministic` | starved by the other work | idle time | 1,206 s |
+| `test-deterministic-386` | starved | idle time | 606 s |
+| `lint` | starved | idle time | 497 s |
+| `cross-build` | starved | idle time | 491 s |
+| `test-simulator-race` | starved | idle time | 163 s |
+
+The total of 5,700 s is 3 minutes of 32 cores. The longest chain is the testbed's tests, which are serial, so they got a
+group of their own after this run. The run passed, but took 10.8 minutes, for two reasons. The other work left the idle
+jobs little time. And the jobs in real time started 278 s late: they depended on the installation of packages, and `make`
+started them only when the next job ended. The installation now precedes all jobs.
+
+`t.Parallel()` in the slowest tests of `internal/platform/wal` did not help. With the race detector on 3 cores, the package
+took 197 s instead of 134, and 305 s of system time. They stay serial.
+
+### The race detector
+
+It needs two goroutines to find anything. No file under `internal/node` starts one, tests included, and the linter forbids
+`sync`, timers and I/O in the state machines. What remains is state that two simulated worlds share, such as a package
+variable. `test-simulator-race` looks for that with parallel trials of whole nodes. The packages with goroutines that the
+state machines import, such as `executor`, keep the detector in their own tests, and the testbed's tests run real nodes with it.
+
+### 32 bits
+
+`GOARCH=386` runs the tests of every package except the process tests and the simulator, and two seeds of each of the
+simulator's random trials. The whole simulator package ran out of its 4 GiB of address space with 32 parallel tests, so
+the 32-bit jobs run 4 tests at a time, with a memory limit.
